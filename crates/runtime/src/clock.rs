@@ -1,0 +1,78 @@
+//! Time.
+
+use std::ops::{Add, Sub};
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+
+use crate::host;
+
+pub trait Clock {
+    fn now(&self) -> Instant;
+    fn wall_time(&self) -> SystemTime;
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+}
+
+/// A reading of this machine's monotonic clock, which keeps counting while the machine is suspended (S3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Instant {
+    pub since_boot: Duration,
+}
+
+impl Instant {
+    pub const BOOT: Self = Self { since_boot: Duration::ZERO };
+
+    pub fn elapsed(self) -> Duration {
+        now() - self
+    }
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, time: Duration) -> Self {
+        Self { since_boot: self.since_boot.saturating_add(time) }
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        self.since_boot.saturating_sub(earlier.since_boot)
+    }
+}
+
+pub fn now() -> Instant {
+    host::with(|host| host.now())
+}
+
+/// The time of day. It can step either way, so it is for people and for retention, never for the protocol.
+pub fn wall_time() -> SystemTime {
+    host::with(|host| host.wall_time())
+}
+
+pub fn sleep_until(deadline: Instant) -> BoxFuture<'static, ()> {
+    host::with(|host| host.sleep_until(deadline))
+}
+
+pub fn sleep(time: Duration) -> BoxFuture<'static, ()> {
+    sleep_until(now() + time)
+}
+
+/// The deadline came first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Elapsed;
+
+pub async fn timeout_at<T>(deadline: Instant, work: impl Future<Output = T>) -> Result<T, Elapsed> {
+    tokio::select! {
+        biased;
+        done = work => Ok(done),
+        () = async { sleep_until(deadline).await } => Err(Elapsed),
+    }
+}
+
+pub async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, Elapsed> {
+    timeout_at(now() + limit, work).await
+}

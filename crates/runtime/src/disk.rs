@@ -1,0 +1,131 @@
+//! Files and directories, with POSIX's meagre promises.
+//!
+//! A write is durable only once [`File::sync`] has returned. A create, rename or removal is durable only once
+//! [`sync_dir`] has returned for the directory that changed.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+use crate::host;
+
+/// A disk call. Nothing happens until it is awaited.
+pub type Io<T> = BoxFuture<'static, io::Result<T>>;
+
+pub trait Disk {
+    fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>>;
+    fn create_dir_all(&self, path: &Path) -> Io<()>;
+    fn sync_dir(&self, path: &Path) -> Io<()>;
+    fn list(&self, dir: &Path) -> Io<Vec<Entry>>;
+    fn rename(&self, from: &Path, to: &Path) -> Io<()>;
+    fn remove(&self, file: &Path) -> Io<()>;
+    fn space(&self, path: &Path) -> Io<Space>;
+}
+
+pub trait File: Send + Sync {
+    /// Fewer than `length` bytes only at the end of the file.
+    fn read_at(&self, position: u64, length: usize) -> Io<Bytes>;
+
+    /// Writes all the pieces, one after another.
+    fn write_at(&self, position: u64, pieces: Vec<Bytes>) -> Io<()>;
+
+    /// `fdatasync`. After a failure the written bytes may still read back, yet never reach the disk.
+    fn sync(&self) -> Io<()>;
+
+    fn length(&self) -> Io<u64>;
+
+    fn set_length(&self, length: u64) -> Io<()>;
+
+    /// Drops the file's clean pages from memory, so that the next read shows what the disk really holds.
+    fn evict(&self) -> Io<()>;
+
+    /// Locks the file against other processes while it stays open. Fails with `WouldBlock` if one has it.
+    fn lock(&self) -> Io<()>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    Read,
+    /// Read and write a file that exists.
+    Update,
+    /// Read and write a file, which is created if it is missing and kept as it is otherwise.
+    Create,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub name: String,
+    pub length: u64,
+    pub is_dir: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+pub fn open(path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
+    host::with(|host| host.open(path, mode))
+}
+
+/// Creates a directory and those above it, durably.
+pub async fn create_dir_all(path: &Path) -> io::Result<()> {
+    host::with(|host| host.create_dir_all(path)).await?;
+    for above in path.ancestors().skip(1) {
+        match sync_dir(above).await {
+            // A directory that we may not read isn't one that we just made.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => break,
+            // Nor is one on a file system that can't sync.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => break,
+            other => other?,
+        }
+    }
+    Ok(())
+}
+
+pub fn sync_dir(path: &Path) -> Io<()> {
+    let path = if path.as_os_str().is_empty() { Path::new(".") } else { path };
+    host::with(|host| host.sync_dir(path))
+}
+
+/// A directory's entries, in order of name.
+pub fn list(dir: &Path) -> Io<Vec<Entry>> {
+    host::with(|host| host.list(dir))
+}
+
+pub fn rename(from: &Path, to: &Path) -> Io<()> {
+    host::with(|host| host.rename(from, to))
+}
+
+pub fn remove(file: &Path) -> Io<()> {
+    host::with(|host| host.remove(file))
+}
+
+/// The size of the file system that holds `path`, and how much of it we could still fill.
+pub fn space(path: &Path) -> Io<Space> {
+    host::with(|host| host.space(path))
+}
+
+/// A whole small file, or `None` if there is none.
+pub async fn read(path: &Path) -> io::Result<Option<Bytes>> {
+    let file = match open(path, Mode::Read).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        other => other?,
+    };
+    file.read_at(0, file.length().await? as usize).await.map(Some)
+}
+
+/// Replaces a whole small file, durably and in one step.
+pub async fn replace(path: &Path, contents: Bytes) -> io::Result<()> {
+    let draft_path = path.with_added_extension("draft");
+    let draft = open(&draft_path, Mode::Create).await?;
+    draft.set_length(0).await?;
+    draft.write_at(0, vec![contents]).await?;
+    draft.sync().await?;
+    rename(&draft_path, path).await?;
+    sync_dir(path.parent().unwrap_or(path)).await
+}

@@ -1,0 +1,71 @@
+//! The seam between Tallyfs and whatever it runs on.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+
+use crate::clock::Clock;
+use crate::disk::Disk;
+use crate::machine::Machine;
+use crate::net::Net;
+
+/// All that one process can do to the world, or learn from it.
+pub trait Host: Clock + Net + Disk {
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Like `spawn`, for a task that is allowed to block its thread.
+    fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>);
+
+    fn random(&self) -> u64;
+
+    fn probe(&self, name: &'static str);
+}
+
+thread_local! {
+    static ENTERED: RefCell<Option<Rc<dyn Host>>> = const { RefCell::new(None) };
+}
+
+pub(crate) fn with<T>(ask: impl FnOnce(&dyn Host) -> T) -> T {
+    match ENTERED.with_borrow(Clone::clone) {
+        Some(host) => ask(&*host),
+        None => ask(&Machine),
+    }
+}
+
+/// Makes `host` this thread's host, until the guard is dropped.
+pub fn enter(host: Rc<dyn Host>) -> Entered {
+    Entered { previous: ENTERED.replace(Some(host)) }
+}
+
+#[must_use]
+pub struct Entered {
+    previous: Option<Rc<dyn Host>>,
+}
+
+impl Drop for Entered {
+    fn drop(&mut self) {
+        ENTERED.set(self.previous.take());
+    }
+}
+
+/// Unpredictable on a real machine, even across a `fork`.
+pub fn random() -> u64 {
+    with(|host| host.random())
+}
+
+/// A number in `0..bound`, or 0 if that is empty.
+pub fn random_below(bound: u64) -> u64 {
+    ((u128::from(random()) * u128::from(bound)) >> 64) as u64
+}
+
+/// Three to five quarters of `mean`, so that nodes which start together drift apart.
+pub fn jitter(mean: Duration) -> Duration {
+    mean * 3 / 4 + Duration::from_nanos(random_below(mean.as_nanos() as u64 / 2))
+}
+
+/// Marks a rare branch, so that the simulator can show that it ran.
+pub fn probe(name: &'static str) {
+    with(|host| host.probe(name));
+}

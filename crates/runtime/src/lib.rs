@@ -1,0 +1,15 @@
+//! The only door to the outside: tasks, clock, randomness, network and disk.
+//!
+//! Every function here asks the thread's current [`Host`]. That is the real machine, under a tokio runtime,
+//! unless a simulator has [`enter`]ed a host of its own. Code above this crate can't tell which.
+
+mod clock;
+pub mod disk;
+mod host;
+mod machine;
+pub mod net;
+mod task;
+
+pub use clock::{Clock, Elapsed, Instant, now, sleep, sleep_until, timeout, timeout_at, wall_time};
+pub use host::{Entered, Host, enter, jitter, probe, random, random_below};
+pub use task::{Task, on_disk_thread, spawn};

@@ -1,0 +1,159 @@
+//! Real files.
+
+use std::cell::Cell;
+use std::fs;
+use std::io::{self, IoSlice};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use rustix::fs::Advice;
+use rustix::io::retry_on_intr;
+
+use super::Machine;
+use crate::disk::{Disk, Entry, File, Io, Mode, Space};
+
+thread_local! {
+    static MAY_BLOCK: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(super) fn block_on(task: BoxFuture<'static, ()>) {
+    MAY_BLOCK.set(true);
+    futures::executor::block_on(tokio::task::unconstrained(task));
+}
+
+/// Makes a blocking call: in place on a disk thread, and by way of one from anywhere else.
+fn blocking<T: Send + 'static>(call: impl FnOnce() -> io::Result<T> + Send + 'static) -> Io<T> {
+    Box::pin(async { if MAY_BLOCK.get() { call() } else { tokio::task::spawn_blocking(call).await? } })
+}
+
+fn at_path<T: Send + 'static>(
+    path: &Path,
+    call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> Io<T> {
+    let path = path.to_owned();
+    blocking(move || call(&path))
+}
+
+impl Disk for Machine {
+    fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
+        at_path(path, move |path| {
+            let mut options = fs::File::options();
+            options.read(true).write(mode != Mode::Read).create(mode == Mode::Create);
+            Ok(Arc::new(OpenFile(Arc::new(options.open(path)?))) as Arc<dyn File>)
+        })
+    }
+
+    fn create_dir_all(&self, path: &Path) -> Io<()> {
+        at_path(path, |path| fs::create_dir_all(path))
+    }
+
+    fn sync_dir(&self, path: &Path) -> Io<()> {
+        at_path(path, |path| fs::File::open(path)?.sync_all())
+    }
+
+    fn list(&self, dir: &Path) -> Io<Vec<Entry>> {
+        at_path(dir, |dir| {
+            let mut entries = Vec::new();
+            for entry in fs::read_dir(dir)? {
+                let entry = entry?;
+                let metadata = match entry.metadata() {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                    other => other?,
+                };
+                let name = entry.file_name().to_string_lossy().into_owned();
+                entries.push(Entry { name, length: metadata.len(), is_dir: metadata.is_dir() });
+            }
+            entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+            Ok(entries)
+        })
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> Io<()> {
+        let to = to.to_owned();
+        at_path(from, |from| fs::rename(from, to))
+    }
+
+    fn remove(&self, file: &Path) -> Io<()> {
+        at_path(file, |file| fs::remove_file(file))
+    }
+
+    fn space(&self, path: &Path) -> Io<Space> {
+        at_path(path, |path| {
+            let stats = rustix::fs::statvfs(path)?;
+            Ok(Space {
+                total_bytes: stats.f_blocks * stats.f_frsize,
+                free_bytes: stats.f_bavail * stats.f_frsize,
+            })
+        })
+    }
+}
+
+struct OpenFile(Arc<fs::File>);
+
+impl OpenFile {
+    fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
+    ) -> Io<T> {
+        let file = self.0.clone();
+        blocking(move || call(&file))
+    }
+}
+
+impl File for OpenFile {
+    fn read_at(&self, position: u64, length: usize) -> Io<Bytes> {
+        self.call(move |file| {
+            let mut bytes = Vec::with_capacity(length);
+            while bytes.len() < length {
+                let from = position + bytes.len() as u64;
+                if retry_on_intr(|| {
+                    rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), from)
+                })? == 0
+                {
+                    break;
+                }
+            }
+            bytes.truncate(length);
+            Ok(bytes.into())
+        })
+    }
+
+    fn write_at(&self, mut position: u64, pieces: Vec<Bytes>) -> Io<()> {
+        self.call(move |file| {
+            let mut slices: Vec<_> =
+                pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
+            let mut unwritten = &mut slices[..];
+            while !unwritten.is_empty() {
+                let written = retry_on_intr(|| rustix::io::pwritev(file, unwritten, position))?;
+                if written == 0 {
+                    return Err(io::ErrorKind::WriteZero.into());
+                }
+                position += written as u64;
+                IoSlice::advance_slices(&mut unwritten, written);
+            }
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> Io<()> {
+        self.call(|file| file.sync_data())
+    }
+
+    fn length(&self) -> Io<u64> {
+        self.call(|file| Ok(file.metadata()?.len()))
+    }
+
+    fn set_length(&self, length: u64) -> Io<()> {
+        self.call(move |file| file.set_len(length))
+    }
+
+    fn evict(&self) -> Io<()> {
+        self.call(|file| Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?))
+    }
+
+    fn lock(&self) -> Io<()> {
+        self.call(|file| Ok(file.try_lock()?))
+    }
+}

@@ -1,0 +1,48 @@
+//! The real host: Linux, under a tokio runtime.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod disk;
+mod net;
+
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use rand::TryRng;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{Clock, Host, Instant};
+
+pub(crate) struct Machine;
+
+impl Host for Machine {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>) {
+        tokio::task::spawn_blocking(move || disk::block_on(task));
+    }
+
+    fn random(&self) -> u64 {
+        // Asking the kernel each time leaves no state for a forked child to share with its parent (S8).
+        rand::rngs::SysRng.try_next_u64().expect("the kernel gives random bytes")
+    }
+
+    fn probe(&self, _name: &'static str) {}
+}
+
+impl Clock for Machine {
+    fn now(&self) -> Instant {
+        let time = clock_gettime(ClockId::Boottime);
+        Instant { since_boot: Duration::new(time.tv_sec as u64, time.tv_nsec as u32) }
+    }
+
+    fn wall_time(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(deadline - self.now()))
+    }
+}

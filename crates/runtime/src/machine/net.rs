@@ -1,0 +1,46 @@
+//! Real sockets.
+
+use std::io;
+
+use futures::future::BoxFuture;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+use super::Machine;
+use crate::net::{Listener, Net, Stream};
+
+/// Thousands of writers connect to a new primary in the same millisecond.
+const BACKLOG: u32 = 8192;
+
+impl Net for Machine {
+    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
+        let addr = addr.to_owned();
+        Box::pin(async move { split(TcpStream::connect(addr).await?) })
+    }
+
+    fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
+        let addr = addr.to_owned();
+        Box::pin(async move {
+            let addr = lookup_host(addr).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(addr)?;
+            Ok(Box::new(socket.listen(BACKLOG)?) as Box<dyn Listener>)
+        })
+    }
+}
+
+impl Listener for TcpListener {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>> {
+        Box::pin(async { split(TcpListener::accept(self).await?.0) })
+    }
+
+    fn addr(&self) -> String {
+        self.local_addr().expect("a listener is bound").to_string()
+    }
+}
+
+fn split(stream: TcpStream) -> io::Result<Stream> {
+    stream.set_nodelay(true)?;
+    let (reader, writer) = stream.into_split();
+    Ok(Stream { reader: Box::new(reader), writer: Box::new(writer) })
+}

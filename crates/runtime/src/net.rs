@@ -1,0 +1,37 @@
+//! Byte streams between processes.
+
+use std::io;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::host;
+
+pub trait Net {
+    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>>;
+    fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>>;
+}
+
+pub trait Listener: Send {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>>;
+
+    /// The `host:port` that is bound, with the real port if 0 was asked for.
+    fn addr(&self) -> String;
+}
+
+pub type ReadHalf = Box<dyn AsyncRead + Send + Unpin>;
+pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
+
+/// A TCP connection. It closes when its halves are dropped.
+pub struct Stream {
+    pub reader: ReadHalf,
+    pub writer: WriteHalf,
+}
+
+pub fn connect(addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
+    host::with(|host| host.connect(addr))
+}
+
+pub fn listen(addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
+    host::with(|host| host.listen(addr))
+}
