@@ -1,0 +1,119 @@
+//! Chunks: how they are named, measured and described.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES};
+use crate::{Addr, ChunkIndex, DiskId, LeaseId, Offset, Version};
+
+/// The most bytes that a chunk holds. Fixed for the life of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+pub struct ChunkSize(u32);
+
+impl TryFrom<u32> for ChunkSize {
+    type Error = &'static str;
+
+    fn try_from(bytes: u32) -> Result<Self, Self::Error> {
+        if (256..=1 << 30).contains(&bytes) {
+            Ok(Self(bytes))
+        } else {
+            Err("a chunk holds 256 bytes to 1 GiB")
+        }
+    }
+}
+
+impl ChunkSize {
+    pub const DEFAULT: Self = Self(64 << 20);
+
+    pub fn bytes(self) -> u32 {
+        self.0
+    }
+
+    /// The largest record that fits in a chunk along with a pad.
+    pub fn max_record_bytes(self) -> usize {
+        MAX_RECORD_BYTES.min(self.0 as usize - 2 * HEADER_BYTES)
+    }
+
+    /// An offset beyond any that a file can reach falls in the last chunk.
+    pub fn index_of(self, offset: Offset) -> ChunkIndex {
+        ChunkIndex((offset.0 / u64::from(self.0)).try_into().unwrap_or(u32::MAX))
+    }
+
+    pub fn position_of(self, offset: Offset) -> u32 {
+        (offset.0 % u64::from(self.0)) as u32
+    }
+
+    pub fn start_of(self, index: ChunkIndex) -> Offset {
+        Offset(u64::from(index.0) * u64::from(self.0))
+    }
+
+    /// Where a chunk that holds `summary` leaves off: after a pad, that is the start of the next.
+    pub fn end_of(self, index: ChunkIndex, summary: &Summary) -> Offset {
+        self.start_of(index) + u64::from(if summary.padded { self.0 } else { summary.length })
+    }
+}
+
+/// Names a chunk's bytes. It includes the lease, so it is never reused (S2), and so all replicas of one handle
+/// are prefixes of the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Handle {
+    pub lease: LeaseId,
+    pub index: ChunkIndex,
+}
+
+impl fmt::Display for Handle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.lease, self.index)
+    }
+}
+
+/// What a whole number of frames at the start of a chunk add up to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Summary {
+    pub length: u32,
+    /// Folded from each frame's checksum in turn, so it covers every byte without reading any twice.
+    pub checksum: u32,
+    pub records: u32,
+    /// The last frame is a pad, and nothing can follow.
+    pub padded: bool,
+}
+
+impl Summary {
+    pub fn add(&mut self, frame: &Header) {
+        assert!(!self.padded, "a frame follows a pad");
+        self.length += frame.frame_bytes() as u32;
+        self.checksum = (self.checksum.rotate_left(5) ^ frame.checksum).wrapping_mul(0x9E37_79B1);
+        match frame.kind {
+            Kind::Pad => self.padded = true,
+            Kind::Record | Kind::Resent { .. } => self.records += 1,
+        }
+    }
+
+    pub fn payload_bytes(&self) -> u64 {
+        let frames = u64::from(self.records) + u64::from(self.padded);
+        u64::from(self.length).saturating_sub(frames * HEADER_BYTES as u64)
+    }
+}
+
+/// A disk that holds a replica, and the server to ask for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub addr: Addr,
+    pub disk: DiskId,
+}
+
+/// A finished or sealed chunk, as the coordinator's table has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub handle: Handle,
+    /// A finished chunk keeps its lease's version. A sealed one has the seal's.
+    pub version: Version,
+    pub summary: Summary,
+    /// Those believed to be up come first.
+    pub holders: Vec<Holder>,
+    /// Its seal has yet to be confirmed by three holders, so records in it that were never acknowledged
+    /// could still drop out (S13).
+    pub provisional: bool,
+}

@@ -1,0 +1,167 @@
+//! Frames: what a chunk is made of, on the wire and on disk alike. `docs/chunk-format.md` has the layout.
+//!
+//! A writer builds a frame, the primary [stamps](Header::stamp) it with its place, and from there the same
+//! bytes travel to three disks and on to every reader.
+
+use bytes::{Buf, BufMut};
+
+use crate::{Handle, Offset, Sequence, Summary, WriterId};
+
+pub const HEADER_BYTES: usize = 36;
+pub const MAX_RECORD_BYTES: usize = 256 << 10;
+
+/// Far more than any writer sends, and low enough that counting on from it can't overflow.
+const MAX_SEQUENCE: u64 = u64::MAX / 2;
+
+/// CRC-32C.
+pub fn crc(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Record,
+    /// A record that was sent before. Any earlier copy is at or after `look_back_to` (S9).
+    Resent {
+        look_back_to: Offset,
+    },
+    /// Closes its chunk (S7).
+    Pad,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub kind: Kind,
+    pub payload_bytes: u32,
+    pub writer: WriterId,
+    pub sequence: Sequence,
+    /// Computed by the writer, and checked by everyone after it.
+    pub payload_checksum: u32,
+    /// Covers the fields above, the chunk's handle and the frame's position. Zero until stamped.
+    pub checksum: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFrame {
+    #[error("the bytes end in the middle of a frame")]
+    Incomplete,
+    #[error("a frame's header is damaged, or was written for another place")]
+    Header,
+    #[error("a record doesn't match its checksum")]
+    Payload,
+}
+
+impl Header {
+    pub const PAD: Self = Self {
+        kind: Kind::Pad,
+        payload_bytes: 0,
+        writer: WriterId(0),
+        sequence: Sequence(0),
+        payload_checksum: 0,
+        checksum: 0,
+    };
+
+    pub fn record(writer: WriterId, sequence: Sequence, payload: &[u8]) -> Self {
+        assert!((1..=MAX_RECORD_BYTES).contains(&payload.len()), "a record is checked before it is framed");
+        let payload_bytes = payload.len() as u32;
+        Self {
+            kind: Kind::Record,
+            payload_bytes,
+            writer,
+            sequence,
+            payload_checksum: crc(payload),
+            checksum: 0,
+        }
+    }
+
+    pub fn frame_bytes(&self) -> usize {
+        HEADER_BYTES + self.payload_bytes as usize
+    }
+
+    /// Binds the frame to its place, so that it verifies nowhere else.
+    #[must_use]
+    pub fn stamp(self, handle: Handle, position: u32) -> Self {
+        let mut covered = [0; HEADER_BYTES + 16];
+        covered[..HEADER_BYTES].copy_from_slice(&self.encode());
+        let mut place = &mut covered[HEADER_BYTES - 4..];
+        place.put_u64_le(handle.lease.file.0);
+        place.put_u32_le(handle.lease.version.0);
+        place.put_u32_le(handle.index.0);
+        place.put_u32_le(position);
+        Self { checksum: crc(&covered), ..self }
+    }
+
+    pub fn encode(&self) -> [u8; HEADER_BYTES] {
+        let (kind, look_back_to) = match self.kind {
+            Kind::Record => (1, 0),
+            Kind::Resent { look_back_to } => (2, look_back_to.0),
+            Kind::Pad => (3, 0),
+        };
+        let mut bytes = [0; HEADER_BYTES];
+        let mut out = &mut bytes[..];
+        out.put_u32_le(self.payload_bytes << 8 | kind);
+        out.put_u64_le(self.writer.0);
+        out.put_u64_le(self.sequence.0);
+        out.put_u64_le(look_back_to);
+        out.put_u32_le(self.payload_checksum);
+        out.put_u32_le(self.checksum);
+        bytes
+    }
+
+    /// Reads the fields, and checks only that they make sense.
+    pub fn decode(bytes: &[u8]) -> Result<Self, BadFrame> {
+        let mut bytes = bytes.get(..HEADER_BYTES).ok_or(BadFrame::Incomplete)?;
+        let word = bytes.get_u32_le();
+        let (writer, sequence, look_back_to) = (bytes.get_u64_le(), bytes.get_u64_le(), bytes.get_u64_le());
+        let kind = match (word & 0xff, word as usize >> 8, sequence, look_back_to) {
+            (1, 1..=MAX_RECORD_BYTES, ..=MAX_SEQUENCE, 0) => Kind::Record,
+            (2, 1..=MAX_RECORD_BYTES, ..=MAX_SEQUENCE, _) => {
+                Kind::Resent { look_back_to: Offset(look_back_to) }
+            }
+            (3, 0, 0, 0) => Kind::Pad,
+            _ => return Err(BadFrame::Header),
+        };
+        Ok(Self {
+            kind,
+            payload_bytes: word >> 8,
+            writer: WriterId(writer),
+            sequence: Sequence(sequence),
+            payload_checksum: bytes.get_u32_le(),
+            checksum: bytes.get_u32_le(),
+        })
+    }
+
+    /// Reads a header that must have been stamped for this place. Its length can then be trusted.
+    pub fn decode_at(bytes: &[u8], handle: Handle, position: u32) -> Result<Self, BadFrame> {
+        let header = Self::decode(bytes)?;
+        if header.stamp(handle, position) == header { Ok(header) } else { Err(BadFrame::Header) }
+    }
+
+    /// Checks the payload of `frame`, which starts with this header.
+    pub fn verify_payload(&self, frame: &[u8]) -> Result<(), BadFrame> {
+        let payload = frame.get(HEADER_BYTES..self.frame_bytes()).ok_or(BadFrame::Incomplete)?;
+        if crc(payload) == self.payload_checksum { Ok(()) } else { Err(BadFrame::Payload) }
+    }
+}
+
+/// Checks the whole frame at the start of `bytes`, which were read from `position` in the chunk `handle`.
+pub fn verify(bytes: &[u8], handle: Handle, position: u32) -> Result<Header, BadFrame> {
+    let header = Header::decode_at(bytes, handle, position)?;
+    header.verify_payload(bytes)?;
+    Ok(header)
+}
+
+/// Checks `bytes`, which continue the chunk where `summary` leaves off, and adds each good frame to it.
+///
+/// On an error, `summary` describes everything before the frame at fault.
+pub fn verify_all(mut bytes: &[u8], handle: Handle, summary: &mut Summary) -> Result<(), BadFrame> {
+    while !bytes.is_empty() {
+        if summary.padded {
+            return Err(BadFrame::Header);
+        }
+        let header = verify(bytes, handle, summary.length)?;
+        summary.add(&header);
+        bytes = &bytes[header.frame_bytes()..];
+    }
+    Ok(())
+}

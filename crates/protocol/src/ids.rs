@@ -1,0 +1,140 @@
+//! Names and numbers, each its own type so that none is taken for another.
+
+use std::fmt;
+use std::ops::{Add, Deref};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// A number that counts up, and prints in decimal.
+macro_rules! counter {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $int);
+
+        impl Add<$int> for $name {
+            type Output = Self;
+
+            fn add(self, count: $int) -> Self {
+                Self(self.0 + count)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+/// A number that is drawn at random, and prints in hexadecimal.
+macro_rules! random_id {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{:016x}", self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}({self})", stringify!($name))
+            }
+        }
+    };
+}
+
+counter! {
+    /// A file, whatever it is called. Never reused (S3).
+    FileId(u64)
+}
+counter! {
+    /// A file's counter, raised by every lease and every seal. No lease has version 0.
+    Version(u32)
+}
+counter! {
+    /// A chunk's place in its file. A file's indices rise, but may skip (S12).
+    ChunkIndex(u32)
+}
+counter! {
+    /// Chunk index × chunk size + position in the chunk.
+    Offset(u64)
+}
+counter! {
+    /// A record's place among its writer's, from 0. Never reused (S8).
+    Sequence(u64)
+}
+counter! {
+    /// A position in the coordinator's log.
+    LogIndex(u64)
+}
+
+random_id! {
+    /// Drawn by `init`.
+    ClusterId
+}
+random_id! {
+    /// Drawn when a disk is formatted.
+    DiskId
+}
+random_id! {
+    /// Drawn when a server process starts.
+    Incarnation
+}
+random_id! {
+    /// One file's appender in one process (S8).
+    WriterId
+}
+random_id! {
+    /// Drawn when a coordinator becomes leader.
+    Reign
+}
+random_id! {
+    /// Drawn for each change to the namespace, so that a retry gets the first try's answer.
+    Nonce
+}
+
+/// A committed point in the coordinator's history.
+///
+/// A coordinator restored from a backup would come to use the same index again, but not in the same reign (S19).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Decision {
+    pub index: LogIndex,
+    pub reign: Reign,
+}
+
+/// Where a node listens, as `host:port`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Addr(Arc<str>);
+
+impl<T: Into<Arc<str>>> From<T> for Addr {
+    fn from(text: T) -> Self {
+        Self(text.into())
+    }
+}
+
+impl Deref for Addr {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for Addr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Debug for Addr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self)
+    }
+}

@@ -1,0 +1,62 @@
+//! Leases: who may write which chunks of a file.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, ChunkIndex, DiskId, FileId, Handle, Holder, Incarnation, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LeaseId {
+    pub file: FileId,
+    pub version: Version,
+}
+
+impl LeaseId {
+    pub fn handle(self, index: ChunkIndex) -> Handle {
+        Handle { lease: self, index }
+    }
+}
+
+impl fmt::Display for LeaseId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.file, self.version)
+    }
+}
+
+/// One of a lease's three places: a disk, as run by one particular process (S1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub addr: Addr,
+    pub disk: DiskId,
+    pub incarnation: Incarnation,
+}
+
+impl Seat {
+    pub fn holder(&self) -> Holder {
+        Holder { addr: self.addr.clone(), disk: self.disk }
+    }
+}
+
+/// A grant to one primary and two secondaries to write consecutive chunks of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub id: LeaseId,
+    /// The primary, then the secondaries.
+    pub seats: [Seat; 3],
+    pub first: ChunkIndex,
+    /// The first chunk that isn't in the coordinator's table yet. Those before it are finished.
+    pub unrecorded: ChunkIndex,
+    /// The first chunk that the lease doesn't cover.
+    pub limit: ChunkIndex,
+}
+
+impl Lease {
+    pub fn primary(&self) -> &Seat {
+        &self.seats[0]
+    }
+
+    pub fn secondaries(&self) -> [&Seat; 2] {
+        [&self.seats[1], &self.seats[2]]
+    }
+}

@@ -1,0 +1,22 @@
+//! The words that every part of Tallyfs shares: ids, frames and messages. No IO.
+//!
+//! The rules cited throughout as S1, S2 and so on are in `docs/protocol.md`.
+
+mod chunk;
+pub mod frame;
+mod ids;
+mod lease;
+pub mod messages;
+mod path;
+mod refusal;
+pub mod wire;
+
+pub use chunk::{Chunk, ChunkSize, Handle, Holder, Summary};
+pub use ids::{
+    Addr, ChunkIndex, ClusterId, Decision, DiskId, FileId, Incarnation, LogIndex, Nonce, Offset, Reign,
+    Sequence, Version, WriterId,
+};
+pub use lease::{Lease, LeaseId, Seat};
+pub use path::{BadPath, FilePath};
+pub use refusal::Refusal;
+pub use wire::Request;

@@ -1,0 +1,95 @@
+//! Client to chunkserver: appending and reading.
+
+use serde::{Deserialize, Serialize};
+
+use super::LONG_POLL;
+use crate::{DiskId, Handle, Incarnation, LeaseId, Offset, Request, Sequence, Version, WriterId};
+
+requests! {
+    300: Append => Appended;
+    302: Tail => CommitMark, held LONG_POLL;
+    303: Ping => Incarnation;
+    304: ReportDamage => ();
+}
+
+/// The most that an [`Append`] may carry.
+pub const MAX_APPEND_BYTES: usize = 1 << 20;
+
+/// The most records that a writer may have sent and not yet heard about.
+pub const MAX_OUTSTANDING_RECORDS: u64 = 1 << 14;
+
+/// The most that a [`Read`] may ask for.
+pub const MAX_READ_BYTES: u32 = 4 << 20;
+
+/// Appends one writer's records, at the primary. The payload is their frames, unstamped, with consecutive
+/// sequence numbers. With no payload, it only asks for the commit mark.
+///
+/// Requests on one connection are taken in order, and each is taken whole or not at all. After `NoLease` or
+/// `InDoubt`, find the next lease. After `OutOfOrder`, `Corrupt` or a lost connection, resend from the oldest
+/// outstanding record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    pub lease: LeaseId,
+    pub writer: WriterId,
+    /// The writer has its answer for everything before this, or has given up on it (S8).
+    pub oldest_outstanding: Sequence,
+}
+
+/// Every record of the request is synced on three disks (S5).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appended {
+    pub offsets: Vec<Offset>,
+    /// A frame boundary. Whatever is first sent from now on will land at or after it (S9).
+    pub commit: Offset,
+}
+
+/// Reads part of a replica that is at exactly `version` (S14). The reply's payload is the raw bytes, for the
+/// reader to verify. They stop short only where the replica does.
+///
+/// An open lease's chunks are at the lease's version. They are read no further than a [`CommitMark`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub version: Version,
+    pub position: u32,
+    pub length: u32,
+}
+
+impl Request for Read {
+    type Reply = ();
+    const METHOD: u16 = 301;
+
+    fn reply_bytes(&self) -> usize {
+        self.length as usize
+    }
+}
+
+/// Asks a primary how far its lease's data goes. It answers only once it has shown, after this request
+/// arrived, that it is still the primary (S15). Otherwise it says `NoLease`.
+///
+/// The reply's payload is up to `max_bytes` from `from` on, within one chunk and below the mark. The primary
+/// may send fewer, or none, and may stop in the middle of a frame.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    pub lease: LeaseId,
+    pub from: Offset,
+    pub max_bytes: u32,
+    /// If there is nothing past `from`, hold the request until there is.
+    pub wait: bool,
+}
+
+/// The offset up to which all three replicas have synced. After a pad, it is the start of the next chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitMark(pub Offset);
+
+/// Asks who is there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ping;
+
+/// A replica's bytes didn't verify. The server checks for itself, and tells the coordinator if it agrees.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportDamage {
+    pub disk: DiskId,
+    pub handle: Handle,
+}

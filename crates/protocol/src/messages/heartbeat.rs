@@ -1,0 +1,142 @@
+//! Chunkserver to coordinator.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Addr, ChunkIndex, ChunkSize, ClusterId, Decision, DiskId, Handle, Incarnation, Lease, LeaseId, Offset,
+    Summary,
+};
+
+requests! {
+    500: Register => Registered;
+    501: Heartbeat => View;
+    502: Suspect => ();
+    503: Release => ();
+}
+
+/// A server process introduces itself: at start, and whenever it is told `NotRegistered`.
+///
+/// Leases that name an earlier incarnation end. A disk that this address had before, and that isn't listed,
+/// counts as replaced if a new one is (S10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register {
+    pub addr: Addr,
+    pub rack: String,
+    pub incarnation: Incarnation,
+    pub disks: Vec<DiskId>,
+    /// The newest that these disks have acted on (S19).
+    pub decision: Option<Decision>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registered {
+    pub cluster: ClusterId,
+    pub chunk_size: ChunkSize,
+}
+
+/// Sent about once a second, and at once after a `Nudge`. It repeats whatever no [`View`] has reflected yet,
+/// so the leader answers without waiting for any of it to commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub incarnation: Incarnation,
+    /// The newest that the server has acted on (S19).
+    pub decision: Option<Decision>,
+    pub disks: Vec<DiskReport>,
+    /// One for each lease that this server is the primary of.
+    pub progress: Vec<Progress>,
+    /// The server is about to stop. It wants no new leases, and to have those it is part of handed over.
+    pub leaving: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub disk: DiskId,
+    pub health: DiskHealth,
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+    pub append_bytes_per_second: u64,
+    /// How long the slower appends have lately taken to sync here. Zero if there were none.
+    pub append_latency: Duration,
+    /// Replicas that failed verification, for as long as they are on the disk.
+    pub damaged: Vec<Handle>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskHealth {
+    Healthy,
+    /// It can be read and deleted from, but not written.
+    Full,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub lease: LeaseId,
+    pub commit: Offset,
+    /// Consecutive chunks from `first` on, up to the commit mark. All are finished but perhaps the last,
+    /// which is finished if it is padded.
+    pub first: ChunkIndex,
+    pub chunks: Vec<Summary>,
+}
+
+/// All the unsealed leases that name this incarnation, as of a decision that the leader confirmed with its
+/// quorum after the heartbeat arrived (S3).
+///
+/// This is the only way that a server learns of a lease, and the only thing that lets it forget one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub decision: Decision,
+    pub assignments: Vec<Assignment>,
+    /// How long each lease that isn't `Ending` lasts, counted from when the heartbeat was *sent*.
+    pub lease_time: Duration,
+    /// When to send the next heartbeat.
+    pub interval: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub lease: Lease,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    Active,
+    /// The primary is asked to finish up, and [`Release`] the lease.
+    HandOver,
+    /// The lease is over, and each replica fences itself. It must remember its report until the seal (S10).
+    Ending,
+}
+
+/// A replica asks for a lease to be ended. One that is already ending or sealed is no error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspect {
+    pub lease: LeaseId,
+    pub accuser: Incarnation,
+    /// May be the accuser itself.
+    pub accused: Incarnation,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Its connection was reset or refused, or another process answers at its address.
+    Gone,
+    Silent,
+    /// It answers, but syncs far more slowly than the others.
+    Slow,
+    DiskFailed,
+    /// It turned a batch down.
+    Refused,
+}
+
+/// A graceful hand-over. The primary has stopped for good, reads included, and all that it took is below the
+/// commit mark and padded. So every chunk is finished, and the seal needs no fence and no witnesses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub progress: Progress,
+    /// No appends were coming, so the file needs no new lease yet.
+    pub idle: bool,
+}

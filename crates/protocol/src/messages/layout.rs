@@ -1,0 +1,75 @@
+//! Client to coordinator: where a file's chunks are, and who is writing it.
+//!
+//! Every answer reflects all that was committed before the request arrived.
+
+use serde::{Deserialize, Serialize};
+
+use super::LONG_POLL;
+use crate::{Chunk, ChunkIndex, FileId, Lease, LeaseId, Offset, Version};
+
+requests! {
+    200: AwaitLease => Option<Lease>, held LONG_POLL;
+    201: Locate => Layout;
+    202: Watch => Version, held LONG_POLL;
+    203: CannotReach => ();
+}
+
+/// Asks whom to append to, and has a lease granted if the file has none.
+///
+/// Answers as soon as there is a lease newer than `past`. When the hold ends, it answers with the lease that
+/// still stands, or with `None` in the middle of a failover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitLease {
+    pub file: FileId,
+    pub past: Version,
+}
+
+/// Lists a file's chunks with index `from` or more, as many as `limit` and the coordinator allow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locate {
+    pub file: FileId,
+    pub from: ChunkIndex,
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub version: Version,
+    /// Everything before this has been trimmed.
+    pub start: Offset,
+    /// In order. An index that is skipped holds nothing, and never will.
+    pub chunks: Vec<Chunk>,
+    pub beyond: Beyond,
+}
+
+/// What comes after the chunks of a [`Layout`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Beyond {
+    /// More chunks: ask again.
+    More,
+    /// Nothing, for now. Whatever is appended later will be in chunk `next` or after it.
+    End { next: ChunkIndex },
+    /// A lease's chunks, from its `unrecorded` on. Only its primary knows how far they go (S15).
+    Open(Lease),
+    /// A lease that has ended, but whose end isn't known yet (S10). This is never the end of the file.
+    Unsealed {
+        lease: LeaseId,
+        /// What restarted witnesses have verified, once the seal is overdue. Provisional, at the lease's
+        /// version, and each replica may be longer than its summary.
+        verified: Vec<Chunk>,
+    },
+}
+
+/// Answers with the file's version, as soon as that is newer than `past` or the hold ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watch {
+    pub file: FileId,
+    pub past: Version,
+}
+
+/// A client gets no answer from this lease's primary. The coordinator moves the lease, but not so often that
+/// one client with a bad network could starve the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CannotReach {
+    pub lease: LeaseId,
+}

@@ -1,0 +1,31 @@
+//! Every request and reply, grouped by who says it to whom.
+//!
+//! | Module | From | To | Methods |
+//! |---|---|---|---|
+//! | [`namespace`] | client | coordinator | 100… |
+//! | [`layout`] | client | coordinator | 200… |
+//! | [`data`] | client | chunkserver | 300… |
+//! | [`replication`] | chunkserver | chunkserver | 400… |
+//! | [`heartbeat`] | chunkserver | coordinator | 500… |
+//! | [`orders`] | coordinator | chunkserver | 600… |
+
+/// Gives each request its method number and its reply, and a long poll its hold.
+macro_rules! requests {
+    ($($method:literal: $request:ty => $reply:ty $(, held $hold:expr)?;)*) => {$(
+        impl $crate::Request for $request {
+            type Reply = $reply;
+            const METHOD: u16 = $method;
+            $(const HOLD: std::time::Duration = $hold;)?
+        }
+    )*};
+}
+
+pub mod data;
+pub mod heartbeat;
+pub mod layout;
+pub mod namespace;
+pub mod orders;
+pub mod replication;
+
+/// How long a long poll waits for news before it answers that there is none.
+pub const LONG_POLL: std::time::Duration = std::time::Duration::from_secs(1);

@@ -1,0 +1,97 @@
+//! Client to coordinator: files and directories by name.
+
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkSize, FileId, FilePath, Nonce, Offset};
+
+requests! {
+    100: Open => Opened;
+    101: Stat => Entry;
+    102: List => Page;
+    103: MakeDirectory => ();
+    104: Rename => ();
+    105: Remove => ();
+}
+
+/// Finds a file's id, which is all that appenders and readers use from then on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    pub path: FilePath,
+    /// Create the file, and the directories above it, if they are missing.
+    pub create: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    pub file: FileId,
+    pub chunk_size: ChunkSize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stat {
+    pub path: FilePath,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    pub created: SystemTime,
+    /// `None` for a directory.
+    pub file: Option<FileFacts>,
+}
+
+/// The counts include duplicates, and an open lease's data only as far as its last heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileFacts {
+    pub id: FileId,
+    /// Everything before this has been trimmed.
+    pub start: Offset,
+    pub end: Offset,
+    pub chunks: u64,
+    pub records: u64,
+    pub payload_bytes: u64,
+    /// It has a lease.
+    pub open: bool,
+}
+
+/// A directory's entries in order of name, a page at a time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct List {
+    pub path: FilePath,
+    pub after: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub entries: Vec<Entry>,
+    pub more: bool,
+}
+
+/// Makes a directory and those above it. It is no error if it is already there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MakeDirectory {
+    pub path: FilePath,
+}
+
+/// Moves a file or directory in one step. Appenders and readers follow a file to its new name.
+///
+/// A file already at `to` is replaced if `replace` allows, just as if it had been removed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rename {
+    pub nonce: Nonce,
+    pub from: FilePath,
+    pub to: FilePath,
+    pub replace: bool,
+}
+
+/// Succeeds only once the lease of every file removed is sealed or has run out (S3). While that is
+/// outstanding the answer is `InDoubt`, and the caller asks again with the same nonce.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remove {
+    pub nonce: Nonce,
+    pub path: FilePath,
+    /// Remove a directory even if it isn't empty.
+    pub recursive: bool,
+}

@@ -1,0 +1,54 @@
+//! Every way in which a node says no.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, FilePath, Offset};
+
+/// Unless it is [`InDoubt`](Self::InDoubt), a refusal means that this send of the request changed nothing.
+///
+/// Variants travel by position, so new ones go at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the request was cut short, and may or may not have taken effect")]
+    InDoubt,
+    #[error("{0}")]
+    Invalid(String),
+    /// Something that passes with time, such as too few healthy servers.
+    #[error("{0}")]
+    Unavailable(String),
+
+    #[error("the coordinators have no leader; check that most of them are running, and that `init` was run")]
+    NotLeader { leader: Option<Addr>, members: Vec<Addr> },
+    #[error("the coordinator doesn't know this server process")]
+    NotRegistered,
+
+    #[error("{0}: no such file or directory")]
+    NotFound(FilePath),
+    #[error("{0} already exists")]
+    Exists(FilePath),
+    #[error("{0} is not a directory")]
+    NotADirectory(FilePath),
+    #[error("{0} is a directory")]
+    IsADirectory(FilePath),
+    #[error("{0} is not empty")]
+    NotEmpty(FilePath),
+    #[error("the file has been removed or replaced")]
+    Removed,
+    #[error("that part of the file has been trimmed; it now starts at offset {start}")]
+    Trimmed { start: Offset },
+    #[error("the cluster is out of space; remove or trim files, or add servers")]
+    Full,
+
+    #[error("this server doesn't hold that lease, or no longer")]
+    NoLease,
+    #[error("an earlier record or batch hasn't arrived")]
+    OutOfOrder,
+    #[error("the bytes were damaged on the way")]
+    Corrupt,
+    #[error("this server has no such disk")]
+    NoDisk,
+    #[error("this server has no replica of that chunk at that version")]
+    NoReplica,
+    #[error("the server's disk failed: {0}")]
+    DiskFailed(String),
+}

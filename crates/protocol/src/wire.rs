@@ -1,0 +1,132 @@
+//! How requests and replies travel over a connection. `docs/wire-format.md` has the layout.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::ClusterId;
+use crate::frame::crc;
+
+pub const WIRE_VERSION: u16 = 1;
+pub const MAGIC: [u8; 4] = *b"TLFS";
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
+
+/// A message that asks for something. It is answered with a `Result<Self::Reply, Refusal>`.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Names the request on the wire. Once released, a number keeps its meaning and its layout for good.
+    const METHOD: u16;
+
+    /// How long the receiver may hold the request on purpose, waiting for something to happen.
+    const HOLD: Duration = Duration::ZERO;
+
+    /// The payload that the reply is expected to bring, so that the receiver can bound what it has to buffer.
+    fn reply_bytes(&self) -> usize {
+        0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadWire {
+    #[error("the other end doesn't speak the Tallyfs protocol")]
+    NotTallyfs,
+    #[error(
+        "the other end speaks wire version {0}, and this program speaks {WIRE_VERSION}; upgrade the older"
+    )]
+    Version(u16),
+    #[error("a message is longer than the protocol allows")]
+    TooLong,
+    #[error("a message doesn't match its checksum")]
+    Checksum,
+    #[error("a message is malformed")]
+    Malformed,
+}
+
+/// The first thing that each end of a connection says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    /// `None` from a client or a new node that has yet to learn it.
+    pub cluster: Option<ClusterId>,
+}
+
+impl Hello {
+    pub const BYTES: usize = 15;
+
+    pub fn encode(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        let mut out = &mut bytes[..];
+        out.put_slice(&MAGIC);
+        out.put_u16_le(WIRE_VERSION);
+        out.put_u8(self.cluster.is_some().into());
+        out.put_u64_le(self.cluster.map_or(0, |cluster| cluster.0));
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8; Self::BYTES]) -> Result<Self, BadWire> {
+        let mut bytes = bytes.strip_prefix(&MAGIC).ok_or(BadWire::NotTallyfs)?;
+        match (bytes.get_u16_le(), bytes.get_u8(), bytes.get_u64_le()) {
+            (WIRE_VERSION, 0, 0) => Ok(Self { cluster: None }),
+            (WIRE_VERSION, 1, cluster) => Ok(Self { cluster: Some(ClusterId(cluster)) }),
+            (WIRE_VERSION, ..) => Err(BadWire::Malformed),
+            (version, ..) => Err(BadWire::Version(version)),
+        }
+    }
+}
+
+/// Goes before each message. After the message comes its payload, which is frames with checksums of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    pub message_bytes: usize,
+    pub payload_bytes: usize,
+    /// Chosen by the caller, and repeated in the reply.
+    pub call: u64,
+    pub method: u16,
+}
+
+impl Envelope {
+    pub const BYTES: usize = 22;
+
+    /// Appends an envelope and `message` to `out`.
+    pub fn write(out: &mut BytesMut, call: u64, method: u16, message: &impl Serialize, payload_bytes: usize) {
+        let start = out.len();
+        out.put_bytes(0, Self::BYTES);
+        postcard::to_io(message, out.writer()).expect("every message can be encoded");
+        let written = &mut out[start..];
+        let message_bytes = written.len() - Self::BYTES;
+        let mut fields = &mut written[4..];
+        fields.put_u32_le(message_bytes as u32);
+        fields.put_u32_le(payload_bytes as u32);
+        fields.put_u64_le(call);
+        fields.put_u16_le(method);
+        let checksum = crc(&written[4..]);
+        written[..4].copy_from_slice(&checksum.to_le_bytes());
+    }
+
+    pub fn decode(bytes: &[u8; Self::BYTES]) -> Result<Self, BadWire> {
+        let mut fields = &bytes[4..];
+        let (message_bytes, payload_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+        if message_bytes > MAX_MESSAGE_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {
+            return Err(BadWire::TooLong);
+        }
+        Ok(Self { message_bytes, payload_bytes, call: fields.get_u64_le(), method: fields.get_u16_le() })
+    }
+
+    /// Checks an envelope together with the message after it.
+    pub fn verify(bytes: &[u8]) -> Result<(), BadWire> {
+        match bytes.split_first_chunk() {
+            Some((checksum, covered)) if u32::from_le_bytes(*checksum) == crc(covered) => Ok(()),
+            _ => Err(BadWire::Checksum),
+        }
+    }
+}
+
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BadWire> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((message, [])) => Ok(message),
+        _ => Err(BadWire::Malformed),
+    }
+}
