@@ -1,0 +1,203 @@
+//! The caller's end of a connection.
+
+use std::convert::Infallible;
+use std::io;
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use protocol::wire::decode_message;
+use protocol::{Addr, Refusal, Request};
+use runtime::Task;
+use rustc_hash::FxHashMap;
+use tokio::sync::{SetOnce, oneshot};
+
+use crate::handshake::HANDSHAKE_TIME;
+use crate::inbox::Inbox;
+use crate::outbox::Outbox;
+use crate::{CallError, Identity};
+
+/// One TCP connection, which is never reopened: what arrives is a prefix of what was sent, in that order.
+///
+/// It can be used at once, while it is still being opened. It closes when the last clone is dropped.
+#[derive(Clone)]
+pub struct Connection {
+    shared: Arc<Shared>,
+    _driver: Arc<Task>,
+}
+
+struct Shared {
+    addr: Addr,
+    outbox: Outbox,
+    calls: Mutex<Calls>,
+    /// Set under the lock of `calls`, so that no call starts to wait after the others were failed.
+    closed: SetOnce<CallError>,
+}
+
+#[derive(Default)]
+struct Calls {
+    /// Requests may have left this process.
+    established: bool,
+    sent: u64,
+    answered: u64,
+    waiting: FxHashMap<u64, oneshot::Sender<(Bytes, Bytes)>>,
+}
+
+impl Connection {
+    pub fn open(addr: Addr, identity: Identity) -> Self {
+        let shared = Arc::new(Shared {
+            addr,
+            outbox: Outbox::default(),
+            calls: Mutex::default(),
+            closed: SetOnce::new(),
+        });
+        let driven = shared.clone();
+        let driver = Task::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = driven.closed.wait() => {}
+                Err(error) = driven.drive(identity) => driven.close(&error.to_string()),
+            }
+        });
+        Self { shared, _driver: Arc::new(driver) }
+    }
+
+    pub fn addr(&self) -> &Addr {
+        &self.shared.addr
+    }
+
+    /// Queues a request now, behind those sent before it.
+    ///
+    /// The reply has no deadline. This is for a stream of requests, whose owner watches its progress.
+    pub fn send<R: Request>(&self, request: &R, payload: &[Bytes]) -> Pending<R> {
+        let (answer, reply) = oneshot::channel();
+        let mut calls = self.shared.calls.lock();
+        if !self.is_closed() {
+            calls.sent += 1;
+            let call = calls.sent;
+            calls.waiting.insert(call, answer);
+            drop(calls);
+            self.shared.outbox.push(call, R::METHOD, request, payload, None);
+        }
+        Pending { reply, connection: self.clone(), request: PhantomData }
+    }
+
+    /// A call with payloads both ways, which may take `limit` beyond the request's hold.
+    ///
+    /// If nothing at all is heard in that time, the connection is closed: after a partition, a new one works
+    /// long before TCP's back-off would revive the old.
+    pub async fn transfer<R: Request>(
+        &self,
+        request: &R,
+        payload: &[Bytes],
+        limit: Duration,
+    ) -> Result<(R::Reply, Bytes), CallError> {
+        let answered_before = self.shared.calls.lock().answered;
+        let outcome = runtime::timeout(R::HOLD + limit, self.send(request, payload)).await;
+        outcome.unwrap_or_else(|_| {
+            if self.shared.calls.lock().answered == answered_before {
+                self.close("timed out");
+            }
+            let lost = || CallError::Lost { addr: self.addr().clone(), reason: "timed out".to_owned() };
+            Err(self.shared.closed.get().cloned().unwrap_or_else(lost))
+        })
+    }
+
+    pub async fn call<R: Request>(&self, request: &R, limit: Duration) -> Result<R::Reply, CallError> {
+        Ok(self.transfer(request, &[], limit).await?.0)
+    }
+
+    /// Fails every call that is waiting, and any made later.
+    pub fn close(&self, reason: &str) {
+        self.shared.close(reason);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.shared.closed.initialized()
+    }
+
+    /// Waits for the connection to break, or to fail to open.
+    pub async fn closed(&self) -> CallError {
+        self.shared.closed.wait().await.clone()
+    }
+}
+
+impl Shared {
+    async fn drive(&self, identity: Identity) -> io::Result<Infallible> {
+        let opening = runtime::timeout(HANDSHAKE_TIME, async {
+            let mut stream = runtime::net::connect(&self.addr).await?;
+            identity.greet(&mut stream).await.map(|()| stream)
+        });
+        let stream = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;
+        self.calls.lock().established = true;
+        if self.closed.initialized() {
+            // Callers have been told that their requests never left.
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        tokio::select! {
+            biased;
+            error = self.outbox.drain_into(stream.writer) => Err(error),
+            broken = self.receive(Inbox::new(stream.reader)) => broken,
+        }
+    }
+
+    async fn receive(&self, mut inbox: Inbox) -> io::Result<Infallible> {
+        loop {
+            let (envelope, message) = inbox.next().await?;
+            let payload = inbox.take(envelope.payload_bytes).await?;
+            let mut calls = self.calls.lock();
+            calls.answered += 1;
+            let caller = calls.waiting.remove(&envelope.call);
+            drop(calls);
+            if let Some(caller) = caller {
+                let _ = caller.send((message.freeze(), payload.freeze()));
+            }
+        }
+    }
+
+    fn close(&self, reason: &str) {
+        let (addr, reason) = (self.addr.clone(), reason.to_owned());
+        let mut calls = self.calls.lock();
+        let error = if calls.established {
+            CallError::Lost { addr, reason }
+        } else {
+            CallError::Unreachable { addr, reason }
+        };
+        let _ = self.closed.set(error);
+        calls.waiting.clear();
+    }
+}
+
+/// A reply on its way, with its payload.
+#[must_use]
+pub struct Pending<R> {
+    reply: oneshot::Receiver<(Bytes, Bytes)>,
+    connection: Connection,
+    request: PhantomData<fn() -> R>,
+}
+
+impl<R: Request> Future for Pending<R> {
+    type Output = Result<(R::Reply, Bytes), CallError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let Ok((message, payload)) = ready!(Pin::new(&mut self.reply).poll(context)) else {
+            return Poll::Ready(Err(self
+                .connection
+                .shared
+                .closed
+                .get()
+                .expect("only closing drops a call")
+                .clone()));
+        };
+        Poll::Ready(match decode_message::<Result<R::Reply, Refusal>>(&message) {
+            Ok(reply) => Ok((reply?, payload)),
+            Err(error) => {
+                Err(CallError::Lost { addr: self.connection.addr().clone(), reason: error.to_string() })
+            }
+        })
+    }
+}

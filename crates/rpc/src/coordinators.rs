@@ -1,0 +1,107 @@
+//! Finding the coordinators' leader, and following it as it moves.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::{Addr, Refusal, Request};
+
+use crate::{CallError, Identity, Pool};
+
+/// How long a first try may take. Each one that runs out gives the next longer, in case the leader is just slow.
+const FIRST_TRY_TIME: Duration = Duration::from_secs(1);
+const SHORTEST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(150);
+
+pub struct Coordinators {
+    pool: Pool,
+    members: Mutex<Members>,
+}
+
+struct Members {
+    known: Vec<Addr>,
+    likely_leader: usize,
+}
+
+impl Members {
+    fn learn(&mut self, addr: &Addr) -> usize {
+        self.known.iter().position(|known| known == addr).unwrap_or_else(|| {
+            self.known.push(addr.clone());
+            self.known.len() - 1
+        })
+    }
+
+    /// Moves on from a member that didn't lead, unless another call already has.
+    fn move_on(&mut self, from: &Addr, hint: Option<&Addr>) {
+        if self.known[self.likely_leader] == *from {
+            let next = (self.likely_leader + 1) % self.known.len();
+            self.likely_leader = hint.filter(|hint| *hint != from).map_or(next, |hint| self.learn(hint));
+        }
+    }
+}
+
+impl Coordinators {
+    /// Any one live member among `seeds` is enough to find the rest.
+    pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
+        assert!(!seeds.is_empty(), "a cluster has at least one coordinator");
+        Self { pool: Pool::new(identity), members: Mutex::new(Members { known: seeds, likely_leader: 0 }) }
+    }
+
+    /// Calls the leader, through elections and lost connections, for up to `patience` beyond the request's
+    /// hold. The request may arrive more than once.
+    ///
+    /// When patience runs out, the error is the most telling one seen: a try in doubt, then a member that
+    /// answered but didn't lead, then a member out of reach.
+    pub async fn call<R: Request>(&self, request: &R, patience: Duration) -> Result<R::Reply, CallError> {
+        let deadline = runtime::now() + patience;
+        let (mut try_time, mut backoff) = (FIRST_TRY_TIME, SHORTEST_BACKOFF);
+        let mut most_telling: Option<CallError> = None;
+        let mut followed_hint = false;
+        loop {
+            let addr = self.likely_leader();
+            let began = runtime::now();
+            let limit = try_time.min((deadline - began).max(FIRST_TRY_TIME));
+            let error = match self.pool.call(&addr, request, limit).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => error,
+            };
+            if began.elapsed() >= limit {
+                try_time += try_time / 2;
+            }
+            let hinted = match &error {
+                CallError::Refused(Refusal::NotLeader { leader, members }) => {
+                    let mut ours = self.members.lock();
+                    members.iter().for_each(|member| _ = ours.learn(member));
+                    ours.move_on(&addr, leader.as_ref());
+                    leader.is_some()
+                }
+                CallError::Refused(Refusal::InDoubt) => false,
+                CallError::Refused(_) => return Err(error),
+                CallError::Unreachable { .. } | CallError::Lost { .. } => {
+                    self.members.lock().move_on(&addr, None);
+                    false
+                }
+            };
+            let worst =
+                most_telling.into_iter().chain([error]).max_by_key(how_telling).expect("there is one");
+            if runtime::now() >= deadline {
+                return Err(worst);
+            }
+            most_telling = Some(worst);
+            // Two members can each name the other for a moment, so only every other hint skips the wait.
+            followed_hint = hinted && !followed_hint;
+            if !followed_hint {
+                runtime::sleep(runtime::jitter(backoff)).await;
+                backoff = LONGEST_BACKOFF.min(backoff * 2);
+            }
+        }
+    }
+
+    pub fn likely_leader(&self) -> Addr {
+        let members = self.members.lock();
+        members.known[members.likely_leader].clone()
+    }
+}
+
+fn how_telling(error: &CallError) -> (bool, bool) {
+    (error.is_in_doubt(), matches!(error, CallError::Refused(_)))
+}

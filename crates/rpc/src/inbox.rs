@@ -1,0 +1,52 @@
+//! The receiving half of a connection.
+
+use std::io;
+
+use bytes::{Buf, BytesMut};
+use protocol::wire::Envelope;
+use runtime::net::ReadHalf;
+use tokio::io::AsyncReadExt;
+
+/// Room beyond what is needed, so that one read brings in many small messages.
+const READ_AHEAD_BYTES: usize = 16 << 10;
+
+pub(crate) struct Inbox {
+    reader: ReadHalf,
+    buffer: BytesMut,
+}
+
+impl Inbox {
+    pub fn new(reader: ReadHalf) -> Self {
+        Self { reader, buffer: BytesMut::new() }
+    }
+
+    /// The next envelope and its message. Its payload must be [taken](Self::take) before the one after.
+    pub async fn next(&mut self) -> io::Result<(Envelope, BytesMut)> {
+        self.fill(Envelope::BYTES).await?;
+        let envelope =
+            Envelope::decode(self.buffer.first_chunk().expect("just filled")).map_err(io::Error::other)?;
+        let mut message = self.take(Envelope::BYTES + envelope.message_bytes).await?;
+        Envelope::verify(&message).map_err(io::Error::other)?;
+        message.advance(Envelope::BYTES);
+        Ok((envelope, message))
+    }
+
+    pub async fn take(&mut self, bytes: usize) -> io::Result<BytesMut> {
+        self.fill(bytes).await?;
+        Ok(self.buffer.split_to(bytes))
+    }
+
+    async fn fill(&mut self, bytes: usize) -> io::Result<()> {
+        if self.buffer.capacity() < bytes {
+            let mut larger = BytesMut::with_capacity(bytes + READ_AHEAD_BYTES);
+            larger.extend_from_slice(&self.buffer);
+            self.buffer = larger;
+        }
+        while self.buffer.len() < bytes {
+            if self.reader.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
+
+mod connection;
+mod coordinators;
+mod handshake;
+mod inbox;
+mod outbox;
+mod pool;
+mod router;
+mod server;
+
+use protocol::{Addr, Refusal};
+
+pub use connection::{Connection, Pending};
+pub use coordinators::Coordinators;
+pub use handshake::Identity;
+pub use pool::Pool;
+pub use router::{InOrder, Responder, Router};
+pub use server::serve;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The request certainly wasn't sent.
+    #[error("can't reach {addr}: {reason}")]
+    Unreachable { addr: Addr, reason: String },
+    /// The request may or may not have arrived.
+    #[error("no answer from {addr}: {reason}")]
+    Lost { addr: Addr, reason: String },
+}
+
+impl CallError {
+    /// Whether the request may have taken effect all the same.
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self, Self::Lost { .. } | Self::Refused(Refusal::InDoubt))
+    }
+}
