@@ -5,6 +5,7 @@
 mod chunk;
 pub mod frame;
 mod ids;
+pub mod inventory;
 mod lease;
 pub mod messages;
 mod path;

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
-use crate::{DiskId, Handle, Incarnation, LeaseId, Offset, Request, Sequence, Version, WriterId};
+use crate::{DiskId, Handle, Incarnation, LeaseId, Offset, Request, Sequence, Summary, Version, WriterId};
 
 requests! {
     300: Append => Appended;
     302: Tail => CommitMark, held LONG_POLL;
     303: Ping => Incarnation;
     304: ReportDamage => ();
+    305: Check => Checked;
 }
 
 /// The most that an [`Append`] may carry.
@@ -92,4 +93,18 @@ pub struct Ping;
 pub struct ReportDamage {
     pub disk: DiskId,
     pub handle: Handle,
+}
+
+/// Has a server read a whole replica from its disk, and say what it found. Damage is reported, and so repaired.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    pub disk: DiskId,
+    pub handle: Handle,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checked {
+    pub version: Version,
+    /// As far as the bytes verify.
+    pub verified: Summary,
 }

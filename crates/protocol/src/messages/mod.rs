@@ -8,6 +8,7 @@
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
 //! | [`orders`] | coordinator | chunkserver | 600… |
+//! | [`upkeep`] | operator | coordinator | 720… |
 
 /// Gives each request its method number and its reply, and a long poll its hold.
 macro_rules! requests {
@@ -26,6 +27,7 @@ pub mod layout;
 pub mod namespace;
 pub mod orders;
 pub mod replication;
+pub mod upkeep;
 
 /// How long a long poll waits for news before it answers that there is none.
 pub const LONG_POLL: std::time::Duration = std::time::Duration::from_secs(1);

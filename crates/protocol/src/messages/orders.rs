@@ -1,12 +1,23 @@
 //! Coordinator to chunkserver. Each order that changes a disk cites the committed decision behind it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkIndex, Decision, LeaseId, Offset, Seat, Summary};
+use crate::inventory::{Digests, Listing};
+use crate::{
+    ChunkIndex, Decision, DiskId, Handle, Holder, Incarnation, LeaseId, Offset, Seat, Summary, Version,
+};
 
 requests! {
     600: Nudge => ();
     601: Fence => Testimony;
+    602: Adopt => bool;
+    603: MakeCopy => ();
+    604: Examine => Summary;
+    605: Discard => ();
+    606: Audit => Listing;
+    607: Scrub => Scrubbed;
 }
 
 /// Has the server send a heartbeat now, and succeeds once it holds `lease`.
@@ -38,4 +49,77 @@ pub enum Testimony {
     Live { commit: Offset, chunks: Vec<Summary> },
     /// From a later process with the same disk: the verified prefix of each chunk, which may be empty.
     Restarted { chunks: Vec<Summary> },
+}
+
+/// Asks a disk to stand as a holder of a chunk, with the replica that it has. The answer is whether it can:
+/// whether its bytes verify, and match the table's (S11). If so, it now has them at `version`, and no more.
+///
+/// From the moment this arrives, the replica is safe from any [`Discard`] decided up to `decision`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adopt {
+    /// One at which the table described the chunk like this.
+    pub decision: Decision,
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub version: Version,
+    pub summary: Summary,
+}
+
+/// An [`Adopt`] that fetches the bytes if the disk lacks them. Succeeds once they are verified and synced (S21).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MakeCopy {
+    pub adopt: Adopt,
+    /// The first is used until it fails or gives a bad frame, then the next, and so on round.
+    pub sources: Vec<Holder>,
+    /// Take at least this long, so that the disks see a trickle and not a burst.
+    pub spread_over: Duration,
+}
+
+/// Asks for the verified prefix of a sealed chunk's replica, in order to seal it again (S13).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Examine {
+    pub decision: Decision,
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub at_most: u32,
+}
+
+/// Takes replicas off a disk (S20). The connection's handshake has named the cluster.
+///
+/// A replica that was the subject of an [`Adopt`] at or after `decision` is spared. Only a process can remember
+/// that, so the order is for the one that was registered at `decision`, and any other refuses it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Discard {
+    pub decision: Decision,
+    pub incarnation: Incarnation,
+    pub disk: DiskId,
+    pub replicas: Vec<(Handle, Fate)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Delete,
+    /// Set it aside, where an operator can still find it.
+    Quarantine,
+}
+
+/// Says what the table expects a disk to hold, and asks for a list of the buckets in which it holds otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    pub disk: DiskId,
+    pub expected: Digests,
+}
+
+/// Verifies a disk's next replicas, until about `bytes` have been read. Heartbeats report any damage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrub {
+    pub disk: DiskId,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrubbed {
+    pub bytes: u64,
+    /// It reached the last replica, and will start again from the first.
+    pub finished_pass: bool,
 }

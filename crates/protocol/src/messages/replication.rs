@@ -1,8 +1,8 @@
-//! Primary to secondary.
+//! Chunkserver to chunkserver: primary to secondary, and a copy's target to its sources.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseId, Offset};
+use crate::{DiskId, Handle, LeaseId, Offset, Request};
 
 requests! {
     400: Replicate => ();
@@ -24,4 +24,25 @@ pub struct Replicate {
 pub struct Confirm {
     pub lease: LeaseId,
     pub commit: Offset,
+}
+
+/// Reads part of a replica in order to copy it. The reply's payload stops short only where the replica does.
+///
+/// Any version will do: all replicas of a handle are prefixes of the same bytes, and a copy counts only if the
+/// whole of it matches the table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub position: u32,
+    pub length: u32,
+}
+
+impl Request for Fetch {
+    type Reply = ();
+    const METHOD: u16 = 402;
+
+    fn reply_bytes(&self) -> usize {
+        self.length as usize
+    }
 }

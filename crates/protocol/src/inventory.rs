@@ -1,0 +1,92 @@
+//! Comparing what a disk holds with what the table says it holds, without listing it all.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Handle, Version};
+
+/// One of the 256 parts into which handles fall, evenly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Bucket(pub u8);
+
+/// A replica, as far as can be told without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Item {
+    pub handle: Handle,
+    pub version: Version,
+    pub length: u32,
+}
+
+impl Item {
+    pub fn bucket(&self) -> Bucket {
+        Bucket(self.hash_of_handle() as u8)
+    }
+
+    fn hash_of_handle(&self) -> u64 {
+        let Handle { lease, index } = self.handle;
+        mix(mix(lease.file.0) ^ (u64::from(lease.version.0) << 32 | u64::from(index.0)))
+    }
+}
+
+/// SplitMix64. Both ends must agree on it, so it is part of the wire format.
+fn mix(word: u64) -> u64 {
+    let word = word.wrapping_add(0x9E37_79B9_7F4A_7C15);
+    let word = (word ^ word >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let word = (word ^ word >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+    word ^ word >> 31
+}
+
+/// For each bucket, a sum of its items' hashes, which doesn't depend on their order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digests([[u64; 16]; 16]);
+
+impl Digests {
+    pub fn add(&mut self, item: &Item) {
+        let hash = item.hash_of_handle();
+        let sum = &mut self.0.as_flattened_mut()[usize::from(hash as u8)];
+        *sum = sum.wrapping_add(mix(hash ^ (u64::from(item.version.0) << 32 | u64::from(item.length))));
+    }
+
+    pub fn differ_in(&self, other: &Self, bucket: Bucket) -> bool {
+        let index = usize::from(bucket.0);
+        self.0.as_flattened()[index] != other.0.as_flattened()[index]
+    }
+}
+
+impl<'a> FromIterator<&'a Item> for Digests {
+    fn from_iter<I: IntoIterator<Item = &'a Item>>(items: I) -> Self {
+        let mut digests = Self::default();
+        items.into_iter().for_each(|item| digests.add(item));
+        digests
+    }
+}
+
+/// All that a disk holds in some buckets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub buckets: Vec<Bucket>,
+    pub items: Vec<Item>,
+    /// Other buckets differ too, but there was no room for them.
+    pub more: bool,
+}
+
+impl Listing {
+    /// Lists the buckets in which `held` isn't as `expected`, from `first` on round, until past `room` items.
+    pub fn of_differences(held: &[Item], expected: &Digests, first: Bucket, room: usize) -> Self {
+        let actual: Digests = held.iter().collect();
+        let mut by_bucket = vec![Vec::new(); 256];
+        for item in held.iter().filter(|item| actual.differ_in(expected, item.bucket())) {
+            by_bucket[usize::from(item.bucket().0)].push(*item);
+        }
+        let mut listing = Self::default();
+        let buckets = (0..=u8::MAX).map(|step| Bucket(first.0.wrapping_add(step)));
+        for bucket in buckets.filter(|bucket| actual.differ_in(expected, *bucket)) {
+            if listing.items.len() >= room {
+                listing.more = true;
+                break;
+            }
+            listing.buckets.push(bucket);
+            listing.items.append(&mut by_bucket[usize::from(bucket.0)]);
+        }
+        listing
+    }
+}

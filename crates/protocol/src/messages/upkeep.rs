@@ -1,0 +1,228 @@
+//! Operator to coordinator: servers, repair, retention and the trash.
+
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use super::heartbeat::DiskHealth;
+use crate::{Addr, DiskId, FilePath, Nonce, Offset};
+
+requests! {
+    720: ListServers => Vec<ServerFacts>;
+    721: SetService => ();
+    722: Forget => ();
+    723: AskRepair => RepairFacts;
+    724: SetLimits => ();
+    725: Rebalance => ();
+    726: Trim => Offset;
+    727: SetRetention => ();
+    728: AskRetention => Option<RetentionFacts>;
+    729: ListTrash => Vec<Trashed>;
+    730: Undelete => ();
+    731: EmptyTrash => ();
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListServers;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerFacts {
+    pub addr: Addr,
+    pub rack: String,
+    pub service: Service,
+    /// `None` while it is up.
+    pub silent_for: Option<Duration>,
+    /// The unsealed leases in which it has a seat.
+    pub leases: u64,
+    pub disks: Vec<DiskFacts>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskFacts {
+    pub disk: DiskId,
+    /// As last reported to this leader.
+    pub health: Option<DiskHealth>,
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+    /// What the table counts on it for.
+    pub replicas: u64,
+    pub replica_bytes: u64,
+}
+
+/// What an operator has asked of a server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    #[default]
+    Normal,
+    /// It gets nothing new, and its replicas move elsewhere.
+    Draining,
+    /// It gets nothing new, and may be away until then without its replicas being copied.
+    Maintenance { until: SystemTime },
+}
+
+/// Refused if it would leave too few servers in normal service to hold three replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetService {
+    pub addr: Addr,
+    pub service: Service,
+}
+
+/// Declares one of a server's disks destroyed, or all of them (S10). Refused for a disk that is working.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forget {
+    pub addr: Addr,
+    pub disk: Option<DiskId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskRepair;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairFacts {
+    pub census: Census,
+    /// Seals that three holders have yet to confirm (S13).
+    pub provisional_seals: u64,
+    pub copies_under_way: u64,
+    /// Disks that have yet to be compared with the table, or that hold replicas to be collected.
+    pub disks_to_reconcile: u64,
+    pub rebalancing: bool,
+    pub limits: Limits,
+    /// What the cluster's budget has been cut to for the sake of appends, in bytes a second.
+    pub yielded_to: Option<u64>,
+    pub totals: Totals,
+    /// Why chunks that need work aren't getting it, and how many each reason holds up.
+    pub stuck: Vec<(String, u64)>,
+}
+
+/// Counts of chunks. One chunk may be in several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    pub chunks: u64,
+    /// Fewer than three good replicas are within reach.
+    pub under_replicated: u64,
+    pub one_copy: u64,
+    pub unavailable: u64,
+    /// Under-replicated, but left alone while their servers may yet return.
+    pub in_grace: u64,
+    /// On a draining server.
+    pub to_drain: u64,
+    /// In fewer racks than they could be.
+    pub to_spread: u64,
+}
+
+/// What the present leader has done since it was elected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub copies: u64,
+    pub copied_bytes: u64,
+    pub failed_copies: u64,
+    /// Replicas found on a disk that wasn't counted on, and put to use.
+    pub adopted: u64,
+    pub discarded: u64,
+    pub scrubbed_bytes: u64,
+}
+
+/// Budgets for repair, rebalancing and scrubbing, in bytes a second. `None` is no limit. Zero stops all but
+/// the copying of chunks that are down to one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// Into each server, and again out of it.
+    pub server: Option<u64>,
+    /// Into each rack, and again out of it.
+    pub rack: Option<u64>,
+    pub cluster: Option<u64>,
+    /// Use less than the budgets when appends slow down.
+    pub yield_to_appends: bool,
+}
+
+impl Limits {
+    pub const NONE: Self = Self { server: None, rack: None, cluster: None, yield_to_appends: false };
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            server: Some(100_000_000),
+            rack: Some(1_000_000_000),
+            cluster: Some(20_000_000_000),
+            yield_to_appends: true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetLimits(pub Limits);
+
+/// Evens out what all disks hold. New disks are filled without being asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebalance;
+
+/// Drops a file's oldest chunks for good, and answers with where it now starts.
+///
+/// Only whole chunks go, so up to a chunk more is kept than was asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trim {
+    pub path: FilePath,
+    pub keep: Keep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    From(Offset),
+    Within(Retention),
+}
+
+/// How much of a file to keep. A chunk goes as soon as either limit lets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// Counted from when the chunk was finished.
+    pub age: Option<Duration>,
+    pub bytes: Option<u64>,
+}
+
+/// A directory's retention applies to each file beneath it that has none nearer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetRetention {
+    pub path: FilePath,
+    /// `None` goes back to that of the directories above. One with no limits keeps everything.
+    pub retention: Option<Retention>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskRetention {
+    pub path: FilePath,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionFacts {
+    pub retention: Retention,
+    pub set_on: FilePath,
+}
+
+/// Lists what was removed from `within` or beneath it, newest first, as many as the coordinator allows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListTrash {
+    pub within: FilePath,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trashed {
+    pub path: FilePath,
+    pub removed: SystemTime,
+    pub expires: SystemTime,
+    pub directory: bool,
+}
+
+/// Brings back what was last removed from `path`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undelete {
+    pub nonce: Nonce,
+    pub path: FilePath,
+    pub to: FilePath,
+}
+
+/// Gives up for good all that was removed from `within` or beneath it, and frees its space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EmptyTrash {
+    pub within: FilePath,
+}
