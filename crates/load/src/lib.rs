@@ -1,0 +1,27 @@
+//! The load generator behind `bench`, `demo` and the fault lab: what is sent, to which file, and when.
+//!
+//! Every draw comes from a seed. MB is 10^6 payload bytes.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod arrivals;
+mod payloads;
+mod popularity;
+mod sizes;
+mod timer;
+
+use rand::{Rng as _, SeedableRng};
+
+pub use arrivals::{Arrival, Arrivals, Rate, spread};
+pub use payloads::{Label, MIN_PAYLOAD_BYTES, Payloads};
+pub use popularity::Zipf;
+pub use sizes::{BadSizes, Distribution, Sizes, Weighted};
+pub use timer::Timer;
+
+/// A generator whose output doesn't depend on the platform.
+pub type Rng = rand::rngs::Xoshiro256PlusPlus;
+
+/// One of a seed's many independent streams, so that draws in one never shift another's.
+pub fn rng(seed: u64, stream: &[u64]) -> Rng {
+    stream.iter().fold(Rng::seed_from_u64(seed), |mut rng, part| Rng::seed_from_u64(rng.next_u64() ^ part))
+}
