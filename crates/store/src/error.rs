@@ -1,0 +1,60 @@
+//! What can go wrong.
+
+use std::io;
+use std::path::PathBuf;
+
+use protocol::frame::BadFrame;
+use protocol::{ClusterId, Handle, Refusal, Version};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("{0} is locked by another process; stop that one, or use another directory")]
+    Locked(PathBuf),
+    #[error(
+        "{dir} holds {found:?} but no identity file, so it isn't a chunkserver's disk; use an empty directory"
+    )]
+    NotOurs { dir: PathBuf, found: String },
+    #[error(
+        "{0} is damaged, or isn't a chunkserver's; restore it, or empty its directory to start as a new disk"
+    )]
+    DamagedIdentity(PathBuf),
+    #[error("{path} is in disk format {format}, which this program doesn't know; upgrade the program")]
+    UnknownFormat { path: PathBuf, format: u32 },
+    #[error("can't use {dir} as a disk: {error}")]
+    Io { dir: PathBuf, error: io::Error },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk has no replica of that chunk at that version")]
+    NoReplica,
+    #[error("the disk is full; remove or trim files, or add disks")]
+    Full,
+    #[error("{0}")]
+    Failed(String),
+    #[error("replica {handle} takes no append at position {position}")]
+    NotAppendable { handle: Handle, position: u32 },
+    #[error("the disk already has chunk {handle} at the newer version {version}")]
+    Superseded { handle: Handle, version: Version },
+    #[error("replica {handle} is damaged at position {position}: {fault}")]
+    Damaged { handle: Handle, position: u32, fault: BadFrame },
+    #[error("the bytes received aren't those of chunk {0}; copy it from another replica")]
+    BadCopy(Handle),
+    #[error("the disk belongs to cluster {ours}, not {theirs}; empty it, or name its own coordinators")]
+    OtherCluster { ours: ClusterId, theirs: ClusterId },
+}
+
+impl From<StoreError> for Refusal {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::NoReplica => Self::NoReplica,
+            StoreError::Full => Self::Full,
+            StoreError::Failed(reason) => Self::DiskFailed(reason),
+            StoreError::NotAppendable { .. } => Self::OutOfOrder,
+            StoreError::Damaged { .. } | StoreError::BadCopy(_) => Self::Corrupt,
+            StoreError::Superseded { .. } | StoreError::OtherCluster { .. } => {
+                Self::Invalid(error.to_string())
+            }
+        }
+    }
+}

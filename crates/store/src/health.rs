@@ -1,0 +1,171 @@
+//! Noticing that the disk is full or has failed, and that it has recovered.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use protocol::Handle;
+use protocol::messages::heartbeat::DiskHealth;
+use runtime::disk::{self, Mode, Space};
+
+use crate::StoreError;
+use crate::identity::Identity;
+use crate::layout::{CHUNKS, RESERVE};
+use crate::receive::discard;
+use crate::store::Shared;
+
+const IDLE_CHECK_FACTOR: u32 = 5;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+
+pub(crate) struct Health {
+    /// Why writes are refused: `Full` or `Failed`.
+    trouble: Option<StoreError>,
+    /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
+    doubted: bool,
+    pub space: Space,
+}
+
+impl Health {
+    pub fn new(space: Space) -> Self {
+        Self { trouble: None, doubted: false, space }
+    }
+
+    pub fn state(&self) -> DiskHealth {
+        match self.trouble {
+            None => DiskHealth::Healthy,
+            Some(StoreError::Full) => DiskHealth::Full,
+            Some(_) => DiskHealth::Failed,
+        }
+    }
+}
+
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// The process is short of memory or of file descriptors, which says nothing about the disk.
+fn is_shortage(error: &io::Error) -> bool {
+    const ENFILE: i32 = 23;
+    const EMFILE: i32 = 24;
+    error.kind() == io::ErrorKind::OutOfMemory || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
+}
+
+impl Shared {
+    pub fn check_writable(&self) -> Result<(), StoreError> {
+        self.health.lock().trouble.clone().map_or(Ok(()), Err)
+    }
+
+    /// Draws the conclusion from a failed write, sync, rename or removal.
+    pub fn write_failed(&self, error: &io::Error) -> StoreError {
+        let trouble = if is_out_of_space(error) { StoreError::Full } else { self.describe(error) };
+        if !is_shortage(error) {
+            let mut health = self.health.lock();
+            let before = health.state();
+            health.trouble = Some(trouble.clone());
+            if health.state() != before {
+                tracing::error!(dir = %self.dir.display(), %error, "the disk takes no writes until a probe succeeds");
+            }
+        }
+        trouble
+    }
+
+    pub fn read_failed(&self, handle: Handle, error: &io::Error) -> StoreError {
+        if !is_shortage(error) {
+            runtime::probe("a replica was unreadable");
+            self.health.lock().doubted = true;
+            let mut table = self.table.lock();
+            if !table.is_damaged(handle) {
+                tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read a replica");
+            }
+            table.set_damaged(handle, true);
+        }
+        self.describe(error)
+    }
+
+    fn describe(&self, error: &io::Error) -> StoreError {
+        StoreError::Failed(format!("{}: {error}", self.dir.display()))
+    }
+
+    pub fn note_activity(&self) {
+        self.active.store(true, Relaxed);
+    }
+
+    /// Keeps the figures fresh and the directory tidy, for as long as the store is open.
+    pub async fn watch(self: Arc<Self>) {
+        let interval = self.tuning.check_interval;
+        let (mut last_check, mut last_sweep) = (runtime::now(), runtime::now());
+        loop {
+            runtime::sleep(interval).await;
+            self.table.lock().close_idle_files(self.tuning.idle_file_time);
+            self.discard_abandoned_copies().await;
+            let sweep_interval = SWEEP_INTERVAL.min(self.tuning.quarantine_time);
+            if self.quarantine_grew.swap(false, Relaxed) || last_sweep.elapsed() >= sweep_interval {
+                last_sweep = runtime::now();
+                let disk_bytes = self.health.lock().space.total_bytes;
+                if let Err(error) = self.sweep_quarantine(disk_bytes).await {
+                    tracing::warn!(dir = %self.dir.display(), %error, "can't tidy the quarantine");
+                }
+            }
+            let is_idle = !self.active.swap(false, Relaxed) && !self.needs_probe();
+            if !is_idle || last_check.elapsed() >= interval * IDLE_CHECK_FACTOR {
+                last_check = runtime::now();
+                if let Err(error) = self.check().await {
+                    self.write_failed(&error);
+                }
+            }
+        }
+    }
+
+    fn needs_probe(&self) -> bool {
+        let health = self.health.lock();
+        health.trouble.is_some() || health.doubted
+    }
+
+    async fn check(&self) -> io::Result<()> {
+        // Files that are open go on taking writes after their directory is gone. This is what notices.
+        let space = disk::space(&self.dir.join(CHUNKS)).await?;
+        self.health.lock().space = space;
+        if !self.needs_probe() {
+            return Ok(());
+        }
+        if space.free_bytes < self.tuning.resume_free_bytes.min(space.total_bytes / 50)
+            && self.check_writable() == Err(StoreError::Full)
+        {
+            self.release_reserve().await;
+            return Ok(());
+        }
+        self.probe().await?;
+        let mut health = self.health.lock();
+        health.doubted = false;
+        if health.trouble.take().is_some() {
+            runtime::probe("a disk recovered");
+            tracing::info!(dir = %self.dir.display(), "the disk takes writes again");
+        }
+        Ok(())
+    }
+
+    /// Shows that this is still the same disk, and that it can be written.
+    async fn probe(&self) -> io::Result<()> {
+        let ours = self.identity.lock().disk;
+        match Identity::load(&self.dir).await.map_err(io::Error::other)? {
+            Some((found, _)) if found.disk == ours => self.fill_reserve().await,
+            _ => Err(io::Error::other("its identity file is gone, or is another disk's; restart the server")),
+        }
+    }
+
+    pub fn reserve_bytes(&self) -> u64 {
+        self.tuning.reserve_bytes.min(self.health.lock().space.total_bytes / 100).max(1)
+    }
+
+    pub async fn fill_reserve(&self) -> io::Result<()> {
+        let file = disk::open(&self.dir.join(RESERVE), Mode::Create).await?;
+        file.write_at(0, vec![vec![0xa5; self.reserve_bytes() as usize].into()]).await?;
+        file.sync().await
+    }
+
+    /// Makes a little room for renames and for the identity file. No data is let into it while the disk is full.
+    pub async fn release_reserve(&self) {
+        discard(&self.dir.join(RESERVE)).await;
+    }
+}

@@ -1,0 +1,112 @@
+//! Looking at a stopped server's disk, or at one replica's file, without changing anything.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use protocol::frame::{BadFrame, Header};
+use protocol::{ClusterId, Decision, DiskId, Handle, Summary, Version};
+use runtime::disk::{self, Mode};
+
+use crate::identity::Identity;
+use crate::layout::{CHUNKS, QUARANTINE, parse_replica_name};
+use crate::verify::{Scan, scan};
+use crate::{OpenError, Tuning};
+
+#[derive(Debug)]
+pub enum Inspection {
+    Disk(DiskInspection),
+    Replica(ReplicaInspection),
+}
+
+#[derive(Debug)]
+pub struct DiskInspection {
+    pub disk: DiskId,
+    pub cluster: Option<ClusterId>,
+    pub decision: Option<Decision>,
+    /// In order of handle.
+    pub replicas: Vec<ReplicaInspection>,
+    /// Oldest first.
+    pub quarantined: Vec<PathBuf>,
+}
+
+#[derive(Debug)]
+pub struct ReplicaInspection {
+    pub path: PathBuf,
+    pub handle: Handle,
+    pub version: Version,
+    pub file_bytes: u64,
+    /// The good frames at its start.
+    pub summary: Summary,
+    /// What is wrong with the bytes after those, if there are any.
+    pub fault: Option<BadFrame>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum InspectError {
+    #[error("{0} has no identity file; give a chunkserver's disk, or a file in its chunks directory")]
+    NotADisk(PathBuf),
+    #[error(
+        "{0} isn't named like a replica (such as 7-2-0.v3), and its frames can't be checked without that"
+    )]
+    NotAReplica(PathBuf),
+    #[error(transparent)]
+    Identity(#[from] OpenError),
+    #[error("can't read {path}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+}
+
+/// Verifies every frame of a disk's directory, or of one replica's file.
+pub async fn inspect(path: &Path) -> Result<Inspection, InspectError> {
+    match disk::list(path).await {
+        Ok(_) => inspect_disk(path).await.map(Inspection::Disk),
+        Err(error) if error.kind() == io::ErrorKind::NotADirectory || name_of(path).is_some() => {
+            inspect_frames(path, |_, _, _| ()).await.map(Inspection::Replica)
+        }
+        Err(error) => Err(InspectError::Io { path: path.to_owned(), error }),
+    }
+}
+
+/// Verifies one replica's file, and shows `visit` the position, header and payload of each good frame.
+pub async fn inspect_frames(
+    path: &Path,
+    visit: impl FnMut(u32, &Header, &[u8]),
+) -> Result<ReplicaInspection, InspectError> {
+    let failed = |error| InspectError::Io { path: path.to_owned(), error };
+    let (handle, version) = name_of(path).ok_or_else(|| InspectError::NotAReplica(path.to_owned()))?;
+    let file = disk::open(path, Mode::Read).await.map_err(failed)?;
+    let file_bytes = file.length().await.map_err(failed)?;
+    let (length, piece_bytes) =
+        (file_bytes.try_into().unwrap_or(u32::MAX), Tuning::default().scan_piece_bytes);
+    let Scan { summary, fault } = scan(&*file, handle, length, piece_bytes, visit).await.map_err(failed)?;
+    Ok(ReplicaInspection { path: path.to_owned(), handle, version, file_bytes, summary, fault })
+}
+
+async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
+    let (identity, _) = Identity::load(dir).await?.ok_or_else(|| InspectError::NotADisk(dir.to_owned()))?;
+    let mut replicas = Vec::new();
+    for path in paths_in(&dir.join(CHUNKS)).await?.iter().filter(|path| name_of(path).is_some()) {
+        replicas.push(inspect_frames(path, |_, _, _| ()).await?);
+    }
+    replicas.sort_by_key(|replica| (replica.handle, replica.version));
+    let Identity { disk, cluster, decision } = identity;
+    Ok(DiskInspection {
+        disk,
+        cluster,
+        decision,
+        replicas,
+        quarantined: paths_in(&dir.join(QUARANTINE)).await?,
+    })
+}
+
+async fn paths_in(dir: &Path) -> Result<Vec<PathBuf>, InspectError> {
+    match disk::list(dir).await {
+        Ok(entries) => Ok(entries.iter().map(|entry| dir.join(&entry.name)).collect()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(InspectError::Io { path: dir.to_owned(), error }),
+    }
+}
+
+/// A replica in quarantine has its name after a prefix.
+fn name_of(path: &Path) -> Option<(Handle, Version)> {
+    parse_replica_name(path.file_name()?.to_str()?.rsplit('_').next()?)
+}

@@ -1,0 +1,33 @@
+//! What is where in a disk's directory.
+
+use std::path::{Path, PathBuf};
+
+use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
+
+pub(crate) const LOCK: &str = "lock";
+pub(crate) const IDENTITY: &str = "identity";
+pub(crate) const RESERVE: &str = "reserve";
+pub(crate) const CHUNKS: &str = "chunks";
+pub(crate) const QUARANTINE: &str = "quarantine";
+
+/// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.
+pub(crate) const INCOMING: &str = "incoming-";
+
+/// Where the disk at `dir` keeps a replica.
+pub fn replica_path(dir: &Path, handle: Handle, version: Version) -> PathBuf {
+    dir.join(CHUNKS).join(replica_name(handle, version))
+}
+
+pub(crate) fn replica_name(handle: Handle, version: Version) -> String {
+    format!("{handle}.v{version}")
+}
+
+pub(crate) fn parse_replica_name(name: &str) -> Option<(Handle, Version)> {
+    let (handle, version) = name.split_once(".v")?;
+    let (file, rest) = handle.split_once('-')?;
+    let (lease_version, index) = rest.split_once('-')?;
+    let lease = LeaseId { file: FileId(file.parse().ok()?), version: Version(lease_version.parse().ok()?) };
+    let (handle, version) = (lease.handle(ChunkIndex(index.parse().ok()?)), Version(version.parse().ok()?));
+    // "07" parses too, but isn't where we would look for it.
+    (replica_name(handle, version) == name).then_some((handle, version))
+}

@@ -1,0 +1,35 @@
+//! The replicas on one disk. `docs/chunk-format.md` has the layout.
+//!
+//! A replica is one file that holds exactly its chunk's frames, with its handle and version in its name. The
+//! store knows nothing of leases or of other servers: it is told what to append, which version to take and what
+//! to delete, and it says that a thing is done only once a power cut could no longer undo it.
+//!
+//! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
+
+mod append;
+mod claims;
+mod directory;
+mod error;
+mod health;
+mod identity;
+mod inspect;
+mod layout;
+mod meter;
+mod open;
+mod quarantine;
+mod read;
+mod receive;
+mod seal;
+mod store;
+mod table;
+mod tuning;
+mod verify;
+
+pub use append::Syncing;
+pub use error::{OpenError, StoreError};
+pub use inspect::{DiskInspection, InspectError, Inspection, ReplicaInspection, inspect, inspect_frames};
+pub use layout::replica_path;
+pub use receive::Incoming;
+pub use store::Store;
+pub use table::ReplicaInfo;
+pub use tuning::Tuning;

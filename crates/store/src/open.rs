@@ -1,0 +1,121 @@
+//! Start-up: taking a directory, and finding out what it holds.
+//!
+//! No replica is read, and none is cut. A tail that doesn't verify may be torn or may be rotten, and only a
+//! seal can say which (S11).
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::DiskId;
+use runtime::disk::{self, Entry, File, Mode};
+
+use crate::identity::Identity;
+use crate::layout::{CHUNKS, IDENTITY, INCOMING, LOCK, QUARANTINE, RESERVE, parse_replica_name};
+use crate::receive::discard;
+use crate::store::Shared;
+use crate::{OpenError, Tuning};
+
+/// What an empty file system holds, and what is left of a format that was cut short.
+const BLANK_NAMES: [&str; 3] = ["lost+found", LOCK, "identity.draft"];
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Shared, OpenError> {
+    let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
+    disk::create_dir_all(dir).await.map_err(failed)?;
+    check_ours(dir, &disk::list(dir).await.map_err(failed)?)?;
+    let lock = lock(dir, tuning.lock_patience).await.map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => OpenError::Locked(dir.to_owned()),
+        _ => failed(error),
+    })?;
+    // The last process may have died between a rename and its sync. What we see now must stay.
+    disk::sync_dir(dir).await.map_err(failed)?;
+    let entries = disk::list(dir).await.map_err(failed)?;
+    let length_of = |name| entries.iter().find(|entry| entry.name == name).map(|entry| entry.length);
+    let identity = establish_identity(dir, length_of(CHUNKS).is_some()).await?;
+    for name in [CHUNKS, QUARANTINE] {
+        if length_of(name).is_none() {
+            disk::create_dir_all(&dir.join(name)).await.map_err(failed)?;
+        }
+    }
+    let shared = Shared::new(dir, tuning, lock, identity, disk::space(dir).await.map_err(failed)?);
+    shared.find_replicas().await.map_err(failed)?;
+    if length_of(RESERVE).is_none_or(|length| length < shared.reserve_bytes())
+        && let Err(error) = shared.fill_reserve().await
+    {
+        // A full disk must still open, to be read and deleted from.
+        shared.write_failed(&error);
+    }
+    Ok(shared)
+}
+
+fn check_ours(dir: &Path, entries: &[Entry]) -> Result<(), OpenError> {
+    let is_formatted = entries.iter().any(|entry| entry.name == IDENTITY);
+    match entries.iter().find(|entry| !is_formatted && !BLANK_NAMES.contains(&entry.name.as_str())) {
+        Some(entry) => Err(OpenError::NotOurs { dir: dir.to_owned(), found: entry.name.clone() }),
+        None => Ok(()),
+    }
+}
+
+async fn lock(dir: &Path, patience: Duration) -> io::Result<Arc<dyn File>> {
+    let deadline = runtime::now() + patience;
+    let file = disk::open(&dir.join(LOCK), Mode::Create).await?;
+    loop {
+        match file.lock().await {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock && runtime::now() < deadline => {
+                runtime::sleep(LOCK_RETRY_INTERVAL).await;
+            }
+            locked => return locked.map(|()| file),
+        }
+    }
+}
+
+async fn establish_identity(dir: &Path, has_chunks: bool) -> Result<Identity, OpenError> {
+    let new_disk = DiskId(runtime::random());
+    let identity = match Identity::load(dir).await? {
+        // Without its replicas it is a new disk, or it would testify that they were empty (S10).
+        Some((old, _)) if !has_chunks => Identity { disk: new_disk, ..old },
+        Some((identity, true)) => return Ok(identity),
+        Some((identity, false)) => {
+            runtime::probe("one copy of a disk's identity was damaged");
+            tracing::warn!(dir = %dir.display(), "one of the two copies in the identity file is damaged");
+            // The good copy will do if the file can't be mended now.
+            let _ = identity.save(dir).await;
+            return Ok(identity);
+        }
+        None => Identity { disk: new_disk, cluster: None, decision: None },
+    };
+    identity.save(dir).await.map_err(|error| OpenError::Io { dir: dir.to_owned(), error })?;
+    Ok(identity)
+}
+
+impl Shared {
+    async fn find_replicas(&self) -> io::Result<()> {
+        let chunks = self.dir.join(CHUNKS);
+        disk::sync_dir(&chunks).await?;
+        for entry in disk::list(&chunks).await? {
+            let Some((handle, version)) = parse_replica_name(&entry.name).filter(|_| !entry.is_dir) else {
+                let path = chunks.join(&entry.name);
+                if entry.name.starts_with(INCOMING) {
+                    discard(&path).await;
+                } else {
+                    tracing::warn!(path = %path.display(), "this isn't a replica, and is left alone");
+                }
+                continue;
+            };
+            let other = self.table.lock().get(handle).map(|other| other.version);
+            if other.is_none_or(|other| other < version) {
+                let length = entry.length.try_into().unwrap_or(u32::MAX);
+                self.table.lock().insert(handle, version, length).trusted = false;
+            }
+            if let Some(other) = other {
+                runtime::probe("a crash left two versions of a replica");
+                if let Err(error) = self.quarantine_file(handle, other.min(version)).await {
+                    self.write_failed(&error);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! Serving a replica's bytes.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::{Handle, Version};
+use runtime::disk::{self, File, Mode};
+
+use crate::StoreError;
+use crate::store::Shared;
+use crate::table::Replica;
+
+impl Shared {
+    pub async fn read(
+        &self,
+        handle: Handle,
+        version: Version,
+        position: u32,
+        length: u32,
+    ) -> Result<Bytes, StoreError> {
+        let mut claim = None;
+        loop {
+            let replica = self.table.lock().get(handle).filter(|replica| replica.version == version);
+            let replica = replica.ok_or(StoreError::NoReplica)?;
+            let length = length.min(replica.length.saturating_sub(position));
+            match self.read_file(handle, replica, position, length).await {
+                Ok(bytes) => return Ok(bytes),
+                // Its name may be changing. Under a claim, the table and the directory agree.
+                Err(error) if error.kind() == io::ErrorKind::NotFound && claim.is_none() => {
+                    runtime::probe("a read raced with a rename");
+                    claim = Some(self.claims.claim(handle).await);
+                }
+                Err(error) => return Err(self.read_failed(handle, &error)),
+            }
+        }
+    }
+
+    async fn read_file(
+        &self,
+        handle: Handle,
+        replica: Replica,
+        position: u32,
+        length: u32,
+    ) -> io::Result<Bytes> {
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
+        let _slot = self.read_slots.acquire().await.expect("it is never closed");
+        self.file(handle, replica, Mode::Read).await?.read_at(position.into(), length as usize).await
+    }
+
+    /// A replica's file, which is kept open for the next append or read.
+    pub async fn file(&self, handle: Handle, replica: Replica, mode: Mode) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = self.table.lock().file(handle, mode) {
+            return Ok(file);
+        }
+        let file = disk::open(&self.path_of(handle, replica.named), mode).await?;
+        self.table.lock().keep_open(handle, replica.serial, file.clone(), mode, self.tuning.open_files);
+        Ok(file)
+    }
+}

@@ -1,0 +1,145 @@
+//! Taking in a copy of a chunk (S21).
+
+use std::mem;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::{Handle, Summary, Version};
+use runtime::disk::{self, File, Mode};
+
+use crate::StoreError;
+use crate::layout::{CHUNKS, INCOMING};
+use crate::store::{Shared, to_the_end};
+use crate::verify::Verifier;
+
+/// A copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
+pub struct Incoming {
+    shared: Arc<Shared>,
+    handle: Handle,
+    version: Version,
+    expected: Summary,
+    verifier: Verifier,
+    /// Taken by each write, and put back only by one that succeeds (S6).
+    file: Option<Arc<dyn File>>,
+    /// `None` once the file has its real name.
+    draft_path: Option<PathBuf>,
+    written_bytes: usize,
+    synced_bytes: usize,
+}
+
+impl Incoming {
+    pub(crate) async fn begin(
+        shared: Arc<Shared>,
+        handle: Handle,
+        version: Version,
+        expected: Summary,
+    ) -> Result<Self, StoreError> {
+        shared.check_writable()?;
+        shared.check_not_superseded(handle, version)?;
+        let path = shared.dir.join(CHUNKS).join(format!("{INCOMING}{handle}-{:016x}", runtime::random()));
+        let file = disk::open(&path, Mode::Create).await.map_err(|error| shared.write_failed(&error))?;
+        Ok(Self {
+            shared,
+            handle,
+            version,
+            expected,
+            verifier: Verifier::new(handle),
+            file: Some(file),
+            draft_path: Some(path),
+            written_bytes: 0,
+            synced_bytes: 0,
+        })
+    }
+
+    /// Adds the chunk's next bytes, cut anywhere. After an error, the copy can only be dropped.
+    pub async fn write(&mut self, piece: Bytes) -> Result<(), StoreError> {
+        let file = self.file.take().ok_or(StoreError::BadCopy(self.handle))?;
+        self.shared.check_writable()?;
+        let position = self.written_bytes as u64;
+        self.written_bytes += piece.len();
+        if self.written_bytes > self.expected.length as usize
+            || self.verifier.feed(&piece, |_, _, _| ()).is_err()
+        {
+            runtime::probe("a copy arrived damaged");
+            return Err(StoreError::BadCopy(self.handle));
+        }
+        file.write_at(position, vec![piece]).await.map_err(|error| self.shared.write_failed(&error))?;
+        if self.written_bytes - self.synced_bytes >= self.shared.tuning.copy_sync_bytes {
+            file.sync().await.map_err(|error| self.shared.write_failed(&error))?;
+            self.synced_bytes = self.written_bytes;
+        }
+        self.file = Some(file);
+        Ok(())
+    }
+
+    /// Makes the copy this disk's replica, in place of any at the same version or an older one.
+    pub async fn finish(mut self) -> Result<(), StoreError> {
+        let file = self.file.take().filter(|_| self.verifier.summary == self.expected);
+        let file = file.ok_or(StoreError::BadCopy(self.handle))?;
+        file.sync().await.map_err(|error| self.shared.write_failed(&error))?;
+        to_the_end(self.install()).await
+    }
+
+    async fn install(mut self) -> Result<(), StoreError> {
+        let (shared, handle, version) = (self.shared.clone(), self.handle, self.version);
+        let _claim = shared.claims.claim(handle).await;
+        shared.check_not_superseded(handle, version)?;
+        shared.drain(handle).await;
+        let old = shared.table.lock().get(handle).map(|old| old.named);
+        let path = shared.path_of(handle, version);
+        let draft_path = self.draft_path.as_deref().expect("it is installed once");
+        disk::rename(draft_path, &path).await.map_err(|error| shared.write_failed(&error))?;
+        self.draft_path = None;
+        if let Err(error) = shared.sync_directory().await {
+            if old == Some(version) {
+                // The old file is gone for now, but a power cut could bring it back.
+                let mut table = shared.table.lock();
+                table.insert(handle, version, self.expected.length);
+                table.set_damaged(handle, true);
+            } else {
+                discard(&path).await;
+            }
+            return Err(error);
+        }
+        // Closing a file that has lost its name frees its blocks, which is too slow to do under the lock.
+        let old_file = shared.table.lock().close_file(handle);
+        shared.table.lock().insert(handle, version, self.expected.length);
+        drop(old_file);
+        if let Some(old) = old.filter(|old| *old != version) {
+            // A crash before this is durable leaves both, and the next start keeps the newer.
+            discard(&shared.path_of(handle, old)).await;
+        }
+        shared.note_activity();
+        Ok(())
+    }
+}
+
+impl Drop for Incoming {
+    fn drop(&mut self) {
+        self.shared.abandoned.lock().extend(self.draft_path.take());
+    }
+}
+
+impl Shared {
+    fn check_not_superseded(&self, handle: Handle, version: Version) -> Result<(), StoreError> {
+        match self.table.lock().get(handle) {
+            Some(ours) if ours.named > version => Err(StoreError::Superseded { handle, version: ours.named }),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn discard_abandoned_copies(&self) {
+        let abandoned = mem::take(&mut *self.abandoned.lock());
+        for path in abandoned {
+            discard(&path).await;
+        }
+    }
+}
+
+/// Removes a file that nothing refers to. If that fails, the next start finds it.
+pub(crate) async fn discard(path: &Path) {
+    if let Err(error) = disk::remove(path).await {
+        tracing::debug!(path = %path.display(), %error, "can't remove a leftover file");
+    }
+}

@@ -1,0 +1,68 @@
+//! Taking a seal's version (S11).
+
+use std::io;
+use std::sync::Arc;
+
+use protocol::{Handle, Summary, Version};
+use runtime::disk::{self, Mode};
+
+use crate::StoreError;
+use crate::store::Shared;
+use crate::verify::Source;
+
+impl Shared {
+    /// The name changes last, so a crash leaves either the old version, with all that the seal keeps, or the new
+    /// one exactly as sealed.
+    pub async fn adopt(
+        self: Arc<Self>,
+        handle: Handle,
+        version: Version,
+        sealed: Summary,
+    ) -> Result<bool, StoreError> {
+        let Some((_claim, replica)) = self.claim_drained_replica(handle).await else { return Ok(false) };
+        if version < replica.named {
+            return Ok(false);
+        }
+        let source = if self.table.lock().is_damaged(handle) { Source::Disk } else { Source::Cache };
+        if self.scan_replica(handle, replica, sealed.length, source).await?.summary != sealed {
+            runtime::probe("a replica didn't match its seal");
+            if version == replica.version {
+                // It claims the very version that it doesn't match.
+                self.table.lock().set_damaged(handle, true);
+            }
+            return Ok(false);
+        }
+        let shared = self.clone();
+        runtime::on_disk_thread(async move {
+            shared.cut(handle, replica.named, sealed.length).await?;
+            if version != replica.named {
+                disk::rename(&shared.path_of(handle, replica.named), &shared.path_of(handle, version))
+                    .await?;
+                shared.table.lock().update(handle, |replica| replica.named = version);
+            }
+            Ok(())
+        })
+        .await
+        .map_err(|error| self.write_failed(&error))?;
+        if version != replica.version {
+            self.sync_directory().await?;
+        }
+        let mut table = self.table.lock();
+        table.update(handle, |replica| replica.version = version);
+        table.set_damaged(handle, false);
+        Ok(true)
+    }
+
+    /// Moves whatever lies past `length` to quarantine.
+    async fn cut(&self, handle: Handle, named: Version, length: u32) -> io::Result<()> {
+        let file = disk::open(&self.path_of(handle, named), Mode::Update).await?;
+        if file.length().await? > length.into() {
+            runtime::probe("a seal cut a replica short");
+            self.quarantine_tail(&*file, handle, named, length).await?;
+            file.set_length(length.into()).await?;
+        }
+        self.table.lock().update(handle, |replica| replica.length = length);
+        // Even with nothing to cut: an earlier try may have got as far as cutting, and no further.
+        file.sync().await
+    }
+}

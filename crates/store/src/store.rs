@@ -1,0 +1,291 @@
+//! The store's front door.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use protocol::messages::heartbeat::DiskReport;
+use protocol::{ClusterId, Decision, DiskId, Handle, LeaseId, Summary, Version};
+use runtime::Task;
+use runtime::disk::{File, Space};
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::append::WritePath;
+use crate::claims::{Claim, Claims};
+use crate::directory::DirectorySyncs;
+use crate::health::{Health, is_out_of_space};
+use crate::identity::Identity;
+use crate::meter::Meter;
+use crate::quarantine::Removal;
+use crate::table::{Replica, Table};
+use crate::{Incoming, OpenError, ReplicaInfo, StoreError, Syncing, Tuning, replica_path};
+
+/// The rest wait for a later report, by when these have been repaired.
+const MAX_REPORTED_DAMAGED: usize = 1024;
+
+/// One disk. Its directory stays locked until the last clone is dropped, and the work under way has ended.
+#[derive(Clone)]
+pub struct Store {
+    shared: Arc<Shared>,
+    _watcher: Arc<Task>,
+}
+
+pub(crate) struct Shared {
+    pub dir: PathBuf,
+    pub tuning: Tuning,
+    /// As it is on the disk.
+    pub identity: Mutex<Identity>,
+    saving_identity: tokio::sync::Mutex<()>,
+    pub table: Mutex<Table>,
+    pub claims: Claims,
+    pub write_path: WritePath,
+    pub directory_syncs: DirectorySyncs,
+    pub read_slots: Semaphore,
+    pub scan_slots: Semaphore,
+    pub health: Mutex<Health>,
+    pub meter: Mutex<Meter>,
+    /// Something was written or removed since the disk was last looked at.
+    pub active: AtomicBool,
+    pub quarantine_grew: AtomicBool,
+    /// The files of copies that were dropped unfinished.
+    pub abandoned: Mutex<Vec<PathBuf>>,
+    _lock: Arc<dyn File>,
+}
+
+impl Store {
+    /// Locks `dir`, and formats it as a new disk if it is empty or missing.
+    pub async fn open(dir: &Path, tuning: Tuning) -> Result<Self, OpenError> {
+        let shared = Arc::new(crate::open::open(dir, tuning).await?);
+        Ok(Self { _watcher: Arc::new(Task::spawn(shared.clone().watch())), shared })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.shared.dir
+    }
+
+    pub fn disk(&self) -> DiskId {
+        self.shared.identity.lock().disk
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.shared.identity.lock().cluster
+    }
+
+    /// Gives the disk to `cluster` for good. Fails if it belongs to another.
+    pub async fn join(&self, cluster: ClusterId) -> Result<(), StoreError> {
+        let join = move |old: Identity| Identity { cluster: old.cluster.or(Some(cluster)), ..old };
+        to_the_end(self.shared.clone().change_identity(join)).await?;
+        match self.cluster() {
+            Some(ours) if ours != cluster => Err(StoreError::OtherCluster { ours, theirs: cluster }),
+            _ => Ok(()),
+        }
+    }
+
+    /// The newest decision that was remembered (S19).
+    pub fn decision(&self) -> Option<Decision> {
+        self.shared.identity.lock().decision
+    }
+
+    /// Returns once this decision or a newer one is durable. It costs two syncs if it is news, and none if not.
+    pub async fn remember(&self, decision: Decision) -> Result<(), StoreError> {
+        let is_news = move |known: Option<Decision>| known.is_none_or(|known| known.index < decision.index);
+        if !is_news(self.decision()) {
+            return Ok(());
+        }
+        let advance = move |old: Identity| {
+            if is_news(old.decision) { Identity { decision: Some(decision), ..old } } else { old }
+        };
+        to_the_end(self.shared.clone().change_identity(advance)).await
+    }
+
+    /// Queues frames during the call, so that a caller can check its lease and write in one step (S4). Position 0
+    /// creates the replica, at its lease's version, and each later append starts where the last one ended.
+    ///
+    /// It resolves once these bytes and all before them are durable and readable. After one fails, so do all later
+    /// ones on that replica (S6). It is for the caller to bound how much it has queued.
+    pub fn append(&self, handle: Handle, position: u32, frames: Vec<Bytes>) -> Syncing {
+        self.shared.append(handle, position, frames)
+    }
+
+    /// No more appends will come. Those queued still complete. Closing twice, or what was never open, does nothing.
+    pub fn close(&self, handle: Handle) {
+        self.shared.close(handle);
+    }
+
+    /// Unverified bytes of the replica at exactly `version` (S14). They stop short only where the replica does.
+    pub async fn read(
+        &self,
+        handle: Handle,
+        version: Version,
+        position: u32,
+        length: u32,
+    ) -> Result<Bytes, StoreError> {
+        self.shared.read(handle, version, position, length).await
+    }
+
+    /// The longest run of good frames, within `at_most` bytes, that the disk itself holds, whatever the page cache
+    /// says. It is empty if there is no such replica. Nothing is cut.
+    pub async fn examine(&self, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {
+        to_the_end(self.shared.clone().examine(handle, at_most)).await
+    }
+
+    /// Closes the replica, and takes `version` if that isn't older than its own and its frames begin with exactly
+    /// `sealed` (S11). What lies beyond goes to quarantine. Returns whether it took it. Safe to repeat.
+    pub async fn adopt(&self, handle: Handle, version: Version, sealed: Summary) -> Result<bool, StoreError> {
+        to_the_end(self.shared.clone().adopt(handle, version, sealed)).await
+    }
+
+    /// Starts a copy of a chunk, which must add up to `summary` (S21).
+    pub async fn receive(
+        &self,
+        handle: Handle,
+        version: Version,
+        summary: Summary,
+    ) -> Result<Incoming, StoreError> {
+        to_the_end(Incoming::begin(self.shared.clone(), handle, version, summary)).await
+    }
+
+    /// Reads a whole replica, and lists it as [damaged](Self::damaged) if any of it fails to verify. One in use is
+    /// read through the page cache, as its readers see it. Any other is read from the disk, and not left cached.
+    ///
+    /// A replica that lost whole frames from its end still verifies: compare the summary with the coordinator's.
+    pub async fn verify(&self, handle: Handle) -> Result<Summary, StoreError> {
+        to_the_end(self.shared.clone().verify(handle)).await
+    }
+
+    /// Lists a replica as damaged, on the caller's evidence.
+    pub fn mark_damaged(&self, handle: Handle) {
+        self.shared.table.lock().set_damaged(handle, true);
+    }
+
+    /// Replicas that this process found damaged, until each is replaced, removed or shown to match a seal.
+    pub fn damaged(&self) -> Vec<Handle> {
+        self.shared.table.lock().damaged().collect()
+    }
+
+    /// It is no error if there is no such replica.
+    pub async fn delete(&self, handle: Handle) -> Result<(), StoreError> {
+        self.delete_if(handle, |_| true).await.map(drop)
+    }
+
+    /// Deletes a replica if `condemns` says so, and returns whether it did. The replica can't be adopted or
+    /// replaced between the two, so a late order can't hit a newer copy (S20).
+    pub async fn delete_if(
+        &self,
+        handle: Handle,
+        condemns: impl FnOnce(ReplicaInfo) -> bool + Send + 'static,
+    ) -> Result<bool, StoreError> {
+        to_the_end(self.shared.clone().remove(handle, Removal::Delete, condemns)).await
+    }
+
+    /// Like [`delete`](Self::delete), but an operator can still get at the file for a while.
+    pub async fn quarantine(&self, handle: Handle) -> Result<(), StoreError> {
+        to_the_end(self.shared.clone().remove(handle, Removal::Quarantine, |_| true)).await.map(drop)
+    }
+
+    /// In order of handle.
+    pub fn replicas(&self) -> Vec<ReplicaInfo> {
+        self.shared.table.lock().all().collect()
+    }
+
+    pub fn replica(&self, handle: Handle) -> Option<ReplicaInfo> {
+        self.shared.table.lock().get(handle).map(|replica| replica.info(handle))
+    }
+
+    /// In order of chunk index.
+    pub fn replicas_of(&self, lease: LeaseId) -> Vec<ReplicaInfo> {
+        self.shared.table.lock().of_lease(lease).collect()
+    }
+
+    /// Never waits for the disk.
+    pub fn report(&self) -> DiskReport {
+        let (disk, load) = (self.disk(), self.shared.meter.lock().load(runtime::now()));
+        let damaged = self.shared.table.lock().damaged().take(MAX_REPORTED_DAMAGED).collect();
+        let health = self.shared.health.lock();
+        DiskReport {
+            disk,
+            health: health.state(),
+            total_bytes: health.space.total_bytes,
+            free_bytes: health.space.free_bytes,
+            append_bytes_per_second: load.bytes_per_second,
+            append_latency: load.latency,
+            damaged,
+        }
+    }
+}
+
+impl Shared {
+    pub fn new(dir: &Path, tuning: Tuning, lock: Arc<dyn File>, identity: Identity, space: Space) -> Self {
+        Self {
+            dir: dir.to_owned(),
+            identity: Mutex::new(identity),
+            saving_identity: tokio::sync::Mutex::default(),
+            table: Mutex::default(),
+            claims: Claims::default(),
+            write_path: WritePath::new(&tuning),
+            directory_syncs: DirectorySyncs::default(),
+            read_slots: Semaphore::new(tuning.concurrent_reads),
+            scan_slots: Semaphore::new(tuning.concurrent_scans),
+            health: Mutex::new(Health::new(space)),
+            meter: Mutex::new(Meter::new(runtime::now())),
+            active: AtomicBool::new(false),
+            quarantine_grew: AtomicBool::new(false),
+            abandoned: Mutex::default(),
+            _lock: lock,
+            tuning,
+        }
+    }
+
+    pub fn path_of(&self, handle: Handle, named: Version) -> PathBuf {
+        replica_path(&self.dir, handle, named)
+    }
+
+    /// A handle with no replica isn't claimed even for a moment, since that could turn away its first append.
+    pub async fn claim_replica(&self, handle: Handle) -> Option<(Claim<'_>, Replica)> {
+        self.table.lock().get(handle)?;
+        let claim = self.claims.claim(handle).await;
+        Some((claim, self.table.lock().get(handle)?))
+    }
+
+    pub async fn claim_drained_replica(&self, handle: Handle) -> Option<(Claim<'_>, Replica)> {
+        let (claim, _) = self.claim_replica(handle).await?;
+        self.drain(handle).await;
+        Some((claim, self.table.lock().get(handle)?))
+    }
+
+    async fn change_identity(
+        self: Arc<Self>,
+        change: impl FnOnce(Identity) -> Identity,
+    ) -> Result<(), StoreError> {
+        let _saving = self.saving_identity.lock().await;
+        let old = *self.identity.lock();
+        let new = change(old);
+        if new != old {
+            let shared = self.clone();
+            let saved = runtime::on_disk_thread(async move {
+                match new.save(&shared.dir).await {
+                    Err(error) if is_out_of_space(&error) => {
+                        shared.write_failed(&error);
+                        shared.release_reserve().await;
+                        new.save(&shared.dir).await
+                    }
+                    saved => saved,
+                }
+            });
+            saved.await.map_err(|error| self.write_failed(&error))?;
+            *self.identity.lock() = new;
+        }
+        Ok(())
+    }
+}
+
+/// Runs `work` to its end even if the caller stops waiting, so that the table and the disk never part ways.
+pub(crate) async fn to_the_end<T: Send + 'static>(
+    work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+) -> Result<T, StoreError> {
+    let (done, outcome) = oneshot::channel();
+    runtime::spawn(async move { drop(done.send(work.await)) });
+    outcome.await.unwrap_or_else(|_| Err(StoreError::Failed("the server is stopping".to_owned())))
+}

@@ -1,0 +1,140 @@
+//! What the disk holds, and which of its files are open.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::{ChunkIndex, Handle, LeaseId, Version};
+use runtime::Instant;
+use runtime::disk::{File, Mode};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaInfo {
+    pub handle: Handle,
+    pub version: Version,
+    /// What can be read. For a replica found at start that is its file's length, torn tail and all.
+    pub length: u32,
+    /// Appends may still lengthen it.
+    pub open: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Replica {
+    /// Tells this file from any other that has had its name.
+    pub serial: u64,
+    /// The version that it is sure to have after a power cut.
+    pub version: Version,
+    /// The version in its file's name, which is ahead until the directory has been synced.
+    pub named: Version,
+    /// The file may be longer, but bytes that are unsynced, or whose sync failed, count for nothing (S6).
+    pub length: u32,
+    pub open: bool,
+    /// This process synced it, or has since emptied the page cache of it. Otherwise the cache may show bytes
+    /// that an earlier process wrote, and that the disk never got.
+    pub trusted: bool,
+}
+
+impl Replica {
+    pub fn info(&self, handle: Handle) -> ReplicaInfo {
+        ReplicaInfo { handle, version: self.version, length: self.length, open: self.open }
+    }
+}
+
+struct OpenFile {
+    file: Arc<dyn File>,
+    mode: Mode,
+    last_used: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Table {
+    replicas: BTreeMap<Handle, Replica>,
+    damaged: BTreeSet<Handle>,
+    files: BTreeMap<Handle, OpenFile>,
+    last_serial: u64,
+}
+
+impl Table {
+    pub fn get(&self, handle: Handle) -> Option<Replica> {
+        self.replicas.get(&handle).copied()
+    }
+
+    /// Enters a file, closed and trusted, in place of any other of this handle.
+    pub fn insert(&mut self, handle: Handle, version: Version, length: u32) -> &mut Replica {
+        self.remove(handle);
+        self.last_serial += 1;
+        let serial = self.last_serial;
+        let replica = Replica { serial, version, named: version, length, open: false, trusted: true };
+        self.replicas.entry(handle).or_insert(replica)
+    }
+
+    pub fn update(&mut self, handle: Handle, change: impl FnOnce(&mut Replica)) {
+        change(self.replicas.get_mut(&handle).expect("a replica stays while it is claimed or open"));
+    }
+
+    pub fn remove(&mut self, handle: Handle) {
+        self.replicas.remove(&handle);
+        self.damaged.remove(&handle);
+        self.files.remove(&handle);
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = ReplicaInfo> {
+        self.replicas.iter().map(|(handle, replica)| replica.info(*handle))
+    }
+
+    pub fn of_lease(&self, lease: LeaseId) -> impl Iterator<Item = ReplicaInfo> {
+        let handles = lease.handle(ChunkIndex(0))..=lease.handle(ChunkIndex(u32::MAX));
+        self.replicas.range(handles).map(|(handle, replica)| replica.info(*handle))
+    }
+
+    pub fn damaged(&self) -> impl Iterator<Item = Handle> {
+        self.damaged.iter().copied()
+    }
+
+    pub fn is_damaged(&self, handle: Handle) -> bool {
+        self.damaged.contains(&handle)
+    }
+
+    pub fn set_damaged(&mut self, handle: Handle, damaged: bool) {
+        if damaged && self.replicas.contains_key(&handle) {
+            self.damaged.insert(handle);
+        } else {
+            self.damaged.remove(&handle);
+        }
+    }
+
+    /// The replica's file, if it is open in a mode that will do.
+    pub fn file(&mut self, handle: Handle, mode: Mode) -> Option<Arc<dyn File>> {
+        let open =
+            self.files.get_mut(&handle).filter(|open| mode == Mode::Read || open.mode != Mode::Read)?;
+        open.last_used = runtime::now();
+        Some(open.file.clone())
+    }
+
+    /// Keeps a file open for its next use, and closes the least recently used if that makes more than `limit`.
+    pub fn keep_open(&mut self, handle: Handle, serial: u64, file: Arc<dyn File>, mode: Mode, limit: usize) {
+        // The replica may have been deleted or replaced while its file was being opened.
+        if self.get(handle).is_some_and(|replica| replica.serial == serial) {
+            self.files.insert(handle, OpenFile { file, mode, last_used: runtime::now() });
+        }
+        if self.files.len() > limit
+            && let Some((&coldest, _)) = self.files.iter().min_by_key(|(_, open)| open.last_used)
+        {
+            self.files.remove(&coldest);
+        }
+    }
+
+    /// Whether it has lately been appended to or read.
+    pub fn is_hot(&self, handle: Handle) -> bool {
+        self.files.contains_key(&handle)
+    }
+
+    pub fn close_file(&mut self, handle: Handle) -> Option<Arc<dyn File>> {
+        self.files.remove(&handle).map(|open| open.file)
+    }
+
+    pub fn close_idle_files(&mut self, idle_time: Duration) {
+        let now = runtime::now();
+        self.files.retain(|_, open| now - open.last_used < idle_time);
+    }
+}

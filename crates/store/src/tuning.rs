@@ -1,0 +1,50 @@
+//! The store's limits and times.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How many replicas may be writing and syncing at once. Each takes a thread while it does.
+    pub concurrent_syncs: usize,
+    pub concurrent_reads: usize,
+    /// How many replicas may be being read from end to end, to verify them.
+    pub concurrent_scans: usize,
+    /// The files kept open between uses. Each sync, read, scan and copy under way may hold one more.
+    pub open_files: usize,
+    /// A file that goes unused for this long is closed, and its pages no longer count as hot.
+    pub idle_file_time: Duration,
+    pub scan_piece_bytes: usize,
+    /// A copy syncs each time it has written this much, so that no append waits behind a whole chunk.
+    pub copy_sync_bytes: usize,
+    /// Set aside, and given up when the disk fills. At most a hundredth of the disk.
+    pub reserve_bytes: u64,
+    /// A full disk takes writes again once this much is free, or a fiftieth of it.
+    pub resume_free_bytes: u64,
+    /// The oldest files in quarantine go when it holds more than this, or a twentieth of the disk.
+    pub quarantine_bytes: u64,
+    pub quarantine_time: Duration,
+    /// How often a disk that is busy or unwell is looked at. An idle one is looked at a fifth as often.
+    pub check_interval: Duration,
+    /// How long to wait for the directory's lock, which a process that was just killed may still hold.
+    pub lock_patience: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            concurrent_syncs: 64,
+            concurrent_reads: 32,
+            concurrent_scans: 8,
+            open_files: 256,
+            idle_file_time: Duration::from_secs(30),
+            scan_piece_bytes: 1 << 20,
+            copy_sync_bytes: 4 << 20,
+            reserve_bytes: 256 << 10,
+            resume_free_bytes: 128 << 20,
+            quarantine_bytes: 64 << 30,
+            quarantine_time: Duration::from_secs(7 * 24 * 60 * 60),
+            check_interval: Duration::from_secs(1),
+            lock_patience: Duration::from_secs(1),
+        }
+    }
+}
