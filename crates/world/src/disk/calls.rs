@@ -1,0 +1,236 @@
+//! A process's calls to a disk. Each takes effect at the moment that it returns.
+
+use std::hash::BuildHasher;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use runtime::disk::{Entry, File, Io, Mode, Space};
+use rustc_hash::FxBuildHasher;
+use tokio::sync::oneshot;
+
+use super::contents::{Change, Inode};
+use super::names::{Node, key};
+use super::{ROOMY_BYTES, State, Volume, inode};
+use crate::process::Life;
+
+const EIO: i32 = 5;
+
+#[derive(Clone)]
+pub(crate) struct Access {
+    volume: Volume,
+    life: Life,
+}
+
+impl Access {
+    pub fn new(volume: Volume, life: Life) -> Self {
+        Self { volume, life }
+    }
+
+    fn call<T: Send + 'static>(
+        &self,
+        effect: impl FnOnce(&mut State) -> io::Result<T> + Send + 'static,
+    ) -> Io<T> {
+        Box::pin(self.clone().perform(false, effect))
+    }
+
+    /// Like a real call on its thread, this goes on once begun, even if its future is dropped.
+    async fn perform<T: Send + 'static>(
+        self,
+        is_sync: bool,
+        effect: impl FnOnce(&mut State) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (timeline, pace) = {
+            let state = self.volume.0.lock();
+            (state.timeline.clone(), if is_sync { &state.pace.sync } else { &state.pace.call }.clone())
+        };
+        let (done, result) = oneshot::channel();
+        timeline.call_at(timeline.now() + timeline.random.time(pace), move || {
+            if !self.life.is_over() {
+                let _ = done.send(effect(&mut self.volume.0.lock()));
+            }
+        });
+        result.await.expect("a file is used only by the process that opened it")
+    }
+
+    pub fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
+        let (access, path) = (self.clone(), key(path));
+        self.call(move |state| {
+            if mode == Mode::Create && !state.names.cached.contains_key(&path) {
+                state.names.change(None, Some((path.clone(), Node::File(Inode::default()))))?;
+            }
+            let handle = Arc::new(access.life.clone());
+            Ok(Arc::new(OpenFile { access, inode: state.names.file(&path)?, mode, handle }) as Arc<dyn File>)
+        })
+    }
+
+    pub fn create_dir_all(&self, path: &Path) -> Io<()> {
+        let path = key(path);
+        self.call(move |state| {
+            for end in path.match_indices('/').map(|(end, _)| end).chain([path.len()]) {
+                if !state.names.cached.contains_key(&path[..end]) {
+                    state.names.change(None, Some((path[..end].to_owned(), Node::Directory)))?;
+                }
+            }
+            state.names.expect_directory(&path)
+        })
+    }
+
+    pub fn sync_dir(&self, path: &Path) -> Io<()> {
+        let (access, path) = (self.clone(), key(path));
+        Box::pin(async move {
+            let up_to = access.volume.0.lock().names.changes;
+            let effect = move |state: &mut State| {
+                state.names.expect_directory(&path)?;
+                state.syncs += 1;
+                fail_if_due(&mut state.failing_syncs)?;
+                state.names.sync(&path, up_to);
+                Ok(())
+            };
+            access.perform(true, effect).await
+        })
+    }
+
+    pub fn list(&self, dir: &Path) -> Io<Vec<Entry>> {
+        let dir = key(dir);
+        self.call(move |state| {
+            state.names.expect_directory(&dir)?;
+            let entries = state.names.children(&dir).map(|(name, node)| {
+                let length = inode(node).map(|inode| inode.lock().cached.len() as u64);
+                Entry { name: name.to_owned(), length: length.unwrap_or(0), is_dir: length.is_none() }
+            });
+            Ok(entries.collect())
+        })
+    }
+
+    pub fn rename(&self, from: &Path, to: &Path) -> Io<()> {
+        let (from, to) = (key(from), key(to));
+        self.call(move |state| {
+            let file = Node::File(state.names.file(&from)?);
+            state.names.change(Some(from), Some((to, file)))
+        })
+    }
+
+    pub fn remove(&self, file: &Path) -> Io<()> {
+        let file = key(file);
+        self.call(move |state| {
+            state.names.file(&file)?;
+            state.names.change(Some(file), None)
+        })
+    }
+
+    pub fn space(&self) -> Io<Space> {
+        self.call(|state| {
+            Ok(Space {
+                total_bytes: state.capacity_bytes.unwrap_or(ROOMY_BYTES),
+                free_bytes: state.free_bytes(),
+            })
+        })
+    }
+}
+
+fn fail_if_due(failures_left: &mut u64) -> io::Result<()> {
+    let Some(left) = failures_left.checked_sub(1) else { return Ok(()) };
+    *failures_left = left;
+    Err(io::Error::from_raw_os_error(EIO))
+}
+
+struct OpenFile {
+    access: Access,
+    inode: Inode,
+    mode: Mode,
+    /// What a lock points to, so that it ends with this handle.
+    handle: Arc<Life>,
+}
+
+impl OpenFile {
+    fn change(&self, effect: impl FnOnce(&mut State, Inode) -> io::Result<()> + Send + 'static) -> Io<()> {
+        let (inode, mode) = (self.inode.clone(), self.mode);
+        self.access.call(move |state| match mode {
+            Mode::Read => Err(ErrorKind::PermissionDenied.into()),
+            Mode::Update | Mode::Create => effect(state, inode),
+        })
+    }
+}
+
+impl File for OpenFile {
+    fn read_at(&self, position: u64, length: usize) -> Io<Bytes> {
+        let inode = self.inode.clone();
+        self.access.call(move |state| {
+            fail_if_due(&mut state.failing_reads)?;
+            let contents = inode.lock();
+            let rest = contents.cached.get(position as usize..).unwrap_or_default();
+            Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
+        })
+    }
+
+    fn write_at(&self, position: u64, pieces: Vec<Bytes>) -> Io<()> {
+        self.change(move |state, inode| {
+            let mut bytes = pieces.concat();
+            let room =
+                (state.free_bytes() + inode.lock().cached.len() as u64).saturating_sub(position) as usize;
+            let mut outcome = fail_if_due(&mut state.failing_writes);
+            if outcome.is_err() {
+                bytes.truncate(state.timeline.random.below(bytes.len()));
+            }
+            if bytes.len() > room {
+                bytes.truncate(room);
+                outcome = Err(ErrorKind::StorageFull.into());
+            }
+            state.timeline.note(FxBuildHasher.hash_one(&bytes));
+            inode.lock().change(Change::Write { position: position as usize, bytes });
+            outcome
+        })
+    }
+
+    fn sync(&self) -> Io<()> {
+        let (access, inode) = (self.access.clone(), self.inode.clone());
+        Box::pin(async move {
+            let up_to = inode.lock().changes;
+            let effect = move |state: &mut State| {
+                state.syncs += 1;
+                let outcome = fail_if_due(&mut state.failing_syncs);
+                match outcome {
+                    Ok(()) => inode.lock().sync(up_to),
+                    Err(_) => inode.lock().fail_sync(up_to, &state.timeline.random),
+                }
+                outcome
+            };
+            access.perform(true, effect).await
+        })
+    }
+
+    fn length(&self) -> Io<u64> {
+        let inode = self.inode.clone();
+        self.access.call(move |_| Ok(inode.lock().cached.len() as u64))
+    }
+
+    fn set_length(&self, length: u64) -> Io<()> {
+        self.change(move |_, inode| {
+            inode.lock().change(Change::SetLength(length as usize));
+            Ok(())
+        })
+    }
+
+    fn evict(&self) -> Io<()> {
+        let inode = self.inode.clone();
+        self.access.call(move |_| {
+            inode.lock().evict();
+            Ok(())
+        })
+    }
+
+    fn lock(&self) -> Io<()> {
+        let (inode, handle) = (self.inode.clone(), Arc::downgrade(&self.handle));
+        self.access.call(move |_| {
+            let lock = &mut inode.lock().lock;
+            let holder = lock.as_ref().filter(|holder| !holder.ptr_eq(&handle)).and_then(Weak::upgrade);
+            if holder.is_some_and(|life| !life.is_over()) {
+                return Err(ErrorKind::WouldBlock.into());
+            }
+            *lock = Some(handle);
+            Ok(())
+        })
+    }
+}

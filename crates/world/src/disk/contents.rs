@@ -1,0 +1,120 @@
+//! A file's bytes: as they read back, and as the disk holds them.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use crate::Random;
+use crate::process::Life;
+
+/// The most that a disk writes all or nothing.
+const SECTOR_BYTES: usize = 512;
+
+pub(super) type Inode = Arc<Mutex<Contents>>;
+
+#[derive(Default)]
+pub(super) struct Contents {
+    pub cached: Vec<u8>,
+    pub durable: Vec<u8>,
+    /// Changes that no sync has covered yet, each with its number.
+    dirty: VecDeque<(u64, Change)>,
+    pub changes: u64,
+    /// Held for as long as the process lives and its handle is open.
+    pub lock: Option<Weak<Life>>,
+}
+
+pub(super) enum Change {
+    Write { position: usize, bytes: Vec<u8> },
+    SetLength(usize),
+}
+
+impl Change {
+    fn apply(&self, file: &mut Vec<u8>) {
+        match self {
+            Self::Write { position, bytes } => write(file, *position, bytes),
+            Self::SetLength(length) => file.resize(*length, 0),
+        }
+    }
+
+    /// Applies some of it. A sector that is left out keeps its old bytes, or reads as zeros if it had none.
+    fn tear(&self, file: &mut Vec<u8>, random: &Random) {
+        let Self::Write { position, bytes } = self else {
+            return if random.one_in(2) {
+                self.apply(file)
+            };
+        };
+        let (old_length, end) = (file.len(), position + bytes.len());
+        let mut start = *position;
+        while start < end {
+            let stop = (start + 1).next_multiple_of(SECTOR_BYTES).min(end);
+            if !random.one_in(3) {
+                write(file, start, &bytes[start - position..stop - position]);
+            }
+            start = stop;
+        }
+        if end > old_length {
+            file.resize(if random.one_in(2) { end } else { random.between(old_length..=end) }, 0);
+        }
+    }
+}
+
+fn write(file: &mut Vec<u8>, position: usize, bytes: &[u8]) {
+    if bytes.is_empty() {
+        return;
+    }
+    file.resize(file.len().max(position), 0);
+    let (over, beyond) = bytes.split_at(bytes.len().min(file.len() - position));
+    file[position..][..over.len()].copy_from_slice(over);
+    file.extend_from_slice(beyond);
+}
+
+impl Contents {
+    pub fn holding(bytes: Vec<u8>) -> Inode {
+        Arc::new(Mutex::new(Self { cached: bytes.clone(), durable: bytes, ..Self::default() }))
+    }
+
+    pub fn change(&mut self, change: Change) {
+        change.apply(&mut self.cached);
+        self.changes += 1;
+        self.dirty.push_back((self.changes, change));
+    }
+
+    pub fn sync(&mut self, up_to: u64) {
+        while let Some((_, change)) = self.dirty.pop_front_if(|(number, _)| *number <= up_to) {
+            change.apply(&mut self.durable);
+        }
+    }
+
+    /// As in Linux, the pages count as clean afterwards: they read back, and no later sync writes them.
+    pub fn fail_sync(&mut self, up_to: u64, random: &Random) {
+        while let Some((_, change)) = self.dirty.pop_front_if(|(number, _)| *number <= up_to) {
+            if matches!(change, Change::SetLength(_)) {
+                change.apply(&mut self.durable);
+            } else if random.one_in(2) {
+                change.tear(&mut self.durable, random);
+            }
+        }
+    }
+
+    pub fn evict(&mut self) {
+        let length = self.cached.len();
+        self.cached.clone_from(&self.durable);
+        self.dirty.iter().for_each(|(_, change)| change.apply(&mut self.cached));
+        self.cached.resize(length, 0);
+    }
+
+    /// Some unsynced changes arrived whole, in order. After those, none did, or any part of any.
+    pub fn cut_power(&mut self, random: &Random) {
+        let whole = if random.one_in(2) { 0 } else { random.below(self.dirty.len() + 1) };
+        let tears = random.one_in(2);
+        for (index, (_, change)) in self.dirty.drain(..).enumerate() {
+            if index < whole {
+                change.apply(&mut self.durable);
+            } else if tears && !random.one_in(3) {
+                change.tear(&mut self.durable, random);
+            }
+        }
+        self.cached.clone_from(&self.durable);
+    }
+}

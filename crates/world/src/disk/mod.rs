@@ -1,0 +1,199 @@
+//! A disk with a file system that promises no more than POSIX does.
+
+mod calls;
+mod contents;
+mod names;
+
+use std::collections::BTreeMap;
+use std::iter;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+pub(crate) use self::calls::Access;
+use self::contents::{Contents, Inode};
+use self::names::{Names, Node, Tree, key, parent};
+use crate::timeline::Timeline;
+
+const ROOMY_BYTES: u64 = 1 << 40;
+
+/// One disk, as the driver sees it. Paths are those that the machine's process uses.
+#[derive(Clone)]
+pub struct Volume(Arc<Mutex<State>>);
+
+struct State {
+    timeline: Arc<Timeline>,
+    mount_point: String,
+    names: Names,
+    pace: Pace,
+    capacity_bytes: Option<u64>,
+    failing_syncs: u64,
+    failing_writes: u64,
+    failing_reads: u64,
+    syncs: u64,
+}
+
+/// How long calls take.
+#[derive(Clone, Debug)]
+pub struct Pace {
+    pub call: RangeInclusive<Duration>,
+    pub sync: RangeInclusive<Duration>,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            call: Duration::from_micros(5)..=Duration::from_micros(200),
+            sync: Duration::from_micros(200)..=Duration::from_millis(4),
+        }
+    }
+}
+
+/// What a disk durably held at one moment. A directory has no bytes.
+#[derive(Clone)]
+pub struct Image(BTreeMap<String, Option<Vec<u8>>>);
+
+impl Volume {
+    pub(crate) fn new(timeline: Arc<Timeline>, mount_point: &Path) -> Self {
+        let mount_point = key(mount_point);
+        Self(Arc::new(Mutex::new(State {
+            timeline,
+            names: Names::holding(empty_tree(&mount_point)),
+            mount_point,
+            pace: Pace::default(),
+            capacity_bytes: None,
+            failing_syncs: 0,
+            failing_writes: 0,
+            failing_reads: 0,
+            syncs: 0,
+        })))
+    }
+
+    pub fn set_pace(&self, pace: Pace) {
+        self.0.lock().pace = pace;
+    }
+
+    /// Writes that would take the files past this fail with `StorageFull`. `None` is room without end.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
+    /// Fails the next `count` syncs, of files or directories. What they covered reads back until it is evicted.
+    pub fn fail_syncs(&self, count: u64) {
+        self.0.lock().failing_syncs = count;
+    }
+
+    /// Fails the next `count` writes, each after some of its bytes.
+    pub fn fail_writes(&self, count: u64) {
+        self.0.lock().failing_writes = count;
+    }
+
+    pub fn fail_reads(&self, count: u64) {
+        self.0.lock().failing_reads = count;
+    }
+
+    /// How many syncs have ended, of files or directories.
+    pub fn syncs(&self) -> u64 {
+        self.0.lock().syncs
+    }
+
+    pub fn wipe(&self) {
+        let mut state = self.0.lock();
+        state.names = Names::holding(empty_tree(&state.mount_point));
+    }
+
+    pub fn image(&self) -> Image {
+        let mut names = Names::holding(self.0.lock().names.durable.clone());
+        names.cut_power(|| false);
+        let bytes = |node| inode(&node).map(|inode| inode.lock().durable.clone());
+        Image(names.durable.into_iter().map(|(path, node)| (path, bytes(node))).collect())
+    }
+
+    pub fn restore(&self, image: &Image) {
+        let node = |bytes: Option<Vec<u8>>| {
+            bytes.map_or(Node::Directory, |bytes| Node::File(Contents::holding(bytes)))
+        };
+        let tree = image.0.iter().map(|(path, bytes)| (path.clone(), node(bytes.clone())));
+        self.0.lock().names = Names::holding(tree.collect());
+    }
+
+    /// Every file that a process would find, with its length.
+    pub fn files(&self) -> Vec<(PathBuf, usize)> {
+        let state = self.0.lock();
+        files(&state.names.cached).map(|(path, inode)| (path.into(), inode.lock().cached.len())).collect()
+    }
+
+    /// What a process would read.
+    pub fn read(&self, path: impl AsRef<Path>) -> Option<Vec<u8>> {
+        Some(self.0.lock().names.file(&key(path.as_ref())).ok()?.lock().cached.clone())
+    }
+
+    /// Looks at what is sure to outlast a power cut, if the file's name is.
+    pub fn with_durable<T>(&self, path: impl AsRef<Path>, look: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let state = self.0.lock();
+        Some(look(&inode(state.names.durable.get(&key(path.as_ref()))?)?.lock().durable))
+    }
+
+    /// Whether `test` holds for the path and durable bytes of any file whose name is durable.
+    pub fn any_durable(&self, mut test: impl FnMut(&str, &[u8]) -> bool) -> bool {
+        files(&self.0.lock().names.durable).any(|(path, inode)| test(path, &inode.lock().durable))
+    }
+
+    /// Flips a bit on the disk. The page cache hides that until [`evict`](Self::evict), or a power cut.
+    pub fn rot(&self, path: impl AsRef<Path>, position: usize) -> bool {
+        let state = self.0.lock();
+        let Ok(inode) = state.names.file(&key(path.as_ref())) else { return false };
+        inode
+            .lock()
+            .durable
+            .get_mut(position)
+            .map(|byte| *byte ^= 1 << state.timeline.random.below(8))
+            .is_some()
+    }
+
+    /// Drops every clean page from the page cache.
+    pub fn evict(&self) {
+        files(&self.0.lock().names.cached).for_each(|(_, inode)| inode.lock().evict());
+    }
+
+    pub(crate) fn cut_power(&self) {
+        let mut state = self.0.lock();
+        let random = state.timeline.random.clone();
+        let thirds_kept = random.below(4);
+        state.names.cut_power(|| random.below(3) < thirds_kept);
+        files(&state.names.durable).for_each(|(_, inode)| inode.lock().cut_power(&random));
+    }
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        files(&self.names.cached).map(|(_, inode)| inode.lock().cached.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.map_or(ROOMY_BYTES, |capacity| capacity.saturating_sub(self.used_bytes()))
+    }
+}
+
+fn empty_tree(mount_point: &str) -> Tree {
+    let above = iter::successors(Some(mount_point), |path| (!path.is_empty()).then(|| parent(path)));
+    above.map(|path| (path.to_owned(), Node::Directory)).collect()
+}
+
+fn inode(node: &Node) -> Option<&Inode> {
+    match node {
+        Node::File(inode) => Some(inode),
+        Node::Directory => None,
+    }
+}
+
+fn files(tree: &Tree) -> impl Iterator<Item = (&String, &Inode)> {
+    tree.iter().filter_map(|(path, node)| Some((path, inode(node)?)))
+}

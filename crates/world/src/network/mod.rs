@@ -1,0 +1,179 @@
+//! TCP between machines. A partition holds bytes back and never loses them, as retransmission would.
+
+mod socket;
+mod wires;
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use runtime::net::{Listener, Stream};
+
+use self::socket::{Port, stream};
+use self::wires::Wires;
+use crate::Machine;
+use crate::clock::Clock;
+use crate::timeline::Timeline;
+
+/// How long the kernel waits before it asks again for a connection, and how often it does.
+const CONNECT_RETRY_TIME: Duration = Duration::from_secs(1);
+const CONNECT_TRIES: u32 = 127;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct MachineId(usize);
+
+impl MachineId {
+    pub const DRIVER: Self = Self(0);
+
+    pub fn index(self) -> usize {
+        self.0
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Conditions {
+    /// One way.
+    pub latency: RangeInclusive<Duration>,
+    /// How much can be written to a connection and not yet read.
+    pub window_bytes: usize,
+    /// One in this many reads and writes moves fewer bytes than it could.
+    pub partial_one_in: usize,
+}
+
+impl Default for Conditions {
+    fn default() -> Self {
+        Self {
+            latency: Duration::from_micros(50)..=Duration::from_micros(500),
+            window_bytes: 256 << 10,
+            partial_one_in: 20,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Network(Arc<Mutex<Wires>>);
+
+impl Network {
+    pub(crate) fn new(timeline: Arc<Timeline>) -> Self {
+        Self(Arc::new_cyclic(|this| Mutex::new(Wires::new(timeline, this.clone()))))
+    }
+
+    pub fn set_conditions(&self, conditions: Conditions) {
+        self.wires().conditions = conditions;
+    }
+
+    /// Adds up to `delay` to everything that `machine` sends.
+    pub fn set_delay(&self, machine: &Machine, delay: Duration) {
+        self.wires().cards[machine.hardware.id.0].delay = delay;
+    }
+
+    /// Holds back what `from` sends to `to`. No connection can be opened either way, but old ones still carry
+    /// bytes the other way. Cuts nest: each needs its own [`mend`](Self::mend).
+    pub fn cut(&self, from: &Machine, to: &Machine) {
+        self.wires().cuts.push((from.hardware.id, to.hardware.id));
+    }
+
+    pub fn mend(&self, from: &Machine, to: &Machine) {
+        let mut wires = self.wires();
+        remove_one(&mut wires.cuts, from, to);
+        wires.retransmit();
+    }
+
+    /// Holds back both directions of every connection that `caller` opens to `callee`, and of no other.
+    pub fn raise_firewall(&self, caller: &Machine, callee: &Machine) {
+        self.wires().firewalls.push((caller.hardware.id, callee.hardware.id));
+    }
+
+    pub fn lower_firewall(&self, caller: &Machine, callee: &Machine) {
+        let mut wires = self.wires();
+        remove_one(&mut wires.firewalls, caller, callee);
+        wires.retransmit();
+    }
+
+    /// Cuts both ways between the two sides.
+    pub fn partition(&self, one_side: &[Machine], other_side: &[Machine]) {
+        for one in one_side {
+            for other in other_side {
+                self.cut(one, other);
+                self.cut(other, one);
+            }
+        }
+    }
+
+    /// Ends every cut, firewall and delay.
+    pub fn heal(&self) {
+        let mut wires = self.wires();
+        wires.cuts.clear();
+        wires.firewalls.clear();
+        wires.cards.iter_mut().for_each(|card| card.delay = Duration::ZERO);
+        wires.retransmit();
+    }
+
+    /// Resets one in so many of the machine's connections.
+    pub fn reset_connections(&self, machine: &Machine, one_in: usize) {
+        self.wires().reset_some(machine.hardware.id, one_in);
+    }
+
+    pub(crate) fn attach(&self, name: &str) -> MachineId {
+        self.wires().attach(name)
+    }
+
+    pub(crate) fn close_all(&self, machine: MachineId) {
+        self.wires().close_all(machine);
+    }
+
+    pub(crate) fn cut_power(&self, machine: MachineId) {
+        self.wires().cut_power(machine);
+    }
+
+    pub(crate) fn boot(&self, machine: MachineId) {
+        self.wires().boot(machine);
+    }
+
+    pub(crate) fn listen(&self, machine: MachineId, addr: &str) -> io::Result<Box<dyn Listener>> {
+        let (binding, addr) = self.wires().bind(machine, split(addr)?.1)?;
+        Ok(Box::new(Port { network: self.clone(), binding, addr }))
+    }
+
+    pub(crate) async fn connect(
+        self,
+        caller: MachineId,
+        clock: Arc<Clock>,
+        addr: String,
+    ) -> io::Result<Stream> {
+        let (name, port) = split(&addr)?;
+        let callee = self.wires().resolve(caller, name)?;
+        for _ in 0..CONNECT_TRIES {
+            let (there, back) = {
+                let wires = self.wires();
+                (wires.latency(caller), wires.latency(callee))
+            };
+            clock.sleep(there).await;
+            let answer = self.wires().open(caller, callee, port);
+            if let Some(answer) = answer {
+                let opened = answer.map(|end| stream(&self, end));
+                clock.sleep(back).await;
+                return opened;
+            }
+            clock.sleep(CONNECT_RETRY_TIME).await;
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    fn wires(&self) -> MutexGuard<'_, Wires> {
+        self.0.lock()
+    }
+}
+
+fn split(addr: &str) -> io::Result<(&str, u16)> {
+    let parts = addr.rsplit_once(':').and_then(|(name, port)| Some((name, port.parse().ok()?)));
+    parts.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "invalid socket address"))
+}
+
+fn remove_one(pairs: &mut Vec<(MachineId, MachineId)>, from: &Machine, to: &Machine) {
+    if let Some(index) = pairs.iter().position(|pair| *pair == (from.hardware.id, to.hardware.id)) {
+        pairs.swap_remove(index);
+    }
+}

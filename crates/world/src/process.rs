@@ -1,0 +1,161 @@
+//! One life of a program on a machine: the [`Host`] that its tasks see.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::path::Path;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Waker;
+use std::time::SystemTime;
+
+use futures::future::BoxFuture;
+use runtime::disk::{Disk, Entry, File, Io, Mode, Space};
+use runtime::net::{Listener, Net, Stream};
+use runtime::{Clock, Host, Instant};
+use tokio::sync::oneshot;
+
+use crate::disk::Access;
+use crate::machine::Hardware;
+use crate::network::MachineId;
+use crate::world::World;
+
+pub(crate) struct Process {
+    this: Weak<Self>,
+    world: World,
+    pub hardware: Rc<Hardware>,
+    pub life: Life,
+    /// While it is paused, the tasks that would have run.
+    pub paused: RefCell<Option<Vec<Waker>>>,
+    steps: Cell<u64>,
+    alarms: RefCell<Vec<(u64, oneshot::Sender<()>)>>,
+}
+
+/// Whether a process still lives. What it has opened holds one of these, and is of no use afterwards.
+#[derive(Clone, Default)]
+pub(crate) struct Life {
+    over: Arc<AtomicBool>,
+}
+
+impl Life {
+    pub fn end(&self) {
+        self.over.store(true, Relaxed);
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.over.load(Relaxed)
+    }
+}
+
+impl Process {
+    pub fn new(world: World, hardware: Rc<Hardware>) -> Rc<Self> {
+        Rc::new_cyclic(|this| Self {
+            this: this.clone(),
+            world,
+            hardware,
+            life: Life::default(),
+            paused: RefCell::default(),
+            steps: Cell::new(0),
+            alarms: RefCell::default(),
+        })
+    }
+
+    pub fn is_alive(&self) -> bool {
+        !self.life.is_over()
+    }
+
+    pub fn is_driver(&self) -> bool {
+        self.hardware.id == MachineId::DRIVER
+    }
+
+    pub fn alarm_after(&self, steps: u64) -> oneshot::Receiver<()> {
+        let (alarm, rung) = oneshot::channel();
+        self.alarms.borrow_mut().push((self.steps.get() + steps, alarm));
+        rung
+    }
+
+    pub fn count_step(&self) {
+        self.steps.set(self.steps.get() + 1);
+        self.alarms.borrow_mut().retain(|(step, _)| *step > self.steps.get());
+    }
+
+    fn access(&self, path: &Path) -> Access {
+        Access::new(self.hardware.volume_of(path), self.life.clone())
+    }
+}
+
+impl Host for Process {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.world.scheduler().spawn(self.this.upgrade().expect("it is being called"), task);
+    }
+
+    fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
+    fn random(&self) -> u64 {
+        self.world.random().number()
+    }
+
+    fn probe(&self, name: &'static str) {
+        if self.is_alive() {
+            self.world.count_probe(name, self.hardware.id);
+        }
+    }
+}
+
+impl Clock for Process {
+    fn now(&self) -> Instant {
+        self.hardware.clock.now()
+    }
+
+    fn wall_time(&self) -> SystemTime {
+        self.hardware.clock.wall_time()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(self.hardware.clock.sleep_until(deadline))
+    }
+}
+
+impl Net for Process {
+    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
+        let network = self.world.network().clone();
+        Box::pin(network.connect(self.hardware.id, self.hardware.clock.clone(), addr.to_owned()))
+    }
+
+    fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
+        let (network, machine, addr) = (self.world.network().clone(), self.hardware.id, addr.to_owned());
+        Box::pin(async move { network.listen(machine, &addr) })
+    }
+}
+
+impl Disk for Process {
+    fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
+        self.access(path).open(path, mode)
+    }
+
+    fn create_dir_all(&self, path: &Path) -> Io<()> {
+        self.access(path).create_dir_all(path)
+    }
+
+    fn sync_dir(&self, path: &Path) -> Io<()> {
+        self.access(path).sync_dir(path)
+    }
+
+    fn list(&self, dir: &Path) -> Io<Vec<Entry>> {
+        self.access(dir).list(dir)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> Io<()> {
+        self.access(from).rename(from, to)
+    }
+
+    fn remove(&self, file: &Path) -> Io<()> {
+        self.access(file).remove(file)
+    }
+
+    fn space(&self, path: &Path) -> Io<Space> {
+        self.access(path).space()
+    }
+}
