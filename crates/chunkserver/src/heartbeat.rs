@@ -1,0 +1,141 @@
+//! Keeping in touch with the coordinator: registering, reporting, and following its views.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use protocol::messages::data::Ping;
+use protocol::messages::heartbeat::{Heartbeat, Register, Registered};
+use protocol::messages::orders::Nudge;
+use protocol::{ChunkSize, Refusal};
+use rpc::{CallError, Connection, Identity};
+use store::Store;
+use tokio::sync::Notify;
+
+use crate::StartError;
+use crate::server::{PATIENCE, Server};
+
+/// The wait after a refusal, which asking again at once wouldn't change.
+const RETRY_TIME: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(crate) struct Pulse {
+    beat_now: Notify,
+    view_followed: Notify,
+    leaving: AtomicBool,
+}
+
+impl Pulse {
+    /// Asks for a heartbeat, and waits for the next view. That may answer one that was already on its way.
+    async fn next_view(&self) {
+        let followed = self.view_followed.notified();
+        self.beat_now.notify_one();
+        followed.await;
+    }
+}
+
+/// Returns only if the server can't be part of this cluster.
+pub(crate) async fn run(server: Arc<Server>) -> StartError {
+    let mut has_registered = false;
+    let mut complained = false;
+    loop {
+        match register(&server).await {
+            Ok(chunk_size) => {
+                (has_registered, complained) = (true, false);
+                beat_while_registered(&server, chunk_size).await;
+            }
+            Err(error) => {
+                if !has_registered && let Err(error) = check_cluster(&server).await {
+                    return error;
+                }
+                if !std::mem::replace(&mut complained, true) {
+                    tracing::warn!(%error, "can't register yet, and will keep trying");
+                }
+                runtime::sleep(runtime::jitter(RETRY_TIME)).await;
+            }
+        }
+    }
+}
+
+/// Finds out whether the coordinators turn us away because the disks are from another cluster.
+async fn check_cluster(server: &Server) -> Result<(), StartError> {
+    let stranger = Identity::client();
+    // Whatever the answer is, the handshake before it names their cluster.
+    let _ =
+        Connection::open(server.coordinators.likely_leader(), stranger.clone()).call(&Ping, RETRY_TIME).await;
+    match (server.identity.cluster(), stranger.cluster()) {
+        (Some(ours), Some(theirs)) if ours != theirs => Err(StartError::OtherCluster { ours, theirs }),
+        _ => Ok(()),
+    }
+}
+
+async fn register(server: &Server) -> Result<ChunkSize, CallError> {
+    let request = Register {
+        addr: server.addr.clone(),
+        rack: server.rack.clone(),
+        incarnation: server.incarnation,
+        disks: server.disks.iter().map(Store::disk).collect(),
+        decision: server.newest_decision(),
+    };
+    let Registered { cluster, chunk_size } = server.coordinators.call(&request, PATIENCE).await?;
+    server.identity.join(cluster).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    for store in server.disks.iter().filter(|store| store.cluster().is_none()) {
+        store.join(cluster).await.map_err(Refusal::from)?;
+    }
+    Ok(chunk_size)
+}
+
+async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize) {
+    let mut in_touch = true;
+    loop {
+        let asked = runtime::now();
+        let wait = match server.coordinators.call(&heartbeat(server), PATIENCE).await {
+            Ok(view) => {
+                server.leases.follow(server, &view, asked, chunk_size);
+                server.pulse.view_followed.notify_waiters();
+                in_touch = true;
+                view.interval
+            }
+            Err(CallError::Refused(Refusal::NotRegistered)) => return,
+            Err(error) => {
+                if std::mem::take(&mut in_touch) {
+                    tracing::warn!(%error, "out of touch with the coordinator");
+                }
+                RETRY_TIME
+            }
+        };
+        let _ = runtime::timeout_at(asked + runtime::jitter(wait), server.pulse.beat_now.notified()).await;
+    }
+}
+
+fn heartbeat(server: &Server) -> Heartbeat {
+    Heartbeat {
+        incarnation: server.incarnation,
+        decision: server.newest_decision(),
+        disks: server.disks.iter().map(Store::report).collect(),
+        progress: server.leases.progress(),
+        leaving: server.pulse.leaving.load(Ordering::Relaxed),
+    }
+}
+
+pub(crate) async fn nudge(server: Arc<Server>, order: Nudge) -> Result<(), Refusal> {
+    // The second view, at the latest, answers a heartbeat that was sent after the nudge.
+    for _ in 0..2 {
+        let followed = runtime::timeout(PATIENCE, server.pulse.next_view()).await;
+        if server.holds(order.lease) {
+            return Ok(());
+        }
+        followed.map_err(|_| Refusal::Unavailable("this server can't reach the coordinator".to_owned()))?;
+    }
+    Err(Refusal::NoLease)
+}
+
+pub(crate) async fn leave(server: &Server) {
+    server.pulse.leaving.store(true, Ordering::Relaxed);
+    server.pulse.next_view().await;
+    server.pulse.next_view().await;
+    while !server.leases.is_empty() {
+        runtime::sleep(RETRY_TIME / 10).await;
+        server.pulse.next_view().await;
+    }
+}

@@ -1,0 +1,138 @@
+//! The leases that this process has a seat in.
+//!
+//! A lease is taken up when a view first shows it, and forgotten only when a later view doesn't. Never when it
+//! merely runs out: a live witness that had forgotten would report too little (S10).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use protocol::messages::heartbeat::{Assignment, Phase, Progress, View};
+use protocol::{ChunkSize, Lease, LeaseId, LogIndex, Refusal};
+use runtime::{Instant, Task};
+
+use crate::peers;
+use crate::primary::Primary;
+use crate::replica::Replica;
+use crate::server::Server;
+
+#[derive(Default)]
+pub(crate) struct Leases {
+    table: RwLock<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    /// The decision of the newest view.
+    as_of: LogIndex,
+    held: BTreeMap<LeaseId, Arc<Held>>,
+    /// Fences that are newer than any view. One of an older view, still on its way, mustn't undo them.
+    fenced_early: BTreeMap<LeaseId, LogIndex>,
+}
+
+pub(crate) struct Held {
+    pub replica: Arc<Replica>,
+    pub primary: Option<Arc<Primary>>,
+    _tasks: Vec<Task>,
+}
+
+impl Held {
+    fn take_up(server: &Arc<Server>, lease: &Lease, chunk_size: ChunkSize) -> Option<Self> {
+        let seat = lease.seats.iter().find(|seat| seat.incarnation == server.incarnation)?;
+        let replica = Arc::new(Replica::new(lease, chunk_size, server.disk(seat.disk).ok()?.clone()));
+        let watch = |seat| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(seat)));
+        if seat != lease.primary() {
+            return Some(Self { _tasks: vec![watch(lease.primary())], replica, primary: None });
+        }
+        let (primary, pipeline) = Primary::start(server, lease, replica.clone());
+        let tasks = lease.secondaries().map(watch).into_iter().chain([pipeline]).collect();
+        Some(Self { replica, primary: Some(primary), _tasks: tasks })
+    }
+
+    fn update(&self, assignment: &Assignment, live_until: Instant) {
+        self.replica.forget_before(assignment.lease.unrecorded);
+        match (assignment.phase, &self.primary) {
+            (Phase::Ending, _) => self.fence(),
+            (phase, Some(primary)) => primary.renew(&assignment.lease, live_until, phase == Phase::HandOver),
+            (_, None) => {}
+        }
+    }
+
+    pub fn fence(&self) {
+        self.replica.fence();
+        if let Some(primary) = &self.primary {
+            primary.stop();
+        }
+    }
+}
+
+impl Leases {
+    pub fn get(&self, lease: LeaseId) -> Option<Arc<Held>> {
+        self.table.read().held.get(&lease).cloned()
+    }
+
+    pub fn primary(&self, lease: LeaseId) -> Result<Arc<Primary>, Refusal> {
+        self.table.read().held.get(&lease).and_then(|held| held.primary.clone()).ok_or(Refusal::NoLease)
+    }
+
+    pub fn secondary(&self, lease: LeaseId) -> Result<Arc<Replica>, Refusal> {
+        let held = self.get(lease).filter(|held| held.primary.is_none());
+        held.map(|held| held.replica.clone()).ok_or(Refusal::NoLease)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.table.read().held.is_empty()
+    }
+
+    pub fn progress(&self) -> Vec<Progress> {
+        self.table.read().held.values().filter_map(|held| Some(held.primary.as_ref()?.progress())).collect()
+    }
+
+    /// Follows a view, which answers a heartbeat sent at `asked` (S3).
+    pub fn follow(&self, server: &Arc<Server>, view: &View, asked: Instant, chunk_size: ChunkSize) {
+        let mut table = self.table.write();
+        if view.decision.index < table.as_of {
+            return;
+        }
+        table.as_of = view.decision.index;
+        let mut before = std::mem::take(&mut table.held);
+        for assignment in &view.assignments {
+            let id = assignment.lease.id;
+            let taken_up = || {
+                server.note(view.decision);
+                Held::take_up(server, &assignment.lease, chunk_size).map(Arc::new)
+            };
+            let Some(held) = before.remove(&id).or_else(taken_up) else { continue };
+            if table.fenced_early.contains_key(&id) {
+                held.fence();
+            }
+            held.update(assignment, asked + view.lease_time);
+            table.held.insert(id, held);
+        }
+        table.fenced_early.retain(|_, decided| *decided > view.decision.index);
+        for sealed in before.values() {
+            server.note(view.decision);
+            sealed.fence();
+        }
+    }
+
+    /// Fences a lease whose end was decided by `decided`. `None` means that nothing was ever taken under it.
+    pub fn fence(&self, lease: LeaseId, decided: LogIndex) -> Result<Option<Arc<Held>>, Refusal> {
+        let mut table = self.table.write();
+        if let Some(held) = table.held.get(&lease) {
+            held.fence();
+            return Ok(Some(held.clone()));
+        }
+        if table.as_of >= decided {
+            // It has been sealed and forgotten since, so "nothing" might be untrue.
+            return Err(Refusal::NoLease);
+        }
+        table.fenced_early.insert(lease, decided);
+        Ok(None)
+    }
+
+    /// Stops every lease's tasks for good, as the server is dropped.
+    pub fn clear(&self) {
+        *self.table.write() = Table { as_of: LogIndex(u64::MAX), ..Table::default() };
+    }
+}

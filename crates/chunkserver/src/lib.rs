@@ -1,0 +1,156 @@
+//! The server that holds replicas, as primary and as secondary.
+//!
+//! A record arrives at a [`primary`], which gives it an offset and sends it in a batch to three [`replica`]s:
+//! its own, and those of two [`secondary`] servers. Leases come and go by [`heartbeat`]. When one fails,
+//! [`peers`] raise the suspicion, and each [`witness`] tells the coordinator how far its data goes.
+
+mod heartbeat;
+mod leases;
+mod peers;
+mod prefix;
+mod primary;
+mod replica;
+mod secondary;
+mod server;
+mod tuning;
+mod witness;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use protocol::messages::data::{Append, Ping};
+use protocol::messages::replication::Replicate;
+use protocol::{Addr, ClusterId};
+use rpc::{Identity, Router};
+use runtime::Task;
+use store::{OpenError, Store};
+use tokio::sync::Mutex;
+
+use crate::server::Server;
+pub use crate::tuning::Tuning;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub listen: Addr,
+    /// Where others should call this server, if not at `listen`.
+    pub advertise: Option<Addr>,
+    pub rack: String,
+    /// A directory on each disk.
+    pub disks: Vec<PathBuf>,
+    pub coordinators: Vec<Addr>,
+    pub tuning: Tuning,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("a chunkserver needs at least one data directory and one coordinator")]
+    Incomplete,
+    #[error("can't listen on {addr}: {error}; choose another address, or stop what is using this one")]
+    Listen { addr: Addr, error: io::Error },
+    #[error(transparent)]
+    Disk(#[from] OpenError),
+    #[error("{} is a copy of another of this server's data directories; leave one of them out", .0.display())]
+    SameDisk(PathBuf),
+    #[error(
+        "the data directory belongs to another cluster ({ours}, not {theirs}); \
+         name that cluster's coordinators, or use an empty directory"
+    )]
+    OtherCluster { ours: ClusterId, theirs: ClusterId },
+}
+
+/// A running chunkserver.
+pub struct Chunkserver {
+    server: Arc<Server>,
+    heartbeats: Mutex<Task<StartError>>,
+    _background: Vec<Task>,
+}
+
+impl Chunkserver {
+    /// Returns once the disks are open and the port is bound. It joins the cluster in the background.
+    pub async fn start(config: Config) -> Result<Self, StartError> {
+        if config.disks.is_empty() || config.coordinators.is_empty() {
+            return Err(StartError::Incomplete);
+        }
+        let identity = Identity::default();
+        let disks = open_disks(&config, &identity).await?;
+        let listening = runtime::net::listen(&config.listen).await;
+        let listener =
+            listening.map_err(|error| StartError::Listen { addr: config.listen.clone(), error })?;
+        let addr = config.advertise.clone().unwrap_or_else(|| listener.addr().into());
+        let server = Arc::new(Server::new(config, addr, identity.clone(), disks));
+
+        let background = vec![
+            Task::spawn(rpc::serve(listener, identity, routes(&server))),
+            Task::spawn(server.clone().remember_decisions()),
+        ];
+        let heartbeats = Mutex::new(Task::spawn(heartbeat::run(server.clone())));
+        Ok(Self { server, heartbeats, _background: background })
+    }
+
+    pub fn addr(&self) -> &Addr {
+        &self.server.addr
+    }
+
+    /// Waits for something that the server can't carry on from.
+    pub async fn failed(&self) -> StartError {
+        (&mut *self.heartbeats.lock().await).await
+    }
+
+    /// Has every lease that this server is part of handed over, so that stopping it interrupts no append.
+    ///
+    /// That needs the coordinator, so callers set a deadline.
+    pub async fn leave(&self) {
+        heartbeat::leave(&self.server).await;
+    }
+}
+
+impl Drop for Chunkserver {
+    fn drop(&mut self) {
+        self.server.leases.clear();
+    }
+}
+
+fn routes(server: &Arc<Server>) -> Router {
+    let mut router = Router::default();
+    router
+        .in_order::<Append>(server)
+        .transfer(server, |server, request, _| primary::tail(server, request))
+        .transfer(server, |server, request, _| server.read(request))
+        .call(server, |server, Ping| async move { Ok(server.incarnation) })
+        .in_order::<Replicate>(server)
+        .call(server, secondary::confirm)
+        .call(server, heartbeat::nudge)
+        .call(server, witness::fence);
+    router
+}
+
+/// A server outlives a broken disk, as long as it has another.
+async fn open_disks(config: &Config, identity: &Identity) -> Result<Vec<Store>, StartError> {
+    let (mut disks, mut broken) = (Vec::<Store>::new(), None);
+    for dir in &config.disks {
+        match Store::open(dir, config.tuning.store.clone()).await {
+            Ok(store) if disks.iter().any(|other| other.disk() == store.disk()) => {
+                return Err(StartError::SameDisk(dir.clone()));
+            }
+            Ok(store) => disks.push(store),
+            Err(error @ (OpenError::Io { .. } | OpenError::DamagedIdentity(_))) => {
+                tracing::error!(%error, "carrying on without this disk");
+                broken = Some(error);
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    for ours in disks.iter().filter_map(Store::cluster) {
+        if identity.join(ours).is_err() {
+            return Err(StartError::OtherCluster {
+                ours,
+                theirs: identity.cluster().expect("it has joined one"),
+            });
+        }
+    }
+    match broken {
+        Some(error) if disks.is_empty() => Err(error.into()),
+        _ => Ok(disks),
+    }
+}

@@ -1,0 +1,174 @@
+//! The other servers that this one shares leases with: connections to them, and keepalives.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::messages::data::Ping;
+use protocol::messages::heartbeat::Cause;
+use protocol::{Addr, Incarnation, LeaseId, Seat};
+use rpc::{Connection, Identity, Pool};
+use runtime::{Instant, Task};
+use tokio::sync::watch;
+
+use crate::Tuning;
+use crate::replica::Replica;
+use crate::server::Server;
+
+/// Leases share this many connections to a peer. Each is read by one core, and holds up only its own leases.
+const LANES: usize = 4;
+
+/// How fast the memory of a slow reply fades.
+const HALF_LIFE: Duration = Duration::from_secs(5);
+
+pub(crate) struct Peers {
+    identity: Identity,
+    keepalive_interval: Duration,
+    tolerance: Arc<Mutex<Tolerance>>,
+    peers: Mutex<BTreeMap<Incarnation, Weak<Peer>>>,
+}
+
+/// Another server process. It is watched for as long as some lease holds on to it.
+pub(crate) struct Peer {
+    link: Arc<Link>,
+    _keepalive: Task,
+}
+
+struct Link {
+    addr: Addr,
+    incarnation: Incarnation,
+    identity: Identity,
+    /// Small calls, which must never queue behind batches.
+    control: Pool,
+    lanes: Mutex<[Option<Connection>; LANES]>,
+    /// Sent again after every keepalive that fails.
+    trouble: watch::Sender<Cause>,
+}
+
+/// How much silence is suspicious. Under overload every reply is late, and a fixed time would end lease after
+/// lease, each time adding to the load.
+struct Tolerance {
+    least: Duration,
+    slowest_reply: Duration,
+    noted: Instant,
+}
+
+impl Tolerance {
+    fn silence(&self, now: Instant) -> Duration {
+        self.least + 2 * self.faded(now)
+    }
+
+    fn note_reply(&mut self, took: Duration, now: Instant) {
+        if took > self.faded(now) {
+            (self.slowest_reply, self.noted) = (took.min(4 * self.least), now);
+        }
+    }
+
+    fn faded(&self, now: Instant) -> Duration {
+        self.slowest_reply.mul_f64(0.5_f64.powf((now - self.noted).div_duration_f64(HALF_LIFE)))
+    }
+}
+
+impl Peers {
+    pub fn new(identity: Identity, tuning: &Tuning) -> Self {
+        let tolerance =
+            Tolerance { least: tuning.silence_time, slowest_reply: Duration::ZERO, noted: Instant::BOOT };
+        let tolerance = Arc::new(Mutex::new(tolerance));
+        Self { identity, keepalive_interval: tuning.keepalive_interval, tolerance, peers: Mutex::default() }
+    }
+
+    pub fn get(&self, seat: &Seat) -> Arc<Peer> {
+        let mut peers = self.peers.lock();
+        if let Some(peer) = peers.get(&seat.incarnation).and_then(Weak::upgrade) {
+            return peer;
+        }
+        let link = Arc::new(Link {
+            addr: seat.addr.clone(),
+            incarnation: seat.incarnation,
+            identity: self.identity.clone(),
+            control: Pool::new(self.identity.clone()),
+            lanes: Mutex::default(),
+            trouble: watch::Sender::new(Cause::Silent),
+        });
+        let keepalive = Task::spawn(link.clone().keep_alive(self.keepalive_interval, self.tolerance.clone()));
+        let peer = Arc::new(Peer { link, _keepalive: keepalive });
+        peers.retain(|_, peer| peer.strong_count() > 0);
+        peers.insert(seat.incarnation, Arc::downgrade(&peer));
+        peer
+    }
+}
+
+impl Peer {
+    pub fn control(&self) -> Connection {
+        self.link.control.get(&self.link.addr)
+    }
+
+    /// The connection for a lease's batches.
+    pub fn lane(&self, lease: LeaseId) -> Connection {
+        let lane = &mut self.link.lanes.lock()[lease.file.0 as usize % LANES];
+        lane.take_if(|connection| connection.is_closed());
+        lane.get_or_insert_with(|| Connection::open(self.link.addr.clone(), self.link.identity.clone()))
+            .clone()
+    }
+}
+
+impl Link {
+    async fn keep_alive(self: Arc<Self>, interval: Duration, tolerance: Arc<Mutex<Tolerance>>) {
+        loop {
+            let connection = self.control.get(&self.addr);
+            if self.ping(&connection, &tolerance).await {
+                if runtime::timeout(interval, connection.closed()).await.is_ok() {
+                    self.raise(Cause::Gone);
+                }
+            } else {
+                connection.close("no answer to a keepalive");
+                runtime::sleep(interval).await;
+            }
+        }
+    }
+
+    /// Raises trouble as soon as the reply is overdue, but waits as long again to learn if it was merely late.
+    async fn ping(&self, connection: &Connection, tolerance: &Mutex<Tolerance>) -> bool {
+        // Silence is counted in slices, so that a pause of our own counts as only one of them.
+        const SLICES: u32 = 5;
+        let slice = tolerance.lock().silence(runtime::now()) / SLICES;
+        let mut reply = pin!(connection.send(&Ping, &[]));
+        for waited in 0..2 * SLICES {
+            if waited == SLICES {
+                self.raise(Cause::Silent);
+            }
+            match runtime::timeout(slice, &mut reply).await {
+                Ok(Ok((incarnation, _))) if incarnation == self.incarnation => {
+                    tolerance.lock().note_reply(slice * waited, runtime::now());
+                    return true;
+                }
+                Ok(_) => {
+                    self.raise(Cause::Gone);
+                    break;
+                }
+                Err(runtime::Elapsed) => {}
+            }
+        }
+        false
+    }
+
+    fn raise(&self, cause: Cause) {
+        // These may be stuck in TCP's back-off long after the peer returns, so later leases open their own.
+        *self.lanes.lock() = Default::default();
+        self.trouble.send_replace(cause);
+    }
+}
+
+/// Accuses `peer` whenever it is in trouble. Appends carry on meanwhile, in case it is a false alarm and the
+/// coordinator is away.
+pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>) {
+    let mut trouble = peer.link.trouble.subscribe();
+    while trouble.changed().await.is_ok() && !replica.is_fenced() {
+        let cause = *trouble.borrow_and_update();
+        if server.accuse(replica.lease, peer.link.incarnation, cause).await.is_ok() {
+            return;
+        }
+    }
+}

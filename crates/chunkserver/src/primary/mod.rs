@@ -1,0 +1,257 @@
+//! The primary's part: order appends, replicate them, and acknowledge what all three replicas have synced.
+//!
+//! [`sequencer`] picks offsets and [`flights`] moves the commit mark. Neither does any IO. [`pipeline`] is the
+//! task that carries batches between them and the replicas, and this file is where requests come in.
+
+mod flights;
+mod pipeline;
+mod sequencer;
+#[cfg(test)]
+mod tests;
+mod writers;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use protocol::messages::LONG_POLL;
+use protocol::messages::data::{Append, Appended, CommitMark, MAX_READ_BYTES, Tail};
+use protocol::messages::heartbeat::Progress;
+use protocol::{Lease, Offset, Refusal};
+use rpc::{InOrder, Responder};
+use runtime::{Instant, Task};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use self::flights::{Flights, Round};
+use self::pipeline::Pipeline;
+use self::sequencer::{Records, Rejection, Sequencer};
+use crate::replica::Replica;
+use crate::server::Server;
+
+pub(crate) struct Primary {
+    replica: Arc<Replica>,
+    state: Mutex<State>,
+    room: Arc<Semaphore>,
+    /// Wakes the pipeline.
+    work: Notify,
+    /// Wakes reads: the commit mark moved, a round was confirmed, or the primary stopped.
+    news: Notify,
+}
+
+struct State {
+    stage: Stage,
+    live_until: Instant,
+    last_append: Instant,
+    sequencer: Sequencer,
+    flights: Flights,
+    /// In order of `end`.
+    unanswered: VecDeque<Unanswered>,
+    /// The round that the latest read is waiting for.
+    round_wanted: Round,
+}
+
+/// A primary only ever moves down this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Serving,
+    /// Takes no more appends, and releases the lease once those it took are committed.
+    HandingOver {
+        idle: bool,
+    },
+    Stopped,
+}
+
+/// An append that is acknowledged once the commit mark reaches `end`.
+struct Unanswered {
+    end: Offset,
+    offsets: Vec<Offset>,
+    responder: Responder<Append>,
+    _room: Room,
+}
+
+/// An append's share of its lease's queue, and of the server's.
+pub(crate) struct Room {
+    _in_lease: OwnedSemaphorePermit,
+    _in_server: Option<OwnedSemaphorePermit>,
+}
+
+impl InOrder<Append> for Server {
+    type Admission = Result<(Arc<Primary>, Room), Refusal>;
+
+    async fn admit(&self, request: &Append, payload_bytes: usize) -> Self::Admission {
+        let primary = self.leases.primary(request.lease)?;
+        let (lease_bytes, server_bytes) = (self.tuning.lease_queue_bytes, self.tuning.primary_queue_bytes);
+        let acquire = |room: &Arc<Semaphore>, most: usize| {
+            room.clone().acquire_many_owned(payload_bytes.min(most) as u32)
+        };
+        // A quiet file doesn't queue behind a flood.
+        let is_quiet = primary.room.available_permits() == lease_bytes;
+        let in_lease = acquire(&primary.room, lease_bytes).await.map_err(|_| Refusal::NoLease)?;
+        let in_server = if is_quiet { None } else { acquire(&self.primary_room, server_bytes).await.ok() };
+        Ok((primary, Room { _in_lease: in_lease, _in_server: in_server }))
+    }
+
+    fn take(
+        &self,
+        request: Append,
+        frames: BytesMut,
+        admission: Self::Admission,
+        responder: Responder<Append>,
+    ) {
+        match admission {
+            Ok((primary, room)) => primary.append(&request, frames, room, responder),
+            Err(refusal) => responder.reply(Err(refusal)),
+        }
+    }
+}
+
+impl Primary {
+    /// It accepts nothing until it is first [renewed](Self::renew).
+    pub fn start(server: &Arc<Server>, lease: &Lease, replica: Arc<Replica>) -> (Arc<Self>, Task) {
+        let state = State {
+            stage: Stage::Serving,
+            live_until: Instant::BOOT,
+            last_append: runtime::now(),
+            sequencer: Sequencer::new(lease, replica.chunk_size, &server.tuning),
+            flights: Flights::new(replica.chunk_size, lease.first),
+            unanswered: VecDeque::new(),
+            round_wanted: Round::default(),
+        };
+        let room = Arc::new(Semaphore::new(server.tuning.lease_queue_bytes));
+        let primary = Arc::new(Self {
+            replica,
+            state: Mutex::new(state),
+            room,
+            work: Notify::new(),
+            news: Notify::new(),
+        });
+        let pipeline = Pipeline::new(server.clone(), primary.clone(), lease);
+        (primary, Task::spawn(pipeline.run()))
+    }
+
+    fn append(&self, request: &Append, frames: BytesMut, room: Room, responder: Responder<Append>) {
+        let records = match Records::verify(request, frames, self.replica.chunk_size) {
+            Ok(records) => records,
+            Err(refusal) => return responder.reply(Err(refusal)),
+        };
+        let mut state = self.state.lock();
+        let now = runtime::now();
+        if state.stage != Stage::Serving || now >= state.live_until {
+            return responder.reply(Err(Refusal::NoLease));
+        }
+        state.last_append = now;
+        if records.is_empty() {
+            return responder.reply(Ok(Appended { offsets: Vec::new(), commit: state.flights.commit() }));
+        }
+        match state.sequencer.place(request, records) {
+            Ok(offsets) => {
+                let end = state.sequencer.end();
+                state.unanswered.push_back(Unanswered { end, offsets, responder, _room: room });
+            }
+            Err(Rejection::Refused(refusal)) => responder.reply(Err(refusal)),
+            Err(Rejection::Exhausted) => {
+                state.hand_over(false);
+                responder.reply(Err(Refusal::NoLease));
+            }
+        }
+        drop(state);
+        self.work.notify_one();
+    }
+
+    /// The commit mark, once it is known to have been the file's end at some moment after this call (S15).
+    async fn fresh_commit_mark(&self, wait_past: Option<Offset>) -> Result<Offset, Refusal> {
+        let round = self.state.lock().flights.last_begun + 1;
+        if let Some(from) = wait_past {
+            // The batch that ends this wait usually began after it, and so is the round too.
+            let _ = runtime::timeout(LONG_POLL, self.until(|state| state.flights.commit() > from)).await;
+        }
+        let confirmed = self.until(|state| {
+            if state.flights.last_confirmed < round && state.round_wanted < round {
+                state.round_wanted = round;
+                self.work.notify_one();
+            }
+            state.flights.last_confirmed >= round
+        });
+        runtime::timeout(LONG_POLL, confirmed).await.map_err(|_| Refusal::NoLease)?;
+        let state = self.state.lock();
+        if state.stage == Stage::Stopped || runtime::now() >= state.live_until {
+            return Err(Refusal::NoLease);
+        }
+        Ok(state.flights.commit())
+    }
+
+    /// Waits for a condition, or for the primary to stop.
+    async fn until(&self, holds: impl Fn(&mut State) -> bool) {
+        let done = |state: &mut State| state.stage == Stage::Stopped || holds(state);
+        loop {
+            let news = self.news.notified();
+            if done(&mut self.state.lock()) {
+                return;
+            }
+            news.await;
+        }
+    }
+
+    pub fn renew(&self, lease: &Lease, live_until: Instant, hand_over: bool) {
+        let mut state = self.state.lock();
+        state.live_until = state.live_until.max(live_until);
+        state.sequencer.raise_limit(lease.limit);
+        state.flights.committed.forget_before(lease.unrecorded);
+        if hand_over {
+            state.hand_over(false);
+            self.work.notify_one();
+        }
+    }
+
+    /// Stops for good. Appends that were taken and not acknowledged are answered `InDoubt`.
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        state.stage = Stage::Stopped;
+        state.unanswered.clear();
+        // The seal can count as finished whatever lies below the mark in our testimony.
+        let _ = self.replica.confirm(state.flights.commit());
+        self.room.close();
+        self.work.notify_one();
+        self.news.notify_waiters();
+    }
+
+    pub fn progress(&self) -> Progress {
+        let committed = &self.state.lock().flights.committed;
+        let chunks = committed.chunks_from(committed.first()).expect("it starts at its first chunk");
+        Progress { lease: self.replica.lease, commit: committed.end(), first: committed.first(), chunks }
+    }
+}
+
+impl State {
+    fn hand_over(&mut self, idle: bool) {
+        if self.stage == Stage::Serving {
+            self.stage = Stage::HandingOver { idle };
+            self.sequencer.pad();
+        }
+    }
+
+    /// Answers every append that is at or below the commit mark, and no other (S5).
+    fn acknowledge(&mut self) {
+        let commit = self.flights.commit();
+        while let Some(append) = self.unanswered.pop_front_if(|append| append.end <= commit) {
+            append.responder.reply(Ok(Appended { offsets: append.offsets, commit }));
+        }
+    }
+}
+
+pub(crate) async fn tail(server: Arc<Server>, request: Tail) -> Result<(CommitMark, Bytes), Refusal> {
+    let Tail { lease, from, max_bytes, wait } = request;
+    let primary = server.leases.primary(lease)?;
+    let commit = primary.fresh_commit_mark(wait.then_some(from)).await?;
+    let Replica { chunk_size, store, .. } = &*primary.replica;
+    let length = commit.0.saturating_sub(from.0).min(max_bytes.min(MAX_READ_BYTES).into()) as u32;
+    if length == 0 {
+        return Ok((CommitMark(commit), Bytes::new()));
+    }
+    let handle = lease.handle(chunk_size.index_of(from));
+    // The mark is good even if this disk isn't: the reader can fetch the bytes from a secondary.
+    let bytes =
+        store.read(handle, lease.version, chunk_size.position_of(from), length).await.unwrap_or_default();
+    Ok((CommitMark(commit), bytes))
+}

@@ -1,0 +1,206 @@
+//! The task that carries a primary's batches to the three replicas, and their answers back.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use protocol::messages::heartbeat::{Cause, Release};
+use protocol::messages::replication::{Confirm, Replicate};
+use protocol::{Incarnation, Lease, LeaseId, Refusal};
+use rpc::{CallError, Connection};
+
+use super::flights::Round;
+use super::{Primary, Stage, State};
+use crate::peers::Peer;
+use crate::replica::Batch;
+use crate::server::{PATIENCE, Server};
+
+/// The primary's own seat.
+const OWN: usize = 0;
+
+const RETRY_TIME: Duration = Duration::from_millis(100);
+
+enum Answer {
+    Synced { round: Round, seat: usize, outcome: Result<(), CallError> },
+    Confirmed { round: Round, by_both: bool },
+}
+
+/// Why the pipeline stopped.
+enum End {
+    Fenced,
+    Failed { seat: usize, cause: Cause },
+    Drained { idle: bool },
+}
+
+pub(super) struct Pipeline {
+    server: Arc<Server>,
+    primary: Arc<Primary>,
+    lease: LeaseId,
+    seats: [Incarnation; 3],
+    secondaries: [Arc<Peer>; 2],
+    /// Kept for the whole lease, so that batches arrive in the order sent.
+    lanes: [Connection; 2],
+    answers: FuturesUnordered<BoxFuture<'static, Answer>>,
+    /// The last bare confirmation that was begun, and whether it is still out.
+    last_confirm: Round,
+    confirming: bool,
+}
+
+impl Pipeline {
+    pub fn new(server: Arc<Server>, primary: Arc<Primary>, lease: &Lease) -> Self {
+        let secondaries = lease.secondaries().map(|seat| server.peers.get(seat));
+        Self {
+            lease: lease.id,
+            seats: lease.seats.each_ref().map(|seat| seat.incarnation),
+            lanes: secondaries.each_ref().map(|peer| peer.lane(lease.id)),
+            answers: FuturesUnordered::new(),
+            last_confirm: Round::default(),
+            confirming: false,
+            secondaries,
+            server,
+            primary,
+        }
+    }
+
+    pub async fn run(mut self) {
+        let Err(end) = self.replicate().await;
+        self.primary.stop();
+        // The replica's own writes must be seen to their end, or it could never testify.
+        let answers = std::mem::take(&mut self.answers);
+        join(answers.count(), self.report(end)).await;
+    }
+
+    async fn replicate(&mut self) -> Result<Infallible, End> {
+        let primary = self.primary.clone();
+        let mut tick = runtime::sleep(self.server.tuning.keepalive_interval);
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut tick => {
+                    self.tick(&mut primary.state.lock());
+                    tick = runtime::sleep(self.server.tuning.keepalive_interval);
+                }
+                Some(answer) = self.answers.next() => self.hear(answer, &mut primary.state.lock())?,
+                () = primary.work.notified() => {}
+            }
+            self.advance(&mut primary.state.lock())?;
+        }
+    }
+
+    /// Does whatever has become possible.
+    fn advance(&mut self, state: &mut State) -> Result<(), End> {
+        state.acknowledge();
+        match state.stage {
+            Stage::Stopped => return Err(End::Fenced),
+            Stage::HandingOver { idle } if state.flights.commit() == state.sequencer.end() => {
+                return Err(End::Drained { idle });
+            }
+            Stage::Serving | Stage::HandingOver { .. } => {}
+        }
+        let most_in_flight = self.server.tuning.batches_in_flight;
+        while let Some(batch) = state.sequencer.next_batch(state.flights.len() >= most_in_flight) {
+            self.send(batch, state)?;
+        }
+        if !self.confirming && state.round_wanted > state.flights.last_confirmed.max(self.last_confirm) {
+            self.confirm(state)?;
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, batch: Batch, state: &mut State) -> Result<(), End> {
+        let replica = &self.primary.replica;
+        let offset = replica.chunk_size.start_of(batch.index) + u64::from(batch.position);
+        let request = Replicate { lease: self.lease, offset, commit: state.flights.commit() };
+        let round = state.flights.launch(&batch, runtime::now());
+        let frames = batch.frames.clone();
+
+        let own = replica.write(batch, request.commit).map_err(|_| End::Fenced)?;
+        let synced = move |seat, outcome| Answer::Synced { round, seat, outcome };
+        self.answers.push(own.map(move |outcome| synced(OWN, outcome.map_err(Into::into))).boxed());
+        for (seat, lane) in (OWN + 1..).zip(&self.lanes) {
+            self.answers
+                .push(lane.send(&request, &frames).map(move |reply| synced(seat, reply.map(drop))).boxed());
+        }
+        Ok(())
+    }
+
+    /// Begins a round that needs no disk, for all the reads that are waiting.
+    fn confirm(&mut self, state: &mut State) -> Result<(), End> {
+        let request = Confirm { lease: self.lease, commit: state.flights.commit() };
+        let round = state.flights.begin_round();
+        (self.last_confirm, self.confirming) = (round, true);
+        self.primary.replica.confirm(request.commit).map_err(|_| End::Fenced)?;
+        let [first, second] = self.secondaries.each_ref().map(|peer| peer.control().send(&request, &[]));
+        let answer = move |replies| Answer::Confirmed { round, by_both: matches!(replies, (Ok(_), Ok(_))) };
+        self.answers.push(join(first, second).map(answer).boxed());
+        Ok(())
+    }
+
+    fn hear(&mut self, answer: Answer, state: &mut State) -> Result<(), End> {
+        let confirmed_before = (state.flights.last_confirmed, state.flights.commit());
+        match answer {
+            Answer::Synced { round, seat, outcome: Ok(()) } => {
+                state.flights.synced(round, seat, runtime::now())
+            }
+            Answer::Synced { seat, outcome: Err(error), .. } => {
+                tracing::debug!(lease = %self.lease, seat, %error, "a batch failed");
+                return Err(End::Failed { seat, cause: cause_of(&error) });
+            }
+            Answer::Confirmed { round, by_both } => {
+                self.confirming = false;
+                if by_both {
+                    state.flights.confirmed(round);
+                } else {
+                    runtime::probe("a read's round fails");
+                }
+            }
+        }
+        if confirmed_before != (state.flights.last_confirmed, state.flights.commit()) {
+            self.primary.news.notify_waiters();
+        }
+        Ok(())
+    }
+
+    fn tick(&self, state: &mut State) {
+        let (tuning, now) = (&self.server.tuning, runtime::now());
+        if now - state.last_append >= tuning.idle_time {
+            state.hand_over(true);
+        }
+        if let Some(seat) =
+            state.flights.tick(tuning.keepalive_interval, tuning.slow_time, tuning.stuck_time, now)
+        {
+            runtime::probe("a slow replica is suspected");
+            let (server, lease, accused) = (self.server.clone(), self.lease, self.seats[seat]);
+            runtime::spawn(async move { drop(server.accuse(lease, accused, Cause::Slow).await) });
+        }
+    }
+
+    /// Tells the coordinator. This gives up only by being cancelled, when a view shows the lease sealed.
+    async fn report(self, end: End) {
+        loop {
+            let told = match end {
+                End::Fenced => Ok(()),
+                End::Failed { seat, cause } => self.server.accuse(self.lease, self.seats[seat], cause).await,
+                End::Drained { idle } => {
+                    let release = Release { progress: self.primary.progress(), idle };
+                    self.server.coordinators.call(&release, PATIENCE).await
+                }
+            };
+            if told.is_ok() {
+                return;
+            }
+            runtime::sleep(RETRY_TIME).await;
+        }
+    }
+}
+
+fn cause_of(error: &CallError) -> Cause {
+    match error {
+        CallError::Refused(Refusal::DiskFailed(_)) => Cause::DiskFailed,
+        CallError::Refused(_) => Cause::Refused,
+        CallError::Unreachable { .. } | CallError::Lost { .. } => Cause::Gone,
+    }
+}

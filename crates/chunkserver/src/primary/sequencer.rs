@@ -1,0 +1,174 @@
+//! The primary's one decision: where each record goes.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes, BytesMut};
+use protocol::frame::{BadFrame, HEADER_BYTES, Header, Kind};
+use protocol::messages::data::{Append, MAX_APPEND_BYTES};
+use protocol::{ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, Summary};
+
+use super::writers::Writers;
+use crate::Tuning;
+use crate::replica::Batch;
+
+/// One request's frames, verified: a run of one writer's records.
+#[derive(Debug)]
+pub(super) struct Records {
+    headers: Vec<Header>,
+    frames: BytesMut,
+}
+
+impl Records {
+    pub fn verify(request: &Append, frames: BytesMut, chunk_size: ChunkSize) -> Result<Self, Refusal> {
+        let invalid = |reason: &str| Err(Refusal::Invalid(reason.to_owned()));
+        if frames.len() > MAX_APPEND_BYTES {
+            return invalid("the append is larger than the protocol allows");
+        }
+        let corrupt = |_: BadFrame| Refusal::Corrupt;
+        let (mut headers, mut rest) = (Vec::<Header>::new(), &frames[..]);
+        while !rest.is_empty() {
+            let header = Header::decode(rest).map_err(corrupt)?;
+            header.verify_payload(rest).map_err(corrupt)?;
+            let follows = headers.last().is_none_or(|last| header.sequence == last.sequence + 1);
+            if header.kind == Kind::Pad || header.writer != request.writer || !follows {
+                return invalid("an append must hold consecutive records of one writer");
+            }
+            if header.payload_bytes as usize > chunk_size.max_record_bytes() {
+                return invalid("the record is too large for this cluster's chunks");
+            }
+            rest = &rest[header.frame_bytes()..];
+            headers.push(header);
+        }
+        Ok(Self { headers, frames })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.headers.is_empty()
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Rejection {
+    Refused(Refusal),
+    /// The lease has reached its limit, or its table of writers is full. Only a new lease can take more.
+    Exhausted,
+}
+
+#[derive(Debug)]
+pub(super) struct Sequencer {
+    lease: LeaseId,
+    chunk_size: ChunkSize,
+    limit: ChunkIndex,
+    batch_bytes: usize,
+    writer_table_entries: usize,
+    writers: Writers,
+    /// The open chunk.
+    index: ChunkIndex,
+    chunk: Summary,
+    unsent: VecDeque<Batch>,
+}
+
+impl Sequencer {
+    pub fn new(lease: &Lease, chunk_size: ChunkSize, tuning: &Tuning) -> Self {
+        Self {
+            lease: lease.id,
+            chunk_size,
+            limit: lease.limit,
+            batch_bytes: tuning.batch_bytes,
+            writer_table_entries: tuning.writer_table_entries,
+            writers: Writers::default(),
+            index: lease.first,
+            chunk: Summary::default(),
+            unsent: VecDeque::new(),
+        }
+    }
+
+    pub fn raise_limit(&mut self, limit: ChunkIndex) {
+        self.limit = self.limit.max(limit);
+    }
+
+    /// Where the next frame would go.
+    pub fn end(&self) -> Offset {
+        self.chunk_size.end_of(self.index, &self.chunk)
+    }
+
+    /// Gives every record its offset, or takes none of them. A repeat gets the offset that it got before.
+    pub fn place(&mut self, request: &Append, records: Records) -> Result<Vec<Offset>, Rejection> {
+        let Records { headers, mut frames } = records;
+        if self.writers.entries() >= self.writer_table_entries {
+            runtime::probe("a table of writers fills up");
+            return Err(Rejection::Exhausted);
+        }
+        let repeats = self.writers.repeats(request.writer, request.oldest_outstanding, &headers);
+        let mut offsets = repeats.map_err(Rejection::Refused)?;
+        let (repeated, fresh) = headers.split_at(offsets.len());
+        if self.last_chunk_needed_by(fresh) >= self.limit {
+            runtime::probe("a lease reaches its limit");
+            return Err(Rejection::Exhausted);
+        }
+        frames.advance(repeated.iter().map(Header::frame_bytes).sum());
+        for record in fresh {
+            if !self.fits(self.chunk.length, record) {
+                self.pad();
+            }
+            offsets.push(self.end());
+            self.writers.remember(record, self.end());
+            self.push(*record, frames.split_to(record.frame_bytes()));
+        }
+        Ok(offsets)
+    }
+
+    /// Closes the open chunk, unless it is still empty, and moves on to the next (S7).
+    pub fn pad(&mut self) {
+        if self.chunk.length > 0 {
+            self.push(Header::PAD, BytesMut::zeroed(HEADER_BYTES));
+            (self.index, self.chunk) = (self.index + 1, Summary::default());
+        }
+    }
+
+    /// The oldest batch not yet sent. With `only_full`, one that could still grow is left to grow.
+    pub fn next_batch(&mut self, only_full: bool) -> Option<Batch> {
+        self.unsent.pop_front_if(|batch| !only_full || is_full(batch, self.batch_bytes))
+    }
+
+    /// There must always be room left for the pad.
+    fn fits(&self, length: u32, record: &Header) -> bool {
+        length as usize + record.frame_bytes() + HEADER_BYTES <= self.chunk_size.bytes() as usize
+    }
+
+    fn last_chunk_needed_by(&self, records: &[Header]) -> ChunkIndex {
+        let (mut index, mut length) = (self.index, self.chunk.length);
+        for record in records {
+            if !self.fits(length, record) {
+                (index, length) = (index + 1, 0);
+            }
+            length += record.frame_bytes() as u32;
+        }
+        index
+    }
+
+    /// Stamps a frame where it lies, so that its payload is never copied.
+    fn push(&mut self, header: Header, mut frame: BytesMut) {
+        let position = self.chunk.length;
+        let header = header.stamp(self.lease.handle(self.index), position);
+        frame[..HEADER_BYTES].copy_from_slice(&header.encode());
+        self.chunk.add(&header);
+        let frame: Bytes = frame.freeze();
+        match self.unsent.back_mut().filter(|batch| !is_full(batch, self.batch_bytes)) {
+            Some(batch) => {
+                batch.frames.push(frame);
+                batch.summary = self.chunk;
+            }
+            None => self.unsent.push_back(Batch {
+                index: self.index,
+                position,
+                frames: vec![frame],
+                summary: self.chunk,
+            }),
+        }
+    }
+}
+
+fn is_full(batch: &Batch, batch_bytes: usize) -> bool {
+    batch.summary.padded || batch.bytes() >= batch_bytes
+}

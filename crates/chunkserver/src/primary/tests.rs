@@ -1,0 +1,151 @@
+use std::time::Duration;
+
+use bytes::BytesMut;
+use protocol::frame::{self, HEADER_BYTES, Header};
+use protocol::messages::data::Append;
+use protocol::{
+    ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, Seat, Sequence,
+    Summary, Version, WriterId,
+};
+use runtime::Instant;
+
+use super::flights::Flights;
+use super::sequencer::{Records, Rejection, Sequencer};
+use crate::Tuning;
+use crate::replica::Batch;
+
+const LEASE: LeaseId = LeaseId { file: FileId(1), version: Version(1) };
+const CHUNK_BYTES: u64 = 1000;
+const OUT_OF_ORDER: Result<Vec<u64>, Rejection> = Err(Rejection::Refused(Refusal::OutOfOrder));
+
+fn chunk_size() -> ChunkSize {
+    ChunkSize::try_from(CHUNK_BYTES as u32).unwrap()
+}
+
+fn sequencer(limit: u32, tuning: &Tuning) -> Sequencer {
+    let seats =
+        [1, 2, 3].map(|n| Seat { addr: "server".into(), disk: DiskId(n), incarnation: Incarnation(n) });
+    let lease =
+        Lease { id: LEASE, seats, first: ChunkIndex(0), unrecorded: ChunkIndex(0), limit: ChunkIndex(limit) };
+    Sequencer::new(&lease, chunk_size(), tuning)
+}
+
+/// Sends records from `first` on, whose frames have the given sizes, and gives their offsets.
+fn append(
+    sequencer: &mut Sequencer,
+    writer: u64,
+    oldest: u64,
+    first: u64,
+    sizes: &[usize],
+) -> Result<Vec<u64>, Rejection> {
+    let request = Append { lease: LEASE, writer: WriterId(writer), oldest_outstanding: Sequence(oldest) };
+    let mut frames = BytesMut::new();
+    for (sequence, size) in (first..).zip(sizes) {
+        let payload = vec![sequence as u8; size - HEADER_BYTES];
+        frames.extend(Header::record(request.writer, Sequence(sequence), &payload).encode());
+        frames.extend(payload);
+    }
+    let records = Records::verify(&request, frames, chunk_size()).map_err(Rejection::Refused)?;
+    Ok(sequencer.place(&request, records)?.iter().map(|offset| offset.0).collect())
+}
+
+fn next_batch(sequencer: &mut Sequencer) -> Batch {
+    sequencer.next_batch(false).unwrap()
+}
+
+fn at(millis: u64) -> Instant {
+    Instant::BOOT + Duration::from_millis(millis)
+}
+
+#[test]
+fn a_record_that_does_not_fit_pads_the_chunk_and_starts_the_next() {
+    let mut sequencer = sequencer(9, &Tuning::default());
+    assert_eq!(append(&mut sequencer, 1, 0, 0, &[600, 400, 100]), Ok(vec![0, 1000, 1400]));
+
+    let closed = next_batch(&mut sequencer);
+    let mut verified = Summary::default();
+    frame::verify_all(&closed.frames.concat(), LEASE.handle(ChunkIndex(0)), &mut verified).unwrap();
+    assert_eq!(verified, closed.summary);
+    assert_eq!((verified.length, verified.records, verified.padded), (600 + HEADER_BYTES as u32, 1, true));
+    assert_eq!(next_batch(&mut sequencer).index, ChunkIndex(1));
+}
+
+#[test]
+fn a_small_record_cannot_overtake_its_writers_large_one() {
+    let mut sequencer = sequencer(9, &Tuning::default());
+    assert_eq!(append(&mut sequencer, 1, 7, 8, &[50]), OUT_OF_ORDER);
+    assert_eq!(append(&mut sequencer, 1, 7, 7, &[900]), Ok(vec![0]));
+    assert_eq!(append(&mut sequencer, 1, 7, 8, &[50]), Ok(vec![900]));
+}
+
+#[test]
+fn a_repeat_gets_its_first_offset_and_is_not_stored_again() {
+    let mut sequencer = sequencer(9, &Tuning::default());
+    assert_eq!(append(&mut sequencer, 1, 0, 0, &[100, 100]), Ok(vec![0, 100]));
+    assert_eq!(append(&mut sequencer, 2, 0, 0, &[100]), Ok(vec![200]));
+    assert_eq!(append(&mut sequencer, 1, 1, 1, &[100, 100]), Ok(vec![100, 300]));
+    assert_eq!(next_batch(&mut sequencer).summary.records, 4);
+}
+
+#[test]
+fn a_sequence_number_cannot_be_used_for_another_record() {
+    let mut sequencer = sequencer(9, &Tuning::default());
+    append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
+    assert!(matches!(append(&mut sequencer, 1, 0, 0, &[101]), Err(Rejection::Refused(Refusal::Invalid(_)))));
+}
+
+#[test]
+fn a_record_that_was_given_up_on_cannot_arrive_after_its_successor() {
+    let mut sequencer = sequencer(9, &Tuning::default());
+    assert_eq!(append(&mut sequencer, 1, 6, 6, &[100]), Ok(vec![0]));
+    assert_eq!(append(&mut sequencer, 1, 5, 5, &[100]), OUT_OF_ORDER);
+}
+
+#[test]
+fn a_request_that_would_pass_the_limit_is_not_taken_in_part() {
+    let mut sequencer = sequencer(1, &Tuning::default());
+    assert_eq!(append(&mut sequencer, 1, 0, 0, &[600, 600]), Err(Rejection::Exhausted));
+    assert_eq!(sequencer.end(), Offset(0));
+    sequencer.raise_limit(ChunkIndex(2));
+    assert_eq!(append(&mut sequencer, 1, 0, 0, &[600, 600]), Ok(vec![0, CHUNK_BYTES]));
+}
+
+#[test]
+fn a_full_table_of_writers_ends_the_lease_rather_than_forget_one() {
+    let mut sequencer = sequencer(9, &Tuning { writer_table_entries: 2, ..Tuning::default() });
+    append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
+    assert_eq!(append(&mut sequencer, 2, 0, 0, &[100]), Err(Rejection::Exhausted));
+}
+
+#[test]
+fn the_commit_mark_waits_for_all_three_syncs_of_every_earlier_batch() {
+    let (mut sequencer, mut flights) =
+        (sequencer(9, &Tuning::default()), Flights::new(chunk_size(), ChunkIndex(0)));
+    append(&mut sequencer, 1, 0, 0, &[600, 600]).unwrap();
+    let [first, second] = [(); 2].map(|()| flights.launch(&next_batch(&mut sequencer), at(0)));
+
+    for (round, seat) in [(second, 0), (second, 1), (second, 2), (first, 0), (first, 2)] {
+        flights.synced(round, seat, at(1));
+        assert_eq!(flights.commit(), Offset(0));
+    }
+    flights.synced(first, 1, at(1));
+    assert_eq!((flights.commit(), flights.last_confirmed), (Offset(1600), second));
+}
+
+#[test]
+fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
+    let suspect_after_a_second = |others_synced_at: Option<u64>| {
+        let (mut sequencer, mut flights) =
+            (sequencer(9, &Tuning::default()), Flights::new(chunk_size(), ChunkIndex(0)));
+        append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
+        let round = flights.launch(&next_batch(&mut sequencer), at(0));
+        others_synced_at
+            .iter()
+            .for_each(|&millis| [0, 2].into_iter().for_each(|seat| flights.synced(round, seat, at(millis))));
+        let Tuning { keepalive_interval, slow_time, stuck_time, .. } = Tuning::default();
+        (3..13).find_map(|tick| flights.tick(keepalive_interval, slow_time, stuck_time, at(tick * 100)))
+    };
+    assert_eq!(suspect_after_a_second(Some(2)), Some(1));
+    assert_eq!(suspect_after_a_second(Some(200)), None);
+    assert_eq!(suspect_after_a_second(None), None);
+}

@@ -1,0 +1,78 @@
+//! What a primary remembers of each writer, to keep its records in order and to recognise repeats (S8).
+
+use std::collections::VecDeque;
+
+use protocol::frame::Header;
+use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
+use protocol::{Offset, Refusal, Sequence, WriterId};
+use rustc_hash::FxHashMap;
+
+#[derive(Debug, Default)]
+pub(super) struct Writers {
+    writers: FxHashMap<WriterId, Writer>,
+    records: usize,
+}
+
+#[derive(Debug, Default)]
+struct Writer {
+    /// The writer will never ask about anything before this again.
+    oldest: Sequence,
+    /// The records taken from `oldest` on.
+    taken: VecDeque<Taken>,
+}
+
+#[derive(Debug)]
+struct Taken {
+    offset: Offset,
+    payload_checksum: u32,
+}
+
+impl Writers {
+    pub fn entries(&self) -> usize {
+        self.writers.len() + self.records
+    }
+
+    /// Checks that consecutive `records` leave no gap after what was taken from their writer, and gives the
+    /// offsets of those at the front that were taken already.
+    pub fn repeats(
+        &mut self,
+        id: WriterId,
+        oldest_outstanding: Sequence,
+        records: &[Header],
+    ) -> Result<Vec<Offset>, Refusal> {
+        let writer = self.writers.entry(id).or_default();
+        if oldest_outstanding > writer.oldest {
+            let answered = (oldest_outstanding.0 - writer.oldest.0).min(writer.taken.len() as u64) as usize;
+            writer.taken.drain(..answered);
+            writer.oldest = oldest_outstanding;
+            self.records -= answered;
+        }
+        // Too early is a request that was overtaken on an old connection. Too late would leave a gap.
+        let skipped = records[0].sequence.0.checked_sub(writer.oldest.0).ok_or(Refusal::OutOfOrder)?;
+        if skipped > writer.taken.len() as u64 {
+            return Err(Refusal::OutOfOrder);
+        }
+        if skipped + records.len() as u64 > MAX_OUTSTANDING_RECORDS {
+            return Err(Refusal::Invalid("the writer has too many records outstanding".to_owned()));
+        }
+        let mut offsets = Vec::with_capacity(records.len());
+        for (taken, record) in writer.taken.range(skipped as usize..).zip(records) {
+            if taken.payload_checksum != record.payload_checksum {
+                return Err(Refusal::Invalid(format!(
+                    "sequence {} was used for another record",
+                    record.sequence
+                )));
+            }
+            runtime::probe("a primary recognises a repeat");
+            offsets.push(taken.offset);
+        }
+        Ok(offsets)
+    }
+
+    pub fn remember(&mut self, record: &Header, offset: Offset) {
+        let writer = self.writers.get_mut(&record.writer).expect("its repeats were looked up first");
+        assert_eq!(record.sequence, writer.oldest + writer.taken.len() as u64, "records are taken in order");
+        writer.taken.push_back(Taken { offset, payload_checksum: record.payload_checksum });
+        self.records += 1;
+    }
+}

@@ -1,0 +1,124 @@
+//! What one replica of a lease has taken and synced, and whether it may take more.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use protocol::messages::orders::Testimony;
+use protocol::{ChunkIndex, ChunkSize, Offset, Refusal, Summary};
+
+use crate::prefix::Prefix;
+
+/// Consecutive stamped frames of one chunk.
+#[derive(Clone, Debug)]
+pub(crate) struct Batch {
+    pub index: ChunkIndex,
+    pub position: u32,
+    pub frames: Vec<Bytes>,
+    /// The chunk up to the end of this batch.
+    pub summary: Summary,
+}
+
+impl Batch {
+    pub fn bytes(&self) -> usize {
+        (self.summary.length - self.position) as usize
+    }
+}
+
+/// Names a batch that was taken, until its sync returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Ticket {
+    index: ChunkIndex,
+    summary: Summary,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Sync {
+    Running,
+    Returned,
+    Failed,
+}
+
+#[derive(Debug)]
+pub(crate) struct ReplicaState {
+    taken: Prefix,
+    /// The batches between `synced` and `taken`. Syncs of different chunks can return in either order.
+    syncs: VecDeque<(Ticket, Sync)>,
+    synced: Prefix,
+    /// The highest commit mark heard of, which lags the primary's.
+    commit: Offset,
+    fenced: bool,
+}
+
+impl ReplicaState {
+    pub fn new(chunk_size: ChunkSize, first: ChunkIndex) -> Self {
+        let empty = Prefix::new(chunk_size, first);
+        Self {
+            commit: empty.end(),
+            taken: empty.clone(),
+            syncs: VecDeque::new(),
+            synced: empty,
+            fenced: false,
+        }
+    }
+
+    /// Where the next batch must start.
+    pub fn open_chunk(&self) -> (ChunkIndex, Summary) {
+        self.taken.open_chunk()
+    }
+
+    /// Takes a batch only at the next offset, and only while not fenced (S4).
+    pub fn take(&mut self, batch: &Batch) -> Result<Ticket, Refusal> {
+        self.check_not_fenced()?;
+        let (index, so_far) = self.open_chunk();
+        if (batch.index, batch.position) != (index, so_far.length) {
+            return Err(Refusal::OutOfOrder);
+        }
+        self.taken.grow(index, batch.summary);
+        let ticket = Ticket { index, summary: batch.summary };
+        self.syncs.push_back((ticket, Sync::Running));
+        Ok(ticket)
+    }
+
+    /// A failed sync ends this replica's part in the lease, and nothing from it on ever counts as synced (S6).
+    pub fn sync_returned(&mut self, ticket: Ticket, succeeded: bool) {
+        let (_, sync) =
+            self.syncs.iter_mut().find(|(taken, _)| *taken == ticket).expect("a ticket is used once");
+        *sync = if succeeded { Sync::Returned } else { Sync::Failed };
+        self.fenced |= !succeeded;
+        while let Some((ticket, _)) = self.syncs.pop_front_if(|(_, sync)| *sync == Sync::Returned) {
+            self.synced.grow(ticket.index, ticket.summary);
+        }
+    }
+
+    pub fn learn_commit(&mut self, commit: Offset) {
+        self.commit = self.commit.max(commit.min(self.synced.end()));
+    }
+
+    pub fn check_not_fenced(&self) -> Result<(), Refusal> {
+        if self.fenced { Err(Refusal::NoLease) } else { Ok(()) }
+    }
+
+    pub fn fence(&mut self) {
+        self.fenced = true;
+    }
+
+    /// Fenced, and with no sync running, so that its testimony can't change.
+    pub fn is_settled(&self) -> bool {
+        self.fenced && self.syncs.iter().all(|(_, sync)| *sync != Sync::Running)
+    }
+
+    pub fn has_synced_all_of(&self, index: ChunkIndex) -> bool {
+        index < self.synced.open_chunk().0
+    }
+
+    /// Covers every batch that this replica has answered for, or ever will, so it is never short (S10).
+    pub fn testimony(&self, from: ChunkIndex) -> Option<Testimony> {
+        assert!(self.is_settled(), "a replica testifies only once it has settled");
+        Some(Testimony::Live { commit: self.commit, chunks: self.synced.chunks_from(from)? })
+    }
+
+    pub fn forget_before(&mut self, index: ChunkIndex) {
+        self.taken.forget_before(index);
+        self.synced.forget_before(index);
+    }
+}

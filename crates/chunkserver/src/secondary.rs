@@ -1,0 +1,63 @@
+//! The secondary's part: check a batch, write it, and answer once it is synced.
+
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use protocol::frame::{self, HEADER_BYTES};
+use protocol::messages::replication::{Confirm, Replicate};
+use protocol::{Offset, Refusal};
+use rpc::{InOrder, Responder};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::replica::{Batch, Replica};
+use crate::server::Server;
+
+impl InOrder<Replicate> for Server {
+    type Admission = OwnedSemaphorePermit;
+
+    async fn admit(&self, _: &Replicate, payload_bytes: usize) -> OwnedSemaphorePermit {
+        let bytes = payload_bytes.min(self.tuning.secondary_queue_bytes) as u32;
+        self.secondary_room.clone().acquire_many_owned(bytes).await.expect("it is never closed")
+    }
+
+    fn take(
+        &self,
+        request: Replicate,
+        frames: BytesMut,
+        room: OwnedSemaphorePermit,
+        responder: Responder<Replicate>,
+    ) {
+        let writing = self.leases.secondary(request.lease).and_then(|replica| {
+            let batch = check_batch(&replica, request.offset, frames.freeze())?;
+            replica.write(batch, request.commit)
+        });
+        match writing {
+            Ok(synced) => runtime::spawn(async move {
+                responder.reply(synced.await);
+                drop(room);
+            }),
+            Err(refusal) => responder.reply(Err(refusal)),
+        }
+    }
+}
+
+/// Verifies frames that are to follow what the replica holds.
+fn check_batch(replica: &Replica, offset: Offset, frames: Bytes) -> Result<Batch, Refusal> {
+    let (index, before) = replica.open_chunk();
+    if offset != replica.chunk_size.end_of(index, &before) {
+        return Err(Refusal::OutOfOrder);
+    }
+    let mut summary = before;
+    frame::verify_all(&frames, replica.lease.handle(index), &mut summary).map_err(|_| Refusal::Corrupt)?;
+    let pad_bytes = if summary.padded { 0 } else { HEADER_BYTES as u32 };
+    if frames.is_empty() || summary.length + pad_bytes > replica.chunk_size.bytes() {
+        return Err(Refusal::Invalid(
+            "a batch must hold a frame, and leave its chunk room for a pad".to_owned(),
+        ));
+    }
+    Ok(Batch { index, position: before.length, frames: vec![frames], summary })
+}
+
+pub(crate) async fn confirm(server: Arc<Server>, request: Confirm) -> Result<(), Refusal> {
+    server.leases.secondary(request.lease)?.confirm(request.commit)
+}

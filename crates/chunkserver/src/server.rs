@@ -1,0 +1,126 @@
+//! What all of a chunkserver's tasks share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use protocol::messages::data::{MAX_READ_BYTES, Read};
+use protocol::messages::heartbeat::{Cause, Suspect};
+use protocol::{Addr, Decision, DiskId, Handle, Incarnation, LeaseId, Refusal};
+use rpc::{CallError, Coordinators, Identity};
+use store::Store;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::heartbeat::Pulse;
+use crate::leases::Leases;
+use crate::peers::Peers;
+use crate::{Config, Tuning};
+
+/// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Writing down each new lease's decision as it came would cost the appends a sync every time.
+const REMEMBER_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Server {
+    pub addr: Addr,
+    pub rack: String,
+    pub incarnation: Incarnation,
+    pub identity: Identity,
+    pub tuning: Tuning,
+    pub disks: Vec<Store>,
+    pub coordinators: Coordinators,
+    pub leases: Leases,
+    pub peers: Peers,
+    pub pulse: Pulse,
+    pub primary_room: Arc<Semaphore>,
+    pub secondary_room: Arc<Semaphore>,
+    newest_decision: Mutex<Option<Decision>>,
+    decision_unsaved: Notify,
+}
+
+impl Server {
+    pub fn new(config: Config, addr: Addr, identity: Identity, disks: Vec<Store>) -> Self {
+        Self {
+            addr,
+            rack: config.rack,
+            incarnation: Incarnation(runtime::random()),
+            coordinators: Coordinators::new(config.coordinators, identity.clone()),
+            leases: Leases::default(),
+            peers: Peers::new(identity.clone(), &config.tuning),
+            pulse: Pulse::default(),
+            primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
+            secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
+            newest_decision: Mutex::new(disks.iter().filter_map(Store::decision).max()),
+            decision_unsaved: Notify::new(),
+            tuning: config.tuning,
+            identity,
+            disks,
+        }
+    }
+
+    pub fn disk(&self, disk: DiskId) -> Result<&Store, Refusal> {
+        self.disks.iter().find(|store| store.disk() == disk).ok_or(Refusal::NoDisk)
+    }
+
+    pub async fn read(self: Arc<Self>, request: Read) -> Result<((), Bytes), Refusal> {
+        let Read { disk, handle, version, position, length } = request;
+        if length > MAX_READ_BYTES {
+            return Err(Refusal::Invalid(format!("a read may ask for {MAX_READ_BYTES} bytes at most")));
+        }
+        Ok(((), self.disk(disk)?.read(handle, version, position, length).await?))
+    }
+
+    /// Whether this process has a seat in the lease, and hasn't learned of its seal.
+    pub fn holds(&self, lease: LeaseId) -> bool {
+        self.leases.get(lease).is_some()
+    }
+
+    /// Makes sure that nothing more is written to a chunk. Only for one that the coordinator has recorded.
+    pub async fn settle(&self, handle: Handle) {
+        if let Some(held) = self.leases.get(handle.lease)
+            && !held.replica.has_synced_all_of(handle.index)
+        {
+            held.fence();
+            held.replica.settled().await;
+        }
+    }
+
+    /// Asks the coordinator to end a lease.
+    pub async fn accuse(&self, lease: LeaseId, accused: Incarnation, cause: Cause) -> Result<(), CallError> {
+        tracing::debug!(%lease, %accused, ?cause, "suspecting a replica");
+        self.coordinators.call(&Suspect { lease, accuser: self.incarnation, accused, cause }, PATIENCE).await
+    }
+
+    /// The newest decision that this server has acted on (S19).
+    pub fn newest_decision(&self) -> Option<Decision> {
+        *self.newest_decision.lock()
+    }
+
+    /// Remembers a decision now, and on disk soon.
+    pub fn note(&self, decision: Decision) {
+        let mut newest = self.newest_decision.lock();
+        if Some(decision) > *newest {
+            *newest = Some(decision);
+            self.decision_unsaved.notify_one();
+        }
+    }
+
+    /// Remembers a decision on disk, before something is done that can't be undone.
+    pub async fn act_on(&self, decision: Decision) {
+        self.note(decision);
+        for store in &self.disks {
+            // A broken disk mustn't stop work on the others, and reports its own trouble.
+            let _ = store.remember(decision).await;
+        }
+    }
+
+    pub async fn remember_decisions(self: Arc<Self>) {
+        loop {
+            self.decision_unsaved.notified().await;
+            self.act_on(self.newest_decision().expect("one was noted")).await;
+            runtime::sleep(REMEMBER_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! A chunkserver's limits and times.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A batch stops growing at this size.
+    pub batch_bytes: usize,
+    /// With this many batches in flight, a primary sends only full ones.
+    pub batches_in_flight: usize,
+    /// What one lease may have taken from writers and not yet committed.
+    pub lease_queue_bytes: usize,
+    /// The same for all of a primary's leases together. A lease with nothing queued is exempt.
+    pub primary_queue_bytes: usize,
+    /// What a server may have taken as a secondary and not yet synced.
+    pub secondary_queue_bytes: usize,
+    /// How many writers, and how many of their records, a primary remembers before it hands over (S8).
+    pub writer_table_entries: usize,
+    /// A lease with no appends for this long is given back.
+    pub idle_time: Duration,
+
+    /// How often the replicas of a lease check on each other.
+    pub keepalive_interval: Duration,
+    /// A peer is suspected after this much silence, or more if replies have lately been slow.
+    pub silence_time: Duration,
+    /// A replica is suspected once it has held the other two up for this long, batch after batch.
+    pub slow_time: Duration,
+    /// A lease that has batches out, and commits none for this long, is ended whoever is at fault.
+    pub stuck_time: Duration,
+
+    pub store: store::Tuning,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            batch_bytes: 1 << 20,
+            batches_in_flight: 4,
+            lease_queue_bytes: 16 << 20,
+            primary_queue_bytes: 64 << 20,
+            secondary_queue_bytes: 192 << 20,
+            writer_table_entries: 1 << 18,
+            idle_time: Duration::from_secs(60),
+            keepalive_interval: Duration::from_millis(100),
+            silence_time: Duration::from_millis(250),
+            slow_time: Duration::from_millis(700),
+            stuck_time: Duration::from_secs(10),
+            store: store::Tuning::default(),
+        }
+    }
+}

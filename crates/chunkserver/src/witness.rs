@@ -1,0 +1,43 @@
+//! Fence and report: what this server can say about a lease that is ending (S10).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::Refusal;
+use protocol::messages::orders::{Fence, Testimony};
+
+use crate::server::Server;
+
+/// A disk that takes longer than this to finish its syncs leaves the coordinator to ask again.
+const SETTLE_TIME: Duration = Duration::from_secs(5);
+
+pub(crate) async fn fence(server: Arc<Server>, order: Fence) -> Result<Testimony, Refusal> {
+    server.note(order.decision);
+    if order.seat.incarnation == server.incarnation {
+        from_memory(&server, &order).await
+    } else {
+        from_disk(&server, &order).await
+    }
+}
+
+async fn from_memory(server: &Server, order: &Fence) -> Result<Testimony, Refusal> {
+    let Some(held) = server.leases.fence(order.lease, order.decision.index)? else {
+        runtime::probe("a lease is fenced before it was heard of");
+        return Ok(Testimony::Live { commit: Default::default(), chunks: Vec::new() });
+    };
+    let testimony = runtime::timeout(SETTLE_TIME, held.replica.testify(order.from)).await;
+    let testimony = testimony.map_err(|_| Refusal::Unavailable("the disk is still syncing".to_owned()))?;
+    testimony.ok_or(Refusal::NoLease)
+}
+
+async fn from_disk(server: &Server, order: &Fence) -> Result<Testimony, Refusal> {
+    runtime::probe("a restarted witness testifies");
+    let store = server.disk(order.seat.disk)?;
+    let last = store.replicas_of(order.lease).iter().map(|replica| replica.handle.index).max();
+    let (mut index, mut chunks) = (order.from, Vec::new());
+    while Some(index) <= last {
+        chunks.push(store.examine(order.lease.handle(index), u32::MAX).await?);
+        index = index + 1;
+    }
+    Ok(Testimony::Restarted { chunks })
+}
