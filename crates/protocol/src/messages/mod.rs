@@ -8,6 +8,7 @@
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
 //! | [`orders`] | coordinator | chunkserver | 600… |
+//! | [`admin`] | operator | coordinator | 700… |
 //! | [`upkeep`] | operator | coordinator | 720… |
 
 /// Gives each request its method number and its reply, and a long poll its hold.
@@ -21,6 +22,7 @@ macro_rules! requests {
     )*};
 }
 
+pub mod admin;
 pub mod data;
 pub mod heartbeat;
 pub mod layout;

@@ -1,0 +1,108 @@
+//! Operator to coordinator.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use super::heartbeat::Cause;
+use crate::{Addr, ChunkSize, ClusterId, LeaseId};
+
+requests! {
+    700: Status => ClusterStatus;
+}
+
+/// Asks for the cluster's health at a glance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub cluster: ClusterId,
+    pub leader: Addr,
+    pub chunk_size: ChunkSize,
+    /// Appends can be placed, every chunk has three copies within reach, and no seal is overdue.
+    pub healthy: bool,
+    /// What is wrong, a sentence each. Empty exactly when the cluster is healthy.
+    pub alarms: Vec<String>,
+    pub servers: usize,
+    /// Those that this leader has heard from lately.
+    pub servers_up: usize,
+    pub racks: Vec<RackStatus>,
+    /// Of the disks that are up.
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+    pub append_bytes_per_second: u64,
+    /// Files, chunks and bytes include what is in the trash, and count each chunk once.
+    pub files: u64,
+    pub chunks: u64,
+    pub chunk_bytes: u64,
+    /// Chunks with fewer than three holders that are up.
+    pub under_replicated: u64,
+    /// Those of them with none.
+    pub unavailable: u64,
+    pub open_leases: u64,
+    /// Leases that have ended, and whose end isn't known yet (S10).
+    pub unsealed_leases: u64,
+    /// How many leases have ever had to be fenced.
+    pub failover_count: u64,
+    /// The latest of them, newest first.
+    pub failovers: Vec<Failover>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RackStatus {
+    pub name: String,
+    pub servers: usize,
+    pub servers_up: usize,
+}
+
+/// A lease that was ended by a fence rather than by a hand-over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failover {
+    pub lease: LeaseId,
+    /// The file's name at the time.
+    pub path: String,
+    pub at: SystemTime,
+    pub reason: Reason,
+    pub accused: Option<Addr>,
+    /// From the decision to end the lease to the decision where. `None` while it is unsealed.
+    pub sealed_after: Option<Duration>,
+}
+
+/// Why a lease was ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    Suspected(Cause),
+    Restarted,
+    MissedHeartbeats,
+    NudgeUnanswered,
+    HandOverOverdue,
+    DiskFailed,
+    DiskFull,
+    Damaged,
+    ClientCannotReach,
+    Removed,
+    Forgotten,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Suspected(Cause::Gone) => "a replica's connection broke",
+            Self::Suspected(Cause::Silent) => "a replica fell silent",
+            Self::Suspected(Cause::Slow) => "a replica was far slower than the others",
+            Self::Suspected(Cause::Refused) => "a replica turned a batch down",
+            Self::Suspected(Cause::DiskFailed) | Self::DiskFailed => "a disk failed",
+            Self::Restarted => "a server restarted",
+            Self::MissedHeartbeats => "a server missed its heartbeats",
+            Self::NudgeUnanswered => "a server didn't take up the new lease",
+            Self::HandOverOverdue => "the primary didn't hand over in time",
+            Self::DiskFull => "a disk is full",
+            Self::Damaged => "an open replica is damaged",
+            Self::ClientCannotReach => "a client couldn't reach the primary",
+            Self::Removed => "the file was removed",
+            Self::Forgotten => "a disk was declared destroyed",
+        })
+    }
+}
