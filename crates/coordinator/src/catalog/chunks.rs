@@ -1,0 +1,76 @@
+//! A file's chunks: putting them in the table, and describing them to readers.
+
+use protocol::messages::layout::{Beyond, Layout, Locate};
+use protocol::{Chunk, ChunkIndex, FileId, LeaseId, Offset, Refusal, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, DiskNumber, Row, Stage};
+
+/// A seal that three holders have yet to confirm, with what it would take to seal it again (S13).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provisional {
+    /// The lease's seats. Each had every acknowledged record, whether or not it is a holder.
+    pub disks: [DiskNumber; 3],
+    /// The lease's chunks from this one on have the seal's version.
+    pub first: ChunkIndex,
+    pub version: Version,
+    pub commit: Offset,
+}
+
+impl Catalog {
+    pub fn provisional(&self, lease: LeaseId) -> Option<&Provisional> {
+        self.provisional.get(&lease)
+    }
+
+    pub fn provisional_seals(&self) -> impl Iterator<Item = (LeaseId, &Provisional)> {
+        self.provisional.iter().map(|(lease, seal)| (*lease, seal))
+    }
+
+    /// A row as a reader needs it. `is_up` says which holders go first.
+    pub fn chunk(&self, file: FileId, row: &Row, is_up: impl Fn(DiskNumber) -> bool) -> Chunk {
+        let handle = row.handle(file);
+        let up = row.holders.iter().filter(|disk| is_up(*disk));
+        let down = row.holders.iter().filter(|disk| !is_up(*disk));
+        Chunk {
+            handle,
+            version: row.version,
+            summary: row.summary(),
+            holders: up.chain(down).filter_map(|disk| self.holder(disk)).collect(),
+            provisional: self.provisional(handle.lease).is_some_and(|seal| row.index >= seal.first),
+        }
+    }
+
+    /// Stops at the first lease that isn't sealed, so that no reader passes over records that may be in it.
+    pub fn layout(&self, locate: &Locate, is_up: impl Fn(DiskNumber) -> bool) -> Result<Layout, Refusal> {
+        let file = self.live_file(locate.file)?;
+        let from = locate.from.max(self.chunk_size().index_of(file.start));
+        let mut leases = self.leases_of(locate.file);
+        let unsealed = leases.find(|grant| grant.stage != Stage::Skipped || from < grant.lease.limit);
+        let until = unsealed.map_or(ChunkIndex(u32::MAX), |grant| grant.lease.unrecorded);
+
+        let mut rows = self.table.rows(locate.file, from).take_while(|row| row.index < until);
+        let listed = rows.by_ref().take(locate.limit as usize);
+        let chunks = listed.map(|row| self.chunk(locate.file, row, &is_up)).collect();
+        let beyond = match unsealed {
+            _ if rows.next().is_some() => Beyond::More,
+            None => Beyond::End { next: file.next },
+            Some(grant) if grant.stage.is_open() => Beyond::Open(grant.lease.clone()),
+            Some(grant) => Beyond::Unsealed { lease: grant.lease.id, verified: Vec::new() },
+        };
+        Ok(Layout { version: file.version, start: file.start, chunks, beyond })
+    }
+
+    /// Sets or clears the row at an index. This is the one way in which the table changes.
+    pub(super) fn set_row(&mut self, file: FileId, index: ChunkIndex, row: Option<Row>) {
+        let before = match row {
+            Some(row) => self.table.put(file, row),
+            None => self.table.remove(file, index),
+        };
+        let (before, after) = (before.map(|row| row.summary()), row.map(|row| row.summary()));
+        if before != after {
+            let totals = &mut self.file_mut(file).totals;
+            before.inspect(|summary| totals.subtract(summary));
+            after.inspect(|summary| totals.add(summary));
+        }
+    }
+}

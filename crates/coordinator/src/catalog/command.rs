@@ -1,0 +1,137 @@
+//! The entries of the log.
+//!
+//! A command is decided on a catalog that may have moved on by the time it commits, so each one checks again
+//! what it needs, and changes nothing if it is refused.
+
+use std::time::{Duration, SystemTime};
+
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::{Progress, Register};
+use protocol::messages::namespace::{Remove, Rename};
+use protocol::{FileId, FilePath, Incarnation, LeaseId, LogIndex, Refusal, Reign, Seat};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, ServerNumber, Settings};
+use crate::seal::Verdict;
+
+/// A command, and its proposer's time of day, which is for people and for retention.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    since_epoch: Duration,
+    command: Command,
+}
+
+impl Proposal {
+    pub fn new(at: SystemTime, command: Command) -> Self {
+        Self { since_epoch: at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(), command }
+    }
+}
+
+/// Variants are stored by position, so new ones go at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// A cluster's first.
+    Found(Settings),
+    /// A leader's first (S19).
+    BeginReign(Reign),
+    Register(Register),
+
+    Create(FilePath),
+    MakeDirectory(FilePath),
+    Rename(Rename),
+    Remove(Remove),
+
+    /// Gives a lease to a file that has none (S1).
+    Grant {
+        file: FileId,
+        terms: Terms,
+    },
+    /// Records finished chunks, and keeps each lease's limit `reach` chunks beyond them.
+    Progress {
+        reports: Vec<Progress>,
+        reach: u32,
+    },
+    /// Asks the primary for a `Release`.
+    HandOver(LeaseId),
+    /// Seals a lease that was handed over.
+    Release {
+        progress: Progress,
+        next: Option<Terms>,
+    },
+    /// The first step of a failover. From here on the lease isn't renewed.
+    End {
+        lease: LeaseId,
+        reason: Reason,
+        accused: Option<Incarnation>,
+    },
+    /// The last step, with the next lease in the same entry (S11, S12).
+    Seal {
+        lease: LeaseId,
+        verdict: Verdict,
+        next: Option<Terms>,
+    },
+    /// Lets the file go on past the limit of an ending lease that has run out (S12).
+    Skip(LeaseId),
+}
+
+/// Where a new lease is to be, and how many chunks it covers at first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub seats: [Seat; 3],
+    pub reach: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub answer: Result<Answer, Refusal>,
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    File(FileId),
+    /// It is done once these leases are sealed or have run out (S3).
+    Outlast(Vec<LeaseId>),
+}
+
+/// What the leader has to look at again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Its version rose, or one of its leases moved to another stage.
+    File(FileId),
+    /// It has provisional chunks, which their holders have yet to hear of (S11).
+    Sealed(LeaseId),
+    Server(ServerNumber),
+}
+
+impl Catalog {
+    pub fn apply(&mut self, index: LogIndex, proposal: Proposal) -> Outcome {
+        self.head.applied = index;
+        self.head.clock = proposal.since_epoch;
+        let answer = self.obey(proposal.command);
+        Outcome { answer, changes: std::mem::take(&mut self.changes) }
+    }
+
+    fn obey(&mut self, command: Command) -> Result<Answer, Refusal> {
+        match command {
+            Command::Found(settings) => self.found(settings)?,
+            Command::BeginReign(reign) => self.begin_reign(reign),
+            Command::Register(register) => self.register(register)?,
+
+            Command::Create(path) => return self.create(&path).map(Answer::File),
+            Command::MakeDirectory(path) => _ = self.make_directory(&path)?,
+            Command::Rename(rename) => return self.once(rename.nonce, |catalog| catalog.rename(&rename)),
+            Command::Remove(remove) => return self.once(remove.nonce, |catalog| catalog.remove(&remove)),
+
+            Command::Grant { file, terms } => self.grant(file, terms)?,
+            Command::Progress { reports, reach } => reports.iter().for_each(|it| self.advance(it, reach)),
+            Command::HandOver(lease) => self.hand_over(lease)?,
+            Command::Release { progress, next } => self.release(&progress, next)?,
+            Command::End { lease, reason, accused } => self.end(lease, reason, accused)?,
+            Command::Seal { lease, verdict, next } => self.seal(lease, &verdict, next)?,
+            Command::Skip(lease) => self.skip(lease)?,
+        }
+        Ok(Answer::Done)
+    }
+}

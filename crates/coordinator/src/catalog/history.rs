@@ -1,0 +1,76 @@
+//! What the catalog remembers of its own past: reigns, answers and failovers.
+
+use protocol::messages::admin::{Failover, Reason};
+use protocol::{Addr, Decision, LeaseId, Nonce, Refusal, Reign};
+
+use super::{Answer, Catalog};
+
+/// A retry comes within seconds, and the log can't take this many changes in that time.
+const ANSWERS_KEPT: usize = 100_000;
+const FAILOVERS_KEPT: usize = 32;
+
+impl Catalog {
+    /// The newest, for a leader to cite.
+    pub fn decision(&self) -> Decision {
+        let (_, reign) = self.reigns.get_max().expect("a leader begins its reign before it decides anything");
+        Decision { index: self.head.applied, reign: *reign }
+    }
+
+    /// Whether `decision` is in this history (S19).
+    pub fn has_made(&self, decision: Decision) -> bool {
+        decision.index <= self.head.applied
+            && self.reigns.get_prev(&decision.index).is_some_and(|(_, reign)| *reign == decision.reign)
+    }
+
+    pub fn failover_count(&self) -> u64 {
+        self.head.failover_count
+    }
+
+    /// The latest few, newest first.
+    pub fn failovers(&self) -> impl Iterator<Item = &Failover> {
+        self.head.failovers.iter()
+    }
+
+    pub fn answer_to(&self, nonce: Nonce) -> Option<&Result<Answer, Refusal>> {
+        Some(&self.answers[self.indices.nonces.get(&nonce)?].1)
+    }
+
+    pub(super) fn begin_reign(&mut self, reign: Reign) {
+        self.reigns.insert(self.head.applied, reign);
+    }
+
+    /// Makes a change unless it has been tried before, and gives the first try's answer.
+    pub(super) fn once(
+        &mut self,
+        nonce: Nonce,
+        change: impl FnOnce(&mut Self) -> Result<Answer, Refusal>,
+    ) -> Result<Answer, Refusal> {
+        if let Some(answer) = self.answer_to(nonce) {
+            return answer.clone();
+        }
+        let answer = change(self);
+        self.answers.insert(self.head.applied, (nonce, answer.clone()));
+        self.indices.nonces.insert(nonce, self.head.applied);
+        if self.answers.len() > ANSWERS_KEPT
+            && let Some(&(index, (oldest, _))) = self.answers.get_min()
+        {
+            self.answers.remove(&index);
+            self.indices.nonces.remove(&oldest);
+        }
+        answer
+    }
+
+    pub(super) fn note_failover(&mut self, lease: LeaseId, reason: Reason, accused: Option<Addr>) {
+        let (path, at) = (self.path_of(lease.file), self.now());
+        self.head.failover_count += 1;
+        self.head.failovers.truncate(FAILOVERS_KEPT - 1);
+        self.head.failovers.push_front(Failover { lease, path, at, reason, accused, sealed_after: None });
+    }
+
+    pub(super) fn note_seal(&mut self, lease: LeaseId) {
+        let now = self.now();
+        if let Some(failover) = self.head.failovers.iter_mut().find(|failover| failover.lease == lease) {
+            failover.sealed_after = Some(now.duration_since(failover.at).unwrap_or_default());
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! A lease from its grant to its seal.
+//!
+//! ```text
+//! Active ──▶ HandOver ──release──▶ sealed
+//!    └──────────┴──▶ Ending ──seal──▶ sealed
+//!                      └──▶ Skipped ──seal──▶ sealed
+//! ```
+
+use std::sync::Arc;
+
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::{Assignment, Phase, Progress};
+use protocol::{ChunkIndex, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, Seat, Summary, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Change, DiskNumber, DiskState, Provisional, Row, Terms};
+use crate::seal::Verdict;
+
+/// A lease that isn't sealed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub lease: Lease,
+    /// By seat.
+    pub disks: [DiskNumber; 3],
+    pub stage: Stage,
+    /// The highest commit mark that the primary has reported.
+    pub commit: Offset,
+    /// What the chunk `unrecorded` holds below that mark.
+    pub open_chunk: Summary,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Active,
+    HandOver,
+    Ending {
+        reason: Reason,
+        accused: Option<Incarnation>,
+    },
+    /// It has run out with its end still unknown, and the file has gone on past its limit (S12).
+    Skipped,
+}
+
+impl Stage {
+    /// Whether the lease is still renewed.
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Active | Self::HandOver)
+    }
+}
+
+impl Catalog {
+    pub fn lease(&self, id: LeaseId) -> Option<&Grant> {
+        self.leases.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn leases(&self) -> impl Iterator<Item = &Grant> {
+        self.leases.values().map(Arc::as_ref)
+    }
+
+    /// Oldest first. All but the last were skipped.
+    pub fn leases_of(&self, file: FileId) -> impl DoubleEndedIterator<Item = &Grant> {
+        let id = |version| LeaseId { file, version: Version(version) };
+        self.leases.range(id(0)..=id(u32::MAX)).map(|(_, grant)| &**grant)
+    }
+
+    /// The lease that stands in the way of another.
+    pub fn current_lease(&self, file: FileId) -> Option<&Grant> {
+        self.leases_of(file).next_back().filter(|grant| grant.stage != Stage::Skipped)
+    }
+
+    pub fn leases_naming(&self, incarnation: Incarnation) -> impl Iterator<Item = &Grant> {
+        let first = (incarnation, LeaseId { file: FileId(0), version: Version(0) });
+        let seats = self.indices.seats.range(first..).take_while(move |(named, _)| *named == incarnation);
+        seats.map(|(_, lease)| &*self.leases[lease])
+    }
+
+    pub fn assignments(&self, incarnation: Incarnation) -> Vec<Assignment> {
+        let assignment = |grant: &Grant| Assignment {
+            lease: grant.lease.clone(),
+            phase: match grant.stage {
+                Stage::Active => Phase::Active,
+                Stage::HandOver => Phase::HandOver,
+                Stage::Ending { .. } | Stage::Skipped => Phase::Ending,
+            },
+        };
+        self.leases_naming(incarnation).map(assignment).collect()
+    }
+}
+
+impl Catalog {
+    pub(super) fn grant(&mut self, file: FileId, Terms { seats, reach }: Terms) -> Result<(), Refusal> {
+        let first = self.live_file(file)?.next;
+        if self.current_lease(file).is_some() {
+            return Err(Refusal::Unavailable("the file has a lease already".to_owned()));
+        }
+        let [Some(a), Some(b), Some(c)] = seats.each_ref().map(|seat| self.disk_in(seat)) else {
+            return Err(Refusal::Unavailable("a server restarted as it was given a lease".to_owned()));
+        };
+        let [x, y, z] = seats.each_ref().map(|seat| seat.incarnation);
+        assert!(x != y && y != z && x != z, "a lease's seats are on three servers");
+
+        let id = LeaseId { file, version: self.raise_version(file) };
+        let lease = Lease { id, seats, first, unrecorded: first, limit: beyond(first, reach) };
+        self.indices.enter_lease(&lease);
+        let (commit, open_chunk) = (self.chunk_size().start_of(first), Summary::default());
+        self.leases.insert(
+            id,
+            Arc::new(Grant { lease, disks: [a, b, c], stage: Stage::Active, commit, open_chunk }),
+        );
+        Ok(())
+    }
+
+    /// The seat's disk, if the seat's process still runs it (S1).
+    fn disk_in(&self, seat: &Seat) -> Option<DiskNumber> {
+        let number = self.disk_number(seat.disk)?;
+        let disk = self.disk(number);
+        let runs_it = self.server_run_by(seat.incarnation) == Some(disk.server);
+        (runs_it && disk.state == DiskState::Present).then_some(number)
+    }
+
+    pub(super) fn advance(&mut self, progress: &Progress, reach: u32) {
+        let Some((grant, unrecorded)) = self.unrecorded_in(progress) else { return };
+        if progress.commit < grant.commit {
+            return;
+        }
+        // Witnesses count from `unrecorded`, so once the lease is ending only its commit mark moves.
+        if grant.stage.is_open() {
+            let finished = unrecorded.iter().take_while(|chunk| chunk.padded).count();
+            self.record_finished(progress.lease, &unrecorded[..finished]);
+            let grant = self.grant_mut(progress.lease);
+            grant.open_chunk = unrecorded.get(finished).copied().unwrap_or_default();
+            grant.lease.limit = grant.lease.limit.max(beyond(grant.lease.unrecorded, reach));
+        }
+        self.grant_mut(progress.lease).commit = progress.commit;
+    }
+
+    /// The part of a report that isn't in the table, if it follows on from what is, and makes sense.
+    fn unrecorded_in<'a>(&self, progress: &'a Progress) -> Option<(&Grant, &'a [Summary])> {
+        let (grant, size) = (self.lease(progress.lease)?, self.chunk_size());
+        let recorded = grant.lease.unrecorded.0.checked_sub(progress.first.0)?;
+        let chunks = progress.chunks.get(recorded as usize..)?;
+        let sensible = progress.commit <= size.start_of(grant.lease.limit)
+            && chunks.iter().all(|chunk| chunk.length <= size.bytes())
+            && chunks.iter().rev().skip(1).all(|chunk| chunk.padded);
+        let finished = chunks.iter().filter(|chunk| chunk.padded).count() as u32;
+        let committed = size.start_of(beyond(grant.lease.unrecorded, finished)) <= progress.commit;
+        (sensible && committed).then_some((grant, chunks))
+    }
+
+    fn record_finished(&mut self, id: LeaseId, chunks: &[Summary]) {
+        let grant = self.grant_mut(id);
+        let (first, holders) = (grant.lease.unrecorded, grant.disks.into_iter().collect());
+        grant.lease.unrecorded = first + chunks.len() as u32;
+        for (index, summary) in (first.0..).map(ChunkIndex).zip(chunks) {
+            let row = Row::new(id.handle(index), id.version, *summary, holders, self.now());
+            self.set_row(id.file, index, Some(row));
+        }
+    }
+
+    pub(super) fn hand_over(&mut self, id: LeaseId) -> Result<(), Refusal> {
+        self.move_lease(id, |stage| stage == Stage::Active, Stage::HandOver)
+    }
+
+    /// Good at any stage: a primary that has stopped with everything committed knows better than any witness.
+    pub(super) fn release(&mut self, progress: &Progress, next: Option<Terms>) -> Result<(), Refusal> {
+        let known = self.lease(progress.lease).ok_or(Refusal::NoLease)?.commit;
+        let is_whole = |(grant, chunks): &(&Grant, &[Summary])| {
+            let end = self.chunk_size().start_of(beyond(grant.lease.unrecorded, chunks.len() as u32));
+            chunks.iter().all(|chunk| chunk.padded) && end == progress.commit && end >= known
+        };
+        let Some((_, chunks)) = self.unrecorded_in(progress).filter(is_whole) else {
+            return Err(Refusal::Invalid(format!(
+                "the release of {} leaves a chunk unfinished",
+                progress.lease
+            )));
+        };
+        self.record_finished(progress.lease, chunks);
+        self.raise_version(progress.lease.file);
+        self.close(progress.lease, self.leases[&progress.lease].lease.unrecorded, next);
+        Ok(())
+    }
+
+    pub(super) fn end(
+        &mut self,
+        id: LeaseId,
+        reason: Reason,
+        accused: Option<Incarnation>,
+    ) -> Result<(), Refusal> {
+        self.move_lease(id, Stage::is_open, Stage::Ending { reason, accused })?;
+        if reason != Reason::Removed {
+            let seat = self.leases[&id].lease.seats.iter().find(|seat| Some(seat.incarnation) == accused);
+            self.note_failover(id, reason, seat.map(|seat| seat.addr.clone()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_leases_naming(&mut self, incarnation: Incarnation, reason: Reason) {
+        let open = self.leases_naming(incarnation).filter(|grant| grant.stage.is_open());
+        for id in open.map(|grant| grant.lease.id).collect::<Vec<_>>() {
+            self.end(id, reason, Some(incarnation)).expect("it is open");
+        }
+    }
+
+    pub(super) fn seal(
+        &mut self,
+        id: LeaseId,
+        verdict: &Verdict,
+        next: Option<Terms>,
+    ) -> Result<(), Refusal> {
+        let grant = self.lease(id).filter(|grant| !grant.stage.is_open()).ok_or(Refusal::NoLease)?;
+        let (from, disks) = (grant.lease.unrecorded, grant.disks);
+        let until = beyond(from, verdict.chunks.len() as u32);
+        if verdict.end < grant.commit || until > grant.lease.limit {
+            return Err(Refusal::Invalid(format!("lease {id} can't end at offset {}", verdict.end)));
+        }
+        let commit = verdict.commit.max(grant.commit);
+        let sealed = self.raise_version(id.file);
+        for (index, kept) in (from.0..).map(ChunkIndex).zip(&verdict.chunks) {
+            let version = if kept.finished { id.version } else { sealed };
+            let holders = disks.into_iter().zip(kept.held).filter(|(_, held)| *held).map(|(disk, _)| disk);
+            let row = Row::new(id.handle(index), version, kept.summary, holders.collect(), self.now());
+            self.set_row(id.file, index, Some(row));
+        }
+        if let Some(nth) = verdict.chunks.iter().position(|kept| !kept.finished) {
+            self.provisional
+                .insert(id, Provisional { disks, first: from + nth as u32, version: sealed, commit });
+            self.changes.push(Change::Sealed(id));
+        }
+        self.close(id, until, next);
+        Ok(())
+    }
+
+    pub(super) fn skip(&mut self, id: LeaseId) -> Result<(), Refusal> {
+        self.move_lease(id, |stage| matches!(stage, Stage::Ending { .. }), Stage::Skipped)?;
+        self.file_mut(id.file).next = self.leases[&id].lease.limit;
+        self.raise_version(id.file);
+        Ok(())
+    }
+
+    /// Forgets a sealed lease whose chunks stop short of `until`, and grants the next.
+    fn close(&mut self, id: LeaseId, until: ChunkIndex, next: Option<Terms>) {
+        let grant = self.leases.remove(&id).expect("it was just sealed");
+        for seat in &grant.lease.seats {
+            self.indices.seats.remove(&(seat.incarnation, id));
+        }
+        let file = self.file_mut(id.file);
+        file.next = file.next.max(until);
+        self.note_seal(id);
+        if let Some(terms) = next {
+            // The seal stands without it, and the next client to ask has another placed.
+            let _ = self.grant(id.file, terms);
+        }
+    }
+
+    fn move_lease(&mut self, id: LeaseId, from: impl Fn(Stage) -> bool, to: Stage) -> Result<(), Refusal> {
+        self.lease(id).filter(|grant| from(grant.stage)).ok_or(Refusal::NoLease)?;
+        self.grant_mut(id).stage = to;
+        self.changes.push(Change::File(id.file));
+        Ok(())
+    }
+
+    fn grant_mut(&mut self, id: LeaseId) -> &mut Grant {
+        Arc::make_mut(&mut self.leases[&id])
+    }
+}
+
+impl super::Indices {
+    pub(super) fn enter_lease(&mut self, lease: &Lease) {
+        self.seats.extend(lease.seats.iter().map(|seat| (seat.incarnation, lease.id)));
+    }
+}
+
+fn beyond(index: ChunkIndex, chunks: u32) -> ChunkIndex {
+    ChunkIndex(index.0.saturating_add(chunks))
+}

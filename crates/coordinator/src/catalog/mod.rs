@@ -1,0 +1,117 @@
+//! The replicated state, and every way in which it changes. No IO, no clock and no randomness.
+//!
+//! A clone shares all its pages with the original, so whatever has to scan does that on a clone, at leisure.
+
+mod chunks;
+mod command;
+mod history;
+mod leases;
+mod namespace;
+mod servers;
+mod snapshot;
+mod table;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use imbl::{OrdMap, OrdSet};
+use protocol::messages::admin::Failover;
+use protocol::{ChunkSize, DiskId, FileId, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign};
+use serde::{Deserialize, Serialize};
+
+pub use chunks::Provisional;
+pub use command::{Answer, Change, Command, Outcome, Proposal, Terms};
+pub use leases::{Grant, Stage};
+pub use namespace::{File, Node, Place, ROOT, Totals};
+pub use servers::{Disk, DiskNumber, DiskState, Mode, Server, ServerNumber};
+pub use table::{Holders, Holding, Row, Table};
+
+/// What all members must agree on. Given to `init`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub chunk_size: ChunkSize,
+    /// How long a lease lasts without a renewal (S3).
+    pub lease_time: Duration,
+    /// How long a server may be missing before its chunks are copied elsewhere.
+    pub repair_delay: Duration,
+    /// How long a removed file can be brought back (S20).
+    pub trash_time: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            chunk_size: ChunkSize::DEFAULT,
+            lease_time: Duration::from_secs(10),
+            repair_delay: Duration::from_secs(5 * 60),
+            trash_time: Duration::from_secs(24 * 60 * 60),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Catalog {
+    head: Head,
+    /// By the index at which each began.
+    reigns: OrdMap<LogIndex, Reign>,
+    servers: OrdMap<ServerNumber, Arc<Server>>,
+    disks: OrdMap<DiskNumber, Disk>,
+    nodes: OrdMap<FileId, Arc<Node>>,
+    /// What the latest renames and removals were told.
+    answers: OrdMap<LogIndex, (Nonce, Result<Answer, Refusal>)>,
+    /// Every lease that isn't sealed.
+    leases: OrdMap<LeaseId, Arc<Grant>>,
+    provisional: OrdMap<LeaseId, Provisional>,
+    table: Table,
+    indices: Indices,
+    /// What the command being applied has done so far.
+    changes: Vec<Change>,
+}
+
+/// All that is small.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Head {
+    settings: Settings,
+    applied: LogIndex,
+    /// The proposer's time of day at the last command, since the Unix epoch.
+    clock: Duration,
+    last_file: FileId,
+    file_count: u64,
+    last_server: ServerNumber,
+    last_disk: DiskNumber,
+    failover_count: u64,
+    /// Newest first.
+    failovers: VecDeque<Failover>,
+}
+
+/// Derived from the rest, and so not in a snapshot.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Indices {
+    children: OrdMap<(FileId, Arc<str>), FileId>,
+    /// By time of removal.
+    trash: OrdSet<(SystemTime, FileId)>,
+    nonces: OrdMap<Nonce, LogIndex>,
+    addrs: OrdMap<protocol::Addr, ServerNumber>,
+    incarnations: OrdMap<Incarnation, ServerNumber>,
+    disk_ids: OrdMap<DiskId, DiskNumber>,
+    seats: OrdSet<(Incarnation, LeaseId)>,
+}
+
+impl Catalog {
+    pub fn settings(&self) -> &Settings {
+        &self.head.settings
+    }
+
+    pub fn chunk_size(&self) -> ChunkSize {
+        self.head.settings.chunk_size
+    }
+
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    fn now(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + self.head.clock
+    }
+}

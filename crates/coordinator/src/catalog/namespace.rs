@@ -1,0 +1,299 @@
+//! Files and directories.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use protocol::messages::admin::Reason;
+use protocol::messages::namespace::{Entry, FileFacts, List, Page, Remove, Rename};
+use protocol::{ChunkIndex, FileId, FilePath, LeaseId, Offset, Refusal, Summary, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Catalog, Change, Settings};
+
+/// Directories draw their ids from the same counter as files.
+pub const ROOT: FileId = FileId(0);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub place: Place,
+    pub created: SystemTime,
+    /// `None` for a directory.
+    pub file: Option<File>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    Root,
+    In {
+        directory: FileId,
+        name: Arc<str>,
+    },
+    /// A directory goes to the trash in one step, with all that is under it still in it (S20).
+    Trash {
+        path: FilePath,
+        removed: SystemTime,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    pub version: Version,
+    /// Everything before this has been trimmed.
+    pub start: Offset,
+    /// Where the next lease starts, once the present one is out of the way. It never goes down.
+    pub next: ChunkIndex,
+    /// Of its chunks in the table.
+    pub totals: Totals,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub chunks: u64,
+    pub records: u64,
+    pub payload_bytes: u64,
+}
+
+impl Totals {
+    pub(super) fn add(&mut self, chunk: &Summary) {
+        self.chunks += 1;
+        self.records += u64::from(chunk.records);
+        self.payload_bytes += chunk.payload_bytes();
+    }
+
+    pub(super) fn subtract(&mut self, chunk: &Summary) {
+        self.chunks -= 1;
+        self.records -= u64::from(chunk.records);
+        self.payload_bytes -= chunk.payload_bytes();
+    }
+}
+
+impl Catalog {
+    pub fn node(&self, id: FileId) -> Option<&Node> {
+        self.nodes.get(&id).map(Arc::as_ref)
+    }
+
+    /// Even if it is in the trash.
+    pub fn file(&self, id: FileId) -> Option<&File> {
+        self.node(id)?.file.as_ref()
+    }
+
+    /// A file that clients may use.
+    pub fn live_file(&self, id: FileId) -> Result<&File, Refusal> {
+        self.file(id).filter(|_| self.is_within(id, ROOT)).ok_or(Refusal::Removed)
+    }
+
+    /// Including those in the trash.
+    pub fn file_count(&self) -> u64 {
+        self.head.file_count
+    }
+
+    /// What has been removed, oldest first.
+    pub fn trash(&self) -> impl DoubleEndedIterator<Item = (SystemTime, FileId)> {
+        self.indices.trash.iter().copied()
+    }
+
+    pub fn resolve(&self, path: &FilePath) -> Result<FileId, Refusal> {
+        let child =
+            |directory, name| self.child(directory, name).ok_or_else(|| Refusal::NotFound(path.clone()));
+        path.names().try_fold(ROOT, child)
+    }
+
+    pub fn resolve_file(&self, path: &FilePath) -> Result<FileId, Refusal> {
+        let id = self.resolve(path)?;
+        self.file(id).map(|_| id).ok_or_else(|| Refusal::IsADirectory(path.clone()))
+    }
+
+    /// A directory's entries in order of name.
+    pub fn children(&self, directory: FileId, after: Option<&str>) -> impl Iterator<Item = FileId> + use<'_> {
+        let first = Bound::Excluded((directory, Arc::<str>::from(after.unwrap_or(""))));
+        let last = Bound::Excluded((directory + 1, Arc::from("")));
+        self.indices.children.range((first, last)).map(|(_, child)| *child)
+    }
+
+    /// A node, and then the directories above it, as far as the root or the trash.
+    pub fn lineage(&self, id: FileId) -> impl Iterator<Item = FileId> {
+        std::iter::successors(Some(id), |id| match self.node(*id)?.place {
+            Place::In { directory, .. } => Some(directory),
+            Place::Root | Place::Trash { .. } => None,
+        })
+    }
+
+    pub fn is_within(&self, id: FileId, ancestor: FileId) -> bool {
+        self.lineage(id).any(|above| above == ancestor)
+    }
+
+    /// For people. What is in the trash goes by the path that it had.
+    pub fn path_of(&self, id: FileId) -> String {
+        let name = |id| match &self.node(id)?.place {
+            Place::Root => Some(""),
+            Place::In { name, .. } => Some(&**name),
+            Place::Trash { path, .. } => Some(path.as_str()),
+        };
+        let mut names: Vec<_> = self.lineage(id).filter_map(name).collect();
+        names.reverse();
+        if id == ROOT { "/".to_owned() } else { names.join("/") }
+    }
+
+    pub fn stat(&self, path: &FilePath) -> Result<Entry, Refusal> {
+        Ok(self.entry(self.resolve(path)?))
+    }
+
+    pub fn list(&self, list: &List, limit: usize) -> Result<Page, Refusal> {
+        let directory = self.resolve(&list.path)?;
+        if self.file(directory).is_some() {
+            return Err(Refusal::NotADirectory(list.path.clone()));
+        }
+        let mut children = self.children(directory, list.after.as_deref());
+        let entries = children.by_ref().take(limit).map(|child| self.entry(child)).collect();
+        Ok(Page { entries, more: children.next().is_some() })
+    }
+
+    fn entry(&self, id: FileId) -> Entry {
+        let node = &self.nodes[&id];
+        let name = match &node.place {
+            Place::In { name, .. } => name.to_string(),
+            Place::Root | Place::Trash { .. } => self.path_of(id),
+        };
+        Entry { name, created: node.created, file: node.file.as_ref().map(|file| self.facts(id, file)) }
+    }
+
+    fn facts(&self, id: FileId, file: &File) -> FileFacts {
+        let last = self.table.rows(id, ChunkIndex(0)).next_back();
+        let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.summary()));
+        let mut totals = file.totals;
+        for grant in self.leases_of(id).filter(|grant| grant.open_chunk.length > 0) {
+            totals.add(&grant.open_chunk);
+            end = end.max(grant.commit);
+        }
+        let Totals { chunks, records, payload_bytes } = totals;
+        let open = self.current_lease(id).is_some();
+        FileFacts { id, start: file.start, end, chunks, records, payload_bytes, open }
+    }
+
+    fn child(&self, directory: FileId, name: &str) -> Option<FileId> {
+        self.indices.children.get(&(directory, Arc::from(name))).copied()
+    }
+}
+
+impl Catalog {
+    pub(super) fn found(&mut self, settings: Settings) -> Result<(), Refusal> {
+        if self.node(ROOT).is_some() {
+            return Err(Refusal::Exists(FilePath::root()));
+        }
+        self.head.settings = settings;
+        self.nodes.insert(ROOT, Arc::new(Node { place: Place::Root, created: self.now(), file: None }));
+        Ok(())
+    }
+
+    pub(super) fn create(&mut self, path: &FilePath) -> Result<FileId, Refusal> {
+        match (self.resolve_file(path), path.split_last()) {
+            (Err(Refusal::NotFound(_)), Some((above, name))) => {
+                let directory = self.make_directory(&above)?;
+                self.head.file_count += 1;
+                Ok(self.add_node(directory, name, Some(File::default())))
+            }
+            (found, _) => found,
+        }
+    }
+
+    /// Anything in the way comes before anything that is missing, so a refusal leaves nothing behind.
+    pub(super) fn make_directory(&mut self, path: &FilePath) -> Result<FileId, Refusal> {
+        path.names().try_fold(ROOT, |directory, name| match self.child(directory, name) {
+            Some(child) if self.file(child).is_none() => Ok(child),
+            Some(file) => Err(Refusal::NotADirectory(self.path_of(file).parse().unwrap_or(path.clone()))),
+            None => Ok(self.add_node(directory, name, None)),
+        })
+    }
+
+    pub(super) fn rename(&mut self, Rename { from, to, replace, .. }: &Rename) -> Result<Answer, Refusal> {
+        let moving = self.resolve(from)?;
+        if from == to {
+            return Ok(Answer::Done);
+        }
+        if to.is_within(from) {
+            return Err(Refusal::Invalid(format!("can't move {from} into itself")));
+        }
+        let (above, name) = to.split_last().ok_or_else(|| Refusal::Exists(to.clone()))?;
+        let directory = self.resolve(&above)?;
+        if self.file(directory).is_some() {
+            return Err(Refusal::NotADirectory(above));
+        }
+        let answer = match self.child(directory, name) {
+            None => Answer::Done,
+            Some(_) if !replace => return Err(Refusal::Exists(to.clone())),
+            Some(old) if self.file(old).is_none() => return Err(Refusal::IsADirectory(to.clone())),
+            Some(_) if self.file(moving).is_none() => return Err(Refusal::NotADirectory(to.clone())),
+            Some(old) => self.throw_away(old, to),
+        };
+        self.move_node(moving, Place::In { directory, name: name.into() });
+        Ok(answer)
+    }
+
+    pub(super) fn remove(&mut self, Remove { path, recursive, .. }: &Remove) -> Result<Answer, Refusal> {
+        let id = self.resolve(path)?;
+        if id == ROOT {
+            return Err(Refusal::Invalid("the root directory can't be removed".to_owned()));
+        }
+        if !recursive && self.children(id, None).next().is_some() {
+            return Err(Refusal::NotEmpty(path.clone()));
+        }
+        Ok(self.throw_away(id, path))
+    }
+
+    /// Looks through the open leases rather than the directory, which may hold a million files.
+    fn throw_away(&mut self, id: FileId, path: &FilePath) -> Answer {
+        let leases: Vec<LeaseId> = if self.file(id).is_some() {
+            self.leases_of(id).map(|grant| grant.lease.id).collect()
+        } else {
+            self.leases.keys().copied().filter(|lease| self.is_within(lease.file, id)).collect()
+        };
+        for lease in &leases {
+            // One that is ending already is no less on its way out.
+            let _ = self.end(*lease, Reason::Removed, None);
+        }
+        self.move_node(id, Place::Trash { path: path.clone(), removed: self.now() });
+        self.changes.push(Change::File(id));
+        Answer::Outlast(leases)
+    }
+
+    fn add_node(&mut self, directory: FileId, name: &str, file: Option<File>) -> FileId {
+        let id = self.head.last_file + 1;
+        self.head.last_file = id;
+        let place = Place::In { directory, name: name.into() };
+        self.indices.enter_node(id, &place);
+        self.nodes.insert(id, Arc::new(Node { place, created: self.now(), file }));
+        id
+    }
+
+    pub(super) fn move_node(&mut self, id: FileId, place: Place) {
+        self.indices.enter_node(id, &place);
+        let node = Arc::make_mut(&mut self.nodes[&id]);
+        match std::mem::replace(&mut node.place, place) {
+            Place::Root => unreachable!("the root stays where it is"),
+            Place::In { directory, name } => _ = self.indices.children.remove(&(directory, name)),
+            Place::Trash { removed, .. } => _ = self.indices.trash.remove(&(removed, id)),
+        }
+    }
+
+    pub(super) fn file_mut(&mut self, id: FileId) -> &mut File {
+        Arc::make_mut(&mut self.nodes[&id]).file.as_mut().expect("only files have leases and chunks")
+    }
+
+    pub(super) fn raise_version(&mut self, id: FileId) -> Version {
+        self.changes.push(Change::File(id));
+        let file = self.file_mut(id);
+        file.version = file.version + 1;
+        file.version
+    }
+}
+
+impl super::Indices {
+    pub(super) fn enter_node(&mut self, id: FileId, place: &Place) {
+        match place {
+            Place::Root => {}
+            Place::In { directory, name } => _ = self.children.insert((*directory, name.clone()), id),
+            Place::Trash { removed, .. } => _ = self.trash.insert((*removed, id)),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Servers and their disks, as they last registered. Whether they are up is only in the leader's memory.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::Register;
+use protocol::{Addr, DiskId, Holder, Incarnation, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Change};
+
+const MAX_DISKS_PER_SERVER: usize = 256;
+const MAX_NAME_BYTES: usize = 255;
+
+/// Stands for an address. Never reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerNumber(pub u32);
+
+/// Stands for a [`DiskId`] in half the room. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskNumber(pub NonZeroU32);
+
+impl Default for DiskNumber {
+    fn default() -> Self {
+        Self(NonZeroU32::MIN)
+    }
+}
+
+impl DiskNumber {
+    /// The numbers are dense, so they can index an array.
+    pub fn slot(self) -> usize {
+        self.0.get() as usize
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Server {
+    pub addr: Addr,
+    pub rack: Arc<str>,
+    pub incarnation: Incarnation,
+    /// Those that are present or absent.
+    pub disks: Vec<DiskNumber>,
+    pub mode: Mode,
+}
+
+/// A server that isn't in service gets no new leases or copies, and hands over the leases that it has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    #[default]
+    InService,
+    Draining,
+    Maintenance {
+        until: SystemTime,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    pub id: DiskId,
+    /// Where it was last seen.
+    pub server: ServerNumber,
+    pub state: DiskState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskState {
+    Present,
+    /// Its server came back without it, and with nothing in its place. Silence isn't loss (S10).
+    Absent,
+    /// A new disk took its place, or an operator said so. If it turns up all the same, it is present again.
+    Destroyed,
+}
+
+impl Catalog {
+    pub fn server(&self, number: ServerNumber) -> Option<&Arc<Server>> {
+        self.servers.get(&number)
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = (ServerNumber, &Server)> {
+        self.servers.iter().map(|(number, server)| (*number, &**server))
+    }
+
+    pub fn server_at(&self, addr: &Addr) -> Option<ServerNumber> {
+        self.indices.addrs.get(addr).copied()
+    }
+
+    /// `None` unless this is the latest process to have registered at its address.
+    pub fn server_run_by(&self, incarnation: Incarnation) -> Option<ServerNumber> {
+        self.indices.incarnations.get(&incarnation).copied()
+    }
+
+    /// A disk is never forgotten, since rows may name it.
+    pub fn disk(&self, number: DiskNumber) -> &Disk {
+        &self.disks[&number]
+    }
+
+    pub fn disks(&self) -> impl Iterator<Item = (DiskNumber, &Disk)> {
+        self.disks.iter().map(|(number, disk)| (*number, disk))
+    }
+
+    pub fn disk_number(&self, id: DiskId) -> Option<DiskNumber> {
+        self.indices.disk_ids.get(&id).copied()
+    }
+
+    /// Where to ask for a disk, unless it is destroyed.
+    pub fn holder(&self, number: DiskNumber) -> Option<Holder> {
+        let disk = self.disk(number);
+        let server = self.server(disk.server).filter(|_| disk.state != DiskState::Destroyed)?;
+        Some(Holder { addr: server.addr.clone(), disk: disk.id })
+    }
+
+    /// Whether `register` has nothing new to say.
+    pub fn is_registered(&self, register: &Register) -> bool {
+        let Some(number) = self.server_run_by(register.incarnation) else { return false };
+        let is_here = |id: &DiskId| {
+            let disk = self.disk_number(*id).map(|disk| self.disk(disk));
+            disk.is_some_and(|disk| disk.server == number && disk.state == DiskState::Present)
+        };
+        self.servers[&number].addr == register.addr && register.disks.iter().all(is_here)
+    }
+
+    pub(super) fn register(&mut self, register: Register) -> Result<(), Refusal> {
+        self.check(&register)?;
+        let Register { addr, rack, incarnation, disks, .. } = register;
+        let number = self.server_at(&addr).unwrap_or_else(|| {
+            self.head.last_server.0 += 1;
+            self.head.last_server
+        });
+        let before = self.take_server(number);
+        let had = before.as_ref().map_or(&[][..], |server| &server.disks);
+        let mut disks: Vec<_> = disks.into_iter().map(|id| self.attach_disk(id, number)).collect();
+
+        // With fewer new disks than missing ones, there is no telling which of those were replaced.
+        let missing: Vec<_> = had.iter().copied().filter(|disk| !disks.contains(disk)).collect();
+        let replaced = disks.iter().filter(|disk| !had.contains(disk)).count() >= missing.len();
+        for disk in missing {
+            self.disks[&disk].state = if replaced { DiskState::Destroyed } else { DiskState::Absent };
+            disks.extend((!replaced).then_some(disk));
+        }
+
+        if let Some(before) = before.as_ref().filter(|before| before.incarnation != incarnation) {
+            self.end_leases_naming(before.incarnation, Reason::Restarted);
+        }
+        let mode = before.map(|before| before.mode).unwrap_or_default();
+        self.put_server(number, Server { addr, rack: rack.into(), incarnation, disks, mode });
+        Ok(())
+    }
+
+    fn check(&self, Register { addr, rack, incarnation, disks, .. }: &Register) -> Result<(), Refusal> {
+        let problem = if addr.len().max(rack.len()) > MAX_NAME_BYTES {
+            "its address or its rack is longer than 255 bytes"
+        } else if !(1..=MAX_DISKS_PER_SERVER).contains(&disks.len()) {
+            "it needs 1 to 256 disks"
+        } else if (1..disks.len()).any(|nth| disks[..nth].contains(&disks[nth])) {
+            "two of its directories are copies of one disk; empty one of them"
+        } else if self.server_run_by(*incarnation).is_some_and(|known| self.servers[&known].addr != *addr) {
+            "the same process is registered at another address"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Invalid(format!("the server can't register: {problem}")))
+    }
+
+    fn attach_disk(&mut self, id: DiskId, server: ServerNumber) -> DiskNumber {
+        let number = self.disk_number(id).unwrap_or_else(|| {
+            self.head.last_disk = DiskNumber(self.head.last_disk.0.saturating_add(1));
+            self.indices.disk_ids.insert(id, self.head.last_disk);
+            self.head.last_disk
+        });
+        let before = self.disks.insert(number, Disk { id, server, state: DiskState::Present });
+        if let Some(before) = before.filter(|before| before.state != DiskState::Destroyed) {
+            self.detach_disk(number, before.server);
+        }
+        number
+    }
+
+    /// A disk has moved to another address. A server that is left with none is no more.
+    fn detach_disk(&mut self, disk: DiskNumber, from: ServerNumber) {
+        let Some(mut server) = self.take_server(from) else { return };
+        server.disks.retain(|other| *other != disk);
+        self.end_leases_naming(server.incarnation, Reason::Restarted);
+        if !server.disks.is_empty() {
+            self.put_server(from, server);
+        }
+    }
+
+    pub(super) fn take_server(&mut self, number: ServerNumber) -> Option<Server> {
+        let server = Arc::unwrap_or_clone(self.servers.remove(&number)?);
+        self.indices.addrs.remove(&server.addr);
+        self.indices.incarnations.remove(&server.incarnation);
+        self.changes.push(Change::Server(number));
+        Some(server)
+    }
+
+    pub(super) fn put_server(&mut self, number: ServerNumber, server: Server) {
+        self.indices.enter_server(number, &server);
+        self.servers.insert(number, Arc::new(server));
+        self.changes.push(Change::Server(number));
+    }
+}
+
+impl super::Indices {
+    pub(super) fn enter_server(&mut self, number: ServerNumber, server: &Server) {
+        self.addrs.insert(server.addr.clone(), number);
+        self.incarnations.insert(server.incarnation, number);
+    }
+}

@@ -1,0 +1,105 @@
+//! The catalog as the parts of a snapshot: one for each entry of each map, so only what changed is written.
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use protocol::wire::decode_message;
+use protocol::{FileId, LeaseId, LogIndex, Version};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Catalog, DiskNumber, Indices, ServerNumber};
+
+pub struct PartId(pub u8, pub u64, pub u64);
+pub struct BadPart(pub String);
+
+const HEAD: u8 = 0;
+const REIGN: u8 = 1;
+const SERVER: u8 = 2;
+const DISK: u8 = 3;
+const NODE: u8 = 4;
+const ANSWER: u8 = 5;
+const LEASE: u8 = 6;
+const PROVISIONAL: u8 = 7;
+const PAGE: u8 = 8;
+
+impl Catalog {
+    pub fn parts<'a>(
+        &'a self,
+        earlier: Option<&'a Self>,
+    ) -> impl Iterator<Item = (PartId, Option<Vec<u8>>)> + Send + 'a {
+        let of_lease = |kind| move |id: &LeaseId| PartId(kind, id.file.0, id.version.0.into());
+        std::iter::once((PartId(HEAD, 0, 0), Some(encode(&self.head))))
+            .chain(changed(self, earlier, |it| &it.reigns, |index| PartId(REIGN, index.0, 0)))
+            .chain(changed(self, earlier, |it| &it.servers, |number| PartId(SERVER, number.0.into(), 0)))
+            .chain(changed(self, earlier, |it| &it.disks, |number| PartId(DISK, number.slot() as u64, 0)))
+            .chain(changed(self, earlier, |it| &it.nodes, |id| PartId(NODE, id.0, 0)))
+            .chain(changed(self, earlier, |it| &it.answers, |index| PartId(ANSWER, index.0, 0)))
+            .chain(changed(self, earlier, |it| &it.leases, of_lease(LEASE)))
+            .chain(changed(self, earlier, |it| &it.provisional, of_lease(PROVISIONAL)))
+            .chain(changed(
+                self,
+                earlier,
+                |it| &it.table.pages,
+                |(file, nth)| PartId(PAGE, file.0, (*nth).into()),
+            ))
+    }
+
+    pub fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
+        let lease = LeaseId { file: FileId(major), version: Version(minor as u32) };
+        match kind {
+            HEAD => self.head = decode(bytes)?,
+            REIGN => _ = self.reigns.insert(LogIndex(major), decode(bytes)?),
+            SERVER => _ = self.servers.insert(ServerNumber(major as u32), decode(bytes)?),
+            DISK => {
+                let number =
+                    (major as u32).try_into().map_err(|_| BadPart("a disk is numbered 0".to_owned()))?;
+                self.disks.insert(DiskNumber(number), decode(bytes)?);
+            }
+            NODE => _ = self.nodes.insert(FileId(major), decode(bytes)?),
+            ANSWER => _ = self.answers.insert(LogIndex(major), decode(bytes)?),
+            LEASE => _ = self.leases.insert(lease, decode(bytes)?),
+            PROVISIONAL => _ = self.provisional.insert(lease, decode(bytes)?),
+            PAGE => self.table.restore_page((FileId(major), minor as u32), decode(bytes)?),
+            _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
+        }
+        Ok(())
+    }
+
+    pub fn restored(&mut self) {
+        let mut indices = Indices::default();
+        self.servers.iter().for_each(|(number, server)| indices.enter_server(*number, server));
+        self.nodes.iter().for_each(|(id, node)| indices.enter_node(*id, &node.place));
+        self.leases().for_each(|grant| indices.enter_lease(&grant.lease));
+        indices.disk_ids.extend(self.disks().map(|(number, disk)| (disk.id, number)));
+        indices.nonces.extend(self.answers.iter().map(|(index, (nonce, _))| (*nonce, *index)));
+        self.indices = indices;
+    }
+}
+
+/// The entries of one map that differ between two catalogs. What the two still share isn't visited.
+fn changed<'a, K, V>(
+    now: &'a Catalog,
+    earlier: Option<&'a Catalog>,
+    map: fn(&Catalog) -> &OrdMap<K, V>,
+    id: impl Fn(&K) -> PartId + Send + 'a,
+) -> impl Iterator<Item = (PartId, Option<Vec<u8>>)> + Send + 'a
+where
+    K: Ord + Send + Sync + 'a,
+    V: PartialEq + Serialize + Send + Sync + 'a,
+{
+    let everything = earlier.is_none().then(|| map(now).iter().map(|(key, value)| (key, Some(value))));
+    let differences =
+        earlier.into_iter().flat_map(move |earlier| map(earlier).diff(map(now))).map(|item| match item {
+            DiffItem::Add(key, value) | DiffItem::Update { new: (key, value), .. } => (key, Some(value)),
+            DiffItem::Remove(key, _) => (key, None),
+        });
+    everything.into_iter().flatten().chain(differences).map(move |(key, value)| (id(key), value.map(encode)))
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("everything in the catalog can be encoded")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BadPart> {
+    decode_message(bytes).map_err(|error| BadPart(error.to_string()))
+}

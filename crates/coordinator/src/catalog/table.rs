@@ -1,0 +1,227 @@
+//! The chunk table: 40 bytes for each finished or sealed chunk, in copy-on-write pages.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use imbl::{OrdMap, OrdSet};
+use protocol::{ChunkIndex, FileId, Handle, LeaseId, Summary, Version};
+use serde::{Deserialize, Serialize};
+
+use super::DiskNumber;
+
+/// A page has the rows of one file that fall in one run of this many indices. An index without a chunk takes
+/// no room, and nor does a page without any.
+const PAGE_INDICES: u32 = 128;
+/// A page grows by at most this many rows at a time, so that little of it is slack.
+const GROWTH_ROWS: usize = 16;
+/// No chunk is this long, so the bit is free.
+const PADDED: u32 = 1 << 31;
+
+pub(super) type PageId = (FileId, u32);
+pub(super) type Page = Arc<Vec<Row>>;
+
+/// Up to three different disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holders([Option<DiskNumber>; 3]);
+
+impl Holders {
+    pub fn iter(self) -> impl Iterator<Item = DiskNumber> + Clone {
+        self.0.into_iter().flatten()
+    }
+
+    pub fn count(self) -> usize {
+        self.iter().count()
+    }
+
+    pub fn contains(self, disk: DiskNumber) -> bool {
+        self.0.contains(&Some(disk))
+    }
+}
+
+impl FromIterator<DiskNumber> for Holders {
+    fn from_iter<I: IntoIterator<Item = DiskNumber>>(disks: I) -> Self {
+        let mut holders = Self::default();
+        for disk in disks {
+            if !holders.contains(disk) {
+                *holders.0.iter_mut().find(|place| place.is_none()).expect("a fourth holder") = Some(disk);
+            }
+        }
+        holders
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    pub index: ChunkIndex,
+    /// The version of the lease that it was written under.
+    pub lease: Version,
+    pub version: Version,
+    pub holders: Holders,
+    length_and_padded: u32,
+    checksum: u32,
+    records: u32,
+    finished_unix_seconds: u32,
+}
+
+const _: () = assert!(size_of::<Row>() == 40);
+
+impl Row {
+    pub fn new(handle: Handle, version: Version, summary: Summary, holders: Holders, at: SystemTime) -> Self {
+        let seconds = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        Self {
+            index: handle.index,
+            lease: handle.lease.version,
+            version,
+            holders,
+            length_and_padded: summary.length & !PADDED | if summary.padded { PADDED } else { 0 },
+            checksum: summary.checksum,
+            records: summary.records,
+            finished_unix_seconds: seconds.try_into().unwrap_or(u32::MAX),
+        }
+    }
+
+    pub fn handle(&self, file: FileId) -> Handle {
+        LeaseId { file, version: self.lease }.handle(self.index)
+    }
+
+    pub fn summary(&self) -> Summary {
+        Summary {
+            length: self.length_and_padded & !PADDED,
+            checksum: self.checksum,
+            records: self.records,
+            padded: self.length_and_padded & PADDED != 0,
+        }
+    }
+
+    /// When it entered the table. Every record in it is older.
+    pub fn finished(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_secs(self.finished_unix_seconds.into())
+    }
+}
+
+/// How much there is on one disk, or in the whole table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Holding {
+    pub chunks: u64,
+    pub bytes: u64,
+}
+
+impl Holding {
+    fn count(&mut self, row: &Row, sign: i64) {
+        self.chunks = self.chunks.strict_add_signed(sign);
+        self.bytes = self.bytes.strict_add_signed(sign * i64::from(row.summary().length));
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Table {
+    pub(super) pages: OrdMap<PageId, Page>,
+    ledger: Ledger,
+}
+
+/// What is derived from the rows. Every row that comes or goes passes through [`Ledger::count`].
+#[derive(Clone, Debug, Default)]
+struct Ledger {
+    total: Holding,
+    /// By [`DiskNumber::slot`].
+    by_disk: Arc<Vec<Holding>>,
+    short: OrdSet<(FileId, ChunkIndex)>,
+}
+
+impl Ledger {
+    /// `sign` is 1 for rows that come, and -1 for rows that go.
+    fn count(&mut self, file: FileId, rows: &[Row], sign: i64) {
+        let by_disk = Arc::make_mut(&mut self.by_disk);
+        for row in rows {
+            self.total.count(row, sign);
+            for disk in row.holders.iter() {
+                if by_disk.len() <= disk.slot() {
+                    by_disk.resize(disk.slot() + 1, Holding::default());
+                }
+                by_disk[disk.slot()].count(row, sign);
+            }
+            match (row.holders.count(), sign) {
+                (3, _) => {}
+                (_, 1) => _ = self.short.insert((file, row.index)),
+                _ => _ = self.short.remove(&(file, row.index)),
+            }
+        }
+    }
+}
+
+impl PartialEq for Table {
+    fn eq(&self, other: &Self) -> bool {
+        self.pages == other.pages && self.total() == other.total() && self.ledger.short == other.ledger.short
+    }
+}
+
+impl Table {
+    pub fn row(&self, file: FileId, index: ChunkIndex) -> Option<&Row> {
+        let page = self.pages.get(&page_of(file, index))?;
+        page.binary_search_by_key(&index, |row| row.index).ok().map(|nth| &page[nth])
+    }
+
+    /// A file's rows in order, from an index on.
+    pub fn rows(&self, file: FileId, from: ChunkIndex) -> impl DoubleEndedIterator<Item = &Row> {
+        let pages = self.pages.range(page_of(file, from)..=(file, u32::MAX));
+        pages.flat_map(move |(_, page)| &page[page.partition_point(|row| row.index < from)..])
+    }
+
+    /// Every row, a page at a time. This takes long enough that it belongs on a clone, and on a thread.
+    pub fn pages(&self) -> impl Iterator<Item = (FileId, &[Row])> {
+        self.pages.iter().map(|((file, _), page)| (*file, page.as_slice()))
+    }
+
+    pub fn total(&self) -> Holding {
+        self.ledger.total
+    }
+
+    pub fn holding(&self, disk: DiskNumber) -> Holding {
+        self.ledger.by_disk.get(disk.slot()).copied().unwrap_or_default()
+    }
+
+    /// The chunks whose rows name fewer than three holders, whatever the state of those.
+    pub fn short(&self) -> &OrdSet<(FileId, ChunkIndex)> {
+        &self.ledger.short
+    }
+
+    /// Gives the row that it replaces.
+    pub(super) fn put(&mut self, file: FileId, row: Row) -> Option<Row> {
+        let page = Arc::make_mut(self.pages.entry(page_of(file, row.index)).or_default());
+        let before = match page.binary_search_by_key(&row.index, |row| row.index) {
+            Ok(nth) => Some(std::mem::replace(&mut page[nth], row)),
+            Err(nth) => {
+                if page.len() == page.capacity() {
+                    page.reserve_exact(
+                        page.len().clamp(1, GROWTH_ROWS).min(PAGE_INDICES as usize - page.len()),
+                    );
+                }
+                page.insert(nth, row);
+                None
+            }
+        };
+        self.ledger.count(file, before.as_slice(), -1);
+        self.ledger.count(file, &[row], 1);
+        before
+    }
+
+    pub(super) fn remove(&mut self, file: FileId, index: ChunkIndex) -> Option<Row> {
+        let row = *self.row(file, index)?;
+        let page = Arc::make_mut(&mut self.pages[&page_of(file, index)]);
+        page.retain(|row| row.index != index);
+        if page.is_empty() {
+            self.pages.remove(&page_of(file, index));
+        }
+        self.ledger.count(file, &[row], -1);
+        Some(row)
+    }
+
+    pub(super) fn restore_page(&mut self, id: PageId, rows: Vec<Row>) {
+        self.ledger.count(id.0, &rows, 1);
+        self.pages.insert(id, Arc::new(rows));
+    }
+}
+
+fn page_of(file: FileId, index: ChunkIndex) -> PageId {
+    (file, index.0 / PAGE_INDICES)
+}

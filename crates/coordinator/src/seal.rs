@@ -1,0 +1,131 @@
+//! Where a failed lease's data ends, and who holds it (S10). Values in, values out.
+
+use protocol::messages::orders::Testimony;
+use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
+use serde::{Deserialize, Serialize};
+
+/// What is known from one of a lease's three seats.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Witness {
+    /// Nothing yet. However long that lasts, silence isn't loss.
+    Silent,
+    /// Its server has shown a new disk, or an operator has declared it destroyed.
+    Destroyed,
+    Heard(Testimony),
+}
+
+impl Witness {
+    fn live(&self) -> Option<(Offset, &[Summary])> {
+        match self {
+            Self::Heard(Testimony::Live { commit, chunks }) => Some((*commit, chunks)),
+            _ => None,
+        }
+    }
+
+    fn chunks(&self) -> &[Summary] {
+        match self {
+            Self::Heard(Testimony::Live { chunks, .. } | Testimony::Restarted { chunks }) => chunks,
+            Self::Silent | Self::Destroyed => &[],
+        }
+    }
+
+    /// All replicas of a chunk are prefixes of the same bytes (S2), so a longer one contains a shorter.
+    fn covers(&self, nth: usize, summary: &Summary) -> bool {
+        self.chunks().get(nth).is_some_and(|own| own == summary || own.length > summary.length)
+    }
+}
+
+/// All that the decision rests on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evidence {
+    pub chunk_size: ChunkSize,
+    /// The chunk that every testimony starts at.
+    pub from: ChunkIndex,
+    /// The highest commit mark that the coordinator had been told of.
+    pub commit: Offset,
+    pub witnesses: [Witness; 3],
+}
+
+/// The decision.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub end: Offset,
+    /// The highest commit mark that anyone reported. No later seal may end below it (S13).
+    pub commit: Offset,
+    /// Consecutive from [`Evidence::from`] on. None is empty, and all but the last are padded.
+    pub chunks: Vec<Kept>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub summary: Summary,
+    /// Wholly below a commit mark, so it keeps the lease's version. The others get the seal's (S11).
+    pub finished: bool,
+    /// By seat.
+    pub held: [bool; 3],
+}
+
+/// Where the lease's data ends, or `None` while that can't be known.
+///
+/// Every acknowledged byte was synced on all three replicas, and a process that never stopped can't have
+/// forgotten that, so its report is never short. A restarted one's may be, so without a live witness it takes
+/// the longest of all that could still exist.
+pub fn choose_end(evidence: &Evidence) -> Option<Verdict> {
+    let witnesses = &evidence.witnesses;
+    let live = || witnesses.iter().filter_map(Witness::live);
+    let shortest_live = live()
+        .map(|(_, chunks)| unbroken(chunks.iter().copied()))
+        .min_by_key(|chunks| evidence.end_of(chunks));
+    let all_final = !witnesses.contains(&Witness::Silent);
+    let any_heard = witnesses.iter().any(|witness| matches!(witness, Witness::Heard(_)));
+    let chunks = shortest_live.or_else(|| (all_final && any_heard).then(|| longest(witnesses)))?;
+
+    let commit = live().map(|(commit, _)| commit).fold(evidence.commit, Offset::max);
+    let end = evidence.end_of(&chunks);
+    (end >= commit).then(|| Verdict { end, commit, chunks: evidence.keep(chunks, commit) })
+}
+
+/// What the witnesses heard so far have verified between them, for readers of a lease whose seal is overdue.
+pub fn verified(evidence: &Evidence) -> Vec<Kept> {
+    evidence.keep(longest(&evidence.witnesses), Offset(0))
+}
+
+/// The longest replica of each chunk in turn.
+fn longest(witnesses: &[Witness; 3]) -> Vec<Summary> {
+    unbroken((0..).map_while(|nth| {
+        let replicas = witnesses.iter().filter_map(|witness| witness.chunks().get(nth));
+        replicas.max_by_key(|summary| summary.length).copied()
+    }))
+}
+
+/// Stops at the first chunk that isn't whole. Keeping a later one would put a hole in a writer's order, and
+/// readers would then drop the resent record as a duplicate.
+fn unbroken(chunks: impl Iterator<Item = Summary>) -> Vec<Summary> {
+    let mut whole_so_far = true;
+    chunks
+        .take_while(|chunk| std::mem::replace(&mut whole_so_far, chunk.padded) && chunk.length > 0)
+        .collect()
+}
+
+impl Evidence {
+    fn index(&self, nth: usize) -> ChunkIndex {
+        ChunkIndex(self.from.0.saturating_add(nth as u32))
+    }
+
+    fn end_of(&self, chunks: &[Summary]) -> Offset {
+        match chunks.split_last() {
+            Some((last, before)) => self.chunk_size.end_of(self.index(before.len()), last),
+            None => self.chunk_size.start_of(self.from),
+        }
+    }
+
+    fn keep(&self, chunks: Vec<Summary>, commit: Offset) -> Vec<Kept> {
+        let keep = |(nth, summary): (usize, Summary)| {
+            let finished = summary.padded && self.chunk_size.end_of(self.index(nth), &summary) <= commit;
+            // A silent seat synced every finished chunk too, and has said nothing to the contrary.
+            let holds = |seat: &Witness| seat.covers(nth, &summary) || (finished && *seat == Witness::Silent);
+            Kept { summary, finished, held: self.witnesses.each_ref().map(holds) }
+        };
+        chunks.into_iter().enumerate().map(keep).collect()
+    }
+}
