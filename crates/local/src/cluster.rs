@@ -1,0 +1,204 @@
+//! The running processes of a local cluster.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use crate::process::{self, Signal};
+use crate::{Error, Manifest, Node, Plan, Role, about};
+
+const POLL: Duration = Duration::from_millis(20);
+const START_TIME: Duration = Duration::from_secs(180);
+/// Longer than a node gives itself to leave.
+const STOP_TIME: Duration = Duration::from_secs(5);
+
+/// Nodes are named by their index in the plan. Dropping this kills them all.
+pub struct LocalCluster {
+    plan: Plan,
+    children: Vec<Option<Child>>,
+}
+
+impl LocalCluster {
+    /// Returns once the cluster is formed and every server is up, having written `cluster.json`.
+    pub fn start(plan: Plan) -> Result<Self, Error> {
+        let mut cluster = Self { children: plan.nodes.iter().map(|_| None).collect(), plan };
+        cluster.start_all(Role::Coordinator)?;
+        if let Some(init) = cluster.plan.init_argv() {
+            cluster.run_until(&init, START_TIME, |output| output.status.success())?;
+            cluster.plan.note_initialised()?;
+        }
+        cluster.start_all(Role::Chunkserver)?;
+        cluster.await_ready(START_TIME)?;
+        crate::write_json(&Manifest::path_in(&cluster.plan.dir), &cluster.manifest())?;
+        Ok(cluster)
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// The coordinators, as `--cluster` takes them.
+    pub fn addrs(&self) -> String {
+        self.plan.addrs()
+    }
+
+    /// A node that is down has pid 0.
+    pub fn manifest(&self) -> Manifest {
+        let nodes = self.plan.nodes.iter().enumerate().map(|(index, node)| Node {
+            name: node.name.clone(),
+            role: node.role,
+            addr: node.addr.clone(),
+            rack: node.rack.clone(),
+            pid: self.pid(index).unwrap_or(0),
+            dir: node.dir.clone(),
+            argv: self.plan.argv(node),
+        });
+        Manifest { cluster: self.addrs(), nodes: nodes.collect() }
+    }
+
+    pub fn index_of(&self, addr: &str) -> Option<usize> {
+        self.plan.nodes.iter().position(|node| node.addr == addr)
+    }
+
+    pub fn pid(&self, index: usize) -> Option<u32> {
+        self.children[index].as_ref().map(Child::id)
+    }
+
+    /// Returns once the process is gone.
+    pub fn kill(&mut self, index: usize) {
+        self.kill_together(&[index]);
+    }
+
+    /// Signals all before waiting for any, so that none has time to react to another's death.
+    pub fn kill_together(&mut self, indices: &[usize]) {
+        indices.iter().for_each(|&index| self.signal(index, Signal::KILL));
+        for mut child in indices.iter().filter_map(|&index| self.children[index].take()) {
+            _ = child.wait();
+        }
+    }
+
+    pub fn pause(&self, index: usize) {
+        self.signal(index, Signal::STOP);
+    }
+
+    pub fn resume(&self, index: usize) {
+        self.signal(index, Signal::CONT);
+    }
+
+    pub fn signal(&self, index: usize, signal: Signal) {
+        if let Some(pid) = self.pid(index) {
+            _ = process::signal(pid, signal);
+        }
+    }
+
+    /// Starts a node's process, after killing the one that it has, if any.
+    pub fn restart(&mut self, index: usize) -> Result<(), Error> {
+        self.kill(index);
+        let node = &self.plan.nodes[index];
+        let (argv, log_path) = (self.plan.argv(node), self.plan.log(node));
+        let log = || File::options().create(true).append(true).open(&log_path).map_err(about(&log_path));
+        let mut command = command(&argv);
+        command.envs(node.env.iter().cloned()).stdout(log()?).stderr(log()?);
+        self.children[index] = Some(process::launch(command).map_err(about(Path::new(&argv[0])))?);
+        Ok(())
+    }
+
+    /// The nodes that have ended other than by [`kill`](Self::kill) since this was last asked.
+    pub fn exited(&mut self) -> Vec<(usize, ExitStatus)> {
+        let collect = |(index, child): (usize, &mut Option<Child>)| {
+            let status = child.as_mut()?.try_wait().ok()??;
+            *child = None;
+            Some((index, status))
+        };
+        self.children.iter_mut().enumerate().filter_map(collect).collect()
+    }
+
+    /// Waits until there is a leader, and it has heard from every server that is running.
+    pub fn await_ready(&mut self, limit: Duration) -> Result<(), Error> {
+        let running = self.indices(Role::Chunkserver).into_iter().filter_map(|index| self.pid(index)).count();
+        let status = self.plan.command_line(&self.plan.tool_wrapper, &["status", "--json"]);
+        self.run_until(&status, limit, |output| {
+            serde_json::from_slice::<serde_json::Value>(&output.stdout)
+                .is_ok_and(|status| status["servers_up"].as_u64() >= Some(running as u64))
+        })
+    }
+
+    /// Asks every node to leave, and kills those that take too long. That includes any that someone else has
+    /// restarted. The chunkservers go first, since they need a coordinator to hand their leases back to.
+    pub fn stop(self) {
+        let restarted = self.manifest().live_pids();
+        for role in [Role::Chunkserver, Role::Coordinator] {
+            let indices = self.indices(role).into_iter();
+            let mut pids: Vec<u32> =
+                indices.filter_map(|index| self.pid(index).or(restarted[index])).collect();
+            for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+                signals
+                    .iter()
+                    .for_each(|&signal| pids.iter().for_each(|&pid| _ = process::signal(pid, signal)));
+                let deadline = Instant::now() + STOP_TIME;
+                while !pids.is_empty() && Instant::now() < deadline {
+                    std::thread::sleep(POLL);
+                    pids.retain(|&pid| process::is_alive(pid));
+                }
+            }
+        }
+    }
+
+    fn indices(&self, role: Role) -> Vec<usize> {
+        (0..self.plan.nodes.len()).filter(|&index| self.plan.nodes[index].role == role).collect()
+    }
+
+    fn start_all(&mut self, role: Role) -> Result<(), Error> {
+        self.indices(role).into_iter().try_for_each(|index| self.restart(index))
+    }
+
+    /// Runs a command again and again until its output will do, giving up at once if a node dies.
+    fn run_until(
+        &mut self,
+        argv: &[String],
+        limit: Duration,
+        done: impl Fn(&Output) -> bool,
+    ) -> Result<(), Error> {
+        let deadline = Instant::now() + limit;
+        loop {
+            let output =
+                command(argv).args(["--timeout", "2s"]).output().map_err(about(Path::new(&argv[0])))?;
+            if let Some(&(index, _)) = self.exited().first() {
+                let node = &self.plan.nodes[index];
+                let log = self.plan.log(node);
+                return Err(Error::NodeExited { name: node.name.clone(), last_words: last_lines(&log), log });
+            }
+            if done(&output) {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                let reason =
+                    String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).trim().to_owned();
+                return Err(Error::NotReady { reason, logs: self.plan.dir.join("logs") });
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.kill_together(&Vec::from_iter(0..self.children.len()));
+        _ = fs::remove_file(Manifest::path_in(&self.plan.dir));
+    }
+}
+
+/// In a process group of its own, so that Ctrl-C reaches only the launcher, which stops nodes in order.
+fn command(argv: &[String]) -> Command {
+    let mut command = Command::new(&argv[0]);
+    command.args(&argv[1..]).stdin(Stdio::null()).process_group(0);
+    command
+}
+
+fn last_lines(log: &Path) -> String {
+    let text = fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<&str> = text.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join("\n")
+}

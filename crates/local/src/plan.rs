@@ -1,0 +1,225 @@
+//! What a local cluster will consist of, open to change before it starts.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ports::{DEFAULT_FIRST_PORT, Ports};
+use crate::{Error, Manifest, Role, about, process, registry};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    pub servers: usize,
+    pub racks: usize,
+    pub coordinators: usize,
+    pub chunk_bytes: u32,
+    /// `None` leaves the grace period at its default.
+    pub repair_delay: Option<Duration>,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self { servers: 6, racks: 3, coordinators: 5, chunk_bytes: 64 << 20, repair_delay: None }
+    }
+}
+
+impl Shape {
+    /// The shape of the cluster that lives in `dir`, if one does.
+    pub fn saved_in(dir: &Path) -> Result<Option<Self>, Error> {
+        Ok(Saved::read(dir)?.map(|saved| saved.shape))
+    }
+
+    fn nodes(&self) -> usize {
+        self.coordinators + self.servers
+    }
+
+    fn check(&self, earlier: Option<&Self>) -> Result<(), String> {
+        if !(1..=10_000).contains(&self.servers) || !(1..=9).contains(&self.coordinators) || self.racks == 0 {
+            return Err(
+                "a local cluster has 1 to 10,000 servers, 1 to 9 coordinators and at least one rack".into()
+            );
+        }
+        match earlier {
+            Some(earlier) if earlier != self => Err(format!(
+                "that directory holds a cluster of {} servers in {} racks and {} coordinators, with chunks of \
+                 {} bytes and {} repair delay; leave those settings out, or choose another directory",
+                earlier.servers,
+                earlier.racks,
+                earlier.coordinators,
+                earlier.chunk_bytes,
+                earlier.repair_delay.map_or("the default".into(), |delay| format!("a {delay:?}")),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// What it takes to bring a cluster back at the same addresses.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Saved {
+    shape: Shape,
+    pub first_port: u16,
+    /// `init` has succeeded, and must never run again: on wiped members it would start a new cluster (S17).
+    initialised: bool,
+}
+
+impl Saved {
+    fn path_in(dir: &Path) -> PathBuf {
+        dir.join("plan.json")
+    }
+
+    pub fn read(dir: &Path) -> Result<Option<Self>, Error> {
+        let path = Self::path_in(dir);
+        path.exists().then(|| crate::read_json(&path)).transpose()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedNode {
+    pub name: String,
+    pub role: Role,
+    pub addr: String,
+    pub rack: Option<String>,
+    pub dir: PathBuf,
+    /// Goes before the command line, as `ip netns exec NAME` would. It must `exec` the rest.
+    pub wrapper: Vec<String>,
+    /// Goes after the command line.
+    pub flags: Vec<String>,
+    pub env: Vec<(String, String)>,
+}
+
+pub struct Plan {
+    /// The coordinators, then the chunkservers.
+    pub nodes: Vec<PlannedNode>,
+    /// Goes before the command lines of `init` and `status`.
+    pub tool_wrapper: Vec<String>,
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+    saved: Saved,
+    _ports: Ports,
+    _lock: File,
+}
+
+impl Plan {
+    /// Locks `dir`, and holds the ports that its cluster had before, or else any that are free.
+    pub fn new(binary: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
+        Self::with_ports(binary, dir, shape, |_| None)
+    }
+
+    /// Like [`new`](Self::new), but takes the default ports unless another cluster may come back for them.
+    pub fn preferring_default_ports(binary: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
+        Self::with_ports(binary, dir, shape, |dir| {
+            let ports = Ports::if_untouched(DEFAULT_FIRST_PORT, shape.nodes()).ok()?;
+            registry::claim_default_ports(dir).then_some(ports)
+        })
+    }
+
+    fn with_ports(
+        binary: &Path,
+        dir: &Path,
+        shape: Shape,
+        preferred: impl FnOnce(&Path) -> Option<Ports>,
+    ) -> Result<Self, Error> {
+        shape.check(None).map_err(Error::BadShape)?;
+        process::raise_file_limit();
+        fs::create_dir_all(dir.join("logs")).map_err(about(dir))?;
+        let dir = dir.canonicalize().map_err(about(dir))?;
+        let lock = lock(&dir)?;
+        _ = fs::remove_file(Manifest::path_in(&dir));
+
+        let earlier = Saved::read(&dir)?;
+        shape.check(earlier.as_ref().map(|earlier| &earlier.shape)).map_err(Error::BadShape)?;
+        let ports = match &earlier {
+            Some(earlier) => Ports::again(earlier.first_port, shape.nodes())?,
+            None => preferred(&dir).map_or_else(|| Ports::anywhere(shape.nodes()), Ok)?,
+        };
+        let saved = earlier.unwrap_or(Saved { shape, first_port: ports.first, initialised: false });
+        crate::write_json(&Saved::path_in(&dir), &saved)?;
+        let nodes = lay_out(&dir, &shape, ports.first);
+        let binary = binary.to_owned();
+        Ok(Self { nodes, tool_wrapper: Vec::new(), binary, dir, saved, _ports: ports, _lock: lock })
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.saved.shape
+    }
+
+    /// The coordinators, as `--cluster` takes them.
+    pub fn addrs(&self) -> String {
+        let coordinators = self.nodes.iter().filter(|node| node.role == Role::Coordinator);
+        coordinators.map(|node| node.addr.as_str()).collect::<Vec<_>>().join(",")
+    }
+
+    pub fn log(&self, node: &PlannedNode) -> PathBuf {
+        self.dir.join("logs").join(format!("{}.log", node.name))
+    }
+
+    pub fn argv(&self, node: &PlannedNode) -> Vec<String> {
+        let role = match node.role {
+            Role::Coordinator => "coordinator",
+            Role::Chunkserver => "chunkserver",
+        };
+        let (dir, threads) = (node.dir.to_string_lossy(), self.threads_per_node().to_string());
+        let mut words = vec![role, "--listen", &node.addr, "--dir", &dir, "--threads", &threads];
+        words.extend(node.rack.iter().flat_map(|rack| ["--rack", rack]));
+        words.extend(node.flags.iter().map(String::as_str));
+        self.command_line(&node.wrapper, &words)
+    }
+
+    /// `None` once the cluster has been formed.
+    pub(crate) fn init_argv(&self) -> Option<Vec<String>> {
+        let Shape { chunk_bytes, repair_delay, .. } = self.saved.shape;
+        let mut argv =
+            self.command_line(&self.tool_wrapper, &["init", "--chunk-size", &chunk_bytes.to_string()]);
+        argv.extend(repair_delay.map(|delay| format!("--repair-delay={}ms", delay.as_millis())));
+        argv.push("--if-needed".to_owned());
+        (!self.saved.initialised).then_some(argv)
+    }
+
+    pub(crate) fn note_initialised(&mut self) -> Result<(), Error> {
+        self.saved.initialised = true;
+        crate::write_json(&Saved::path_in(&self.dir), &self.saved)
+    }
+
+    pub(crate) fn command_line(&self, wrapper: &[String], words: &[&str]) -> Vec<String> {
+        let mut argv = wrapper.to_vec();
+        argv.push(self.binary.to_string_lossy().into_owned());
+        argv.extend(words.iter().map(|&word| word.to_owned()));
+        argv.extend(["--cluster".to_owned(), self.addrs()]);
+        argv
+    }
+
+    /// The servers share this machine's cores.
+    fn threads_per_node(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        cores.div_ceil(self.saved.shape.servers).clamp(2, 8)
+    }
+}
+
+fn lay_out(dir: &Path, shape: &Shape, first_port: u16) -> Vec<PlannedNode> {
+    let coordinators = (0..shape.coordinators).map(|i| (format!("coordinator{i}"), Role::Coordinator, None));
+    let servers = (0..shape.servers)
+        .map(|i| (format!("server{i}"), Role::Chunkserver, Some(format!("rack{}", i % shape.racks))));
+    let plan = |((name, role, rack), port)| PlannedNode {
+        dir: dir.join(&name),
+        name,
+        role,
+        addr: format!("127.0.0.1:{port}"),
+        rack,
+        wrapper: Vec::new(),
+        flags: Vec::new(),
+        env: Vec::new(),
+    };
+    coordinators.chain(servers).zip(first_port..).map(plan).collect()
+}
+
+fn lock(dir: &Path) -> Result<File, Error> {
+    let file = File::open(dir).map_err(about(dir))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(Error::Locked(dir.to_owned())),
+        Err(TryLockError::Error(cause)) => Err(about(dir)(cause)),
+    }
+}
