@@ -10,6 +10,9 @@ use tokio::io::AsyncReadExt;
 /// Room beyond what is needed, so that one read brings in many small messages.
 const READ_AHEAD_BYTES: usize = 16 << 10;
 
+/// What follows anything larger moves to a buffer of its own, or an idle connection would keep it all alive.
+const KEEP_BUFFER_BYTES: usize = 64 << 10;
+
 pub(crate) struct Inbox {
     reader: ReadHalf,
     buffer: BytesMut,
@@ -33,7 +36,11 @@ impl Inbox {
 
     pub async fn take(&mut self, bytes: usize) -> io::Result<BytesMut> {
         self.fill(bytes).await?;
-        Ok(self.buffer.split_to(bytes))
+        let taken = self.buffer.split_to(bytes);
+        if bytes > KEEP_BUFFER_BYTES {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(taken)
     }
 
     async fn fill(&mut self, bytes: usize) -> io::Result<()> {

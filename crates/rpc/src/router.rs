@@ -16,7 +16,9 @@ use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 
 /// A connection isn't read while replies this large are being made, or are waiting for the caller to read them.
-const REPLY_ROOM_BYTES: usize = 4 << 20;
+const REPLY_ROOM_BYTES: usize = 9 << 20;
+/// No reply counts for more. One that needed all the room would wait for every long poll on its connection.
+const LARGEST_REPLY_BYTES: usize = 4 << 20;
 /// What a reply counts for beyond its payload, so that the number of calls is bounded too.
 const REPLY_OVERHEAD_BYTES: usize = 128;
 /// A caller that stalls in the middle of a payload is cut off, so that it can't sit on what it was admitted to.
@@ -155,7 +157,7 @@ impl Caller {
     }
 
     async fn room_for(&mut self, reply_bytes: usize) -> OwnedSemaphorePermit {
-        let bytes = REPLY_ROOM_BYTES.min(reply_bytes + REPLY_OVERHEAD_BYTES);
+        let bytes = reply_bytes.min(LARGEST_REPLY_BYTES) + REPLY_OVERHEAD_BYTES;
         self.reply_room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed")
     }
 

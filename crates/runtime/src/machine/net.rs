@@ -23,6 +23,8 @@ impl Net for Machine {
             let addr = lookup_host(addr).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
             let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
+            // Accepted sockets inherit this. Without it, a caller that lost power would keep its socket for good.
+            socket.set_keepalive(true)?;
             socket.bind(addr)?;
             Ok(Box::new(socket.listen(BACKLOG)?) as Box<dyn Listener>)
         })
