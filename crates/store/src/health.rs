@@ -14,6 +14,7 @@ use crate::identity::Identity;
 use crate::layout::{CHUNKS, RESERVE};
 use crate::receive::discard;
 use crate::store::Shared;
+use crate::table::Damage;
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
@@ -74,11 +75,9 @@ impl Shared {
         if !is_shortage(error) {
             runtime::probe("a replica was unreadable");
             self.health.lock().doubted = true;
-            let mut table = self.table.lock();
-            if !table.is_damaged(handle) {
+            if self.table.lock().note_damage(handle, Damage::Unreadable) {
                 tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read a replica");
             }
-            table.set_damaged(handle, true);
         }
         self.describe(error)
     }
@@ -114,6 +113,18 @@ impl Shared {
                     self.write_failed(&error);
                 }
             }
+            self.clone().retry_unreadable().await;
+        }
+    }
+
+    /// So that a fault which passes, such as a loose cable, doesn't condemn every replica that it touched.
+    async fn retry_unreadable(self: Arc<Self>) {
+        if self.health.lock().state() == DiskHealth::Failed {
+            return;
+        }
+        let unreadable = self.table.lock().take_unreadable();
+        if let Some(handle) = unreadable {
+            let _ = self.verify(handle).await;
         }
     }
 
@@ -149,7 +160,11 @@ impl Shared {
     async fn probe(&self) -> io::Result<()> {
         let ours = self.identity.lock().disk;
         match Identity::load(&self.dir).await.map_err(io::Error::other)? {
-            Some((found, _)) if found.disk == ours => self.fill_reserve().await,
+            Some((found, _)) if found.disk == ours => {
+                // Writing over the old one would take no new blocks, and so would pass on a full disk.
+                self.release_reserve().await;
+                self.fill_reserve().await
+            }
             _ => Err(io::Error::other("its identity file is gone, or is another disk's; restart the server")),
         }
     }
@@ -160,7 +175,11 @@ impl Shared {
 
     pub async fn fill_reserve(&self) -> io::Result<()> {
         let file = disk::open(&self.dir.join(RESERVE), Mode::Create).await?;
-        file.write_at(0, vec![vec![0xa5; self.reserve_bytes() as usize].into()]).await?;
+        let filled = file.write_at(0, vec![vec![0xa5; self.reserve_bytes() as usize].into()]).await;
+        if filled.is_err() {
+            self.release_reserve().await;
+        }
+        filled?;
         file.sync().await
     }
 

@@ -45,13 +45,17 @@ impl Shared {
             _ => self.table.lock().remove(handle),
         }
         self.note_activity();
+        if let Removal::Quarantine = removal {
+            self.sync_quarantine().await.map_err(|error| self.write_failed(&error))?;
+        }
         self.sync_directory().await.map(|()| true)
     }
 
     pub async fn quarantine_file(&self, handle: Handle, named: Version) -> io::Result<()> {
         let to = self.quarantine_path(&replica_name(handle, named));
         disk::rename(&self.path_of(handle, named), &to).await?;
-        self.sync_quarantine().await
+        self.quarantine_grew.store(true, Relaxed);
+        Ok(())
     }
 
     /// Copies what `file` holds from `position` on. A full disk goes without, or it could never be sealed.

@@ -11,6 +11,7 @@ use runtime::disk::{self, File, Mode};
 use crate::StoreError;
 use crate::layout::{CHUNKS, INCOMING};
 use crate::store::{Shared, to_the_end};
+use crate::table::Damage;
 use crate::verify::Verifier;
 
 /// A copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
@@ -96,7 +97,7 @@ impl Incoming {
                 // The old file is gone for now, but a power cut could bring it back.
                 let mut table = shared.table.lock();
                 table.insert(handle, version, self.expected.length);
-                table.set_damaged(handle, true);
+                table.note_damage(handle, Damage::Mismatched);
             } else {
                 discard(&path).await;
             }

@@ -8,6 +8,7 @@ use runtime::disk::{self, Mode};
 
 use crate::StoreError;
 use crate::store::Shared;
+use crate::table::Damage;
 use crate::verify::Source;
 
 impl Shared {
@@ -28,7 +29,7 @@ impl Shared {
             runtime::probe("a replica didn't match its seal");
             if version == replica.version {
                 // It claims the very version that it doesn't match.
-                self.table.lock().set_damaged(handle, true);
+                self.table.lock().note_damage(handle, Damage::Mismatched);
             }
             return Ok(false);
         }
@@ -49,7 +50,7 @@ impl Shared {
         }
         let mut table = self.table.lock();
         table.update(handle, |replica| replica.version = version);
-        table.set_damaged(handle, false);
+        table.clear_damage(handle, Damage::Mismatched);
         Ok(true)
     }
 

@@ -19,7 +19,7 @@ use crate::health::{Health, is_out_of_space};
 use crate::identity::Identity;
 use crate::meter::Meter;
 use crate::quarantine::Removal;
-use crate::table::{Replica, Table};
+use crate::table::{Damage, Replica, Table};
 use crate::{Incoming, OpenError, ReplicaInfo, StoreError, Syncing, Tuning, replica_path};
 
 /// The rest wait for a later report, by when these have been repaired.
@@ -157,10 +157,10 @@ impl Store {
 
     /// Lists a replica as damaged, on the caller's evidence.
     pub fn mark_damaged(&self, handle: Handle) {
-        self.shared.table.lock().set_damaged(handle, true);
+        self.shared.table.lock().note_damage(handle, Damage::Mismatched);
     }
 
-    /// Replicas that this process found damaged, until each is replaced, removed or shown to match a seal.
+    /// Replicas that this process found damaged, until each is replaced, removed or shown to be sound.
     pub fn damaged(&self) -> Vec<Handle> {
         self.shared.table.lock().damaged().collect()
     }

@@ -1,6 +1,6 @@
 //! What the disk holds, and which of its files are open.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +40,17 @@ impl Replica {
     }
 }
 
+/// Why a replica is listed as damaged, from the weakest evidence to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Damage {
+    /// A read failed, which may pass. It is tried once more when the disk has been probed.
+    Unreadable,
+    /// Its bytes didn't verify, or couldn't be read a second time.
+    Unverifiable,
+    /// It isn't what the coordinator has on record, however well its own frames verify.
+    Mismatched,
+}
+
 struct OpenFile {
     file: Arc<dyn File>,
     mode: Mode,
@@ -49,7 +60,7 @@ struct OpenFile {
 #[derive(Default)]
 pub(crate) struct Table {
     replicas: BTreeMap<Handle, Replica>,
-    damaged: BTreeSet<Handle>,
+    damaged: BTreeMap<Handle, Damage>,
     files: BTreeMap<Handle, OpenFile>,
     last_serial: u64,
 }
@@ -88,19 +99,34 @@ impl Table {
     }
 
     pub fn damaged(&self) -> impl Iterator<Item = Handle> {
-        self.damaged.iter().copied()
+        self.damaged.keys().copied()
     }
 
     pub fn is_damaged(&self, handle: Handle) -> bool {
-        self.damaged.contains(&handle)
+        self.damaged.contains_key(&handle)
     }
 
-    pub fn set_damaged(&mut self, handle: Handle, damaged: bool) {
-        if damaged && self.replicas.contains_key(&handle) {
-            self.damaged.insert(handle);
-        } else {
+    /// Returns whether this is the first that is known against the replica.
+    pub fn note_damage(&mut self, handle: Handle, damage: Damage) -> bool {
+        let known = self.damaged.get(&handle).copied();
+        if self.replicas.contains_key(&handle) {
+            self.damaged.insert(handle, known.map_or(damage, |known| known.max(damage)));
+        }
+        known.is_none()
+    }
+
+    /// Forgets damage for which the evidence was no stronger than `disproved`.
+    pub fn clear_damage(&mut self, handle: Handle, disproved: Damage) {
+        if self.damaged.get(&handle).is_some_and(|known| *known <= disproved) {
             self.damaged.remove(&handle);
         }
+    }
+
+    /// An unreadable replica that is due its second try.
+    pub fn take_unreadable(&mut self) -> Option<Handle> {
+        let (handle, damage) = self.damaged.iter_mut().find(|(_, damage)| **damage == Damage::Unreadable)?;
+        *damage = Damage::Unverifiable;
+        Some(*handle)
     }
 
     /// The replica's file, if it is open in a mode that will do.

@@ -9,7 +9,7 @@ use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
 use crate::store::Shared;
-use crate::table::Replica;
+use crate::table::{Damage, Replica};
 
 /// Checks a chunk that comes in pieces, cut anywhere.
 pub(crate) struct Verifier {
@@ -112,15 +112,23 @@ impl Shared {
 
     pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<Summary, StoreError> {
         let (_claim, replica) = self.claim_replica(handle).await.ok_or(StoreError::NoReplica)?;
-        let source = if self.table.lock().is_hot(handle) { Source::Cache } else { Source::Disk };
+        let source = match self.table.lock() {
+            table if table.is_hot(handle) && !table.is_damaged(handle) => Source::Cache,
+            _ => Source::Disk,
+        };
         let Scan { summary, fault } = self.scan_replica(handle, replica, u32::MAX, source).await?;
-        let Some(fault) = fault else { return Ok(summary) };
+        let Some(fault) = fault else {
+            if source == Source::Disk {
+                self.table.lock().clear_damage(handle, Damage::Unverifiable);
+            }
+            return Ok(summary);
+        };
         runtime::probe("a replica failed verification");
         let error = StoreError::Damaged { handle, position: summary.length, fault };
-        if !self.table.lock().is_damaged(handle) {
+        if self.table.lock().note_damage(handle, Damage::Unverifiable) {
             tracing::warn!(dir = %self.dir.display(), "{error}");
         }
-        self.table.lock().set_damaged(handle, true);
+
         Err(error)
     }
 

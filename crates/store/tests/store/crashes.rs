@@ -1,0 +1,253 @@
+//! Everything at once, cut short at any await by a crash or a power cut, while writes and syncs fail.
+//!
+//! The promise: whatever a call confirmed is still so afterwards, and a replica never has a sealed version with
+//! anything but the bytes of that seal or a later one. `STORE_SEEDS=100000` runs more seeds.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use protocol::messages::heartbeat::DiskHealth;
+use protocol::{Decision, DiskId, LogIndex, Reign, Version};
+use tallyfs_store::{Store, StoreError, Tuning, replica_path};
+use world::{Random, Volume, World};
+
+use crate::faults::DIR;
+use crate::sample::{LEASED, SEALED, Sample};
+
+const FRAMES: usize = 8;
+const RESEALED: Version = Version(4);
+
+/// One chunk, and what the store has said about it.
+struct Story {
+    sample: Sample,
+    /// How many frames the seal keeps. The second seal keeps one fewer.
+    sealed_frames: usize,
+    confirmed: RefCell<Confirmed>,
+}
+
+#[derive(Default)]
+struct Confirmed {
+    /// Frames that no seal has been asked to cut.
+    frames: usize,
+    version: Version,
+    /// A seal may have cut it to this many frames.
+    cut_to: Option<usize>,
+    removal_asked: bool,
+}
+
+impl Story {
+    fn frames_at(&self, version: Version) -> usize {
+        self.sealed_frames - usize::from(version == RESEALED)
+    }
+
+    fn confirm(&self, version: Version, frames: usize) {
+        let mut confirmed = self.confirmed.borrow_mut();
+        confirmed.version = confirmed.version.max(version);
+        confirmed.frames = confirmed.frames.max(frames);
+    }
+
+    fn expect_cut(&self, version: Version) {
+        let cut_to = &mut self.confirmed.borrow_mut().cut_to;
+        *cut_to = Some(cut_to.unwrap_or(FRAMES).min(self.frames_at(version)));
+    }
+
+    async fn append(&self, store: &Store, random: &Random) {
+        let mut syncing = Vec::new();
+        for frame in 0..FRAMES {
+            let confirming =
+                self.sample.append(store, frame).map(move |outcome| outcome.is_ok().then_some(frame + 1));
+            syncing.push(confirming);
+            pause(random, 1).await;
+            if random.one_in(2) || frame + 1 == FRAMES {
+                for confirming in syncing.drain(..) {
+                    confirming.await.inspect(|frames| self.confirm(LEASED, *frames));
+                }
+            }
+        }
+        store.close(self.sample.handle);
+    }
+
+    async fn act(&self, store: &Store, random: &Random) {
+        let (handle, version) = (self.sample.handle, [SEALED, RESEALED][random.below(2)]);
+        let frames = self.frames_at(version);
+        match random.below(20) {
+            0..=3 => {
+                self.expect_cut(version);
+                if store.adopt(handle, version, self.sample.prefixes[frames]).await == Ok(true) {
+                    self.confirm(version, frames);
+                }
+            }
+            4..=5 => {
+                self.expect_cut(version);
+                if self.sample.copy(store, version, frames).await.is_ok() {
+                    self.confirm(version, frames);
+                }
+            }
+            6..=10 => {
+                if let Ok(summary) = store.examine(handle, u32::MAX).await {
+                    assert_eq!(summary, self.sample.prefixes[summary.records as usize]);
+                    self.confirm(Version(0), summary.records as usize);
+                }
+            }
+            11 if random.one_in(3) => {
+                self.confirmed.borrow_mut().removal_asked = true;
+                let _ = if random.one_in(2) {
+                    store.delete(handle).await
+                } else {
+                    store.quarantine(handle).await
+                };
+            }
+            12 => drop(store.verify(handle).await),
+            _ => match self.sample.read(store, version).await {
+                // A second seal may be cutting it.
+                Ok(bytes) => assert!(self.sample.bytes(frames).starts_with(&bytes)),
+                Err(error) => assert_eq!(error, StoreError::NoReplica),
+            },
+        }
+    }
+
+    async fn check(&self, store: &Store, disk: &Volume) {
+        let handle = self.sample.handle;
+        let (examined, replica) = (store.examine(handle, u32::MAX).await.unwrap(), store.replica(handle));
+        let confirmed = self.confirmed.borrow();
+        if !confirmed.removal_asked {
+            let owed_frames = confirmed.frames.min(confirmed.cut_to.unwrap_or(FRAMES));
+            assert!(
+                examined.records as usize >= owed_frames,
+                "{handle} lost frames: {examined:?} < {owed_frames}"
+            );
+            let version = replica.map(|replica| replica.version).unwrap_or_default();
+            assert!(version >= confirmed.version, "{handle} went back to version {version}");
+        }
+        if let Some(replica) = replica.filter(|replica| replica.version > LEASED) {
+            let bytes = disk.read(replica_path(Path::new(DIR), handle, replica.version)).unwrap();
+            let is_cut_for_reseal = confirmed.cut_to == Some(self.frames_at(RESEALED))
+                && bytes == self.sample.bytes(self.frames_at(RESEALED));
+            assert!(
+                bytes == self.sample.bytes(self.frames_at(replica.version)) || is_cut_for_reseal,
+                "{replica:?} isn't as sealed"
+            );
+        }
+    }
+}
+
+async fn pause(random: &Random, most_milliseconds: u64) {
+    runtime::sleep(random.time(Duration::ZERO..=Duration::from_millis(most_milliseconds))).await;
+}
+
+#[derive(Default)]
+struct Record {
+    stories: Vec<Rc<Story>>,
+    disk: Option<DiskId>,
+    decision: u64,
+}
+
+fn tuning(random: &Random) -> Tuning {
+    Tuning {
+        concurrent_syncs: random.between(1..=4),
+        open_files: random.between(0..=4),
+        scan_piece_bytes: random.between(20..=4000),
+        copy_sync_bytes: random.between(500..=9000),
+        reserve_bytes: 100,
+        check_interval: Duration::from_millis(random.between(1..=20) as u64),
+        ..Tuning::default()
+    }
+}
+
+/// One process: it writes new chunks, and does everything else to those and to the old ones.
+async fn live(record: Rc<RefCell<Record>>, random: Random) {
+    let Ok(store) = Store::open(Path::new(DIR), tuning(&random)).await else { return };
+    assert_eq!(*record.borrow_mut().disk.get_or_insert(store.disk()), store.disk());
+    let mut stories = record.borrow().stories.clone();
+    let first_new = stories.len();
+    for index in first_new..first_new + 2 {
+        let sample = Sample::new(index as u32, (0..FRAMES).map(|_| random.between(1..=900)));
+        stories.push(Rc::new(Story {
+            sample,
+            sealed_frames: random.between(2..=FRAMES),
+            confirmed: RefCell::default(),
+        }));
+    }
+    record.borrow_mut().stories.clone_from(&stories);
+    let appending = join_all(stories[first_new..].iter().map(|story| story.append(&store, &random)));
+    let acting = join_all((0..4).map(async |_| {
+        for _ in 0..6 {
+            pause(&random, 8).await;
+            let story = &stories[stories.len() - 1 - random.below(stories.len().min(4))];
+            let patience = random.time(Duration::ZERO..=Duration::from_millis(40));
+            let _ = runtime::timeout(patience, story.act(&store, &random)).await;
+        }
+    }));
+    let remembering = async {
+        while store.report().health == DiskHealth::Healthy && !random.one_in(4) {
+            let index = record.borrow().decision + 1;
+            if store.remember(Decision { index: LogIndex(index), reign: Reign(1) }).await.is_ok() {
+                record.borrow_mut().decision = index;
+            }
+        }
+    };
+    futures::join!(appending, acting, remembering);
+}
+
+async fn check(record: Rc<RefCell<Record>>, disk: Volume) {
+    let store = crate::faults::open().await;
+    assert!(record.borrow().disk.is_none_or(|known| known == store.disk()));
+    assert!(store.decision().map_or(0, |decision| decision.index.0) >= record.borrow().decision);
+    let stories = record.borrow().stories.clone();
+    for story in stories {
+        story.check(&store, &disk).await;
+    }
+    let files = disk.files().into_iter().filter(|(path, _)| path.starts_with("/disk/chunks"));
+    assert_eq!(files.count(), store.replicas().len(), "no file is left over");
+}
+
+async fn lives(world: World) -> BTreeSet<&'static str> {
+    let (machine, random) = (world.machine("a"), world.random().clone());
+    let (disk, record) = (machine.disk(), Rc::<RefCell<Record>>::default());
+    for life in 0..6 {
+        let living = machine.spawn(live(record.clone(), random.clone()));
+        let harming = async {
+            for _ in 0..random.between(1..=3) {
+                machine.steps(random.between(1..=250) as u64).await;
+                match random.below(4) {
+                    0 => disk.fail_syncs(random.between(1..=2) as u64),
+                    1 => disk.fail_writes(1),
+                    _ => {}
+                }
+            }
+        };
+        futures::future::select(living, std::pin::pin!(harming)).await;
+        disk.fail_syncs(0);
+        disk.fail_writes(0);
+        // After a mere crash the next process finds unsynced bytes in the cache, and must not vouch for them.
+        if random.one_in(2) && life < 5 {
+            machine.crash();
+        } else {
+            machine.cut_power();
+            machine.run(check(record.clone(), disk.clone())).await;
+            machine.crash();
+        }
+    }
+    world.probes().into_keys().collect()
+}
+
+#[test]
+fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
+    let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| world::run(seed, lives)).collect();
+    for probe in [
+        "an append failed at the disk",
+        "a seal cut a replica short",
+        "a replica didn't match its seal",
+        "a read raced with a rename",
+        "a crash left two versions of a replica",
+        "a disk recovered",
+    ] {
+        assert!(reached.contains(probe), "no seed reached {probe:?}");
+    }
+}

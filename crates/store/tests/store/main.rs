@@ -1,0 +1,7 @@
+//! The store, on real directories and on a simulated disk.
+
+mod crashes;
+mod faults;
+mod replicas;
+mod sample;
+mod start_up;

@@ -1,0 +1,190 @@
+//! The life of a replica, in real files.
+
+use std::fs;
+use std::path::Path;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use protocol::{Summary, Version};
+use tallyfs_store::{ReplicaInfo, Store, StoreError, Tuning, replica_path};
+use tempfile::tempdir;
+
+use crate::sample::{LEASED, SEALED, Sample, until};
+use crate::start_up::{brisk, open};
+
+fn contents(dir: &Path) -> Vec<Vec<u8>> {
+    fs::read_dir(dir).unwrap().filter_map(|entry| fs::read(entry.unwrap().path()).ok()).collect()
+}
+
+#[tokio::test]
+async fn a_replicas_file_is_exactly_its_frames() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::new(4, (1..3000).chain([256 << 10; 5])));
+    let syncing: Vec<_> = (0..sample.frames.len()).map(|frame| sample.append(&store, frame)).collect();
+    assert!(store.replica(sample.handle).unwrap().open);
+    store.close(sample.handle);
+    assert!(join_all(syncing).await.iter().all(Result::is_ok));
+
+    assert!(fs::read(dir.path().join("chunks/7-2-4.v2")).unwrap() == sample.frames.concat());
+    let info =
+        ReplicaInfo { handle: sample.handle, version: LEASED, length: sample.whole().length, open: false };
+    assert_eq!(store.replicas(), [info]);
+    assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
+}
+
+#[tokio::test]
+async fn an_append_out_of_place_is_refused() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::small(0));
+    let is_refused =
+        async |frame| matches!(sample.append(&store, frame).await, Err(StoreError::NotAppendable { .. }));
+    assert!(is_refused(1).await);
+    sample.append(&store, 0).await.unwrap();
+    assert!(is_refused(0).await && is_refused(2).await);
+    store.close(sample.handle);
+    assert!(is_refused(0).await && is_refused(1).await);
+    assert_eq!(sample.read(&store, LEASED).await.unwrap(), sample.bytes(1));
+}
+
+#[tokio::test]
+async fn a_read_needs_the_exact_version_and_stops_at_the_end() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::small(0));
+    assert_eq!(sample.read(&store, LEASED).await, Err(StoreError::NoReplica));
+    sample.write(&store, 2).await;
+    assert_eq!(sample.read(&store, SEALED).await, Err(StoreError::NoReplica));
+    assert_eq!(store.read(sample.handle, LEASED, 2000, 500).await.unwrap(), sample.bytes(2)[2000..]);
+    assert_eq!(store.read(sample.handle, LEASED, u32::MAX, u32::MAX).await, Ok(Bytes::new()));
+}
+
+#[tokio::test]
+async fn examining_stops_at_the_last_whole_frame_within_the_limit() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::small(0));
+    assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(Summary::default()));
+    sample.write(&store, 5).await;
+    for (at_most, frames) in [(0, 0), (1035, 0), (1036, 1), (3000, 2), (u32::MAX, 5)] {
+        assert_eq!(store.examine(sample.handle, at_most).await, Ok(sample.prefixes[frames]));
+    }
+}
+
+#[tokio::test]
+async fn adopting_takes_the_version_and_quarantines_the_excess() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::small(0));
+    let _queued: Vec<_> = (0..5).map(|frame| sample.append(&store, frame)).collect();
+    for _ in 0..2 {
+        assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[3]).await, Ok(true));
+    }
+    assert_eq!(sample.read(&store, LEASED).await, Err(StoreError::NoReplica));
+    assert_eq!(sample.read(&store, SEALED).await.unwrap(), sample.bytes(3));
+    assert_eq!(contents(&dir.path().join("chunks")), [sample.bytes(3)]);
+    assert_eq!(contents(&dir.path().join("quarantine")), [sample.frames[3..].concat()]);
+}
+
+#[tokio::test]
+async fn a_replica_that_does_not_match_a_seal_is_left_as_it_is() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::small(0));
+    assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[3]).await, Ok(false));
+    sample.write(&store, 3).await;
+    let other_bytes = Summary { checksum: 1, ..sample.prefixes[2] };
+    for (version, sealed) in
+        [(SEALED, sample.prefixes[4]), (SEALED, other_bytes), (Version(1), sample.prefixes[2])]
+    {
+        assert_eq!(store.adopt(sample.handle, version, sealed).await, Ok(false));
+    }
+    assert_eq!(sample.read(&store, LEASED).await.unwrap(), sample.bytes(3));
+    assert_eq!(store.damaged(), []);
+
+    // Short of what its own version should hold: no frame is bad, yet it is damaged.
+    assert_eq!(store.adopt(sample.handle, LEASED, sample.whole()).await, Ok(false));
+    assert_eq!(store.verify(sample.handle).await, Ok(sample.prefixes[3]));
+    assert_eq!(store.damaged(), [sample.handle]);
+}
+
+#[tokio::test]
+async fn a_copy_replaces_a_stale_replica_only_once_it_is_whole() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::small(0));
+    sample.write(&store, 2).await;
+    let mut incoming = store.receive(sample.handle, SEALED, sample.whole()).await.unwrap();
+    incoming.write(sample.bytes(5).into()).await.unwrap();
+    assert_eq!(sample.read(&store, LEASED).await.unwrap(), sample.bytes(2));
+    assert_eq!(sample.read(&store, SEALED).await, Err(StoreError::NoReplica));
+    incoming.finish().await.unwrap();
+    assert_eq!(sample.read(&store, SEALED).await.unwrap(), sample.bytes(5));
+    assert_eq!(contents(&dir.path().join("chunks")), [sample.bytes(5)]);
+    assert!(matches!(sample.copy(&store, LEASED, 2).await, Err(StoreError::Superseded { .. })));
+}
+
+#[tokio::test]
+async fn a_copy_that_is_short_long_damaged_or_another_chunks_leaves_nothing() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::small(0));
+    let mut damaged = sample.bytes(4);
+    damaged[2000] ^= 4;
+    for bytes in [
+        sample.bytes(3),
+        sample.bytes(4)[..4000].to_vec(),
+        sample.bytes(5),
+        damaged,
+        Sample::small(1).bytes(4),
+    ] {
+        let mut incoming = store.receive(sample.handle, SEALED, sample.prefixes[4]).await.unwrap();
+        let _ = incoming.write(bytes.into()).await;
+        assert_eq!(incoming.finish().await, Err(StoreError::BadCopy(sample.handle)));
+    }
+    assert_eq!(store.replicas(), []);
+    until("the drafts are gone", || contents(&dir.path().join("chunks")).is_empty()).await;
+}
+
+#[tokio::test]
+async fn rot_is_reported_until_a_copy_replaces_it() {
+    let dir = tempdir().unwrap();
+    let (store, sample) = (open(dir.path()).await, Sample::small(0));
+    sample.write(&store, 5).await;
+    let mut rotten = sample.bytes(5);
+    rotten[2500] ^= 1;
+    fs::write(replica_path(dir.path(), sample.handle, LEASED), &rotten).unwrap();
+    assert!(matches!(store.verify(sample.handle).await, Err(StoreError::Damaged { position: 2072, .. })));
+    assert_eq!(store.report().damaged, [sample.handle]);
+    assert_eq!(sample.read(&store, LEASED).await.unwrap(), rotten);
+
+    sample.copy(&store, LEASED, 5).await.unwrap();
+    assert_eq!(store.damaged(), []);
+    assert_eq!(sample.read(&store, LEASED).await.unwrap(), sample.bytes(5));
+}
+
+#[tokio::test]
+async fn deleting_frees_a_replica_and_quarantine_keeps_it_aside() {
+    let dir = tempdir().unwrap();
+    let (store, doomed, unknown) = (open(dir.path()).await, Sample::small(0), Sample::small(1));
+    doomed.write(&store, 5).await;
+    unknown.write(&store, 5).await;
+    assert_eq!(store.delete_if(doomed.handle, |replica| replica.version < LEASED).await, Ok(false));
+    for _ in 0..2 {
+        store.delete(doomed.handle).await.unwrap();
+        store.quarantine(unknown.handle).await.unwrap();
+    }
+    assert_eq!(doomed.read(&store, LEASED).await, Err(StoreError::NoReplica));
+    assert!(store.replicas().is_empty() && contents(&dir.path().join("chunks")).is_empty());
+    assert_eq!(contents(&dir.path().join("quarantine")), [unknown.bytes(5)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_open_replicas_share_a_few_file_descriptors() {
+    let dir = tempdir().unwrap();
+    let store = Store::open(dir.path(), Tuning { open_files: 4, ..brisk() }).await.unwrap();
+    let samples: Vec<_> = (0..100).map(Sample::small).collect();
+    for frame in 0..5 {
+        let syncing = samples.iter().map(|sample| sample.append(&store, frame));
+        assert!(join_all(syncing).await.iter().all(Result::is_ok));
+    }
+    for sample in &samples {
+        assert_eq!(sample.read(&store, LEASED).await.unwrap(), sample.bytes(5));
+    }
+    let chunks = dir.path().canonicalize().unwrap().join("chunks");
+    let targets = fs::read_dir("/proc/self/fd").unwrap().filter_map(|fd| fs::read_link(fd.ok()?.path()).ok());
+    assert_eq!(targets.filter(|target| target.starts_with(&chunks)).count(), 4);
+}

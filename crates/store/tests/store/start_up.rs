@@ -1,0 +1,203 @@
+//! Opening real directories, good and bad.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use protocol::frame::{BadFrame, crc};
+use protocol::messages::heartbeat::DiskHealth;
+use protocol::{ClusterId, Decision, DiskId, LogIndex, Reign};
+use tallyfs_store::{
+    Inspection, OpenError, Store, StoreError, Tuning, inspect, inspect_frames, replica_path,
+};
+use tempfile::tempdir;
+
+use crate::sample::{LEASED, SEALED, Sample, until};
+
+pub fn brisk() -> Tuning {
+    Tuning {
+        check_interval: Duration::from_millis(10),
+        lock_patience: Duration::from_secs(30),
+        ..Tuning::default()
+    }
+}
+
+pub async fn open(dir: &Path) -> Store {
+    Store::open(dir, brisk()).await.unwrap()
+}
+
+fn decision(index: u64) -> Decision {
+    Decision { index: LogIndex(index), reign: Reign(9) }
+}
+
+#[tokio::test]
+async fn a_disk_keeps_its_id_its_cluster_and_its_newest_decision() {
+    let dir = tempdir().unwrap();
+    let path = dir.path().join("not/there/yet");
+    let store = open(&path).await;
+    let disk = store.disk();
+    assert_eq!((store.cluster(), store.decision()), (None, None));
+    store.join(ClusterId(1)).await.unwrap();
+    store.remember(decision(20)).await.unwrap();
+    store.remember(decision(10)).await.unwrap();
+    drop(store);
+
+    let store = open(&path).await;
+    assert_eq!(
+        (store.disk(), store.cluster(), store.decision()),
+        (disk, Some(ClusterId(1)), Some(decision(20)))
+    );
+    assert_eq!(store.join(ClusterId(1)).await, Ok(()));
+    let other = StoreError::OtherCluster { ours: ClusterId(1), theirs: ClusterId(2) };
+    assert_eq!(store.join(ClusterId(2)).await, Err(other));
+}
+
+#[tokio::test]
+async fn the_identity_file_is_as_documented() {
+    let dir = tempdir().unwrap();
+    let mut record = b"TLFSDISK\x01\0\0\0\x03\0\0\0".to_vec();
+    record.extend([0x11_u64, 0x22, 0x33, 9].map(u64::to_le_bytes).as_flattened());
+    record.extend(crc(&record).to_le_bytes());
+    fs::write(dir.path().join("identity"), record.repeat(2)).unwrap();
+    fs::create_dir(dir.path().join("chunks")).unwrap();
+    let store = open(dir.path()).await;
+    assert_eq!((store.disk(), store.cluster()), (DiskId(0x11), Some(ClusterId(0x22))));
+    assert_eq!(store.decision(), Some(decision(0x33)));
+}
+
+#[tokio::test]
+async fn a_locked_directory_is_refused() {
+    let dir = tempdir().unwrap();
+    let _first = open(dir.path()).await;
+    let second = Store::open(dir.path(), Tuning { lock_patience: Duration::ZERO, ..brisk() }).await;
+    assert!(matches!(second, Err(OpenError::Locked(_))));
+}
+
+#[tokio::test]
+async fn somebody_elses_directory_is_refused_and_left_untouched() {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("thesis.tex"), "years of work").unwrap();
+    assert!(matches!(Store::open(dir.path(), brisk()).await, Err(OpenError::NotOurs { .. })));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    assert!(matches!(Store::open(&dir.path().join("thesis.tex"), brisk()).await, Err(OpenError::Io { .. })));
+}
+
+#[tokio::test]
+async fn a_new_file_system_counts_as_empty() {
+    let dir = tempdir().unwrap();
+    fs::create_dir(dir.path().join("lost+found")).unwrap();
+    assert_eq!(open(dir.path()).await.report().health, DiskHealth::Healthy);
+}
+
+#[tokio::test]
+async fn an_identity_that_is_lost_or_unknown_is_never_replaced() {
+    let dir = tempdir().unwrap();
+    Sample::small(0).write(&open(dir.path()).await, 5).await;
+    let path = dir.path().join("identity");
+    let good = fs::read(&path).unwrap();
+    let with_both_changed = |at: usize| {
+        let mut bytes = good.clone();
+        (bytes[at], bytes[at + 52]) = (!good[at], !good[at]);
+        bytes
+    };
+    for bad in [with_both_changed(20), good[..30].to_vec(), Vec::new()] {
+        fs::write(&path, &bad).unwrap();
+        assert!(matches!(Store::open(dir.path(), brisk()).await, Err(OpenError::DamagedIdentity(_))));
+        assert_eq!(fs::read(&path).unwrap(), bad);
+    }
+    fs::write(&path, with_both_changed(8)).unwrap();
+    assert!(matches!(Store::open(dir.path(), brisk()).await, Err(OpenError::UnknownFormat { .. })));
+    fs::remove_file(&path).unwrap();
+    assert!(matches!(Store::open(dir.path(), brisk()).await, Err(OpenError::NotOurs { .. })));
+}
+
+#[tokio::test]
+async fn a_disk_that_lost_its_chunks_directory_is_a_new_disk() {
+    let dir = tempdir().unwrap();
+    let old = open(dir.path()).await.disk();
+    fs::remove_dir(dir.path().join("chunks")).unwrap();
+    assert_ne!(open(dir.path()).await.disk(), old);
+}
+
+#[tokio::test]
+async fn start_up_cuts_nothing() {
+    let dir = tempdir().unwrap();
+    let (torn, rotten) = (Sample::small(0), Sample::small(1));
+    drop(open(dir.path()).await);
+    let mut rotten_bytes = rotten.bytes(5);
+    rotten_bytes[1500] ^= 1;
+    let files = [(&torn, torn.bytes(5)[..4000].to_vec(), 3), (&rotten, rotten_bytes, 1)];
+    for (sample, bytes, _) in &files {
+        fs::write(replica_path(dir.path(), sample.handle, LEASED), bytes).unwrap();
+    }
+    let store = open(dir.path()).await;
+    for (sample, bytes, good_frames) in &files {
+        assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(sample.prefixes[*good_frames]));
+        assert_eq!(&fs::read(replica_path(dir.path(), sample.handle, LEASED)).unwrap(), bytes);
+    }
+}
+
+#[tokio::test]
+async fn start_up_keeps_the_newer_of_two_versions_and_leaves_strangers_alone() {
+    let dir = tempdir().unwrap();
+    let (sample, chunks) = (Sample::small(0), dir.path().join("chunks"));
+    drop(open(dir.path()).await);
+    for name in ["7-2-0.v9", "7-2-0.v10", "incoming-7-2-0-1", "07-2-1.v2", "notes"] {
+        fs::write(chunks.join(name), sample.bytes(2)).unwrap();
+    }
+    let store = open(dir.path()).await;
+    assert_eq!(store.replicas().iter().map(|replica| replica.version.0).collect::<Vec<_>>(), [10]);
+    let left = runtime::disk::list(&chunks).await.unwrap();
+    assert_eq!(left.iter().map(|entry| &entry.name).collect::<Vec<_>>(), ["07-2-1.v2", "7-2-0.v10", "notes"]);
+}
+
+#[tokio::test]
+async fn a_disk_with_35_000_replicas_opens_and_serves() {
+    let dir = tempdir().unwrap();
+    let last = Sample::small(34_999);
+    last.write(&open(dir.path()).await, 5).await;
+    for index in 0..34_999 {
+        fs::write(replica_path(dir.path(), Sample::new(index, []).handle, SEALED), []).unwrap();
+    }
+    let began = runtime::now();
+    let store = open(dir.path()).await;
+    assert_eq!(last.read(&store, LEASED).await.unwrap(), last.bytes(5));
+    println!("opened and served in {:?}", began.elapsed());
+    assert_eq!(store.replicas_of(last.handle.lease).len(), 35_000);
+}
+
+#[tokio::test]
+async fn a_vanished_directory_fails_the_disk_until_it_returns() {
+    let above = tempdir().unwrap();
+    let (here, away) = (above.path().join("here"), above.path().join("away"));
+    let (store, sample) = (open(&here).await, Sample::small(0));
+    sample.append(&store, 0).await.unwrap();
+    fs::rename(&here, &away).unwrap();
+    until("the disk failed", || store.report().health == DiskHealth::Failed).await;
+    assert!(matches!(sample.append(&store, 1).await, Err(StoreError::Failed(_))));
+    fs::rename(&away, &here).unwrap();
+    until("the disk recovered", || store.report().health == DiskHealth::Healthy).await;
+    Sample::small(1).write(&store, 5).await;
+}
+
+#[tokio::test]
+async fn inspect_shows_what_verifies_and_what_does_not() {
+    let dir = tempdir().unwrap();
+    let (store, good, torn) = (open(dir.path()).await, Sample::small(2), Sample::small(10));
+    good.write(&store, 5).await;
+    let torn_path = replica_path(dir.path(), torn.handle, LEASED);
+    fs::write(&torn_path, &torn.bytes(5)[..2500]).unwrap();
+
+    let Ok(Inspection::Disk(disk)) = inspect(dir.path()).await else { panic!("it is a disk") };
+    let found: Vec<_> = disk.replicas.iter().map(|replica| (replica.summary, replica.fault)).collect();
+    assert_eq!(found, [(good.whole(), None), (torn.prefixes[2], Some(BadFrame::Incomplete))]);
+    assert_eq!(disk.disk, store.disk());
+
+    assert!(matches!(inspect(&torn_path).await, Ok(Inspection::Replica(found)) if found.file_bytes == 2500));
+    let mut frames = Vec::new();
+    inspect_frames(&torn_path, |position, _, payload| frames.push((position, payload.len()))).await.unwrap();
+    assert_eq!(frames, [(0, 1000), (1036, 1000)]);
+    for bad in ["chunks", "identity", "missing"] {
+        assert!(inspect(&dir.path().join(bad)).await.is_err());
+    }
+}
