@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::marker::PhantomData;
+use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -18,7 +19,7 @@ use tokio::sync::{SetOnce, oneshot};
 
 use crate::handshake::HANDSHAKE_TIME;
 use crate::inbox::Inbox;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Payload};
 use crate::{CallError, Identity};
 
 /// One TCP connection, which is never reopened: what arrives is a prefix of what was sent, in that order.
@@ -44,8 +45,15 @@ struct Calls {
     established: bool,
     sent: u64,
     answered: u64,
-    waiting: FxHashMap<u64, oneshot::Sender<(Bytes, Bytes)>>,
+    waiting: FxHashMap<u64, Waiter>,
 }
+
+enum Waiter {
+    Pending(oneshot::Sender<(Bytes, Bytes)>),
+    Callback(Callback),
+}
+
+type Callback = Box<dyn FnOnce(Result<&[u8], CallError>, &Addr) + Send>;
 
 impl Connection {
     pub fn open(addr: Addr, identity: Identity) -> Self {
@@ -79,11 +87,42 @@ impl Connection {
         if !self.is_closed() {
             calls.sent += 1;
             let call = calls.sent;
-            calls.waiting.insert(call, answer);
+            calls.waiting.insert(call, Waiter::Pending(answer));
             drop(calls);
             self.shared.outbox.push(call, R::METHOD, request, payload, None);
         }
         Pending { reply, connection: self.clone(), request: PhantomData }
+    }
+
+    /// Like [`send`](Self::send), but the reply goes to `then`, on the connection's own task, which saves waking
+    /// another. `then` must not block. It is never run during this call, so the caller may hold a lock that it takes.
+    ///
+    /// `write` must add exactly `payload_bytes`. If the connection has closed, nothing is sent and nothing is run.
+    pub fn send_then<R: Request>(
+        &self,
+        request: &R,
+        payload_bytes: usize,
+        write: impl FnOnce(&mut Payload),
+        then: impl FnOnce(Result<R::Reply, CallError>) + Send + 'static,
+    ) -> Result<(), CallError> {
+        let callback: Callback =
+            Box::new(|message, addr| then(message.and_then(|message| decode_reply::<R>(message, addr))));
+        let mut calls = self.shared.calls.lock();
+        if self.is_closed() {
+            let reason = "the connection was closed".to_owned();
+            return Err(CallError::Unreachable { addr: self.addr().clone(), reason });
+        }
+        calls.sent += 1;
+        let call = calls.sent;
+        calls.waiting.insert(call, Waiter::Callback(callback));
+        drop(calls);
+        self.shared.outbox.push_with(call, R::METHOD, request, payload_bytes, write, None);
+        Ok(())
+    }
+
+    /// How many replies have arrived. While this rises, the connection is alive, however slow.
+    pub fn answered(&self) -> u64 {
+        self.shared.calls.lock().answered
     }
 
     /// A call with payloads both ways, which may take `limit` beyond the request's hold.
@@ -153,8 +192,10 @@ impl Shared {
             calls.answered += 1;
             let caller = calls.waiting.remove(&envelope.call);
             drop(calls);
-            if let Some(caller) = caller {
-                let _ = caller.send((message.freeze(), payload.freeze()));
+            match caller {
+                Some(Waiter::Pending(caller)) => drop(caller.send((message.freeze(), payload.freeze()))),
+                Some(Waiter::Callback(then)) => then(Ok(&message), &self.addr),
+                None => {}
             }
         }
     }
@@ -167,8 +208,21 @@ impl Shared {
         } else {
             CallError::Unreachable { addr, reason }
         };
-        let _ = self.closed.set(error);
-        calls.waiting.clear();
+        let _ = self.closed.set(error.clone());
+        let waiting = mem::take(&mut calls.waiting);
+        drop(calls);
+        for waiter in waiting.into_values() {
+            if let Waiter::Callback(then) = waiter {
+                then(Err(error.clone()), &self.addr);
+            }
+        }
+    }
+}
+
+fn decode_reply<R: Request>(message: &[u8], addr: &Addr) -> Result<R::Reply, CallError> {
+    match decode_message::<Result<R::Reply, Refusal>>(message) {
+        Ok(reply) => Ok(reply?),
+        Err(error) => Err(CallError::Lost { addr: addr.clone(), reason: error.to_string() }),
     }
 }
 
@@ -193,11 +247,6 @@ impl<R: Request> Future for Pending<R> {
                 .expect("only closing drops a call")
                 .clone()));
         };
-        Poll::Ready(match decode_message::<Result<R::Reply, Refusal>>(&message) {
-            Ok(reply) => Ok((reply?, payload)),
-            Err(error) => {
-                Err(CallError::Lost { addr: self.connection.addr().clone(), reason: error.to_string() })
-            }
-        })
+        Poll::Ready(decode_reply::<R>(&message, self.connection.addr()).map(|reply| (reply, payload)))
     }
 }

@@ -14,6 +14,7 @@ use protocol::{Addr, Refusal};
 pub use connection::{Connection, Pending};
 pub use coordinators::Coordinators;
 pub use handshake::Identity;
+pub use outbox::Payload;
 pub use pool::Pool;
 pub use router::{InOrder, Responder, Router};
 pub use server::serve;

@@ -37,6 +37,29 @@ impl Queue {
     }
 }
 
+/// A request's payload, being written straight into the connection's queue.
+pub struct Payload<'a> {
+    queue: &'a mut Queue,
+    bytes: usize,
+}
+
+impl Payload<'_> {
+    pub fn copy(&mut self, piece: &[u8]) {
+        self.bytes += piece.len();
+        self.queue.tail.extend_from_slice(piece);
+    }
+
+    /// Adds a piece without copying it, unless it is small.
+    pub fn share(&mut self, piece: &Bytes) {
+        if piece.len() < COPY_BELOW_BYTES {
+            return self.copy(piece);
+        }
+        self.bytes += piece.len();
+        self.queue.cut_tail();
+        self.queue.pieces.push(piece.clone());
+    }
+}
+
 impl Outbox {
     pub fn push(
         &self,
@@ -46,16 +69,25 @@ impl Outbox {
         payload: &[Bytes],
         room: Option<OwnedSemaphorePermit>,
     ) {
+        let write = |out: &mut Payload| payload.iter().for_each(|piece| out.share(piece));
+        self.push_with(call, method, message, payload.iter().map(Bytes::len).sum(), write, room);
+    }
+
+    /// `write` must add exactly `payload_bytes`.
+    pub fn push_with(
+        &self,
+        call: u64,
+        method: u16,
+        message: &impl Serialize,
+        payload_bytes: usize,
+        write: impl FnOnce(&mut Payload),
+        room: Option<OwnedSemaphorePermit>,
+    ) {
         let mut queue = self.queue.lock();
-        Envelope::write(&mut queue.tail, call, method, message, payload.iter().map(Bytes::len).sum());
-        for piece in payload {
-            if piece.len() < COPY_BELOW_BYTES {
-                queue.tail.extend_from_slice(piece);
-            } else {
-                queue.cut_tail();
-                queue.pieces.push(piece.clone());
-            }
-        }
+        Envelope::write(&mut queue.tail, call, method, message, payload_bytes);
+        let mut payload = Payload { queue: &mut queue, bytes: 0 };
+        write(&mut payload);
+        assert_eq!(payload.bytes, payload_bytes, "a payload is as long as its envelope says");
         queue.room.extend(room);
         drop(queue);
         self.filled.notify_one();
