@@ -1,0 +1,125 @@
+//! Appending. [`writer`] and [`route`] decide, [`outlet`] moves the bytes, and [`supervisor`] keeps the time.
+
+mod outlet;
+mod receipts;
+mod route;
+mod supervisor;
+mod writer;
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::{ChunkSize, FileId, WriterId};
+use tokio::sync::{Semaphore, oneshot};
+
+use self::outlet::Outlet;
+pub(crate) use self::outlet::Outlets;
+pub use self::receipts::Ack;
+use self::receipts::Receipt;
+use crate::{AppendError, Client, Error};
+
+/// What a record counts for beyond its payload, so that the number of tiny ones is bounded too.
+const RECORD_OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct AppendOptions {
+    /// Create the file, and the directories above it, if they are missing.
+    pub create: bool,
+    /// How long a record is retried before its [`Ack`] fails.
+    pub give_up_after: Duration,
+    /// [`Appender::append`] waits while this much has no outcome yet.
+    pub max_outstanding_bytes: usize,
+}
+
+impl Default for AppendOptions {
+    fn default() -> Self {
+        Self { create: true, give_up_after: Duration::from_secs(60), max_outstanding_bytes: 16 << 20 }
+    }
+}
+
+/// One writer of one file. Its records reach the file in the order appended, through any failure (S8).
+///
+/// It is bound to the file, not to its name. Records that are outstanding when it is dropped are still sent.
+pub struct Appender {
+    outlet: Arc<Outlet>,
+    writer: WriterId,
+    chunk_size: ChunkSize,
+    give_up_after: Duration,
+    room: Arc<Semaphore>,
+    room_bytes: usize,
+}
+
+impl Client {
+    /// Opens a file for appending, and creates it if it is missing.
+    pub async fn appender(&self, path: &str) -> Result<Appender, Error> {
+        self.appender_with(path, AppendOptions::default()).await
+    }
+
+    pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
+        let opened = self.open(path, options.create).await?;
+        let writer = WriterId(runtime::random());
+        let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
+        let room = Arc::new(Semaphore::new(room_bytes));
+        Ok(Appender {
+            outlet: Outlet::attach(self, &opened, writer, room.clone()),
+            writer,
+            chunk_size: opened.chunk_size,
+            give_up_after: options.give_up_after,
+            room,
+            room_bytes,
+        })
+    }
+}
+
+impl Appender {
+    /// Queues a record, waiting only for room. The [`Ack`] tells what became of it.
+    ///
+    /// If this fails or is cancelled, the record was not queued.
+    pub async fn append(&self, data: impl Into<Bytes>) -> Result<Ack, Error> {
+        let data = data.into();
+        Error::check_record(data.len(), self.max_record_bytes())?;
+        let room = self.room_bytes.min(data.len() + RECORD_OVERHEAD_BYTES) as u32;
+        let permit = self.room.acquire_many(room).await.expect("it is never closed");
+        let (sender, outcome) = oneshot::channel();
+        let receipt = Receipt { outcome: sender, room };
+        let sequence = self.outlet.append(self.writer, data, self.give_up_after, receipt)?;
+        permit.forget();
+        Ok(Ack { sequence, outcome })
+    }
+
+    /// Waits for the outcome of every record queued so far. Fails if any since the last flush did, and with
+    /// [`AppendError::Unknown`] if any of those is in doubt.
+    pub async fn flush(&self) -> Result<(), AppendError> {
+        self.outlet.flush(self.writer).await.unwrap_or_else(|_| Err(receipts::stopped()))
+    }
+
+    pub fn writer(&self) -> WriterId {
+        self.writer
+    }
+
+    pub fn file(&self) -> FileId {
+        self.outlet.file
+    }
+
+    pub fn chunk_size(&self) -> ChunkSize {
+        self.chunk_size
+    }
+
+    pub fn max_record_bytes(&self) -> usize {
+        self.chunk_size.max_record_bytes()
+    }
+}
+
+impl Drop for Appender {
+    fn drop(&mut self) {
+        self.outlet.detach(self.writer);
+    }
+}
+
+impl fmt::Debug for Appender {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Appender").field("file", &self.file()).field("writer", &self.writer).finish()
+    }
+}

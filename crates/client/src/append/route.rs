@@ -1,0 +1,105 @@
+//! Where a file's appends go, and when to doubt that. Shared by all of a client's writers on the file.
+
+use protocol::{ChunkSize, Lease, Offset, Version};
+use runtime::Instant;
+
+use super::writer::Mark;
+use crate::Tuning;
+
+pub struct Route {
+    chunk_size: ChunkSize,
+    lease: Option<Lease>,
+    mark: Offset,
+    /// `None` after a failure, so that an empty request finds out whether the primary is back.
+    mark_heard: Option<Instant>,
+    /// Nothing is sent before this.
+    held_until: Option<Instant>,
+    /// Since the last acknowledgement.
+    failures: u32,
+    /// The last acknowledgement, or when there came to be something to wait for.
+    last_progress: Instant,
+}
+
+/// What to do for a file that has records outstanding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Advice {
+    /// Long-poll the coordinator for a newer lease, while still trying this one.
+    pub seek_lease: bool,
+    pub check_primary: bool,
+    pub ask_again: Instant,
+}
+
+impl Route {
+    pub fn new(chunk_size: ChunkSize) -> Self {
+        Self {
+            chunk_size,
+            lease: None,
+            mark: Offset(0),
+            mark_heard: None,
+            held_until: None,
+            failures: 0,
+            last_progress: Instant::BOOT,
+        }
+    }
+
+    pub fn lease(&self) -> Option<&Lease> {
+        self.lease.as_ref()
+    }
+
+    pub fn version(&self) -> Version {
+        self.lease.as_ref().map_or(Version(0), |lease| lease.id.version)
+    }
+
+    /// The lease to send under, unless it is better to wait.
+    pub fn poll_open(&self, now: Instant, tuning: &Tuning) -> Option<(&Lease, Mark)> {
+        let is_fresh = self.mark_heard.is_some_and(|heard| now - heard <= tuning.mark_time);
+        let lease = self.lease.as_ref().filter(|_| !self.is_held(now))?;
+        Some((lease, Mark { offset: self.mark, is_fresh }))
+    }
+
+    /// Moves to `lease` if it is newer. Going back would put a writer's records out of order.
+    pub fn handle_lease(&mut self, lease: Lease, now: Instant) -> bool {
+        if lease.id.version <= self.version() {
+            return false;
+        }
+        self.handle_mark(self.chunk_size.start_of(lease.unrecorded), now);
+        self.handle_progress(now);
+        (self.lease, self.held_until) = (Some(lease), None);
+        true
+    }
+
+    pub fn handle_mark(&mut self, mark: Offset, now: Instant) {
+        (self.mark, self.mark_heard) = (self.mark.max(mark), Some(now));
+    }
+
+    pub fn handle_progress(&mut self, now: Instant) {
+        (self.last_progress, self.failures) = (now, 0);
+    }
+
+    /// Returns whether this is news: many requests fail together, and count once.
+    pub fn handle_failure(&mut self, now: Instant, tuning: &Tuning) -> bool {
+        self.mark_heard = None;
+        let is_news = !self.is_held(now);
+        if is_news {
+            self.held_until = Some(now + tuning.backoff(self.failures));
+            self.failures = self.failures.saturating_add(1);
+        }
+        is_news
+    }
+
+    pub fn advise(&self, now: Instant, tuning: &Tuning) -> Advice {
+        let waited = now - self.last_progress;
+        let stalled = waited >= tuning.stall_time;
+        let next_look = if stalled { now } else { self.last_progress } + tuning.stall_time;
+        let release = self.held_until.filter(|_| self.is_held(now));
+        Advice {
+            seek_lease: self.lease.is_none() || self.failures > 0 || release.is_some() || stalled,
+            check_primary: self.lease.is_some() && waited >= tuning.ping_time,
+            ask_again: release.map_or(next_look, |release| release.min(next_look)),
+        }
+    }
+
+    fn is_held(&self, now: Instant) -> bool {
+        self.held_until.is_some_and(|until| now < until)
+    }
+}

@@ -1,0 +1,81 @@
+//! The one task behind an outlet. It finds leases, notices stalls, and gives up on records that are overdue.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
+use protocol::messages::layout::AwaitLease;
+
+use super::outlet::{Duty, Outlet};
+
+pub async fn supervise(outlet: Arc<Outlet>) {
+    // Boxed, so that an outlet with no troubles stays small.
+    let (mut seeking, mut checking) = (Fuse::terminated(), Fuse::terminated());
+    loop {
+        let advice = match outlet.tick() {
+            Duty::Watch(advice) => Some(advice),
+            Duty::Sleep => None,
+            Duty::Retire => return,
+        };
+        if advice.is_some_and(|advice| advice.seek_lease) && seeking.is_terminated() {
+            seeking = seek_lease(&outlet).boxed().fuse();
+        }
+        if !advice.is_some_and(|advice| advice.check_primary) {
+            checking = Fuse::terminated();
+        } else if checking.is_terminated() {
+            checking = check_primary(&outlet).boxed().fuse();
+        }
+        let mut timer =
+            advice.map_or_else(Fuse::terminated, |advice| runtime::sleep_until(advice.ask_again).fuse());
+        tokio::select! {
+            biased;
+            () = &mut seeking => {}
+            () = &mut checking => {}
+            () = outlet.news.notified() => {}
+            () = &mut timer => {}
+        }
+    }
+}
+
+/// One long poll, for all of the file's writers. They carry on with the lease they have meanwhile.
+async fn seek_lease(outlet: &Outlet) {
+    let (client, tuning) = (&outlet.client, outlet.client.tuning());
+    let (past, began) = (outlet.version(), runtime::now());
+    let before = outlet.connection().map(|connection| (connection.answered(), connection));
+    let reply = client.call_within(&AwaitLease { file: outlet.file, past }, tuning.connect_time).await;
+    if outlet.handle_lease(reply)
+        && let Some((answered, connection)) = before
+        && connection.answered() == answered
+        && began.elapsed() >= tuning.stall_time
+    {
+        // After a partition, TCP's back-off would keep it dead long after a later lease could use it.
+        runtime::probe("an appender leaves a silent primary");
+        connection.close("its server fell silent");
+    }
+    if outlet.version() == past {
+        outlet.news.notify_one();
+        runtime::sleep_until(began + runtime::jitter(tuning.stall_time)).await;
+    }
+}
+
+/// Tells a primary that is pushing back from one that is out of reach, or a connection that has died quietly.
+async fn check_primary(outlet: &Outlet) {
+    let (client, tuning) = (&outlet.client, outlet.client.tuning());
+    let Some(lease) = outlet.lease() else { return };
+    let before = outlet.connection().map(|connection| (connection.answered(), connection));
+    let began = runtime::now();
+    loop {
+        let answers = client.check_primary(&lease).await;
+        let silent = before.as_ref().filter(|(answered, connection)| connection.answered() == *answered);
+        if let Some((_, connection)) = silent
+            && (!answers || began.elapsed() >= tuning.silence_time)
+        {
+            runtime::probe("an appender replaces a silent connection");
+            connection.close("timed out");
+        }
+        runtime::sleep(tuning.ping_time).await;
+        if silent.is_none_or(|(_, connection)| connection.is_closed()) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The handle on a cluster, and its namespace.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::messages::data::Ping;
+use protocol::messages::layout::CannotReach;
+use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
+use protocol::{Addr, FilePath, Lease, Nonce, Request};
+use rpc::{CallError, Coordinators, Identity, Pool};
+
+use crate::append::Outlets;
+use crate::read::Reputations;
+use crate::{Error, Tuning};
+
+/// A connection to one cluster. Clones share everything, and separate clients nothing.
+///
+/// It runs no task and holds no socket until it is used.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+}
+
+pub(crate) struct Shared {
+    pub tuning: Tuning,
+    pub coordinators: Coordinators,
+    /// A server pushes back on appends by not reading them, so nothing else may queue behind them.
+    pub appends: Pool,
+    pub reads: Pool,
+    /// Tails and pings, which must not wait behind bulk data.
+    pub probes: Pool,
+    pub outlets: Outlets,
+    pub reputations: Reputations,
+}
+
+impl Client {
+    /// Checks that a coordinator answers. Any one that is running is enough to find the rest.
+    pub async fn connect(coordinators: impl IntoIterator<Item = Addr>) -> Result<Self, Error> {
+        let coordinators: Vec<_> = coordinators.into_iter().collect();
+        if coordinators.is_empty() {
+            return Err(Error::Invalid("give the address of at least one coordinator".to_owned()));
+        }
+        let client = Self::new(coordinators, Tuning::default());
+        match client.call_within(&Stat { path: FilePath::root() }, client.tuning().connect_time).await {
+            Err(error @ Error::Unreachable(_)) => Err(error),
+            _ => Ok(client),
+        }
+    }
+
+    /// Connects only when first used.
+    ///
+    /// # Panics
+    ///
+    /// If `coordinators` is empty.
+    pub fn new(coordinators: impl IntoIterator<Item = Addr>, tuning: Tuning) -> Self {
+        let identity = Identity::client();
+        let shared = Shared {
+            tuning,
+            coordinators: Coordinators::new(coordinators.into_iter().collect(), identity.clone()),
+            appends: Pool::new(identity.clone()),
+            reads: Pool::new(identity.clone()),
+            probes: Pool::new(identity),
+            outlets: Outlets::default(),
+            reputations: Reputations::default(),
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.shared.tuning
+    }
+
+    /// Finds a file's id and the cluster's chunk size. With `create`, makes the file if it is missing.
+    pub async fn open(&self, path: &str, create: bool) -> Result<Opened, Error> {
+        self.call(&Open { path: path.parse()?, create }).await
+    }
+
+    pub async fn stat(&self, path: &str) -> Result<Entry, Error> {
+        self.call(&Stat { path: path.parse()? }).await
+    }
+
+    /// A directory's entries, in order of name.
+    pub async fn list(&self, path: &str) -> Result<Vec<Entry>, Error> {
+        let mut request = List { path: path.parse()?, after: None };
+        let mut entries = Vec::new();
+        loop {
+            let page = self.call(&request).await?;
+            request.after = page.entries.last().map(|entry| entry.name.clone());
+            entries.extend(page.entries);
+            if !page.more || request.after.is_none() {
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// Makes a directory and those above it. It is no error if it is already there.
+    pub async fn make_directory(&self, path: &str) -> Result<(), Error> {
+        self.change(&MakeDirectory { path: path.parse()? }).await
+    }
+
+    /// Moves a file or directory in one step. Appenders and readers follow a file to its new name.
+    pub async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Error> {
+        let nonce = Nonce(runtime::random());
+        self.change(&Rename { nonce, from: from.parse()?, to: to.parse()?, replace }).await
+    }
+
+    /// Once this has succeeded, no further append to a removed file is acknowledged (S3).
+    pub async fn remove(&self, path: &str, recursive: bool) -> Result<(), Error> {
+        self.change(&Remove { nonce: Nonce(runtime::random()), path: path.parse()?, recursive }).await
+    }
+
+    /// Asks the coordinators' leader anything that is harmless to repeat.
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
+        self.call_within(request, self.tuning().patience).await
+    }
+
+    /// Like [`call`](Self::call), but says [`Error::Unknown`] if the request may have taken effect.
+    pub async fn change<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
+        match self.shared.coordinators.call(request, self.tuning().patience).await {
+            Err(error @ CallError::Refused(_)) if error.is_in_doubt() => {
+                Err(Error::Unknown(error.to_string()))
+            }
+            Err(error) if error.is_in_doubt() => {
+                Err(Error::Unknown(format!("the change may or may not have been made ({error})")))
+            }
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// Asks one chunkserver directly, once.
+    pub async fn call_server<R: Request>(
+        &self,
+        addr: &Addr,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Reply, Error> {
+        Ok(self.shared.probes.call(addr, request, limit).await?)
+    }
+
+    pub(crate) async fn call_within<R: Request>(
+        &self,
+        request: &R,
+        patience: Duration,
+    ) -> Result<R::Reply, Error> {
+        Ok(self.shared.coordinators.call(request, patience).await?)
+    }
+
+    /// Whether a lease's primary answers a ping. If it doesn't, the coordinator is told.
+    pub(crate) async fn check_primary(&self, lease: &Lease) -> bool {
+        let (primary, limit) = (lease.primary(), self.tuning().ping_time);
+        let answers = self.call_server(&primary.addr, &Ping, limit).await == Ok(primary.incarnation);
+        if !answers {
+            runtime::probe("a client can't reach a primary");
+            let _ = self.call_within(&CannotReach { lease: lease.id }, limit).await;
+        }
+        answers
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Client").field("coordinator", &self.shared.coordinators.likely_leader()).finish()
+    }
+}

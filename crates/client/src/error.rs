@@ -1,0 +1,153 @@
+//! What can go wrong, sorted by what the caller does next.
+
+use protocol::{BadPath, FilePath, Offset, Refusal};
+use rpc::CallError;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    #[error(transparent)]
+    BadPath(#[from] BadPath),
+    #[error("a record can't be empty")]
+    EmptyRecord,
+    #[error("a record of {bytes} bytes is over the limit of {limit}; split it up")]
+    RecordTooLarge { bytes: usize, limit: usize },
+    #[error("{0}")]
+    Invalid(String),
+
+    #[error("{0}: no such file or directory")]
+    NotFound(FilePath),
+    #[error("{0} already exists")]
+    Exists(FilePath),
+    #[error("{0} is not a directory")]
+    NotADirectory(FilePath),
+    #[error("{0} is a directory")]
+    IsADirectory(FilePath),
+    #[error("{0} is not empty")]
+    NotEmpty(FilePath),
+    #[error("the file has been removed or replaced; open its path again")]
+    Removed,
+    #[error("that part of the file has been trimmed; it now starts at offset {start}")]
+    Trimmed { start: Offset },
+    #[error("no record starts at offset {offset}")]
+    NoRecord { offset: Offset },
+
+    #[error("the cluster is out of space; remove or trim files, or add servers")]
+    Full,
+    /// Something that passes with time or repair, such as too few healthy servers.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The file may go on past `offset`, and nobody can yet say how far (S10).
+    #[error(
+        "the file can't be read past offset {offset} yet: the servers that were writing there have failed; \
+         bring them back, or declare their disks destroyed with `tallyfs server forget`"
+    )]
+    Unsealed { offset: Offset },
+    #[error("the frame at offset {offset} is damaged on every replica; run `tallyfs fsck`")]
+    Damaged { offset: Offset },
+
+    #[error("{0}; check the address, the network, and that the cluster is running")]
+    Unreachable(String),
+    /// A change to the cluster may or may not have been made.
+    #[error("{0}; look at what happened before trying again")]
+    Unknown(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// Asking the same again will get the same answer.
+    Failed,
+    /// The cluster can't do this now. Try again later, or mend it.
+    Unhealthy,
+    /// Nobody answered. Try again later, or mend the network.
+    Unreachable,
+    /// It may have been done. Look before trying again.
+    Unknown,
+}
+
+impl Error {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Full | Self::Unavailable(_) | Self::Unsealed { .. } | Self::Damaged { .. } => {
+                ErrorKind::Unhealthy
+            }
+            Self::Unreachable(_) => ErrorKind::Unreachable,
+            Self::Unknown(_) => ErrorKind::Unknown,
+            _ => ErrorKind::Failed,
+        }
+    }
+
+    /// Whether the same request could succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self.kind(), ErrorKind::Unhealthy | ErrorKind::Unreachable)
+    }
+
+    pub(crate) fn check_record(bytes: usize, limit: usize) -> Result<(), Self> {
+        match bytes {
+            0 => Err(Self::EmptyRecord),
+            _ if bytes > limit => Err(Self::RecordTooLarge { bytes, limit }),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Invalid(reason) => Self::Invalid(reason),
+            Refusal::NotFound(path) => Self::NotFound(path),
+            Refusal::Exists(path) => Self::Exists(path),
+            Refusal::NotADirectory(path) => Self::NotADirectory(path),
+            Refusal::IsADirectory(path) => Self::IsADirectory(path),
+            Refusal::NotEmpty(path) => Self::NotEmpty(path),
+            Refusal::Removed => Self::Removed,
+            Refusal::Trimmed { start } => Self::Trimmed { start },
+            Refusal::Full => Self::Full,
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}
+
+/// For a request that is safe to repeat, so that it doesn't matter whether it arrived.
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::Refused(refusal) => refusal.into(),
+            CallError::Unreachable { .. } | CallError::Lost { .. } => Self::Unreachable(error.to_string()),
+        }
+    }
+}
+
+/// Why a record wasn't acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    /// Every send of it was turned down. It isn't in the file, and never will be.
+    #[error("the record was not appended: {0}")]
+    Refused(Error),
+    /// It may be in the file, or turn up there. If so, it is whole and in its writer's order.
+    #[error("the record may or may not have been appended: {0}")]
+    Unknown(Error),
+}
+
+impl AppendError {
+    pub fn cause(&self) -> &Error {
+        let (Self::Refused(cause) | Self::Unknown(cause)) = self;
+        cause
+    }
+
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Refused(cause) => cause.kind(),
+            Self::Unknown(_) => ErrorKind::Unknown,
+        }
+    }
+}
+
+impl From<AppendError> for Error {
+    fn from(error: AppendError) -> Self {
+        match error {
+            AppendError::Refused(cause) => cause,
+            AppendError::Unknown(_) => Self::Unknown(error.to_string()),
+        }
+    }
+}

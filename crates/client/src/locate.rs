@@ -1,0 +1,116 @@
+//! Where a file's chunks are, for operators and tools.
+
+use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
+use protocol::messages::data::{CommitMark, Read, Tail};
+use protocol::messages::layout::{Beyond, Locate};
+use protocol::{Addr, Chunk, ChunkIndex, ChunkSize, Handle, Holder, Lease, Seat, Summary, Version};
+
+use crate::{Client, Error};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub handle: Handle,
+    pub version: Version,
+    /// For an open chunk, as much as is committed. That reads as 0 if the primary doesn't answer.
+    pub length: u32,
+    pub holders: Vec<Holder>,
+    pub state: ChunkState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChunkState {
+    /// In the coordinator's table. A provisional chunk's seal is yet to be confirmed by three holders (S13).
+    Recorded { summary: Summary, provisional: bool },
+    /// Full, but not in the table yet.
+    Finished,
+    /// Where the next append goes.
+    Open { primary: Addr },
+    /// Its lease has ended, and the end isn't known yet. Nothing past such a lease is listed.
+    Unsealed,
+}
+
+impl Location {
+    pub fn index(&self) -> ChunkIndex {
+        self.handle.index
+    }
+
+    /// `None` unless the chunk is open.
+    pub fn primary(&self) -> Option<&Addr> {
+        match &self.state {
+            ChunkState::Open { primary } => Some(primary),
+            _ => None,
+        }
+    }
+
+    fn new(Chunk { handle, version, summary, holders, .. }: Chunk, state: ChunkState) -> Self {
+        Self { handle, version, length: summary.length, holders, state }
+    }
+}
+
+impl Client {
+    /// All of a file's chunks, in order. If it has a lease, the last is open, even if it is still empty.
+    pub async fn locate(&self, path: &str) -> Result<Vec<Location>, Error> {
+        let opened = self.open(path, false).await?;
+        let mut request =
+            Locate { file: opened.file, from: ChunkIndex(0), limit: self.tuning().locate_chunks };
+        let mut locations = Vec::new();
+        loop {
+            let layout = self.call(&request).await?;
+            for chunk in layout.chunks {
+                request.from = chunk.handle.index + 1;
+                let state = ChunkState::Recorded { summary: chunk.summary, provisional: chunk.provisional };
+                locations.push(Location::new(chunk, state));
+            }
+            match layout.beyond {
+                Beyond::More => continue,
+                Beyond::End { .. } => {}
+                Beyond::Open(lease) => locations.extend(self.locate_open(&lease, opened.chunk_size).await),
+                Beyond::Unsealed { verified, .. } => {
+                    locations
+                        .extend(verified.into_iter().map(|chunk| Location::new(chunk, ChunkState::Unsealed)));
+                }
+            }
+            return Ok(locations);
+        }
+    }
+
+    async fn locate_open(&self, lease: &Lease, chunk_size: ChunkSize) -> Vec<Location> {
+        let (from, primary) = (chunk_size.start_of(lease.unrecorded), lease.primary().addr.clone());
+        let tail = Tail { lease: lease.id, from, max_bytes: 0, wait: false };
+        let commit = match self.call_server(&primary, &tail, std::time::Duration::ZERO).await {
+            Ok(CommitMark(commit)) => commit.max(from),
+            Err(_) => from,
+        };
+        let location = |index, length, state| Location {
+            handle: lease.id.handle(index),
+            version: lease.id.version,
+            length,
+            holders: lease.seats.iter().map(Seat::holder).collect(),
+            state,
+        };
+        let open = chunk_size.index_of(commit);
+        let mut locations = Vec::new();
+        for index in (lease.unrecorded.0..open.0).map(ChunkIndex) {
+            let length = self.measure_finished(lease, index, chunk_size).await;
+            locations.push(location(index, length.unwrap_or(chunk_size.bytes()), ChunkState::Finished));
+        }
+        locations.push(location(open, chunk_size.position_of(commit), ChunkState::Open { primary }));
+        locations
+    }
+
+    /// A chunk is padded because a record didn't fit, so it ends within one record of full (S7).
+    async fn measure_finished(&self, lease: &Lease, index: ChunkIndex, chunk_size: ChunkSize) -> Option<u32> {
+        let length = chunk_size.bytes().min((MAX_RECORD_BYTES + 2 * HEADER_BYTES) as u32);
+        let (seat, position) = (lease.primary(), chunk_size.bytes() - length);
+        let read = Read {
+            disk: seat.disk,
+            handle: lease.id.handle(index),
+            version: lease.id.version,
+            position,
+            length,
+        };
+        let ((), bytes) =
+            self.shared.reads.get(&seat.addr).transfer(&read, &[], self.tuning().ping_time).await.ok()?;
+        Some(position + bytes.len() as u32)
+    }
+}

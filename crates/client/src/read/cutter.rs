@@ -1,0 +1,79 @@
+//! Cutting a chunk's bytes, however they arrive, into verified frames.
+
+use std::mem;
+
+use bytes::{Buf, Bytes, BytesMut};
+use protocol::frame::{self, BadFrame, HEADER_BYTES, Header, Kind};
+use protocol::{Handle, Offset};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    pub offset: Offset,
+    pub header: Header,
+    pub payload: Bytes,
+}
+
+pub struct Cutter {
+    pub handle: Handle,
+    chunk_start: Offset,
+    /// Of the next frame.
+    position: u32,
+    /// The start of the next frame, if the last bytes ended inside it. Only such frames are copied.
+    carried: BytesMut,
+    padded: bool,
+}
+
+impl Cutter {
+    pub fn new(handle: Handle, chunk_start: Offset, position: u32) -> Self {
+        Self { handle, chunk_start, position, carried: BytesMut::new(), padded: false }
+    }
+
+    /// Where the frames so far end.
+    pub fn offset(&self) -> Offset {
+        self.chunk_start + u64::from(self.position)
+    }
+
+    pub fn is_padded(&self) -> bool {
+        self.padded
+    }
+
+    pub fn is_mid_frame(&self) -> bool {
+        !self.carried.is_empty()
+    }
+
+    /// Takes the chunk's next bytes. On an error, `frames` has all those before the one at fault.
+    pub fn cut(&mut self, mut bytes: Bytes, frames: &mut Vec<Frame>) -> Result<(), BadFrame> {
+        while self.is_mid_frame() && !bytes.is_empty() {
+            let header = Header::decode_at(&self.carried, self.handle, self.position);
+            let wanted = header.map_or(HEADER_BYTES, |header| header.frame_bytes()) - self.carried.len();
+            self.carried.extend_from_slice(&bytes.split_to(wanted.min(bytes.len())));
+            if let Some(header) = self.verify(&self.carried)? {
+                let mut whole = mem::take(&mut self.carried).freeze();
+                frames.push(self.take(header, &mut whole));
+            }
+        }
+        while !self.padded && !bytes.is_empty() {
+            match self.verify(&bytes)? {
+                Some(header) => frames.push(self.take(header, &mut bytes)),
+                None => self.carried.extend_from_slice(&mem::take(&mut bytes)),
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if there are too few bytes to tell.
+    fn verify(&self, bytes: &[u8]) -> Result<Option<Header>, BadFrame> {
+        match frame::verify(bytes, self.handle, self.position) {
+            Err(BadFrame::Incomplete) => Ok(None),
+            verdict => verdict.map(Some),
+        }
+    }
+
+    fn take(&mut self, header: Header, bytes: &mut Bytes) -> Frame {
+        let offset = self.offset();
+        self.position += header.frame_bytes() as u32;
+        self.padded = header.kind == Kind::Pad;
+        bytes.advance(HEADER_BYTES);
+        Frame { offset, header, payload: bytes.split_to(header.payload_bytes as usize) }
+    }
+}

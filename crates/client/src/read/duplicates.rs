@@ -1,0 +1,145 @@
+//! Telling a record's first copy from its later ones (S16).
+//!
+//! A primary takes a writer's records only in order, a seal keeps a prefix of what it took, and a writer resends
+//! from its oldest outstanding record (S8). So when a copy of record n is in the file, each earlier record that
+//! could still be resent is there before it, and one sequence number a writer says all that a reader needs.
+
+use std::ops::{Range, RangeInclusive};
+
+use protocol::frame::{Header, Kind};
+use protocol::{Offset, Sequence, WriterId};
+use rustc_hash::FxHashMap;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    First,
+    Duplicate,
+    /// Scan this range into a [`LookBack`], hand that in, and ask again.
+    LookBack(Range<Offset>),
+}
+
+pub struct Duplicates {
+    writers: FxHashMap<WriterId, Seen>,
+    /// Every frame from here up to the reader's place is accounted for in `writers`.
+    covered_from: Offset,
+    limit: usize,
+    /// A look-back has been made for the frame here, even if it was too large to keep.
+    looked_back_for: Option<Offset>,
+}
+
+#[derive(Default)]
+struct Seen {
+    /// What the reader has passed itself. That says nothing of the records before these: their copies are
+    /// behind the reader's start, and might yet drop out (S13).
+    passed: Option<RangeInclusive<Sequence>>,
+    /// Up to here, the records before `passed` have a copy that will stay, or have been delivered.
+    earlier: Option<Sequence>,
+    /// Its last frame is no later than this.
+    last_offset: Offset,
+}
+
+impl Seen {
+    fn has(&self, sequence: Sequence) -> bool {
+        self.earlier >= Some(sequence)
+            || self.passed.as_ref().is_some_and(|passed| passed.contains(&sequence))
+    }
+
+    fn pass(&mut self, sequence: Sequence, offset: Offset) {
+        self.last_offset = offset;
+        match &mut self.passed {
+            None => self.passed = Some(sequence..=sequence),
+            Some(passed) if sequence < *passed.start() => self.earlier = self.earlier.max(Some(sequence)),
+            Some(passed) => *passed = *passed.start()..=sequence.max(*passed.end()),
+        }
+    }
+}
+
+/// What a scan of earlier frames found. It is to be shown only frames that can no longer drop out.
+pub struct LookBack {
+    range: Range<Offset>,
+    /// The frame that it is made for.
+    cause: (Offset, WriterId),
+    highest: FxHashMap<WriterId, (Sequence, Offset)>,
+    room: usize,
+    overflowed: bool,
+}
+
+impl LookBack {
+    pub fn observe(&mut self, offset: Offset, header: &Header) {
+        if header.kind == Kind::Pad {
+            return;
+        }
+        if let Some((highest, last_offset)) = self.highest.get_mut(&header.writer) {
+            (*highest, *last_offset) = (header.sequence.max(*highest), offset);
+        } else if self.highest.len() < self.room || header.writer == self.cause.1 {
+            self.highest.insert(header.writer, (header.sequence, offset));
+        } else {
+            self.overflowed = true;
+        }
+    }
+}
+
+impl Duplicates {
+    /// For a reader that will show it every record from `start` on. It remembers about `limit` writers.
+    pub fn new(start: Offset, limit: usize) -> Self {
+        Self { writers: FxHashMap::default(), covered_from: start, limit, looked_back_for: None }
+    }
+
+    /// Judges the next record. Unless the verdict is to look back, the reader has then passed it.
+    pub fn judge(&mut self, offset: Offset, header: &Header) -> Verdict {
+        let seen = self.writers.entry(header.writer).or_default();
+        let verdict = match header.kind {
+            Kind::Resent { .. } if seen.has(header.sequence) => Verdict::Duplicate,
+            Kind::Resent { look_back_to }
+                if look_back_to < self.covered_from && self.looked_back_for != Some(offset) =>
+            {
+                return Verdict::LookBack(look_back_to..self.covered_from);
+            }
+            // A record goes out unmarked only once, under the first lease that it is ever sent to.
+            _ => Verdict::First,
+        };
+        seen.pass(header.sequence, offset);
+        if self.writers.len() > self.limit {
+            self.forget_half();
+        }
+        verdict
+    }
+
+    pub fn begin_look_back(&self, range: Range<Offset>, offset: Offset, header: &Header) -> LookBack {
+        let room = self.limit.saturating_sub(self.writers.len());
+        LookBack {
+            range,
+            cause: (offset, header.writer),
+            highest: FxHashMap::default(),
+            room,
+            overflowed: false,
+        }
+    }
+
+    pub fn handle_look_back(&mut self, found: LookBack) {
+        for (writer, (highest, last_offset)) in found.highest {
+            let seen = self.writers.entry(writer).or_default();
+            (seen.earlier, seen.last_offset) =
+                (seen.earlier.max(Some(highest)), seen.last_offset.max(last_offset));
+        }
+        self.looked_back_for = Some(found.cause.0);
+        if !found.overflowed {
+            self.covered_from = found.range.start;
+        }
+    }
+
+    /// Forgets the writers heard from longest ago, and with them that part of the covered range.
+    fn forget_half(&mut self) {
+        runtime::probe("a reader forgets writers");
+        let mut offsets: Vec<_> = self.writers.values().map(|seen| seen.last_offset).collect();
+        let middle = (offsets.len() - 1) / 2;
+        let forgotten_to = *offsets.select_nth_unstable(middle).1;
+        self.writers.retain(|_, seen| seen.last_offset > forgotten_to);
+        self.covered_from = self.covered_from.max(forgotten_to + 1);
+    }
+
+    #[cfg(test)]
+    pub fn remembered_writers(&self) -> usize {
+        self.writers.len()
+    }
+}

@@ -1,0 +1,165 @@
+//! Every frame of a range, verified and in order, with reads kept under way ahead of the one being cut.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use protocol::{Holder, Offset};
+use runtime::Task;
+
+use super::cutter::{Cutter, Frame};
+use super::stretch::{Ending, Extent};
+use super::survey::{Purpose, Source, Survey};
+use crate::Error;
+
+pub struct Scan {
+    survey: Survey,
+    /// A frame boundary. All the frames before it have been given out.
+    at: Offset,
+    /// Frames that start here or later aren't wanted.
+    until: Offset,
+    /// Being read, and then still to be read. With the cutter's bytes, they are all that is in `at..planned_to`.
+    fetches: VecDeque<(Extent, Fetch)>,
+    extents: VecDeque<Extent>,
+    planned_to: Offset,
+    cutter: Option<Cutter>,
+    /// Some replica gave bad bytes for the next frame, so it is to be fetched on its own.
+    wary: bool,
+}
+
+enum Fetch {
+    Done((Bytes, Holder)),
+    Running(Task<Result<(Bytes, Holder), Error>>),
+}
+
+impl Scan {
+    /// `from` must be a frame boundary.
+    pub fn new(source: &Source, purpose: Purpose, from: Offset, until: Option<Offset>) -> Self {
+        Self {
+            survey: Survey::new(source.clone(), purpose),
+            at: from,
+            until: until.unwrap_or(Offset(u64::MAX)),
+            fetches: VecDeque::new(),
+            extents: VecDeque::new(),
+            planned_to: from,
+            cutter: None,
+            wary: false,
+        }
+    }
+
+    pub fn at(&self) -> Offset {
+        self.at
+    }
+
+    /// Moves on to a later frame boundary.
+    pub fn skip_to(&mut self, offset: Offset) {
+        self.at = self.at.max(offset);
+        self.drop_plan();
+    }
+
+    /// The next frames, which may be none if the scan only crossed a gap. `None` is the end.
+    ///
+    /// After an error, it can be asked again.
+    pub async fn next(&mut self) -> Result<Option<Vec<Frame>>, Error> {
+        let from = self.at;
+        while self.at < self.until {
+            match self.step().await {
+                Ok(frames) if self.at > from => {
+                    self.survey.handle_progress();
+                    return Ok(Some(frames));
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    self.drop_plan();
+                    self.survey.handle_failure(error).await?;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Once one part of a layout has proved stale, none of the rest is trusted.
+    fn drop_plan(&mut self) {
+        self.fetches.clear();
+        self.extents.clear();
+        (self.planned_to, self.cutter) = (self.at, None);
+    }
+
+    async fn step(&mut self) -> Result<Vec<Frame>, Error> {
+        if self.fetches.is_empty() && self.extents.is_empty() {
+            self.plan().await?;
+        }
+        self.read_ahead();
+        let mut frames = Vec::new();
+        if let Some((extent, fetch)) = self.fetches.pop_front() {
+            let (bytes, holder) = match fetch {
+                Fetch::Done(fetched) => fetched,
+                Fetch::Running(task) => task.await?,
+            };
+            if !self.cut(&extent, bytes, &mut frames) {
+                self.survey.source.client.report_damage(extent.replicas.handle, &holder);
+                self.wary = true;
+                self.drop_plan();
+            }
+        }
+        if self.cutter.as_ref().is_none_or(|cutter| !cutter.is_mid_frame()) {
+            let next = self.fetches.front().map(|(extent, _)| extent).or(self.extents.front());
+            self.at = next.map_or(self.planned_to, Extent::start).max(self.at);
+        }
+        if let Some(unwanted) = frames.iter().position(|frame| frame.offset >= self.until) {
+            self.at = frames[unwanted].offset;
+            frames.truncate(unwanted);
+        }
+        Ok(frames)
+    }
+
+    async fn plan(&mut self) -> Result<(), Error> {
+        let mut stretch = self.survey.next(self.at, self.until).await?;
+        if stretch.is_last && self.survey.purpose != Purpose::Follow {
+            self.until = self.until.min(stretch.end);
+        }
+        stretch.clip(self.until);
+        if let Some(first) = stretch.extents.front_mut() {
+            if self.wary {
+                stretch.pushed =
+                    Some(self.survey.source.client.fetch_frame(&first.replicas, first.from).await?);
+            }
+            if let Some((mut bytes, holder)) = stretch.pushed {
+                let piece = first.split_to(bytes.len() as u32);
+                bytes.truncate((piece.to - piece.from) as usize);
+                self.fetches.push_back((piece, Fetch::Done((bytes, holder))));
+                stretch.extents.pop_front_if(|first| first.from == first.to);
+            }
+        }
+        (self.extents, self.planned_to, self.cutter, self.wary) = (stretch.extents, stretch.end, None, false);
+        Ok(())
+    }
+
+    fn read_ahead(&mut self) {
+        let client = &self.survey.source.client;
+        while self.fetches.len() < client.tuning().reads_ahead.max(1)
+            && let Some(extent) = self.extents.front_mut()
+        {
+            let piece = extent.split_to(client.tuning().read_bytes);
+            self.extents.pop_front_if(|extent| extent.from == extent.to);
+            let fetch = client.clone().fetch_bytes(piece.replicas.clone(), piece.from, piece.to - piece.from);
+            self.fetches.push_back((piece, Fetch::Running(Task::spawn(fetch))));
+        }
+    }
+
+    /// Adds the frames that `bytes` complete. Returns whether they were all that `piece` should hold.
+    fn cut(&mut self, piece: &Extent, bytes: Bytes, frames: &mut Vec<Frame>) -> bool {
+        let (handle, start) = (piece.replicas.handle, piece.replicas.start);
+        let continued = mem::take(&mut self.cutter).filter(|cutter| cutter.handle == handle);
+        let cutter = self.cutter.insert(continued.unwrap_or_else(|| Cutter::new(handle, start, piece.from)));
+        let is_whole = bytes.len() == (piece.to - piece.from) as usize;
+        let verified = cutter.cut(bytes, frames).is_ok();
+        self.at = cutter.offset();
+        if cutter.is_padded() {
+            while self.fetches.pop_front_if(|(extent, _)| extent.replicas.handle == handle).is_some() {}
+            self.extents.pop_front_if(|extent| extent.replicas.handle == handle);
+            return true;
+        }
+        verified && is_whole && (piece.ending == Ending::Cut || !cutter.is_mid_frame())
+    }
+}

@@ -1,0 +1,119 @@
+//! Finding places in a file without reading all of it: its end, its last records, and one record.
+
+use std::collections::VecDeque;
+
+use protocol::frame::Kind;
+use protocol::messages::layout::Beyond;
+use protocol::{ChunkIndex, Offset};
+
+use super::cutter::{Cutter, Frame};
+use super::scan::Scan;
+use super::sieve::{Record, RecordKind, Sieve};
+use super::survey::{Purpose, Source, Survey};
+use crate::{Client, Error};
+
+impl Source {
+    /// A frame boundary after every record that has been acknowledged. `near` is no later than the end.
+    pub async fn find_end(&self, near: Offset) -> Result<Offset, Error> {
+        let mut survey = Survey::new(self.clone(), Purpose::Snapshot);
+        let mut at = self.chunk_start(near);
+        loop {
+            at = match survey.next_patiently(at).await {
+                Ok(stretch) if stretch.is_last => return Ok(stretch.end),
+                Ok(stretch) => stretch.end,
+                Err(Error::Trimmed { start }) => start,
+                Err(error) => return Err(error),
+            };
+        }
+    }
+
+    /// Where the last `count` records before `end` start. It reads a chunk at a time, backwards.
+    pub async fn find_last(&self, mut count: u64, end: Offset) -> Result<Offset, Error> {
+        let (mut found, mut until) = (end, end);
+        while count > 0
+            && let Some(from) = self.chunk_before(until).await?
+        {
+            let mut sieve = Sieve::new(self, Scan::new(self, Purpose::Snapshot, from, Some(until)), from);
+            let mut offsets = VecDeque::new();
+            loop {
+                match sieve.next().await {
+                    Ok(Some(sifted)) => offsets.extend(sifted.records.iter().map(|record| record.offset)),
+                    Ok(None) => break,
+                    Err(Error::Trimmed { .. }) => return Ok(found),
+                    Err(error) => return Err(error),
+                }
+                offsets.drain(..(offsets.len() as u64).saturating_sub(count) as usize);
+            }
+            count -= offsets.len() as u64;
+            (found, until) = (offsets.front().copied().unwrap_or(found), from);
+        }
+        Ok(found)
+    }
+
+    /// The start of the last chunk that may hold something before `offset`. Indices can skip by thousands (S12).
+    async fn chunk_before(&self, offset: Offset) -> Result<Option<Offset>, Error> {
+        let Some(before) = offset.0.checked_sub(1) else { return Ok(None) };
+        let last = self.chunk_size.index_of(Offset(before));
+        let (mut from, mut found) = (last, None);
+        loop {
+            let layout = self.locate(from, last.0 - from.0 + 1).await?;
+            let recorded = layout.chunks.iter().map(|chunk| chunk.handle.index);
+            found = recorded.clone().rfind(|index| *index <= last).or(found);
+            match (layout.beyond, recorded.max()) {
+                (Beyond::More, Some(listed)) if listed < last => from = listed + 1,
+                (Beyond::Open(lease), _) if lease.unrecorded <= last => {
+                    break Ok(Some(self.chunk_size.start_of(last)));
+                }
+                // Reading from here says what is wrong, if it is in the way.
+                (Beyond::Unsealed { .. }, None) if found.is_none() => {
+                    break Ok(Some(self.chunk_size.start_of(from)));
+                }
+                _ if found.is_some() || self.chunk_size.start_of(from) <= layout.start => {
+                    break Ok(found.map(|index| self.chunk_size.start_of(index)));
+                }
+                _ => from = ChunkIndex(last.0.saturating_sub((last.0 - from.0 + 1).saturating_mul(8))),
+            }
+        }
+    }
+
+    /// One try at one frame, which fails if none starts exactly at `offset`.
+    async fn fetch_at(&self, offset: Offset) -> Result<Option<Frame>, Error> {
+        let stretch = Survey::new(self.clone(), Purpose::Snapshot).next(offset, offset + 1).await?;
+        let Some(extent) = stretch.extents.front().filter(|extent| extent.start() == offset) else {
+            return Ok(None);
+        };
+        let (bytes, _) = self.client.fetch_frame(&extent.replicas, extent.from).await?;
+        let mut frames = Vec::new();
+        let cut =
+            Cutter::new(extent.replicas.handle, extent.replicas.start, extent.from).cut(bytes, &mut frames);
+        cut.expect("the frame has been verified");
+        Ok(frames.pop())
+    }
+
+    /// Only a walk from the chunk's start can tell a wrong offset from a damaged frame.
+    async fn walk_to(&self, offset: Offset) -> Result<Option<Frame>, Error> {
+        let mut scan = Scan::new(self, Purpose::Snapshot, self.chunk_start(offset), Some(offset + 1));
+        let mut last = None;
+        while let Some(mut frames) = scan.next().await? {
+            last = frames.pop().or(last);
+        }
+        Ok(last.filter(|frame| frame.offset == offset))
+    }
+}
+
+impl Client {
+    /// The record that starts at `offset`, such as one that was acknowledged there, even if it is a later copy.
+    pub async fn read_at(&self, path: &str, offset: Offset) -> Result<Record, Error> {
+        let source = self.source(self.open(path, false).await?, self.tuning().patience);
+        if source.chunk_size.index_of(offset) == ChunkIndex(u32::MAX) {
+            return Err(Error::NoRecord { offset });
+        }
+        let frame = match source.fetch_at(offset).await {
+            Ok(Some(frame)) => Some(frame),
+            Err(error) if !error.is_transient() => return Err(error),
+            _ => source.walk_to(offset).await?,
+        };
+        let record = frame.filter(|frame| frame.header.kind != Kind::Pad);
+        record.map(|frame| Record::new(frame, RecordKind::Record)).ok_or(Error::NoRecord { offset })
+    }
+}

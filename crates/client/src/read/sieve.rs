@@ -1,0 +1,131 @@
+//! From frames to records: sorts out padding and duplicates, and looks back when it has to (S16).
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use protocol::frame::Kind;
+use protocol::{Offset, Sequence, WriterId};
+
+use super::cutter::Frame;
+use super::duplicates::{Duplicates, LookBack, Verdict};
+use super::scan::Scan;
+use super::survey::{Purpose, Source};
+use crate::{Bytes, Error};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub offset: Offset,
+    pub writer: WriterId,
+    pub sequence: Sequence,
+    /// A slice of a larger buffer. Copy it to keep only a few records for long.
+    pub data: Bytes,
+    pub kind: RecordKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordKind {
+    Record,
+    /// A later copy of a record. Only a reader that asks for frames sees these, or pads.
+    Duplicate,
+    Pad,
+}
+
+impl Record {
+    pub(super) fn new(Frame { offset, header, payload }: Frame, kind: RecordKind) -> Self {
+        Self { offset, writer: header.writer, sequence: header.sequence, data: payload, kind }
+    }
+}
+
+/// Some records, and the frame boundary after them.
+pub struct Sifted {
+    pub records: Vec<Record>,
+    pub end: Offset,
+}
+
+pub struct Sieve {
+    source: Source,
+    scan: Scan,
+    /// Frames before this are scanned only to find where the next one starts.
+    from: Offset,
+    unjudged: VecDeque<Frame>,
+    duplicates: Duplicates,
+    /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
+    pub from_beginning: bool,
+    pub keeps_all_frames: bool,
+}
+
+impl Sieve {
+    pub fn new(source: &Source, scan: Scan, from: Offset) -> Self {
+        Self {
+            source: source.clone(),
+            scan,
+            from,
+            unjudged: VecDeque::new(),
+            duplicates: Duplicates::new(from, source.client.tuning().remembered_writers),
+            from_beginning: false,
+            keeps_all_frames: false,
+        }
+    }
+
+    /// `None` is the end. After an error, it can be asked again.
+    pub async fn next(&mut self) -> Result<Option<Sifted>, Error> {
+        if self.unjudged.is_empty() {
+            match self.scan.next().await {
+                Ok(Some(frames)) => self.unjudged = frames.into(),
+                Ok(None) => return Ok(None),
+                Err(Error::Trimmed { start }) if self.from_beginning => self.scan.skip_to(start),
+                Err(error) => return Err(error),
+            }
+            self.from_beginning &= self.unjudged.is_empty();
+        }
+        let mut records = Vec::with_capacity(self.unjudged.len());
+        while let Some(frame) = self.unjudged.front() {
+            let kind = match frame.header.kind {
+                _ if frame.offset < self.from => None,
+                Kind::Pad => Some(RecordKind::Pad),
+                _ => match self.duplicates.judge(frame.offset, &frame.header) {
+                    Verdict::First => Some(RecordKind::Record),
+                    Verdict::Duplicate => Some(RecordKind::Duplicate),
+                    // What is ready goes out first, since a look-back can be slow, or fail.
+                    Verdict::LookBack(_) if !records.is_empty() => break,
+                    Verdict::LookBack(range) => {
+                        let mut found =
+                            self.duplicates.begin_look_back(range.clone(), frame.offset, &frame.header);
+                        Box::pin(look_back(&self.source, range, &mut found)).await?;
+                        self.duplicates.handle_look_back(found);
+                        continue;
+                    }
+                },
+            };
+            let frame = self.unjudged.pop_front().expect("it was just judged");
+            if let Some(kind) = kind.filter(|kind| self.keeps_all_frames || *kind == RecordKind::Record) {
+                records.push(Record::new(frame, kind));
+            }
+        }
+        Ok(Some(Sifted { records, end: self.unjudged.front().map_or(self.scan.at(), |frame| frame.offset) }))
+    }
+}
+
+/// A copy that can't be read is no reason to hold a record back, so what is gone or broken is passed over.
+async fn look_back(source: &Source, range: Range<Offset>, found: &mut LookBack) -> Result<(), Error> {
+    runtime::probe("a reader looks back");
+    let mut scan = Scan::new(source, Purpose::LookBack, range.start, Some(range.end));
+    loop {
+        match scan.next().await {
+            Ok(Some(frames)) => frames.iter().for_each(|frame| found.observe(frame.offset, &frame.header)),
+            Ok(None) => return Ok(()),
+            Err(Error::Trimmed { start }) => {
+                runtime::probe("a look-back meets a trim");
+                scan.skip_to(start);
+            }
+            Err(error @ (Error::Unavailable(_) | Error::Damaged { .. })) => {
+                // If it is the coordinator that is down, nothing has been learned about the chunk.
+                source.locate(source.chunk_size.index_of(scan.at()), 1).await?;
+                runtime::probe("a look-back passes over an unreadable chunk");
+                tracing::warn!(%error, "can't look for a record's earlier copy; it may be delivered twice");
+                scan.skip_to(source.chunk_start(scan.at()) + u64::from(source.chunk_size.bytes()));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Turning what the coordinator and a primary say into byte ranges that are safe to read (S14, S15).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
+use protocol::{Chunk, ChunkIndex, ChunkSize, Handle, Holder, Lease, Offset, Seat, Version};
+
+use super::fetch::Replicas;
+
+pub const MAX_FRAME_BYTES: u32 = (HEADER_BYTES + MAX_RECORD_BYTES) as u32;
+
+/// Part of a chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub replicas: Arc<Replicas>,
+    pub from: u32,
+    /// Unless a pad comes first. An open lease's earlier chunks are known only to end with one.
+    pub to: u32,
+    pub ending: Ending,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Nothing can follow in this chunk.
+    Final,
+    /// A frame ends here, and more may follow.
+    Boundary,
+    /// Perhaps in the middle of a frame.
+    Cut,
+}
+
+impl Extent {
+    pub fn start(&self) -> Offset {
+        self.replicas.start + u64::from(self.from)
+    }
+
+    /// Splits off at most `bytes` from the front.
+    pub fn split_to(&mut self, bytes: u32) -> Self {
+        let middle = self.to.min(self.from.saturating_add(bytes));
+        let ending = if middle < self.to { Ending::Cut } else { self.ending };
+        let front = Self { replicas: self.replicas.clone(), from: self.from, to: middle, ending };
+        self.from = middle;
+        front
+    }
+}
+
+/// All that a file holds from where a reader is up to `end`.
+pub struct Stretch {
+    chunk_size: ChunkSize,
+    /// Decides which replica of each chunk is tried first.
+    seed: u32,
+    pub extents: VecDeque<Extent>,
+    /// The first extent's first bytes, if a primary sent them along.
+    pub pushed: Option<(Bytes, Holder)>,
+    /// A frame boundary.
+    pub end: Offset,
+    /// Nothing that had been acknowledged when the read began is past `end`.
+    pub is_last: bool,
+}
+
+impl Stretch {
+    pub fn new(chunk_size: ChunkSize, from: Offset, seed: u32) -> Self {
+        Self { chunk_size, seed, extents: VecDeque::new(), pushed: None, end: from, is_last: false }
+    }
+
+    /// There is nothing before chunk `index`, and never will be.
+    pub fn skip_to(&mut self, index: ChunkIndex) {
+        self.end = self.end.max(self.chunk_size.start_of(index));
+    }
+
+    pub fn add_recorded(&mut self, chunk: Chunk) {
+        self.add(chunk.handle, chunk.version, chunk.holders, chunk.summary.length, Ending::Final);
+    }
+
+    /// The seal may yet keep more of the first chunk that isn't whole, so nothing after that is read.
+    pub fn add_verified(&mut self, chunks: Vec<Chunk>) {
+        for Chunk { handle, version, holders, summary, .. } in chunks {
+            let ending = if summary.padded { Ending::Final } else { Ending::Boundary };
+            self.add(handle, version, holders, summary.length, ending);
+            if !summary.padded {
+                return;
+            }
+        }
+    }
+
+    /// All three seats have everything below the commit mark.
+    pub fn add_open(&mut self, lease: &Lease, commit: Offset) {
+        while self.end < commit {
+            let index = self.chunk_size.index_of(self.end);
+            let (to, ending) = if index < self.chunk_size.index_of(commit) {
+                (self.chunk_size.bytes(), Ending::Final)
+            } else {
+                (self.chunk_size.position_of(commit), Ending::Boundary)
+            };
+            self.add(
+                lease.id.handle(index),
+                lease.id.version,
+                lease.seats.iter().map(Seat::holder).collect(),
+                to,
+                ending,
+            );
+        }
+    }
+
+    fn add(&mut self, handle: Handle, version: Version, mut holders: Vec<Holder>, to: u32, ending: Ending) {
+        let start = self.chunk_size.start_of(handle.index);
+        let from = self.end.0.saturating_sub(start.0);
+        if from < u64::from(to) {
+            let first = self.seed.wrapping_add(handle.index.0) as usize % holders.len().max(1);
+            holders.rotate_left(first);
+            let replicas = Arc::new(Replicas { handle, start, version, holders });
+            self.extents.push_back(Extent { replicas, from: from as u32, to, ending });
+        }
+        let covered = if ending == Ending::Final { self.chunk_size.bytes() } else { to };
+        self.end = self.end.max(start + u64::from(covered));
+    }
+
+    /// Keeps only what is needed for the frames that start before `until`.
+    pub fn clip(&mut self, until: Offset) {
+        while let Some(extent) = self.extents.pop_back_if(|extent| extent.start() >= until) {
+            self.end = extent.start();
+        }
+        if let Some(last) = self.extents.back_mut() {
+            let needed = u32::try_from(until.0 - last.start().0).unwrap_or(u32::MAX);
+            *last = last.split_to(needed.saturating_add(MAX_FRAME_BYTES));
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Finding out what comes next in a file: from the coordinator's table, and then from the primary (S15).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::messages::data::{CommitMark, Tail};
+use protocol::messages::layout::{Beyond, Layout, Locate, Watch};
+use protocol::{ChunkIndex, ChunkSize, FileId, Lease, LeaseId, Offset, Version};
+use rpc::CallError;
+use runtime::{Instant, Task};
+
+use super::stretch::{MAX_FRAME_BYTES, Stretch};
+use crate::{Client, Error};
+
+/// A file to read.
+#[derive(Clone)]
+pub struct Source {
+    pub client: Client,
+    pub file: FileId,
+    pub chunk_size: ChunkSize,
+    pub give_up_after: Duration,
+}
+
+impl Source {
+    pub async fn locate(&self, from: ChunkIndex, limit: u32) -> Result<Layout, Error> {
+        let limit = limit.clamp(1, self.client.tuning().locate_chunks);
+        let patience = self.give_up_after.min(self.client.tuning().patience);
+        self.client.call_within(&Locate { file: self.file, from, limit }, patience).await
+    }
+
+    pub fn chunk_start(&self, offset: Offset) -> Offset {
+        self.chunk_size.start_of(self.chunk_size.index_of(offset))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// What the file held when the read began, and perhaps a little more.
+    Snapshot,
+    Follow,
+    /// Only frames that can no longer drop out (S16).
+    LookBack,
+}
+
+pub struct Survey {
+    pub source: Source,
+    pub purpose: Purpose,
+    seed: u32,
+    /// The file's version when the read began. No later lease holds anything that a snapshot must see.
+    first_version: Option<Version>,
+    version: Version,
+    /// The lease that the reader has reached. While it stands, the coordinator isn't needed.
+    open: Option<Lease>,
+    /// Ends when the file is past `version`.
+    watch: Option<Task<Version>>,
+    checking_primary: Option<(Instant, Task<bool>)>,
+    /// Since when there has been no progress, and how many failures.
+    trouble: Option<(Instant, u32)>,
+    /// A look-back has waited long enough for provisional chunks, and now goes round them.
+    skips_provisional: bool,
+}
+
+impl Survey {
+    pub fn new(source: Source, purpose: Purpose) -> Self {
+        Self {
+            source,
+            purpose,
+            seed: runtime::random() as u32,
+            first_version: None,
+            version: Version(0),
+            open: None,
+            watch: None,
+            checking_primary: None,
+            trouble: None,
+            skips_provisional: false,
+        }
+    }
+
+    /// One try at what lies from `at` on. A follower that is at the end waits here for a while.
+    pub async fn next(&mut self, at: Offset, until: Offset) -> Result<Stretch, Error> {
+        let chunk_size = self.source.chunk_size;
+        let mut stretch = Stretch::new(chunk_size, at, self.seed);
+        if self.open.is_none() {
+            let (from, last) = (chunk_size.index_of(at), chunk_size.index_of(until));
+            let layout = self.source.locate(from, (last.0 - from.0).saturating_add(1)).await?;
+            self.read_layout(layout, &mut stretch, until)?;
+        }
+        if let Some(lease) = self.open.take() {
+            let waits = self.purpose == Purpose::Follow && stretch.end == at;
+            match self.tail(&lease, &mut stretch, waits).await {
+                Ok(()) => self.open = Some(lease),
+                Err(error) if stretch.end == at => return Err(error),
+                Err(_) => {}
+            }
+        } else if self.purpose == Purpose::Follow && stretch.end == at {
+            self.changed().await;
+        }
+        Ok(stretch)
+    }
+
+    fn read_layout(&mut self, layout: Layout, stretch: &mut Stretch, until: Offset) -> Result<(), Error> {
+        let at = stretch.end;
+        if at < layout.start {
+            return Err(Error::Trimmed { start: layout.start });
+        }
+        if layout.version > self.version {
+            (self.version, self.watch) = (layout.version, None);
+        }
+        let (first_version, purpose) = (*self.first_version.get_or_insert(layout.version), self.purpose);
+        let is_too_new = |lease: LeaseId| purpose != Purpose::Follow && lease.version > first_version;
+        let blocked = |stretch: &Stretch| match stretch.end {
+            end if end > at => Ok(()),
+            offset => Err(Error::Unsealed { offset }),
+        };
+        for chunk in layout.chunks {
+            stretch.is_last = is_too_new(chunk.handle.lease);
+            stretch.skip_to(chunk.handle.index);
+            match purpose == Purpose::LookBack && chunk.provisional {
+                _ if stretch.is_last || stretch.end >= until => return Ok(()),
+                false => stretch.add_recorded(chunk),
+                true if self.skips_provisional => stretch.skip_to(chunk.handle.index + 1),
+                true => return blocked(stretch),
+            }
+        }
+        match layout.beyond {
+            _ if stretch.end >= until => {}
+            Beyond::More => {}
+            Beyond::End { next } => {
+                stretch.skip_to(next);
+                stretch.is_last = true;
+            }
+            Beyond::Open(Lease { id: lease, .. }) | Beyond::Unsealed { lease, .. } if is_too_new(lease) => {
+                stretch.is_last = true;
+            }
+            Beyond::Open(lease) => {
+                stretch.skip_to(lease.unrecorded);
+                self.open = Some(lease).filter(|_| stretch.end < until);
+            }
+            Beyond::Unsealed { .. } if self.skips_provisional => stretch.is_last = true,
+            Beyond::Unsealed { verified, .. } => {
+                if purpose != Purpose::LookBack && !verified.is_empty() {
+                    runtime::probe("a reader reads what witnesses have verified");
+                    stretch.add_verified(verified);
+                }
+                return blocked(stretch);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the primary for its commit mark. A paused one never answers, so the coordinator is watched too.
+    async fn tail(&mut self, lease: &Lease, stretch: &mut Stretch, wait: bool) -> Result<(), Error> {
+        let client = self.source.client.clone();
+        let (tuning, primary) = (client.tuning(), lease.primary());
+        let max_bytes = if wait { MAX_FRAME_BYTES.min(tuning.read_bytes) } else { 0 };
+        let request = Tail { lease: lease.id, from: stretch.end, max_bytes, wait };
+        let connection = client.shared.probes.get(&primary.addr);
+        let replaced = async {
+            runtime::sleep(tuning.stall_time).await;
+            self.changed().await;
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = connection.transfer(&request, &[], tuning.ping_time) => reply,
+            () = replaced => {
+                runtime::probe("a reader leaves a primary that hasn't answered");
+                return Err(Error::Unavailable(format!("the primary, {}, was replaced", primary.addr)));
+            }
+        };
+        let (CommitMark(commit), pushed): (_, Bytes) =
+            reply.map_err(|error| self.tail_failed(lease, error))?;
+        stretch.add_open(lease, commit);
+        stretch.pushed = Some((pushed, primary.holder())).filter(|(bytes, _)| wait && !bytes.is_empty());
+        stretch.is_last = true;
+        Ok(())
+    }
+
+    fn tail_failed(&mut self, lease: &Lease, error: CallError) -> Error {
+        let ping_time = self.source.client.tuning().ping_time;
+        if !matches!(error, CallError::Refused(_))
+            && self.trouble.is_some_and(|(since, _)| since.elapsed() >= ping_time)
+            && self.checking_primary.as_ref().is_none_or(|(began, _)| began.elapsed() >= ping_time * 3)
+        {
+            let (client, lease) = (self.source.client.clone(), lease.clone());
+            let check = Task::spawn(async move { client.check_primary(&lease).await });
+            self.checking_primary = Some((runtime::now(), check));
+        }
+        Error::Unavailable(format!("the file's primary can't say where it ends: {error}"))
+    }
+
+    /// Waits for the file's version to rise. The long poll outlives the wait, so that waiting often is cheap.
+    async fn changed(&mut self) {
+        let (source, past) = (&self.source, self.version);
+        self.version = self.watch.get_or_insert_with(|| Task::spawn(watch(source.clone(), past))).await;
+        (self.watch, self.open) = (None, None);
+    }
+
+    pub fn handle_progress(&mut self) {
+        self.trouble = None;
+    }
+
+    /// Waits until it is worth trying again, with a fresh layout, or gives the error back.
+    pub async fn handle_failure(&mut self, error: Error) -> Result<(), Error> {
+        self.open = None;
+        let (since, failures) = self.trouble.take().unwrap_or((runtime::now(), 0));
+        let tuning = self.source.client.tuning();
+        let patience = match (self.purpose, &error) {
+            _ if !error.is_transient() => return Err(error),
+            (Purpose::Follow, _) => Duration::MAX,
+            (Purpose::LookBack, Error::Unsealed { .. }) => tuning.settle_time,
+            // Only a repair that is already under way could help.
+            (_, Error::Damaged { .. }) => tuning.settle_time.min(self.source.give_up_after),
+            _ => self.source.give_up_after,
+        };
+        if since.elapsed() < patience {
+            tracing::debug!(file = %self.source.file, %error, "a reader waits");
+            self.trouble = Some((since, failures.saturating_add(1)));
+            let _ = runtime::timeout(runtime::jitter(tuning.backoff(failures)), self.changed()).await;
+        } else if self.purpose == Purpose::LookBack && matches!(error, Error::Unsealed { .. }) {
+            runtime::probe("a look-back stops waiting for a provisional chunk");
+            self.skips_provisional = true;
+        } else {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Like [`next`](Self::next), but tries until it gets somewhere.
+    pub async fn next_patiently(&mut self, at: Offset) -> Result<Stretch, Error> {
+        loop {
+            match self.next(at, Offset(u64::MAX)).await {
+                Ok(stretch) => {
+                    self.handle_progress();
+                    return Ok(stretch);
+                }
+                Err(error) => self.handle_failure(error).await?,
+            }
+        }
+    }
+}
+
+/// Ends early, with `past`, on news that the next look at the layout will explain, such as a removal.
+async fn watch(source: Source, past: Version) -> Version {
+    loop {
+        let pause = runtime::sleep(source.client.tuning().stall_time);
+        match source.client.call(&Watch { file: source.file, past }).await {
+            Ok(version) if version > past => return version,
+            Err(error) if !error.is_transient() => return past,
+            _ => pause.await,
+        }
+    }
+}

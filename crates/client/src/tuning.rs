@@ -1,0 +1,80 @@
+//! A client's limits and times.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How long [`Client::connect`](crate::Client::connect) looks for any coordinator.
+    pub connect_time: Duration,
+    /// How long a call to the coordinator is retried, through elections and lost connections.
+    pub patience: Duration,
+    /// Retries start this far apart, and slow down to `longest_backoff`.
+    pub shortest_backoff: Duration,
+    pub longest_backoff: Duration,
+
+    /// After this long without an answer from a primary, also ask the coordinator for its successor.
+    pub stall_time: Duration,
+    /// After this long, ping the primary, and give the ping as long again.
+    pub ping_time: Duration,
+    /// A connection that brings no answers for this long is replaced, even though its server answers pings.
+    pub silence_time: Duration,
+
+    /// What one file may have sent and unanswered, so that it can't crowd others out of a shared connection.
+    pub wire_bytes: usize,
+    /// The most that one request carries, unless a single record is larger.
+    pub batch_bytes: usize,
+    /// A writer with this many requests unanswered sends only full batches.
+    pub eager_requests: usize,
+    /// A commit mark older than this is refreshed before it bounds a record, to keep look-backs short (S9).
+    pub mark_time: Duration,
+
+    /// The size of one read.
+    pub read_bytes: u32,
+    /// How many reads a reader keeps under way.
+    pub reads_ahead: usize,
+    /// How long one read may take.
+    pub read_time: Duration,
+    /// The soonest that a read is also tried on another replica. It is later when all reads are slow.
+    pub hedge_time: Duration,
+    /// How long a server that was slow or wrong is asked last.
+    pub shun_time: Duration,
+    /// How many chunks to locate at once.
+    pub locate_chunks: u32,
+    /// How long a look-back waits for a provisional chunk to be confirmed (S16).
+    pub settle_time: Duration,
+    /// How many writers a reader remembers. Forgetting one costs a look-back, never a duplicate.
+    pub remembered_writers: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            connect_time: Duration::from_secs(3),
+            patience: Duration::from_secs(20),
+            shortest_backoff: Duration::from_millis(5),
+            longest_backoff: Duration::from_millis(250),
+            stall_time: Duration::from_millis(100),
+            ping_time: Duration::from_secs(1),
+            silence_time: Duration::from_secs(8),
+            wire_bytes: 4 << 20,
+            batch_bytes: 512 << 10,
+            eager_requests: 16,
+            mark_time: Duration::from_secs(2),
+            read_bytes: 1 << 20,
+            reads_ahead: 8,
+            read_time: Duration::from_secs(10),
+            hedge_time: Duration::from_millis(50),
+            shun_time: Duration::from_secs(10),
+            locate_chunks: 1024,
+            settle_time: Duration::from_secs(3),
+            remembered_writers: 1 << 17,
+        }
+    }
+}
+
+impl Tuning {
+    /// The wait after `failures` earlier failures in a row.
+    pub(crate) fn backoff(&self, failures: u32) -> Duration {
+        self.longest_backoff.min(self.shortest_backoff * (1 << failures.min(16)))
+    }
+}
