@@ -3,9 +3,11 @@
 //! A record arrives at a [`primary`], which gives it an offset and sends it in a batch to three [`replica`]s:
 //! its own, and those of two [`secondary`] servers. Leases come and go by [`heartbeat`]. When one fails,
 //! [`peers`] raise the suspicion, and each [`witness`] tells the coordinator how far its data goes.
+//! From then on a replica is in the care of [`maintenance`].
 
 mod heartbeat;
 mod leases;
+mod maintenance;
 mod peers;
 mod prefix;
 mod primary;
@@ -122,6 +124,7 @@ fn routes(server: &Arc<Server>) -> Router {
         .call(server, secondary::confirm)
         .call(server, heartbeat::nudge)
         .call(server, witness::fence);
+    maintenance::add_routes(&mut router, server);
     router
 }
 

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::heartbeat::Pulse;
 use crate::leases::Leases;
+use crate::maintenance::Maintenance;
 use crate::peers::Peers;
 use crate::{Config, Tuning};
 
@@ -34,6 +35,7 @@ pub(crate) struct Server {
     pub leases: Leases,
     pub peers: Peers,
     pub pulse: Pulse,
+    pub maintenance: Maintenance,
     pub primary_room: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,
     newest_decision: Mutex<Option<Decision>>,
@@ -50,6 +52,7 @@ impl Server {
             leases: Leases::default(),
             peers: Peers::new(identity.clone(), &config.tuning),
             pulse: Pulse::default(),
+            maintenance: Maintenance::new(identity.clone(), &config.tuning),
             primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
             secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
             newest_decision: Mutex::new(disks.iter().filter_map(Store::decision).max()),

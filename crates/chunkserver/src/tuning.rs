@@ -28,6 +28,13 @@ pub struct Tuning {
     /// A lease that has batches out, and commits none for this long, is ended whoever is at fault.
     pub stuck_time: Duration,
 
+    pub copies_at_once: usize,
+    pub copy_piece_bytes: u32,
+    /// How many replicas' newest orders are remembered one by one (S20).
+    pub claims_remembered: usize,
+    /// A reply to an audit stops at the end of the bucket that takes it past this many replicas.
+    pub listing_items: usize,
+
     pub store: store::Tuning,
 }
 
@@ -45,6 +52,10 @@ impl Default for Tuning {
             silence_time: Duration::from_millis(250),
             slow_time: Duration::from_millis(700),
             stuck_time: Duration::from_secs(10),
+            copies_at_once: 16,
+            copy_piece_bytes: 1 << 20,
+            claims_remembered: 4096,
+            listing_items: 100_000,
             store: store::Tuning::default(),
         }
     }

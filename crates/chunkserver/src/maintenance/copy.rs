@@ -1,0 +1,103 @@
+//! Copying a chunk from the disks that have it (S21).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use protocol::frame::{self, BadFrame};
+use protocol::messages::data::{MAX_READ_BYTES, ReportDamage};
+use protocol::messages::orders::{Adopt, MakeCopy};
+use protocol::messages::replication::Fetch;
+use protocol::{Holder, Refusal, Summary};
+
+use super::adopt_in_turn;
+use crate::server::Server;
+
+const FETCH_TIME: Duration = Duration::from_secs(3);
+
+pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), Refusal> {
+    let Fetch { disk, handle, position, length } = request;
+    let store = server.disk(disk)?;
+    let version = store.replica(handle).ok_or(Refusal::NoReplica)?.version;
+    Ok(((), store.read(handle, version, position, length.min(MAX_READ_BYTES)).await?))
+}
+
+pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refusal> {
+    let (began, chunk) = (runtime::now(), &order.adopt);
+    let store = server.disk(chunk.disk)?;
+    let turn = server.maintenance.claims.turn(chunk.disk, chunk.handle).await;
+    // A replica that can't even be read is replaced like any other that doesn't match.
+    if adopt_in_turn(&server, chunk, &turn).await == Ok(true) {
+        runtime::probe("a copy's target had the chunk already");
+        return Ok(());
+    }
+    let _slot = server.maintenance.copy_slots.acquire().await.expect("it is never closed");
+    let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;
+    let mut gatherer = Gatherer::new(&server, &order);
+    while gatherer.verified.length < chunk.summary.length {
+        let done = f64::from(gatherer.verified.length) / f64::from(chunk.summary.length);
+        runtime::sleep_until(began + order.spread_over.mul_f64(done)).await;
+        incoming.write(gatherer.next_frames().await?).await?;
+    }
+    Ok(incoming.finish().await?)
+}
+
+/// Takes each frame from whichever source has it whole, so a chunk survives rot in every one of its replicas,
+/// as long as that is in different places.
+struct Gatherer<'a> {
+    server: &'a Server,
+    chunk: &'a Adopt,
+    sources: &'a [Holder],
+    current: usize,
+    verified: Summary,
+    /// What the current source has sent beyond `verified`.
+    unverified: BytesMut,
+}
+
+impl<'a> Gatherer<'a> {
+    fn new(server: &'a Server, order: &'a MakeCopy) -> Self {
+        let (verified, unverified) = (Summary::default(), BytesMut::new());
+        Self { server, chunk: &order.adopt, sources: &order.sources, current: 0, verified, unverified }
+    }
+
+    async fn next_frames(&mut self) -> Result<Bytes, Refusal> {
+        let mut failures = Vec::new();
+        for _ in self.sources {
+            let source = &self.sources[self.current];
+            match self.next_frames_from(source).await {
+                Ok(frames) => return Ok(frames),
+                Err(reason) => failures.push(format!("{}: {reason}", source.addr)),
+            }
+            runtime::probe("a copy turned to another source");
+            self.unverified.clear();
+            self.current = (self.current + 1) % self.sources.len();
+        }
+        let (handle, position) = (self.chunk.handle, self.verified.length);
+        tracing::debug!(%handle, position, ?failures, "a copy ran out of sources");
+        Err(Refusal::NoReplica)
+    }
+
+    async fn next_frames_from(&mut self, source: &Holder) -> Result<Bytes, String> {
+        let (disk, handle, start) = (source.disk, self.chunk.handle, self.verified.length);
+        let connection = self.server.maintenance.sources.get(&source.addr);
+        loop {
+            let position = start + self.unverified.len() as u32;
+            let length = (self.chunk.summary.length - position).min(self.server.tuning.copy_piece_bytes);
+            let fetch = Fetch { disk, handle, position, length };
+            let ((), piece) =
+                connection.transfer(&fetch, &[], FETCH_TIME).await.map_err(|it| it.to_string())?;
+            if piece.is_empty() || piece.len() > length as usize {
+                return Err(BadFrame::Incomplete.to_string());
+            }
+            self.unverified.extend_from_slice(&piece);
+            let fault = frame::verify_all(&self.unverified, handle, &mut self.verified).err();
+            if self.verified.length > start {
+                return Ok(self.unverified.split_to((self.verified.length - start) as usize).freeze());
+            }
+            if let Some(fault @ (BadFrame::Header | BadFrame::Payload)) = fault {
+                drop(connection.send(&ReportDamage { disk, handle }, &[]));
+                return Err(fault.to_string());
+            }
+        }
+    }
+}

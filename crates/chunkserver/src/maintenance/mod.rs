@@ -1,0 +1,119 @@
+//! Looking after replicas that are no longer written: adopting, copying, checking and discarding them.
+//!
+//! The coordinator decides what is done, and how fast. Nothing here acts unasked.
+
+mod claims;
+mod copy;
+mod scrub;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use protocol::inventory::{Bucket, Item, Listing};
+use protocol::messages::orders::{Adopt, Audit, Discard, Examine, Fate};
+use protocol::{DiskId, Handle, Refusal, Summary};
+use rpc::{Identity, Pool, Router};
+use tokio::sync::Semaphore;
+
+use self::claims::{Claims, Turn};
+use crate::Tuning;
+use crate::server::Server;
+
+/// Enough for removals to share their directory syncs.
+const DISCARDS_AT_ONCE: usize = 16;
+
+pub(crate) struct Maintenance {
+    claims: Claims,
+    /// Copies have connections of their own, so that no batch waits behind one.
+    sources: Pool,
+    copy_slots: Semaphore,
+    /// The last replica scrubbed on each disk.
+    scrubbed_to: Mutex<BTreeMap<DiskId, Handle>>,
+    complaint_slots: Semaphore,
+}
+
+impl Maintenance {
+    pub fn new(identity: Identity, tuning: &Tuning) -> Self {
+        Self {
+            claims: Claims::new(tuning.claims_remembered),
+            sources: Pool::new(identity),
+            copy_slots: Semaphore::new(tuning.copies_at_once),
+            scrubbed_to: Mutex::default(),
+            complaint_slots: Semaphore::new(scrub::COMPLAINTS_AT_ONCE),
+        }
+    }
+}
+
+pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
+    router
+        .call(server, adopt)
+        .call(server, examine)
+        .call(server, discard)
+        .call(server, audit)
+        .call(server, copy::make_copy)
+        .transfer(server, |server, request, _| copy::fetch(server, request))
+        .call(server, scrub::scrub)
+        .call(server, scrub::check)
+        .call(server, scrub::report_damage);
+}
+
+async fn adopt(server: Arc<Server>, order: Adopt) -> Result<bool, Refusal> {
+    let turn = server.maintenance.claims.turn(order.disk, order.handle).await;
+    adopt_in_turn(&server, &order, &turn).await
+}
+
+async fn adopt_in_turn(server: &Server, order: &Adopt, turn: &Turn<'_>) -> Result<bool, Refusal> {
+    let store = server.disk(order.disk)?;
+    turn.claim(order.decision.index);
+    server.settle(order.handle).await;
+    if store.replica(order.handle).is_none() {
+        server.note(order.decision);
+        return Ok(false);
+    }
+    server.act_on(order.decision).await;
+    Ok(store.adopt(order.handle, order.version, order.summary).await?)
+}
+
+async fn examine(server: Arc<Server>, order: Examine) -> Result<Summary, Refusal> {
+    let store = server.disk(order.disk)?;
+    server.note(order.decision);
+    server.settle(order.handle).await;
+    Ok(store.examine(order.handle, order.at_most).await?)
+}
+
+async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
+    if order.incarnation != server.incarnation {
+        runtime::probe("a discard reached a later process");
+        return Err(Refusal::Unavailable("the order is for another process at this address".to_owned()));
+    }
+    let (server, store) = (&server, server.disk(order.disk)?);
+    server.act_on(order.decision).await;
+    let discard_one = |(handle, fate)| async move {
+        let turn = server.maintenance.claims.turn(order.disk, handle).await;
+        if !turn.may_discard(order.decision.index) {
+            runtime::probe("a late discard spared a newer copy");
+            return Ok(());
+        }
+        server.settle(handle).await;
+        match fate {
+            Fate::Delete => store.delete(handle).await,
+            Fate::Quarantine => store.quarantine(handle).await,
+        }
+    };
+    let discarding = stream::iter(order.replicas).map(discard_one).buffer_unordered(DISCARDS_AT_ONCE);
+    Ok(discarding.try_collect().await?)
+}
+
+async fn audit(server: Arc<Server>, order: Audit) -> Result<Listing, Refusal> {
+    let store = server.disk(order.disk)?.clone();
+    let (first, room) = (Bucket(runtime::random() as u8), server.tuning.listing_items);
+    let comparing = runtime::on_disk_thread(async move {
+        let replicas = store.replicas().into_iter();
+        let held: Vec<_> =
+            replicas.map(|it| Item { handle: it.handle, version: it.version, length: it.length }).collect();
+        Listing::of_differences(&held, &order.expected, first, room)
+    });
+    Ok(comparing.await)
+}

@@ -1,0 +1,64 @@
+//! Finding damage. The store lists what fails verification, and heartbeats carry that to the coordinator.
+
+use std::sync::Arc;
+
+use protocol::Refusal;
+use protocol::messages::data::{Check, Checked, ReportDamage};
+use protocol::messages::orders::{Scrub, Scrubbed};
+
+use crate::server::Server;
+
+/// Readers' complaints beyond this many are turned down. They come again, or the scrubber gets there.
+pub const COMPLAINTS_AT_ONCE: usize = 64;
+
+/// Opening a file costs about as much as reading this many bytes of it.
+const LEAST_BYTES_PER_REPLICA: u32 = 64 << 10;
+
+pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusal> {
+    let store = server.disk(order.disk)?;
+    let replicas = store.replicas();
+    let last = server.maintenance.scrubbed_to.lock().get(&order.disk).copied();
+    // A new process starts anywhere, or a disk that restarts often would never have its end scrubbed.
+    let first = match last {
+        Some(last) => replicas.partition_point(|replica| replica.handle <= last),
+        None => runtime::random_below(replicas.len() as u64) as usize,
+    };
+    let mut scrubbed = Scrubbed::default();
+    for nth in (first..first + replicas.len()).map(|nth| nth % replicas.len()) {
+        let replica = &replicas[nth];
+        if !replica.open {
+            // Whatever goes wrong, the store has noted it.
+            let _ = store.verify(replica.handle).await;
+            scrubbed.bytes += u64::from(replica.length.max(LEAST_BYTES_PER_REPLICA));
+        }
+        server.maintenance.scrubbed_to.lock().insert(order.disk, replica.handle);
+        scrubbed.finished_pass |= nth + 1 == replicas.len();
+        if scrubbed.bytes >= order.bytes {
+            break;
+        }
+    }
+    Ok(scrubbed)
+}
+
+pub async fn check(server: Arc<Server>, Check { disk, handle }: Check) -> Result<Checked, Refusal> {
+    let store = server.disk(disk)?;
+    let verified = store.examine(handle, u32::MAX).await?;
+    let replica = store.replica(handle).ok_or(Refusal::NoReplica)?;
+    if verified.length < replica.length {
+        // A second look, in case the replica grew or was replaced during the first.
+        let _ = store.verify(handle).await;
+    }
+    Ok(Checked { version: replica.version, verified })
+}
+
+pub async fn report_damage(server: Arc<Server>, report: ReportDamage) -> Result<(), Refusal> {
+    let store = server.disk(report.disk)?;
+    let Ok(_slot) = server.maintenance.complaint_slots.try_acquire() else {
+        return Err(Refusal::Unavailable("the server is busy checking other replicas".to_owned()));
+    };
+    let _turn = server.maintenance.claims.turn(report.disk, report.handle).await;
+    if !store.damaged().contains(&report.handle) {
+        let _ = store.verify(report.handle).await;
+    }
+    Ok(())
+}
