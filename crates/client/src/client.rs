@@ -42,9 +42,15 @@ impl Client {
             return Err(Error::Invalid("give the address of at least one coordinator".to_owned()));
         }
         let client = Self::new(coordinators, Tuning::default());
-        match client.call_within(&Stat { path: FilePath::root() }, client.tuning().connect_time).await {
+        client.reach().await?;
+        Ok(client)
+    }
+
+    /// Checks that a coordinator answers, whether or not it leads, within [`Tuning::connect_time`].
+    pub async fn reach(&self) -> Result<(), Error> {
+        match self.call_within(&Stat { path: FilePath::root() }, self.tuning().connect_time).await {
             Err(error @ Error::Unreachable(_)) => Err(error),
-            _ => Ok(client),
+            _ => Ok(()),
         }
     }
 

@@ -1,0 +1,194 @@
+//! Many writers that each keep to one file, and a record of what they were told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Client, Error, Offset};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use runtime::Task;
+use tokio::sync::watch;
+
+use crate::audit::{self, Audit};
+use crate::{
+    Arrival, Arrivals, Attempt, Observer, Outcome, Pace, Payloads, Producer, Rate, Record, Retry, Route,
+};
+use crate::{Sizes, Timer, Window, Zipf};
+
+const OPENS_AT_ONCE: usize = 256;
+/// A record due in a window is still sent up to this long after its end.
+const LATE_TIME: Duration = Duration::from_secs(1);
+/// A record with no outcome this long after a window's end is left unanswered.
+const DRAIN_TIME: Duration = Duration::from_secs(90);
+const DRAIN_POLL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// The files go in here, named by rank from 0.
+    pub directory: String,
+    pub writers: usize,
+    /// Writer w uses client w mod this.
+    pub clients: usize,
+    pub files: usize,
+    pub zipf: f64,
+    pub sizes: Sizes,
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Offer {
+    /// Each writer keeps this many records outstanding.
+    Closed { in_flight: usize },
+    /// Poisson arrivals at this rate in all, whether or not the cluster keeps up.
+    Open { mb_s: f64 },
+}
+
+/// What one writer has sent.
+pub(crate) struct Account {
+    pub rank: usize,
+    pub path: Arc<str>,
+    pub history: Mutex<History>,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// By sequence number.
+    pub fates: Vec<Fate>,
+    sent_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// Never sent, or refused.
+    Absent,
+    InDoubt,
+    Acknowledged(Offset),
+}
+
+pub struct Crowd {
+    accounts: Arc<[Account]>,
+    /// Each is away while a window is running.
+    producers: Mutex<Vec<Producer>>,
+    payloads: Payloads,
+    timer: Timer,
+    mean_bytes: f64,
+    rng: Mutex<crate::Rng>,
+}
+
+impl Crowd {
+    /// Creates the files, and has every writer open its own.
+    pub async fn gather(workload: &Workload, new_client: impl Fn() -> Client) -> Result<Self, Error> {
+        let Workload { directory, writers, sizes, seed, .. } = workload;
+        let (zipf, payloads) = (Zipf::new(workload.files, workload.zipf), Payloads::new(*seed));
+        let accounts: Arc<[Account]> = (0..*writers)
+            .map(|writer| zipf.deal(writer, *writers))
+            .map(|rank| Account {
+                rank,
+                path: format!("{directory}/{rank}").into(),
+                history: Mutex::default(),
+            })
+            .collect();
+        let clients: Vec<_> = (0..workload.clients.min(*writers)).map(|_| new_client()).collect();
+        let opening = (0..*writers).map(|writer| {
+            let (client, rng) =
+                (clients[writer % clients.len()].clone(), crate::rng(*seed, &[writer as u64]));
+            let mut producer = Producer::new(writer as u32, client, payloads.clone(), sizes.clone(), rng);
+            let path = accounts[writer].path.clone();
+            async move { producer.open(path).await.map(|()| producer) }
+        });
+        let producers = Mutex::new(stream::iter(opening).buffered(OPENS_AT_ONCE).try_collect().await?);
+        let rng = Mutex::new(crate::rng(*seed, &[u64::MAX]));
+        Ok(Self { accounts, producers, payloads, timer: Timer::start(), mean_bytes: sizes.mean_bytes(), rng })
+    }
+
+    pub fn hottest_path(&self) -> &str {
+        &self.accounts[0].path
+    }
+
+    /// Payload bytes, in all windows and warm-ups so far.
+    pub fn sent_bytes(&self) -> u64 {
+        self.accounts.iter().map(|account| account.history.lock().sent_bytes).sum()
+    }
+
+    /// Offers load until the window ends, and then waits for the outcomes.
+    pub async fn run(&self, offer: Offer, window: &Arc<Window>) {
+        let (give_up, given_up) = watch::channel(());
+        let producers = std::mem::take(&mut *self.producers.lock());
+        let tasks = producers.into_iter().map(|mut producer| {
+            let (pace, in_flight) = self.pace(offer, window);
+            let watcher = Watcher { accounts: self.accounts.clone(), window: window.clone() };
+            let mut given_up = given_up.clone();
+            Task::spawn(async move {
+                tokio::select! {
+                    () = producer.run(pace, in_flight, &watcher) => {}
+                    _ = given_up.changed() => {}
+                }
+                producer
+            })
+        });
+        let tasks: Vec<_> = tasks.collect();
+        window.ended().await;
+        let over = |limit| runtime::now() > window.until() + limit;
+        let quiet = || over(LATE_TIME) && window.pending() == 0;
+        // A producer that has finished has dropped its receiver, which leaves the one here.
+        while give_up.receiver_count() > 1 && !quiet() && !over(DRAIN_TIME) {
+            runtime::sleep(DRAIN_POLL).await;
+        }
+        drop(give_up);
+        let producers = futures::future::join_all(tasks).await;
+        *self.producers.lock() = producers;
+    }
+
+    /// Reads every file, each reader one at a time, and compares it with what was sent and acknowledged.
+    pub async fn read_back(&self, readers: Vec<Client>) -> Result<Audit, Error> {
+        audit::read_back(&self.accounts, &self.payloads, readers).await
+    }
+
+    fn pace(&self, offer: Offer, window: &Window) -> (Pace, usize) {
+        match offer {
+            Offer::Closed { in_flight } => (Pace::Closed, in_flight),
+            Offer::Open { mb_s } => {
+                let records_s = mb_s * 1e6 / self.mean_bytes / self.accounts.len() as f64;
+                let span_s = 0.0..(window.until() - window.start).as_secs_f64();
+                let rng = rand::SeedableRng::from_rng(&mut *self.rng.lock());
+                let arrivals =
+                    Arrivals::new(Arrival::Poisson, Rate { records_s, steps: Vec::new() }, span_s, rng);
+                (Pace::Open { timer: self.timer.clone(), origin: window.start, arrivals }, usize::MAX)
+            }
+        }
+    }
+}
+
+struct Watcher {
+    accounts: Arc<[Account]>,
+    window: Arc<Window>,
+}
+
+impl Observer for Watcher {
+    fn route(&self, record: &Record) -> Route {
+        let until = self.window.until();
+        if record.due >= until {
+            return Route::Stop;
+        }
+        if !self.window.admit(record, runtime::now() > until + LATE_TIME) {
+            return Route::Skip;
+        }
+        let account = &self.accounts[record.label.producer as usize];
+        let mut history = account.history.lock();
+        history.fates.resize(record.label.sequence as usize, Fate::Absent);
+        history.fates.push(Fate::InDoubt);
+        history.sent_bytes += record.bytes as u64;
+        Route::To(account.path.clone())
+    }
+
+    fn settled(&self, record: &Record, _: Option<&Attempt>, outcome: Outcome) -> Retry {
+        let account = &self.accounts[record.label.producer as usize];
+        account.history.lock().fates[record.label.sequence as usize] = match outcome {
+            Ok((offset, _)) => Fate::Acknowledged(offset),
+            Err(client::AppendError::Refused(_)) => Fate::Absent,
+            Err(client::AppendError::Unknown(_)) => Fate::InDoubt,
+        };
+        self.window.settle(record, account.rank == 0, outcome.err());
+        Retry::No
+    }
+}

@@ -1,0 +1,185 @@
+//! One source of records, which tells an observer of every send and every outcome.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Ack, AppendError, AppendOptions, Appender, Client, Error, FileId, Offset, Sequence, WriterId};
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use runtime::Instant;
+use tokio::sync::Mutex;
+
+use crate::{Arrivals, Label, Payloads, Rng, Sizes, Timer};
+
+/// Keeps a producer that is refused at once from spinning.
+const FAILURE_PAUSE: Duration = Duration::from_millis(20);
+
+pub enum Pace {
+    /// Send whenever there is room, until the observer says stop.
+    Closed,
+    /// Send at these times after `origin`, or as soon after as there is room.
+    Open { timer: Timer, origin: Instant, arrivals: Arrivals },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Record {
+    pub label: Label,
+    pub bytes: usize,
+    /// When it was meant to be sent, which is what its latency counts from.
+    pub due: Instant,
+}
+
+pub enum Route {
+    /// Append it to the file at this path.
+    To(Arc<str>),
+    Skip,
+    /// Skip it, and all that would follow.
+    Stop,
+}
+
+/// One try at appending a record.
+#[derive(Clone, Debug)]
+pub struct Attempt {
+    pub path: Arc<str>,
+    pub file: FileId,
+    pub writer: WriterId,
+}
+
+pub type Outcome = Result<(Offset, Sequence), AppendError>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// Route the record afresh, and send it again.
+    Yes,
+    No,
+}
+
+pub trait Observer: Sync {
+    /// Asked when a record is due and there is room for it, and again before each retry.
+    fn route(&self, record: &Record) -> Route;
+
+    /// Told before the appender has the bytes, so no reader can have seen them yet.
+    fn sending(&self, _record: &Record, _attempt: &Attempt) {}
+
+    /// A record whose file couldn't be opened has no attempt, and counts as refused.
+    fn settled(&self, record: &Record, attempt: Option<&Attempt>, outcome: Outcome) -> Retry;
+}
+
+pub struct Producer {
+    next: Label,
+    sizes: Sizes,
+    rng: Rng,
+    outlet: Outlet,
+}
+
+/// What the records in flight share.
+struct Outlet {
+    client: Client,
+    payloads: Payloads,
+    /// The lock is fair, which keeps records in order while one waits for its file or for room.
+    appenders: Mutex<BTreeMap<Arc<str>, Appender>>,
+}
+
+impl Producer {
+    pub fn new(id: u32, client: Client, payloads: Payloads, sizes: Sizes, rng: Rng) -> Self {
+        let outlet = Outlet { client, payloads, appenders: Mutex::default() };
+        Self { next: Label { producer: id, sequence: 0 }, sizes, rng, outlet }
+    }
+
+    /// Opens a file ahead of time, so that the first record to it needn't.
+    pub async fn open(&mut self, path: impl Into<Arc<str>>) -> Result<(), Error> {
+        let path = path.into();
+        let appender = open(&self.outlet.client, &path).await?;
+        self.outlet.appenders.get_mut().insert(path, appender);
+        Ok(())
+    }
+
+    /// Returns once the pace has ended and every record has settled. Sequence numbers carry on between runs.
+    pub async fn run(&mut self, pace: Pace, in_flight: usize, observer: &impl Observer) {
+        let mut dues = pin!(stream::unfold(pace, Pace::next_due));
+        let (mut flying, mut sending) = (FuturesUnordered::new(), true);
+        loop {
+            let room = sending && flying.len() < in_flight;
+            let due = tokio::select! {
+                biased;
+                Some(()) = flying.next() => continue,
+                due = dues.next(), if room => due,
+                else => return,
+            };
+            let Some(due) = due else {
+                sending = false;
+                continue;
+            };
+            let record = Record { label: self.next, bytes: self.sizes.draw(&mut self.rng), due };
+            self.next.sequence += 1;
+            match observer.route(&record) {
+                Route::To(path) => flying.push(self.outlet.deliver(record, path, observer)),
+                Route::Skip => tokio::task::yield_now().await,
+                Route::Stop => sending = false,
+            }
+        }
+    }
+}
+
+impl Pace {
+    async fn next_due(mut self) -> Option<(Instant, Self)> {
+        let Self::Open { timer, origin, arrivals } = &mut self else { return Some((runtime::now(), self)) };
+        let due = *origin + arrivals.next()?;
+        timer.sleep_until(due).await;
+        Some((due, self))
+    }
+}
+
+impl Outlet {
+    async fn deliver(&self, record: Record, mut path: Arc<str>, observer: &impl Observer) {
+        loop {
+            let (attempt, queued) = self.queue(&record, &path, observer).await;
+            let outcome = match queued {
+                Ok(ack) => {
+                    let sequence = ack.sequence();
+                    ack.await.map(|offset| (offset, sequence))
+                }
+                Err(error) => Err(AppendError::Refused(error)),
+            };
+            let failure = outcome.as_ref().err().map(|error| error.cause().clone());
+            let retry = observer.settled(&record, attempt.as_ref(), outcome);
+            if let (Some(Error::Removed), Some(attempt)) = (&failure, attempt) {
+                self.appenders.lock().await.retain(|_, appender| appender.file() != attempt.file);
+            }
+            if failure.is_some() {
+                runtime::sleep(FAILURE_PAUSE).await;
+            }
+            match (retry == Retry::Yes).then(|| observer.route(&record)) {
+                Some(Route::To(next)) => path = next,
+                _ => return,
+            }
+        }
+    }
+
+    async fn queue(
+        &self,
+        record: &Record,
+        path: &Arc<str>,
+        observer: &impl Observer,
+    ) -> (Option<Attempt>, Result<Ack, Error>) {
+        let mut appenders = self.appenders.lock().await;
+        if !appenders.contains_key(path) {
+            // Boxed, since it is rare and large, and every record in flight would carry room for it.
+            match Box::pin(open(&self.client, path)).await {
+                Ok(appender) => appenders.insert(path.clone(), appender),
+                Err(error) => return (None, Err(error)),
+            };
+        }
+        let appender = &appenders[path];
+        let attempt = Attempt { path: path.clone(), file: appender.file(), writer: appender.writer() };
+        observer.sending(record, &attempt);
+        (Some(attempt), appender.append(self.payloads.make(record.label, record.bytes)).await)
+    }
+}
+
+/// A producer never gives a record up, so that a long stall shows as one. Its caller sets the limit.
+async fn open(client: &Client, path: &str) -> Result<Appender, Error> {
+    let give_up_after = Duration::from_secs(24 * 3600);
+    client.appender_with(path, AppendOptions { give_up_after, ..AppendOptions::default() }).await
+}
