@@ -1,0 +1,172 @@
+//! Frames, summaries and chunk sizes.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tallyfs_protocol::frame::{
+    BadFrame, HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES, crc, verify, verify_all,
+};
+use tallyfs_protocol::{
+    ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset, Sequence, Summary, Version, WriterId,
+};
+
+use crate::{flips, hex};
+
+const WRITER: WriterId = WriterId(0x1122_3344_5566_7788);
+const HANDLE: Handle = handle(7, 2, 1);
+const GOLDEN: &str = "
+    01050000 8877665544332211 0000000000000000 0000000000000000 4cbb719a 73cfb727 68656c6c6f
+    02050000 8877665544332211 0100000000000000 0000000400000000 f98eed74 dbe03443 616761696e
+    03000000 0000000000000000 0000000000000000 0000000000000000 00000000 ea3f88d0";
+
+const fn handle(file: u64, version: u32, index: u32) -> Handle {
+    Handle { lease: LeaseId { file: FileId(file), version: Version(version) }, index: ChunkIndex(index) }
+}
+
+fn push(chunk: &mut Vec<u8>, header: Header, payload: &[u8]) {
+    chunk.extend(header.stamp(HANDLE, chunk.len() as u32).encode());
+    chunk.extend(payload);
+}
+
+fn chunk_of(payloads: &[Vec<u8>]) -> Vec<u8> {
+    let mut chunk = Vec::new();
+    for (sequence, payload) in (0..).zip(payloads) {
+        push(&mut chunk, Header::record(WRITER, Sequence(sequence), payload), payload);
+    }
+    chunk
+}
+
+fn check(chunk: &[u8]) -> (Summary, Result<(), BadFrame>) {
+    let mut summary = Summary::default();
+    let outcome = verify_all(chunk, HANDLE, &mut summary);
+    (summary, outcome)
+}
+
+#[test]
+fn the_checksum_is_crc_32c() {
+    assert_eq!((crc(b"123456789"), crc(b"")), (0xe306_9283, 0));
+}
+
+#[test]
+fn a_chunk_is_laid_out_as_documented() {
+    let mut chunk = chunk_of(&[b"hello".into()]);
+    let kind = Kind::Resent { look_back_to: Offset(64 << 20) };
+    push(&mut chunk, Header { kind, ..Header::record(WRITER, Sequence(1), b"again") }, b"again");
+    push(&mut chunk, Header::PAD, b"");
+    assert_eq!(chunk, hex(GOLDEN));
+
+    let summary = Summary { length: 118, checksum: 0x7bf41462, records: 2, padded: true };
+    assert_eq!(check(&chunk), (summary, Ok(())));
+    assert_eq!(summary.payload_bytes(), 10);
+}
+
+#[test]
+fn every_flipped_bit_is_caught_in_its_own_frame() {
+    for (at, flipped) in flips(&hex(GOLDEN)) {
+        let (summary, outcome) = check(&flipped);
+        assert_eq!(summary.length as usize, at / 41 * 41);
+        assert_eq!(outcome, Err(if at % 41 < HEADER_BYTES { BadFrame::Header } else { BadFrame::Payload }));
+    }
+}
+
+#[test]
+fn a_chunk_cut_anywhere_keeps_its_whole_frames() {
+    let chunk = hex(GOLDEN);
+    for length in 0..chunk.len() {
+        let (summary, outcome) = check(&chunk[..length]);
+        assert_eq!(summary.length as usize, length / 41 * 41);
+        assert_eq!(outcome, if length % 41 == 0 { Ok(()) } else { Err(BadFrame::Incomplete) });
+    }
+}
+
+#[test]
+fn a_frame_verifies_only_in_its_own_place() {
+    let chunk = hex(GOLDEN);
+    for (handle, position) in [(handle(8, 2, 1), 0), (handle(7, 3, 1), 0), (handle(7, 2, 2), 0), (HANDLE, 41)]
+    {
+        assert_eq!(verify(&chunk, handle, position), Err(BadFrame::Header));
+    }
+}
+
+#[test]
+fn nothing_follows_a_pad() {
+    let mut chunk = hex(GOLDEN);
+    push(&mut chunk, Header::record(WRITER, Sequence(2), b"late"), b"late");
+    assert_eq!(check(&chunk), (check(&hex(GOLDEN)).0, Err(BadFrame::Header)));
+}
+
+#[test]
+fn a_record_holds_one_byte_to_256_kib() {
+    assert_eq!(check(&chunk_of(&[vec![0], vec![0; MAX_RECORD_BYTES]])).1, Ok(()));
+}
+
+#[test]
+fn senseless_fields_are_refused_even_under_a_good_checksum() {
+    let record = Header::record(WRITER, Sequence(0), b"x");
+    for header in [
+        Header { payload_bytes: 0, ..record },
+        Header { payload_bytes: MAX_RECORD_BYTES as u32 + 1, ..record },
+        Header { sequence: Sequence(1 << 63), ..record },
+        Header { payload_bytes: 1, ..Header::PAD },
+        Header { sequence: Sequence(1), ..Header::PAD },
+    ] {
+        assert_eq!(Header::decode_at(&header.stamp(HANDLE, 0).encode(), HANDLE, 0), Err(BadFrame::Header));
+    }
+    for (at, byte) in [(0, 0), (0, 4), (20, 1)] {
+        let mut bytes = record.encode();
+        bytes[at] = byte;
+        assert_eq!(Header::decode(&bytes), Err(BadFrame::Header));
+    }
+    assert_eq!(check(&[0; 512]).1, Err(BadFrame::Header));
+}
+
+#[test]
+fn an_offset_is_a_chunk_and_a_position() {
+    let size = ChunkSize::try_from(1000).unwrap();
+    let place = |offset| (size.index_of(Offset(offset)).0, size.position_of(Offset(offset)));
+    assert_eq!([place(0), place(999), place(1000)], [(0, 0), (0, 999), (1, 0)]);
+    assert_eq!(size.index_of(Offset(u64::MAX)), ChunkIndex(u32::MAX));
+
+    let open = Summary { length: 100, ..Summary::default() };
+    assert_eq!(size.end_of(ChunkIndex(2), &open), Offset(2100));
+    assert_eq!(size.end_of(ChunkIndex(2), &Summary { padded: true, ..open }), Offset(3000));
+}
+
+#[test]
+fn a_chunk_has_room_for_its_largest_record_and_a_pad() {
+    assert!(ChunkSize::try_from(255).is_err() && ChunkSize::try_from((1 << 30) + 1).is_err());
+    assert_eq!(ChunkSize::try_from(256).unwrap().max_record_bytes(), 256 - 2 * HEADER_BYTES);
+    assert_eq!(ChunkSize::DEFAULT.max_record_bytes(), MAX_RECORD_BYTES);
+}
+
+proptest! {
+    #[test]
+    fn garbage_is_never_a_frame(kind in 0..5_u8, length: u8, rest in vec(any::<u8>(), 0..400)) {
+        // A plausible start, or nothing would get past the first check.
+        let bytes = [&[kind, length, 0, 0], &rest[..]].concat();
+        prop_assert_eq!(check(&bytes).0, Summary::default());
+        if let Ok(header) = Header::decode(&bytes) {
+            prop_assert_eq!(&header.encode()[..], &bytes[..HEADER_BYTES]);
+        }
+    }
+
+    #[test]
+    fn damage_leaves_only_the_frames_before_it(
+        payloads in vec(vec(any::<u8>(), 1..200), 1..10),
+        at: prop::sample::Index,
+        burst in 1..=u32::MAX,
+    ) {
+        let good = chunk_of(&payloads);
+        let (mut bad, at) = (good.clone(), at.index(good.len() - 3));
+        bad[at..].iter_mut().zip(burst.to_le_bytes()).for_each(|(byte, flip)| *byte ^= flip);
+        let (summary, outcome) = check(&bad);
+        prop_assert!(outcome.is_err());
+        prop_assert_eq!(&bad[..summary.length as usize], &good[..summary.length as usize]);
+    }
+
+    #[test]
+    fn the_summary_tells_apart_chunks_of_one_length(first: [u8; 4], second: [u8; 4]) {
+        prop_assume!(first != second);
+        let summary = |payload: [u8; 4]| check(&chunk_of(&[payload.into(), b"same".into()])).0;
+        prop_assert_ne!(summary(first).checksum, summary(second).checksum);
+    }
+}

@@ -1,0 +1,96 @@
+//! Other programs, other versions, other clusters and bad bytes.
+
+use protocol::messages::data::Ping;
+use protocol::wire::{Envelope, Hello};
+use protocol::{ClusterId, Refusal};
+use runtime::net::Stream;
+use tallyfs_rpc::{CallError, Connection, Identity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::node::{CLUSTER, Echo, Keep, Node, PATIENCE, encode, member_of};
+
+/// Sends `bytes`, and gives all that comes back before the other end hangs up.
+async fn last_words(mut stream: Stream, bytes: &[u8]) -> Vec<u8> {
+    let mut heard = Vec::new();
+    let _ = stream.writer.write_all(bytes).await;
+    let _ = stream.reader.read_to_end(&mut heard).await;
+    heard
+}
+
+fn hello_of_version(version: u8) -> [u8; Hello::BYTES] {
+    let mut hello = Hello { cluster: None }.encode();
+    hello[4] = version;
+    hello
+}
+
+fn is_unreachable(outcome: Result<u64, CallError>, because: &str) -> bool {
+    matches!(outcome, Err(CallError::Unreachable { reason, .. }) if reason.contains(because))
+}
+
+on_both_networks! {
+    async fn a_bad_hello_gets_no_request_answered(node) {
+        let other_cluster = Hello { cluster: Some(ClusterId(2)) }.encode();
+        for hello in [*b"GET / HTTP/1.1\r", hello_of_version(2), other_cluster] {
+            let stream = runtime::net::connect(&node.addr).await.unwrap();
+            let heard = last_words(stream, &[&hello[..], &encode(&Echo(1), 0)].concat()).await;
+            assert!(heard.len() <= Hello::BYTES);
+        }
+        assert_eq!(node.connect().call(&Echo(1), PATIENCE).await, Ok(1));
+    }
+
+    async fn bad_bytes_cost_their_sender_its_connection_and_nothing_more(node) {
+        let bystander = node.connect();
+        let changed = |at: usize| {
+            let mut bytes = encode(&Echo(1), 0);
+            bytes[at] ^= 0x40;
+            bytes.to_vec()
+        };
+        let mut malformed = bytes::BytesMut::new();
+        Envelope::write(&mut malformed, 1, 1, &"no number", 0);
+        // A huge message, a huge payload, a wrong checksum, a damaged message, and two that make no sense.
+        for bytes in [changed(7), changed(11), changed(0), changed(22), malformed.to_vec(), vec![0xff; 1000]] {
+            assert_eq!(last_words(node.connect_raw().await, &bytes).await, []);
+            assert_eq!(bystander.call(&Echo(1), PATIENCE).await, Ok(1));
+        }
+    }
+
+    async fn an_unknown_method_is_refused_and_the_connection_goes_on(node) {
+        let connection = node.connect();
+        let outcome = connection.transfer(&Ping, &[vec![0xff; 100_000].into()], PATIENCE).await;
+        assert!(matches!(outcome, Err(CallError::Refused(Refusal::Invalid(_)))));
+        assert_eq!(connection.call(&Echo(1), PATIENCE).await, Ok(1));
+    }
+
+    async fn a_caller_is_told_of_another_cluster(node) {
+        let connection = Connection::open(node.addr.clone(), member_of(ClusterId(2)));
+        assert!(is_unreachable(connection.call(&Echo(1), PATIENCE).await, "another cluster"));
+    }
+
+    async fn a_caller_is_told_of_another_version(node) {
+        let mut listener = runtime::net::listen(node.listen).await.unwrap();
+        let connection = Connection::open(listener.addr().into(), Identity::client());
+        last_words(listener.accept().await.unwrap(), &hello_of_version(9)).await;
+        assert!(is_unreachable(connection.call(&Echo(1), PATIENCE).await, "wire version 9"));
+    }
+
+    async fn a_client_takes_the_first_cluster_that_it_meets_but_a_new_node_does_not(node) {
+        for (identity, cluster) in [(Identity::client(), Some(CLUSTER)), (Identity::default(), None)] {
+            Connection::open(node.addr.clone(), identity.clone()).call(&Echo(1), PATIENCE).await.unwrap();
+            assert_eq!(identity.cluster(), cluster);
+        }
+    }
+}
+
+#[test]
+fn a_caller_that_stalls_in_its_hello_or_its_payload_is_cut_off() {
+    world::run(0, async |world| {
+        let stalling = async {
+            let node = Node::start("node:0").await;
+            node.service.permits.add_permits(1);
+            last_words(runtime::net::connect(&node.addr).await.unwrap(), b"TL").await;
+            last_words(node.connect_raw().await, &encode(&Keep(0), 100)).await;
+            assert!(node.service.kept.lock().is_empty());
+        };
+        world.machine("node").run(stalling).await;
+    });
+}
