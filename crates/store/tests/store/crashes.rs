@@ -240,6 +240,8 @@ async fn lives(world: World) -> BTreeSet<&'static str> {
 fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
     let seeds = std::env::var("STORE_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
     let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| world::run(seed, lives)).collect();
+    // No read is made to fail here, so this would be a file that isn't where the table has it.
+    assert!(!reached.contains("a replica was unreadable"));
     for probe in [
         "an append failed at the disk",
         "a seal cut a replica short",
