@@ -27,6 +27,6 @@ mod world;
 
 pub use disk::{Image, Pace, Volume};
 pub use machine::{Job, Machine};
-pub use network::{Conditions, Network};
+pub use network::{Conditions, Network, Overheard};
 pub use random::Random;
 pub use world::{World, run};

@@ -8,8 +8,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use runtime::net::{Listener, Stream};
+use tokio::sync::mpsc;
 
 use self::socket::{Port, stream};
 use self::wires::Wires;
@@ -52,6 +54,15 @@ impl Default for Conditions {
     }
 }
 
+/// Bytes that a process has just written to a connection. They may never arrive.
+pub struct Overheard {
+    pub connection: u64,
+    pub caller: Arc<str>,
+    pub callee: Arc<str>,
+    pub from_caller: bool,
+    pub bytes: Bytes,
+}
+
 #[derive(Clone)]
 pub struct Network(Arc<Mutex<Wires>>);
 
@@ -62,6 +73,13 @@ impl Network {
 
     pub fn set_conditions(&self, conditions: Conditions) {
         self.wires().conditions = conditions;
+    }
+
+    /// Everything that is sent from now on. A driver that reads this sees each write before any other task runs.
+    pub fn tap(&self) -> mpsc::UnboundedReceiver<Overheard> {
+        let (tap, overheard) = mpsc::unbounded_channel();
+        self.wires().tap = Some(tap);
+        overheard
     }
 
     /// Adds up to `delay` to everything that `machine` sends.

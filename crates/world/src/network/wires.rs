@@ -12,8 +12,9 @@ use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::io::ReadBuf;
+use tokio::sync::mpsc;
 
-use super::{Conditions, MachineId};
+use super::{Conditions, MachineId, Overheard};
 use crate::timeline::Timeline;
 
 const FIRST_FREE_PORT: u16 = 32768;
@@ -28,6 +29,7 @@ pub(super) struct Wires {
     pub cards: Vec<Card>,
     pub cuts: Vec<(MachineId, MachineId)>,
     pub firewalls: Vec<(MachineId, MachineId)>,
+    pub tap: Option<mpsc::UnboundedSender<Overheard>>,
     bindings: BTreeMap<BindingId, Binding>,
     /// The caller's end, then the callee's.
     connections: FxHashMap<u64, [End; 2]>,
@@ -37,7 +39,7 @@ pub(super) struct Wires {
 }
 
 pub(super) struct Card {
-    name: String,
+    name: Arc<str>,
     powered: bool,
     pub delay: Duration,
 }
@@ -119,6 +121,7 @@ impl Wires {
             cards: Vec::new(),
             cuts: Vec::new(),
             firewalls: Vec::new(),
+            tap: None,
             bindings: BTreeMap::new(),
             connections: FxHashMap::default(),
             held: Vec::new(),
@@ -127,12 +130,12 @@ impl Wires {
     }
 
     pub fn attach(&mut self, name: &str) -> MachineId {
-        self.cards.push(Card { name: name.to_owned(), powered: true, delay: Duration::ZERO });
+        self.cards.push(Card { name: name.into(), powered: true, delay: Duration::ZERO });
         MachineId(self.cards.len() - 1)
     }
 
     pub fn resolve(&self, asker: MachineId, name: &str) -> io::Result<MachineId> {
-        let named = self.cards.iter().position(|card| card.name == name).map(MachineId);
+        let named = self.cards.iter().position(|card| *card.name == *name).map(MachineId);
         let own = matches!(name, "localhost" | "127.0.0.1").then_some(asker);
         named.or(own).ok_or_else(|| io::Error::other("failed to look up the address"))
     }
@@ -245,8 +248,9 @@ impl Wires {
             bytes.extend_from_slice(&piece[..piece.len().min(length - bytes.len())]);
         }
         if length > 0 {
-            self.timeline.note(FxBuildHasher.hash_one(&bytes));
-            self.send(id, Packet::Data(bytes.into()));
+            let bytes = Bytes::from(bytes);
+            self.overhear(id, &bytes);
+            self.send(id, Packet::Data(bytes));
         }
         Poll::Ready(Ok(length))
     }
@@ -289,6 +293,22 @@ impl Wires {
             None => {}
         }
         self.forget_if_over(id.connection);
+    }
+
+    fn overhear(&self, id: EndId, bytes: &Bytes) {
+        self.timeline.note(FxBuildHasher.hash_one(bytes));
+        if let Some(tap) = &self.tap {
+            let EndId { connection, side } = id;
+            let [caller, callee] =
+                self.connections[&connection].each_ref().map(|end| self.cards[end.machine.0].name.clone());
+            let _ = tap.send(Overheard {
+                connection,
+                caller,
+                callee,
+                from_caller: side == 0,
+                bytes: bytes.clone(),
+            });
+        }
     }
 
     fn abort(&mut self, id: EndId) {
