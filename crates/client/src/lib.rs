@@ -1,4 +1,62 @@
-//! The Rust API of Tallyfs.
+//! The Rust API of Tallyfs. It runs under any tokio runtime. `docs/client.md` says how it behaves when things fail.
+//!
+//! # Appending
+//!
+//! [`Appender::append`] waits only for room in the queue, so a loop of them is pipelined and batched. Each gives an
+//! [`Ack`], which resolves once the record is synced on three disks.
+//!
+//! ```no_run
+//! use tallyfs_client::{AppendError, Client};
+//!
+//! # async fn example() -> Result<(), tallyfs_client::Error> {
+//! let client = Client::connect(["10.0.0.1:7400".into()]).await?;
+//! let clicks = client.appender("/queues/clicks").await?;
+//!
+//! for click in 0..1000 {
+//!     clicks.append(format!("click {click}")).await?;
+//! }
+//! clicks.flush().await?;
+//!
+//! match clicks.append("one more").await?.await {
+//!     Ok(offset) => println!("saved at {offset}"),
+//!     Err(AppendError::Refused(why)) => println!("not in the file: {why}"),
+//!     Err(AppendError::Unknown(why)) => println!("perhaps in the file: {why}"),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! # Reading
+//!
+//! A [`Reader`] gives each record once, and each writer's in order, wherever it starts.
+//!
+//! ```no_run
+//! use tallyfs_client::{Client, ReadOptions, Start};
+//!
+//! # async fn example(client: Client, saved: Option<String>) -> Result<(), tallyfs_client::Error> {
+//! let from = match saved {
+//!     Some(cursor) => Start::Cursor(cursor.parse()?),
+//!     None => Start::Beginning,
+//! };
+//! let options = ReadOptions { from, follow: true, ..ReadOptions::default() };
+//! let mut reader = client.reader("/queues/clicks", options).await?;
+//! while let Some(record) = reader.next().await? {
+//!     println!("{} bytes at {}; resume from {}", record.data.len(), record.offset, reader.cursor());
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! A batch job divides the file into [`Split`]s, which can be serialised and sent to its workers.
+//!
+//! ```no_run
+//! # async fn example(client: tallyfs_client::Client) -> Result<(), tallyfs_client::Error> {
+//! for split in client.splits("/queues/clicks", 256 << 20).await? {
+//!     let mut reader = client.read_split(&split).await?;
+//!     while let Some(record) = reader.next().await? {
+//!         println!("{}", record.offset);
+//!     }
+//! }
+//! # Ok(()) }
+//! ```
 
 mod append;
 mod client;

@@ -4,6 +4,8 @@ mod outlet;
 mod receipts;
 mod route;
 mod supervisor;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::fmt;

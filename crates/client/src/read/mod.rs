@@ -11,6 +11,8 @@ mod sieve;
 mod split;
 mod stretch;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 use std::{fmt, vec};

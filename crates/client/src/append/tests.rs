@@ -1,0 +1,277 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use protocol::frame::{Header, Kind};
+use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
+use protocol::{
+    ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, Seat, Version, WriterId,
+};
+use runtime::Instant;
+
+use super::route::Route;
+use super::writer::{Answer, FlightId, Mark, Outcome, Writer};
+use crate::Tuning;
+
+fn at(milliseconds: u64) -> Instant {
+    Instant::BOOT + Duration::from_millis(milliseconds)
+}
+
+/// A writer whose records are known by their sequence numbers, and fall due at that many milliseconds.
+struct Bench {
+    writer: Writer<u64>,
+    tuning: Tuning,
+    outcomes: Vec<(u64, Outcome)>,
+}
+
+#[derive(Clone, Debug)]
+struct Sent {
+    flight: FlightId,
+    oldest: u64,
+    headers: Vec<Header>,
+}
+
+impl Sent {
+    fn records(&self) -> Vec<(u64, Kind)> {
+        self.headers.iter().map(|header| (header.sequence.0, header.kind)).collect()
+    }
+}
+
+impl Bench {
+    fn new(tuning: Tuning) -> Self {
+        Self { writer: Writer::new(WriterId(1)), tuning, outcomes: Vec::new() }
+    }
+
+    fn push(&mut self, count: u64) {
+        for _ in 0..count {
+            let sequence = self.writer.outstanding().end;
+            self.writer.push(Bytes::from_static(b"data"), 0, at(sequence), sequence);
+        }
+    }
+
+    fn send_with(&mut self, mark: Mark) -> Option<Sent> {
+        let batch = self.writer.poll_batch(mark, &self.tuning)?;
+        let headers = batch.frames().map(|(header, _)| header).collect();
+        Some(Sent { flight: batch.flight, oldest: batch.oldest_outstanding.0, headers })
+    }
+
+    fn send(&mut self, mark: u64) -> Option<Sent> {
+        self.send_with(Mark { offset: Offset(mark), is_fresh: true })
+    }
+
+    fn push_and_send(&mut self, count: u64, mark: u64) -> Sent {
+        self.push(count);
+        self.send(mark).unwrap()
+    }
+
+    fn answer(&mut self, sent: &Sent, answer: Answer) {
+        self.writer
+            .handle_answer(sent.flight, answer, |record, outcome| self.outcomes.push((record, outcome)));
+    }
+
+    fn give_up_through(&mut self, sequence: u64) {
+        self.writer
+            .give_up(|due| due <= at(sequence), |record, outcome| self.outcomes.push((record, outcome)));
+    }
+}
+
+fn stored(offsets: &[u64]) -> Answer {
+    Answer::Stored(offsets.iter().copied().map(Offset).collect())
+}
+
+fn resent(look_back_to: u64) -> Kind {
+    Kind::Resent { look_back_to: Offset(look_back_to) }
+}
+
+#[test]
+fn records_gather_only_while_earlier_requests_are_unanswered() {
+    let mut bench = Bench::new(Tuning { eager_requests: 2, ..Tuning::default() });
+    let first = bench.push_and_send(1, 0);
+    bench.push_and_send(1, 0);
+    bench.push(3);
+    assert!(bench.send(0).is_none());
+    bench.answer(&first, stored(&[0]));
+    assert_eq!(bench.send(0).unwrap().headers.len(), 3);
+}
+
+#[test]
+fn a_resent_record_carries_the_mark_of_its_first_send() {
+    let mut bench = Bench::new(Tuning::default());
+    bench.push_and_send(1, 100);
+    bench.push_and_send(1, 200);
+    bench.writer.start_again();
+    let again = bench.push_and_send(1, 900);
+    assert_eq!(again.records(), [(0, resent(100)), (1, resent(200)), (2, Kind::Record)]);
+    bench.writer.start_again();
+    assert_eq!(bench.send(5000).unwrap().records(), [(0, resent(100)), (1, resent(200)), (2, resent(900))]);
+}
+
+#[test]
+fn a_stale_mark_is_refreshed_by_one_empty_request() {
+    let (mut bench, stale) = (Bench::new(Tuning::default()), Mark { offset: Offset(0), is_fresh: false });
+    bench.push(1);
+    let question = bench.send_with(stale).unwrap();
+    assert!(question.headers.is_empty() && bench.send_with(stale).is_none());
+    bench.answer(&question, stored(&[]));
+    assert_eq!(bench.send(700).unwrap().records(), [(0, Kind::Record)]);
+}
+
+#[test]
+fn a_hand_over_duplicates_nothing_though_its_refusal_overtakes_an_acknowledgement() {
+    let mut bench = Bench::new(Tuning::default());
+    let (taken, late) = (bench.push_and_send(1, 0), bench.push_and_send(1, 0));
+    bench.answer(&late, Answer::Refused);
+    assert!(bench.send(0).is_none());
+    bench.answer(&taken, stored(&[40]));
+    assert_eq!(bench.outcomes, [(0, Outcome::Acknowledged(Offset(40)))]);
+    assert_eq!(bench.send(0).unwrap().records(), [(1, resent(0))]);
+}
+
+#[test]
+fn a_record_is_refused_only_if_every_send_of_it_was() {
+    let mut bench = Bench::new(Tuning::default());
+    let (lost, refused) = (bench.push_and_send(1, 0), bench.push_and_send(1, 0));
+    bench.answer(&lost, Answer::InDoubt);
+    bench.answer(&refused, Answer::Refused);
+    let again = bench.send(0).unwrap();
+    bench.answer(&again, Answer::Refused);
+    bench.push(1);
+    bench.give_up_through(2);
+    assert_eq!(bench.outcomes, [(0, Outcome::Unknown), (1, Outcome::Refused), (2, Outcome::Refused)]);
+}
+
+#[test]
+fn a_writer_stays_within_what_a_primary_remembers() {
+    let mut bench = Bench::new(Tuning::default());
+    bench.push(MAX_OUTSTANDING_RECORDS + 5);
+    let sent: usize = std::iter::from_fn(|| bench.send(0)).map(|sent| sent.headers.len()).sum();
+    assert_eq!(sent as u64, MAX_OUTSTANDING_RECORDS);
+}
+
+fn lease(version: u32, first: u32) -> Lease {
+    let seat = Seat { addr: "a:1".into(), disk: DiskId(1), incarnation: Incarnation(1) };
+    Lease {
+        id: LeaseId { file: FileId(1), version: Version(version) },
+        seats: [seat.clone(), seat.clone(), seat],
+        first: ChunkIndex(first),
+        unrecorded: ChunkIndex(first),
+        limit: ChunkIndex(first + 100),
+    }
+}
+
+#[test]
+fn a_route_only_moves_forward() {
+    let mut route = Route::new(ChunkSize::try_from(1000).unwrap());
+    assert!(route.handle_lease(lease(3, 7), at(0)));
+    assert!(!route.handle_lease(lease(3, 7), at(0)) && !route.handle_lease(lease(1, 0), at(0)));
+    let (lease, mark) = route.poll_open(at(0), &Tuning::default()).unwrap();
+    assert_eq!((lease.id.version, mark.offset), (Version(3), Offset(7000)));
+}
+
+#[test]
+fn a_silent_primary_is_doubted_in_stages_and_still_sent_to() {
+    let (mut route, tuning) = (Route::new(ChunkSize::DEFAULT), Tuning::default());
+    route.handle_lease(lease(1, 0), at(0));
+    let stage = |now| (route.advise(now, &tuning).seek_lease, route.advise(now, &tuning).check_primary);
+    assert_eq!([at(99), at(100), at(1000)].map(stage), [(false, false), (true, false), (true, true)]);
+    assert!(route.poll_open(at(1000), &tuning).is_some());
+}
+
+#[test]
+fn a_failed_lease_is_tried_again_without_the_coordinator() {
+    let (mut route, tuning) = (Route::new(ChunkSize::DEFAULT), Tuning::default());
+    route.handle_lease(lease(1, 0), at(0));
+    assert!(route.handle_failure(at(1), &tuning) && !route.handle_failure(at(2), &tuning));
+    assert!(route.poll_open(at(2), &tuning).is_none());
+    let (_, mark) = route.poll_open(route.advise(at(2), &tuning).ask_again, &tuning).unwrap();
+    assert!(!mark.is_fresh);
+}
+
+/// The primaries of a file, as S8 describes them, with a record at each offset.
+#[derive(Default)]
+struct Primaries {
+    file: Vec<Header>,
+    oldest: u64,
+    taken: BTreeMap<u64, u64>,
+}
+
+impl Primaries {
+    fn take(&mut self, sent: &Sent) -> Answer {
+        self.oldest = self.oldest.max(sent.oldest);
+        let next = self.taken.keys().last().map_or(0, |last| last + 1).max(self.oldest);
+        if !(self.oldest..=next).contains(&sent.headers[0].sequence.0) {
+            return Answer::Refused;
+        }
+        let offsets = sent.headers.iter().map(|header| {
+            Offset(*self.taken.entry(header.sequence.0).or_insert_with(|| {
+                self.file.push(*header);
+                self.file.len() as u64 - 1
+            }))
+        });
+        Answer::Stored(offsets.collect())
+    }
+}
+
+proptest! {
+    /// Requests and answers are delayed, reordered and lost, leases change, and records are given up on.
+    #[test]
+    fn outcomes_are_honest_and_order_holds(steps in prop::collection::vec((0..12u8, 0..64usize), 0..300)) {
+        let mut bench = Bench::new(Tuning { eager_requests: 3, batch_bytes: 100, ..Tuning::default() });
+        let mut primaries = Primaries::default();
+        // A request whose connection was lost can still arrive, and its answer goes nowhere.
+        let (mut requests, mut answers) = (Vec::<(Sent, bool)>::new(), Vec::<(Sent, Answer)>::new());
+        let calm = [(2, 0), (4, 0), (6, 0)].into_iter().cycle().take(3000);
+        for (step, pick) in steps.into_iter().chain(calm) {
+            match step {
+                0 | 1 => bench.push(1),
+                2 | 3 => requests.extend(bench.send(primaries.file.len() as u64).map(|sent| (sent, true))),
+                4 | 5 if !requests.is_empty() => {
+                    let (sent, heard) = requests.remove(if step == 4 { 0 } else { pick % requests.len() });
+                    let answer = primaries.take(&sent);
+                    answers.extend(heard.then_some((sent, answer)));
+                }
+                6 | 7 if !answers.is_empty() => {
+                    let (sent, answer) = answers.remove(pick % answers.len());
+                    bench.answer(&sent, if step == 7 && pick < 20 { Answer::InDoubt } else { answer });
+                }
+                8 if pick < 20 => for (sent, heard) in &mut requests {
+                    if std::mem::take(heard) {
+                        bench.answer(sent, Answer::InDoubt);
+                    }
+                },
+                9 if pick < 20 => {
+                    requests.clear();
+                    primaries = Primaries { file: primaries.file, ..Primaries::default() };
+                    bench.writer.start_again();
+                }
+                10 if pick < 20 => bench.give_up_through(bench.writer.outstanding().start),
+                _ => {}
+            }
+        }
+
+        prop_assert!(bench.writer.outstanding().is_empty() && bench.writer.wire_bytes() == 0);
+        let mut first_copies = BTreeMap::new();
+        for (offset, header) in (0..).zip(&primaries.file) {
+            let first = *first_copies.entry(header.sequence.0).or_insert(offset);
+            match header.kind {
+                Kind::Resent { look_back_to } => prop_assert!(look_back_to.0 <= first),
+                _ => prop_assert_eq!(first, offset),
+            }
+        }
+        prop_assert!(first_copies.values().is_sorted());
+        let mut acknowledged = Vec::new();
+        for (index, (sequence, outcome)) in (0..).zip(bench.outcomes) {
+            prop_assert_eq!(sequence, index);
+            match outcome {
+                Outcome::Acknowledged(offset) => {
+                    prop_assert_eq!(primaries.file[offset.0 as usize].sequence.0, sequence);
+                    acknowledged.push(offset);
+                }
+                Outcome::Refused => prop_assert!(!first_copies.contains_key(&sequence)),
+                Outcome::Unknown => {}
+            }
+        }
+        prop_assert!(acknowledged.is_sorted());
+    }
+}

@@ -1,0 +1,177 @@
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use protocol::frame::{Header, Kind};
+use protocol::{ChunkIndex, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId};
+
+use super::Cursor;
+use super::cutter::{Cutter, Frame};
+use super::duplicates::{Duplicates, Verdict};
+
+const HANDLE: Handle =
+    Handle { lease: LeaseId { file: FileId(1), version: Version(1) }, index: ChunkIndex(0) };
+
+fn chunk_of(lengths: &[usize]) -> (Vec<u8>, Vec<Frame>) {
+    let (mut bytes, mut frames) = (Vec::new(), Vec::new());
+    for (sequence, length) in (0..).zip(lengths) {
+        let payload = Bytes::from(vec![sequence as u8; *length]);
+        let header =
+            Header::record(WriterId(1), Sequence(sequence), &payload).stamp(HANDLE, bytes.len() as u32);
+        frames.push(Frame { offset: Offset(bytes.len() as u64), header, payload: payload.clone() });
+        bytes.extend(header.encode().into_iter().chain(payload));
+    }
+    (bytes, frames)
+}
+
+fn cut_in_pieces(bytes: &[u8], piece_bytes: usize) -> (Vec<Frame>, bool) {
+    let (mut cutter, mut frames) = (Cutter::new(HANDLE, Offset(0), 0), Vec::new());
+    let all_good =
+        bytes.chunks(piece_bytes).all(|piece| cutter.cut(Bytes::copy_from_slice(piece), &mut frames).is_ok());
+    (frames, all_good && !cutter.is_mid_frame())
+}
+
+#[test]
+fn a_record_within_one_read_is_not_copied() {
+    let (bytes, mut frames) = (Bytes::from(chunk_of(&[10, 20]).0), Vec::new());
+    Cutter::new(HANDLE, Offset(0), 0).cut(bytes.clone(), &mut frames).unwrap();
+    assert!(bytes.as_ptr_range().contains(&frames[1].payload.as_ptr()));
+}
+
+#[test]
+fn a_cursor_survives_being_text_but_not_being_edited() {
+    for is_boundary in [true, false] {
+        let cursor = Cursor { file: FileId(7), offset: Offset(4096), is_boundary };
+        let text = cursor.to_string();
+        assert_eq!(format!("{text}\n").parse(), Ok(cursor));
+        for bad in [&text.replace("4096", "4097"), &text[..text.len() - 1], "", "4096"] {
+            assert!(bad.parse::<Cursor>().is_err());
+        }
+    }
+}
+
+fn header(writer: u64, sequence: u64, look_back_to: Option<u64>) -> Header {
+    let kind = look_back_to.map_or(Kind::Record, |offset| Kind::Resent { look_back_to: Offset(offset) });
+    Header { kind, ..Header::record(WriterId(writer), Sequence(sequence), b"x") }
+}
+
+/// The offsets that a reader delivers from `start` on, in a file with a frame at each offset. Its look-backs see
+/// only what is `trusted`. Also gives how many frames they scanned.
+fn deliver(
+    file: &[Header],
+    start: usize,
+    limit: usize,
+    trusted: impl Fn(usize) -> bool,
+) -> (Vec<usize>, usize) {
+    let (mut duplicates, mut delivered, mut scanned) =
+        (Duplicates::new(Offset(start as u64), limit), Vec::new(), 0);
+    for (place, header) in file.iter().enumerate().skip(start) {
+        let offset = Offset(place as u64);
+        let mut verdict = duplicates.judge(offset, header);
+        if let Verdict::LookBack(range) = verdict {
+            let mut found = duplicates.begin_look_back(range.clone(), offset, header);
+            for earlier in (range.start.0 as usize..range.end.0 as usize).filter(|earlier| trusted(*earlier))
+            {
+                found.observe(Offset(earlier as u64), &file[earlier]);
+                scanned += 1;
+            }
+            duplicates.handle_look_back(found);
+            verdict = duplicates.judge(offset, header);
+        }
+        assert!(!matches!(verdict, Verdict::LookBack(_)), "one look-back settles a record");
+        assert!(duplicates.remembered_writers() <= 2 * limit + 2);
+        delivered.extend((verdict == Verdict::First).then_some(place));
+    }
+    (delivered, scanned)
+}
+
+#[test]
+fn one_look_back_serves_every_writer() {
+    let originals = (0..50).map(|writer| header(writer, 0, None));
+    let file: Vec<_> = originals.chain((0..50).map(|writer| header(writer, 0, Some(0)))).collect();
+    assert_eq!(deliver(&file, 50, 1000, |_| true), (vec![], 50));
+}
+
+#[test]
+fn a_later_record_is_no_proof_that_an_untrusted_copy_will_stay() {
+    let file = [None, Some(0)].map(|bound| [0, 1, 2].map(|sequence| header(1, sequence, bound)));
+    assert_eq!(deliver(file.as_flattened(), 2, 1000, |_| true).0, [2]);
+    assert_eq!(deliver(file.as_flattened(), 2, 1000, |_| false).0, [2, 3, 4]);
+}
+
+/// Writers append, lose sends, get answers, and at each failover resend whatever is outstanding.
+fn file_from(steps: Vec<(u8, usize)>) -> Vec<Header> {
+    #[derive(Default)]
+    struct Writer {
+        bounds: Vec<u64>,
+        oldest: usize,
+        next: usize,
+    }
+    let (mut writers, mut file): ([Writer; 12], Vec<Header>) = Default::default();
+    for (step, id) in steps {
+        let writer = &mut writers[id];
+        match step {
+            0 => writers.iter_mut().for_each(|writer| writer.next = writer.oldest),
+            1..=3 => writer.oldest = writer.next.min(writer.oldest + 2),
+            4 => writer.bounds.push(file.len() as u64),
+            _ => {
+                let bound = writer.bounds.get(writer.next).copied();
+                if bound.is_none() {
+                    writer.bounds.push(file.len().saturating_sub(3) as u64);
+                }
+                file.push(header(id as u64, writer.next as u64, bound));
+                writer.next += 1;
+            }
+        }
+    }
+    file
+}
+
+proptest! {
+    #[test]
+    fn frames_are_the_same_however_the_bytes_arrive(
+        lengths in prop::collection::vec(1..200usize, 1..20),
+        piece_bytes in 1..500usize,
+    ) {
+        let (bytes, frames) = chunk_of(&lengths);
+        prop_assert_eq!(cut_in_pieces(&bytes, piece_bytes), (frames, true));
+    }
+
+    #[test]
+    fn a_flipped_bit_stops_the_cut_at_its_frame(
+        lengths in prop::collection::vec(1..200usize, 1..20),
+        piece_bytes in 1..500usize,
+        bit in any::<prop::sample::Index>(),
+    ) {
+        let (mut bytes, mut frames) = chunk_of(&lengths);
+        let bit = bit.index(bytes.len() * 8);
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        frames.retain(|frame| frame.offset.0 as usize + frame.header.frame_bytes() <= bit / 8);
+        prop_assert_eq!(cut_in_pieces(&bytes, piece_bytes), (frames, false));
+    }
+
+    #[test]
+    fn a_reader_delivers_exactly_the_first_copies_wherever_it_starts_and_however_little_it_remembers(
+        steps in prop::collection::vec((0..14u8, 0..12usize), 0..300),
+        start in any::<prop::sample::Index>(),
+        limit in 0..16usize,
+    ) {
+        let file = file_from(steps);
+        let (start, mut seen) = (start.index(file.len() + 1), BTreeSet::new());
+        let is_first = |place: &usize| seen.insert((file[*place].writer, file[*place].sequence)) && *place >= start;
+        let first_copies: Vec<_> = (0..file.len()).filter(is_first).collect();
+        prop_assert_eq!(deliver(&file, start, limit, |_| true).0, first_copies);
+    }
+
+    #[test]
+    fn a_reader_that_cannot_look_back_delivers_every_record_in_its_range_once(
+        steps in prop::collection::vec((0..14u8, 0..12usize), 0..300),
+        start in any::<prop::sample::Index>(),
+    ) {
+        let file = file_from(steps);
+        let (start, mut seen) = (start.index(file.len() + 1), BTreeSet::new());
+        let is_first = |place: &usize| seen.insert((file[*place].writer, file[*place].sequence));
+        let first_copies: Vec<_> = (start..file.len()).filter(is_first).collect();
+        prop_assert_eq!(deliver(&file, start, 1000, |_| false).0, first_copies);
+    }
+}

@@ -1,0 +1,202 @@
+//! What a reader makes of bad replicas, unsettled seals and trims.
+
+mod stage;
+
+use std::time::Duration;
+
+use protocol::ChunkIndex;
+use protocol::messages::layout::Beyond;
+use stage::{CHUNK_BYTES, Stage, again, drain, first, on_stage};
+use tallyfs_client::{Error, Offset, ReadOptions, RecordKind, Start};
+
+const FRAME_BYTES: u64 = 136;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn place(chunk: u64, frame: u64) -> Offset {
+    Offset(chunk * CHUNK_BYTES + frame * FRAME_BYTES)
+}
+
+/// A failover: records 2 and 3 are in both chunks.
+fn add_failover(stage: &Stage) {
+    stage.add_chunk(0, (0..4).map(first));
+    stage.add_chunk(1, (2..5).map(again).chain([first(5)]));
+}
+
+#[test]
+fn a_chunk_is_whole_though_each_replica_is_damaged_somewhere() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..20).map(first));
+        stage.spoil(0, 0, |_, bytes| bytes[299] ^= 1);
+        stage.spoil(1, 0, |_, bytes| bytes[5 * FRAME_BYTES as usize] ^= 1);
+        stage.spoil(2, 0, |_, bytes| bytes.truncate(2000));
+        assert_eq!(stage.read(Start::Beginning).await, Vec::from_iter(0..20));
+    });
+}
+
+#[test]
+fn damage_to_every_replica_is_an_error_and_is_reported() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..5).map(first));
+        (0..3).for_each(|server| stage.spoil(server, 0, |_, bytes| bytes[500] ^= 1));
+        let (mut reader, damaged) =
+            (stage.reader(Start::Beginning).await, Error::Damaged { offset: place(0, 3) });
+        assert_eq!(drain(&mut reader).await, (vec![0, 1, 2], Err(damaged.clone())));
+        assert_eq!(stage.client.read_at("/file", place(0, 3)).await, Err(damaged));
+        assert!(!stage.script().reported.is_empty());
+
+        stage.spoil(1, 0, |_, bytes| bytes[500] ^= 1);
+        assert_eq!(drain(&mut reader).await, (vec![3, 4], Ok(())));
+    });
+}
+
+#[test]
+fn a_wrong_offset_is_not_taken_for_damage() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        for offset in [place(0, 1) + 1, place(0, 9), place(7, 0), Offset(u64::MAX)] {
+            assert_eq!(stage.client.read_at("/file", offset).await, Err(Error::NoRecord { offset }));
+        }
+        assert_eq!(stage.client.read_at("/file", place(1, 0)).await.unwrap().sequence.0, 2);
+        assert_eq!(stage.read(Start::Offset(place(0, 1) + 1)).await, [2, 3, 4, 5]);
+        assert_eq!(stage.read(Start::Offset(Offset(u64::MAX))).await, []);
+        assert_eq!(stage.script().reported, []);
+    });
+}
+
+#[test]
+fn paused_servers_cost_far_less_than_a_timeout() {
+    on_stage(async |stage| {
+        (0..10).for_each(|chunk| stage.add_chunk(chunk, (0..20).map(|n| first(u64::from(chunk) * 20 + n))));
+        stage.servers[..2].iter().for_each(|server| server.pause());
+        let began = runtime::now();
+        assert_eq!(stage.read(Start::Beginning).await, Vec::from_iter(0..200));
+        assert!(began.elapsed() < stage.client.tuning().read_time / 4);
+    });
+}
+
+#[test]
+fn a_reader_waits_for_holders_to_adopt_a_seal() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..5).map(first));
+        stage.script().layout.chunks[0].version.0 += 1;
+        stage.later(SECOND, |script| script.replicas.get_mut(&(1, 0)).unwrap().0.0 += 1);
+        assert_eq!(stage.read(Start::Beginning).await, [0, 1, 2, 3, 4]);
+    });
+}
+
+#[test]
+fn an_unsealed_lease_gives_what_is_verified_and_then_an_error_or_a_wait() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..4).map(first));
+        stage.add_chunk(1, (9..12).map(first));
+        let mut sealed = stage.script().layout.clone();
+        let mut verified = std::mem::take(&mut stage.script().layout.chunks);
+        verified[0].summary.length = 2 * FRAME_BYTES as u32;
+        stage.script().layout.beyond = Beyond::Unsealed { lease: verified[0].handle.lease, verified };
+
+        let mut reader = stage.reader(Start::Beginning).await;
+        assert_eq!(drain(&mut reader).await, (vec![0, 1], Err(Error::Unsealed { offset: place(0, 2) })));
+        assert!(matches!(stage.client.splits("/file", 1).await, Err(Error::Unsealed { .. })));
+
+        let options =
+            ReadOptions { from: Start::Cursor(reader.cursor()), follow: true, ..Default::default() };
+        let mut follower = stage.client.reader("/file", options).await.unwrap();
+        sealed.chunks.truncate(1);
+        stage.later(100 * SECOND, |script| script.layout = sealed);
+        assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, 2);
+        assert_eq!(drain(&mut reader).await, (vec![2, 3], Ok(())));
+    });
+}
+
+#[test]
+fn every_cursor_and_every_bound_gives_exactly_the_rest() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        let mut reader = stage.reader(Start::Beginning).await;
+        for next in 0..6 {
+            let cursor = reader.cursor().to_string().parse().unwrap();
+            assert_eq!(stage.read(Start::Cursor(cursor)).await, Vec::from_iter(next..6));
+            let to = Some(reader.next().await.unwrap().unwrap().offset + next % 2);
+            let mut head =
+                stage.client.reader("/file", ReadOptions { to, ..Default::default() }).await.unwrap();
+            assert_eq!(drain(&mut head).await.0, Vec::from_iter(0..next + next % 2));
+            assert_eq!(stage.read(Start::Cursor(head.cursor())).await, Vec::from_iter(next + next % 2..6));
+        }
+    });
+}
+
+#[test]
+fn splits_share_no_record_and_frames_show_every_copy() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        let mut parts = Vec::new();
+        for split in stage.client.splits("/file", 1).await.unwrap() {
+            parts.push(drain(&mut stage.client.read_split(&split).await.unwrap()).await.0);
+        }
+        assert_eq!(parts, [vec![0, 1, 2, 3], vec![4, 5]]);
+
+        let options = ReadOptions { from: Start::Offset(place(1, 1)), frames: true, ..Default::default() };
+        let mut reader = stage.client.reader("/file", options).await.unwrap();
+        for kind in [RecordKind::Duplicate, RecordKind::Record] {
+            assert_eq!(reader.next().await.unwrap().unwrap().kind, kind);
+        }
+    });
+}
+
+#[test]
+fn a_provisional_copy_is_trusted_only_once_it_is_confirmed() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        stage.script().layout.chunks[0].provisional = true;
+        assert_eq!(stage.read(Start::Beginning).await, [0, 1, 2, 3, 4, 5]);
+        assert_eq!(stage.read(Start::Offset(place(1, 0))).await, [2, 3, 4, 5]);
+        stage.later(SECOND, |script| script.layout.chunks[0].provisional = false);
+        assert_eq!(stage.read(Start::Offset(place(1, 0))).await, [4, 5]);
+    });
+}
+
+#[test]
+fn a_copy_that_is_unreadable_or_trimmed_does_not_hide_its_record() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        let cursor = stage.reader(Start::Beginning).await.cursor();
+        stage.script().replicas.retain(|(_, chunk), _| *chunk != 0);
+        assert_eq!(stage.read(Start::Offset(place(1, 0))).await, [2, 3, 4, 5]);
+
+        let mut opened_before = stage.reader(Start::Beginning).await;
+        stage.script().layout.chunks.remove(0);
+        stage.script().layout.start = place(1, 0);
+        assert_eq!(drain(&mut opened_before).await, (vec![2, 3, 4, 5], Ok(())));
+        assert_eq!(stage.read(Start::Last(100)).await, [2, 3, 4, 5]);
+        let outcome = drain(&mut stage.reader(Start::Cursor(cursor)).await).await;
+        assert_eq!(outcome, (vec![], Err(Error::Trimmed { start: place(1, 0) })));
+    });
+}
+
+#[test]
+fn the_last_records_are_found_across_gaps_without_reading_the_rest() {
+    on_stage(async |stage| {
+        (0..50).for_each(|chunk| stage.add_chunk(chunk, (0..4).map(|n| first(u64::from(chunk) * 4 + n))));
+        stage.add_chunk(9000, (200..202).map(first));
+        stage.script().layout.beyond = Beyond::End { next: ChunkIndex(20_000) };
+        assert_eq!(stage.read(Start::Last(7)).await, Vec::from_iter(195..202));
+        assert!(stage.script().bytes_served as u64 <= 20 * FRAME_BYTES);
+        assert_eq!(stage.read(Start::Last(u64::MAX)).await, Vec::from_iter(0..202));
+        assert_eq!(stage.read(Start::End).await, []);
+    });
+}
+
+#[test]
+fn cancelling_a_read_loses_nothing() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        let (mut reader, mut sequences) = (stage.reader(Start::Offset(place(0, 3))).await, Vec::new());
+        loop {
+            match runtime::timeout(Duration::from_micros(20), reader.next()).await {
+                Ok(Ok(Some(record))) => sequences.push(record.sequence.0),
+                Ok(end) => break assert_eq!((end, sequences), (Ok(None), vec![3, 4, 5])),
+                Err(_) => {}
+            }
+        }
+    });
+}

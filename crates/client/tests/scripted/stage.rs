@@ -1,0 +1,176 @@
+//! A coordinator and three servers that say what a test tells them to, for states that are hard to reach.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use protocol::frame::{Header, Kind};
+use protocol::messages::data::{Read, ReportDamage};
+use protocol::messages::layout::{Beyond, Layout, Locate, Watch};
+use protocol::messages::namespace::{Open, Stat};
+use protocol::{Chunk, ChunkIndex, DiskId, Holder, LeaseId, Refusal, Summary, Version};
+use rpc::{Identity, Router};
+use tallyfs_client::*;
+use world::{Machine, World};
+
+pub const CHUNK_BYTES: u64 = 4096;
+const FILE: FileId = FileId(1);
+
+pub struct Script {
+    pub layout: Layout,
+    /// By server and chunk.
+    pub replicas: BTreeMap<(u64, u32), (Version, Vec<u8>)>,
+    pub reported: Vec<(u64, u32)>,
+    pub bytes_served: usize,
+}
+
+pub struct Stage {
+    pub client: Client,
+    pub servers: Vec<Machine>,
+    script: Arc<Mutex<Script>>,
+}
+
+/// Runs a test on enough seeds that each replica gets to be tried first.
+pub fn on_stage(test: impl AsyncFn(Stage) + Copy + 'static) {
+    for seed in 0..12 {
+        world::run(seed, move |world| async move { test(Stage::new(&world)).await });
+    }
+}
+
+/// Record `sequence` of the one writer, which is 100 bytes long.
+pub fn first(sequence: u64) -> (u64, Kind) {
+    (sequence, Kind::Record)
+}
+
+pub fn again(sequence: u64) -> (u64, Kind) {
+    (sequence, Kind::Resent { look_back_to: Offset(0) })
+}
+
+impl Stage {
+    fn new(world: &World) -> Self {
+        let beyond = Beyond::End { next: ChunkIndex(0) };
+        let layout = Layout { version: Version(1), start: Offset(0), chunks: Vec::new(), beyond };
+        let script = Script { layout, replicas: BTreeMap::new(), reported: Vec::new(), bytes_served: 0 };
+        let script = Arc::new(Mutex::new(script));
+        let serve = |name: &str| {
+            let (machine, router, addr) = (world.machine(name), router(&script), format!("{name}:1"));
+            machine.spawn(async move {
+                rpc::serve(runtime::net::listen(&addr).await.unwrap(), Identity::default(), router).await;
+            });
+            machine
+        };
+        serve("coordinator");
+        let servers = ["s0", "s1", "s2"].map(serve).into();
+        let tuning = Tuning { read_bytes: 300, locate_chunks: 3, ..Tuning::default() };
+        Self { client: Client::new([Addr::from("coordinator:1")], tuning), servers, script }
+    }
+
+    pub fn script(&self) -> MutexGuard<'_, Script> {
+        self.script.lock()
+    }
+
+    /// Writes a chunk to all three servers, and records it.
+    pub fn add_chunk(&self, index: u32, records: impl IntoIterator<Item = (u64, Kind)>) {
+        let mut script = self.script();
+        script.layout.version.0 += 1;
+        let version = script.layout.version;
+        let handle = LeaseId { file: FILE, version }.handle(ChunkIndex(index));
+        let (mut bytes, mut summary) = (Vec::new(), Summary::default());
+        for (sequence, kind) in records {
+            let payload = [sequence as u8; 100];
+            let header = Header { kind, ..Header::record(WriterId(1), Sequence(sequence), &payload) };
+            let header = header.stamp(handle, summary.length);
+            summary.add(&header);
+            bytes.extend(header.encode().into_iter().chain(payload));
+        }
+        script.replicas.extend((0..3).map(|server| ((server, index), (version, bytes.clone()))));
+        let holders =
+            (0..3).map(|server| Holder { addr: format!("s{server}:1").into(), disk: DiskId(server) });
+        script.layout.chunks.push(Chunk {
+            handle,
+            version,
+            summary,
+            holders: holders.collect(),
+            provisional: false,
+        });
+        script.layout.beyond = Beyond::End { next: handle.index + 1 };
+    }
+
+    pub fn spoil(&self, server: u64, chunk: u32, spoil: impl FnOnce(&mut Version, &mut Vec<u8>)) {
+        let mut script = self.script();
+        let (version, bytes) = script.replicas.get_mut(&(server, chunk)).unwrap();
+        spoil(version, bytes);
+    }
+
+    /// Changes the script while the test is busy reading.
+    pub fn later(&self, delay: Duration, change: impl FnOnce(&mut Script) + Send + 'static) {
+        let script = self.script.clone();
+        runtime::spawn(async move {
+            runtime::sleep(delay).await;
+            change(&mut script.lock());
+        });
+    }
+
+    pub async fn reader(&self, from: Start) -> Reader {
+        self.client.reader("/file", ReadOptions { from, ..ReadOptions::default() }).await.unwrap()
+    }
+
+    pub async fn read(&self, from: Start) -> Vec<u64> {
+        let (sequences, end) = drain(&mut self.reader(from).await).await;
+        end.map(|()| sequences).unwrap()
+    }
+}
+
+/// The sequence numbers that a reader gives, and how it ends.
+pub async fn drain(reader: &mut Reader) -> (Vec<u64>, Result<(), Error>) {
+    let mut sequences = Vec::new();
+    loop {
+        match reader.next().await {
+            Ok(Some(record)) => {
+                assert_eq!(record.data, &[record.sequence.0 as u8; 100][..]);
+                sequences.push(record.sequence.0);
+            }
+            end => return (sequences, end.map(drop)),
+        }
+    }
+}
+
+fn router(script: &Arc<Mutex<Script>>) -> Router {
+    let mut router = Router::default();
+    router
+        .call(script, |_, _: Open| async {
+            Ok(Opened { file: FILE, chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap() })
+        })
+        .call(script, |_, _: Stat| async {
+            Ok(Entry { name: String::new(), created: runtime::wall_time(), file: None })
+        })
+        .call(script, |script, Locate { from, limit, .. }| async move {
+            let mut layout = script.lock().layout.clone();
+            layout.chunks.retain(|chunk| chunk.handle.index >= from);
+            if layout.chunks.len() > limit as usize {
+                layout.chunks.truncate(limit as usize);
+                layout.beyond = Beyond::More;
+            }
+            Ok(layout)
+        })
+        .call(script, |script, _: Watch| async move {
+            runtime::sleep(Duration::from_millis(20)).await;
+            Ok(script.lock().layout.version)
+        })
+        .call(script, |script, ReportDamage { disk, handle }| async move {
+            script.lock().reported.push((disk.0, handle.index.0));
+            Ok(())
+        })
+        .transfer(script, |script, read: Read, _| async move {
+            let mut script = script.lock();
+            let replica = script.replicas.get(&(read.disk.0, read.handle.index.0));
+            let (_, bytes) =
+                replica.filter(|(version, _)| *version == read.version).ok_or(Refusal::NoReplica)?;
+            let bytes: Bytes =
+                bytes.iter().copied().skip(read.position as usize).take(read.length as usize).collect();
+            script.bytes_served += bytes.len();
+            Ok(((), bytes))
+        });
+    router
+}
