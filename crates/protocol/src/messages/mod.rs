@@ -10,6 +10,7 @@
 //! | [`orders`] | coordinator | chunkserver | 600… |
 //! | [`admin`] | operator | coordinator | 700… |
 //! | [`upkeep`] | operator | coordinator | 720… |
+//! | [`members`] | operator | coordinator | 800… |
 
 /// Gives each request its method number and its reply, and a long poll its hold.
 macro_rules! requests {
@@ -26,6 +27,7 @@ pub mod admin;
 pub mod data;
 pub mod heartbeat;
 pub mod layout;
+pub mod members;
 pub mod namespace;
 pub mod orders;
 pub mod replication;

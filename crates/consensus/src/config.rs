@@ -1,0 +1,61 @@
+//! What a member is told when it starts.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use protocol::Addr;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where the others reach this member. A data directory is bound to it.
+    pub addr: Addr,
+    pub dir: PathBuf,
+    /// Members to ask after a restart, besides those that the data directory names. May include `addr`.
+    pub peers: Vec<Addr>,
+    /// Joins the cluster as soon as this member knows which that is.
+    pub identity: rpc::Identity,
+    pub tuning: Tuning,
+}
+
+/// All the members of a cluster must have the same times.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub heartbeat_interval: Duration,
+    /// A follower stays loyal to a silent leader for the longest wait, and then stands after a random one.
+    pub shortest_election_wait: Duration,
+    pub longest_election_wait: Duration,
+    /// A leader that no quorum has answered for this long gives up its term.
+    pub cut_off_after: Duration,
+    /// How long a vote or an acknowledgement counts toward a quorum, and so how long a restarted member waits
+    /// when some voter doesn't answer it (S18). A call between members may take half of this.
+    pub answer_life: Duration,
+    /// How long a member may take to say where it stands.
+    pub survey_time: Duration,
+    /// A voter that has been silent for this long becomes a learner until it returns (S18).
+    pub demote_after: Duration,
+    /// A snapshot is taken after this much log. As much again is kept, for members that are a little behind.
+    pub snapshot_after_bytes: u64,
+    /// When a snapshot has more layers than this, those above the first are merged.
+    pub snapshot_layers: usize,
+    pub segment_bytes: u64,
+    /// Entries and snapshots travel in pieces of about this size.
+    pub piece_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(100),
+            shortest_election_wait: Duration::from_millis(250),
+            longest_election_wait: Duration::from_millis(450),
+            cut_off_after: Duration::from_secs(1),
+            answer_life: Duration::from_secs(4),
+            survey_time: Duration::from_millis(500),
+            demote_after: Duration::from_secs(30),
+            snapshot_after_bytes: 16 << 20,
+            snapshot_layers: 8,
+            segment_bytes: 16 << 20,
+            piece_bytes: 1 << 20,
+        }
+    }
+}

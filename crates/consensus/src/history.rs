@@ -1,0 +1,94 @@
+//! Raft's words, as they are on our disks and wires. openraft's own types appear in neither.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::roster::Roster;
+
+/// One life of one data directory. A wiped member draws a new one, and so has promised nothing (S17).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RaftId(pub u64);
+
+impl RaftId {
+    const NOBODY: Self = Self(u64::MAX);
+
+    pub fn draw() -> Self {
+        Self(runtime::random_below(Self::NOBODY.0))
+    }
+}
+
+impl fmt::Display for RaftId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// A term, and who stands in it. Ballots are totally ordered, so two candidates can't split a vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: u64,
+    pub candidate: RaftId,
+}
+
+impl Ballot {
+    /// Deposes every leader of this term, and none of the next.
+    pub fn end_of_term(self) -> Vote {
+        Vote { ballot: Self { candidate: RaftId::NOBODY, ..self }, won: false }
+    }
+}
+
+/// The highest ballot that a member has backed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Vote {
+    pub ballot: Ballot,
+    /// A quorum is known to have backed it.
+    pub won: bool,
+}
+
+/// Of two logs, the one whose last id is greater is the newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub ballot: Ballot,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: EntryId,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// What a leader begins its term with.
+    Blank,
+    Command(Bytes),
+    Roster(Roster),
+}
+
+impl Entry {
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> u64 {
+        const OVERHEAD_BYTES: u64 = 128;
+        match &self.content {
+            Content::Command(command) => OVERHEAD_BYTES + command.len() as u64,
+            Content::Blank | Content::Roster(_) => OVERHEAD_BYTES,
+        }
+    }
+}
+
+/// A roster, and the entry that brought it in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedRoster {
+    pub since: EntryId,
+    pub roster: Roster,
+}
+
+/// How much of the log a machine has applied.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub last: Option<EntryId>,
+    pub roster: Option<DatedRoster>,
+}

@@ -1,0 +1,105 @@
+//! Beginning a cluster, which no member ever does by itself (S17).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::{Addr, ClusterId};
+use rpc::{CallError, Identity, Pool};
+
+use crate::Machine;
+use crate::messages::{Found, Standing, Survey};
+use crate::operator::MAX_MEMBERS;
+use crate::roster::{Ids, Roster};
+
+/// How long the members get to start listening, and then to become voters.
+const STARTING_TIME: Duration = Duration::from_secs(5);
+const FORMING_TIME: Duration = Duration::from_secs(30);
+const CALL_TIME: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InitError {
+    #[error("these coordinators already belong to cluster {0}")]
+    AlreadyInitialised(ClusterId),
+    #[error("{0}; start every coordinator, and run `init` again")]
+    Call(#[from] CallError),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cluster {0} has begun, but not all its coordinators have joined yet; see `tallyfs member list`")]
+    Unfinished(ClusterId),
+}
+
+/// Forms a cluster of running, blank members, whose log begins with `first`. Returns once all of them vote.
+///
+/// One write on one member begins the cluster, and that member then takes in the others as it would wiped ones.
+/// So an `init` that is cut short has either done nothing or will finish by itself, and it is safe to repeat.
+pub async fn init<M: Machine>(members: &[Addr], first: M::Command) -> Result<ClusterId, InitError> {
+    let first_command = postcard::to_stdvec(&first).expect("every command can be encoded").into();
+    // In order, so that two at once choose the same founder, and one of them loses.
+    let addrs: BTreeSet<_> = members.iter().collect();
+    if !(1..=MAX_MEMBERS).contains(&addrs.len()) {
+        return Err(InitError::Invalid(format!("name 1 to {MAX_MEMBERS} coordinators; 5 or 3 are usual")));
+    }
+    let pool = Pool::new(Identity::default());
+    let blanks = find_blanks(&pool, &addrs).await?;
+    let founder = &blanks[0];
+    let roster = Roster {
+        electorates: vec![Ids::from([founder.id])],
+        members: blanks.iter().map(|blank| (blank.id, blank.addr.clone())).collect(),
+    };
+    let cluster = ClusterId(runtime::random());
+    if let Err(error) = pool.call(&founder.addr, &Found { cluster, roster, first_command }, CALL_TIME).await {
+        match pool.call(&founder.addr, &Survey, CALL_TIME).await.map(|founder| founder.cluster) {
+            Ok(Some(theirs)) if theirs == cluster => {}
+            Ok(Some(theirs)) => return Err(InitError::AlreadyInitialised(theirs)),
+            Ok(None) | Err(_) => return Err(error.into()),
+        }
+    }
+    let forming = async {
+        while !survey(&pool, &addrs).await.iter().all(|member| member.as_ref().is_ok_and(is_formed)) {
+            runtime::sleep(RETRY).await;
+        }
+    };
+    runtime::timeout(FORMING_TIME, forming)
+        .await
+        .map(|()| cluster)
+        .map_err(|_| InitError::Unfinished(cluster))
+}
+
+async fn find_blanks(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<Vec<Standing>, InitError> {
+    let began = runtime::now();
+    let blanks = loop {
+        let answers = survey(pool, addrs).await;
+        if let Some(cluster) = answers.iter().flatten().find_map(|member| member.cluster) {
+            return Err(InitError::AlreadyInitialised(cluster));
+        }
+        match answers.into_iter().collect::<Result<Vec<_>, _>>() {
+            Err(CallError::Unreachable { .. } | CallError::Lost { .. })
+                if began.elapsed() < STARTING_TIME =>
+            {
+                runtime::sleep(RETRY).await;
+            }
+            all => break all?,
+        }
+    };
+    match addrs.iter().zip(&blanks).find(|(addr, blank)| blank.addr != ***addr) {
+        Some((addr, blank)) => Err(InitError::Invalid(format!(
+            "the coordinator at {addr} calls itself {}; use that address, or have it advertise this one",
+            blank.addr
+        ))),
+        None => Ok(blanks),
+    }
+}
+
+async fn survey(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Vec<Result<Standing, CallError>> {
+    let asking: Vec<_> = addrs.iter().map(|addr| pool.call(addr, &Survey, CALL_TIME)).collect();
+    join_all(asking).await
+}
+
+fn is_formed(member: &Standing) -> bool {
+    let roster = member.roster.as_ref().map(|dated| &dated.roster);
+    member.vote.is_some_and(|vote| vote.won)
+        && roster
+            .is_some_and(|roster| roster.electorates == [roster.members.keys().copied().collect::<Ids>()])
+}

@@ -1,0 +1,244 @@
+//! One term as leader.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, ForwardReason};
+use openraft::impls::ProgressResponder;
+use openraft::{EntryPayload, Precondition, ReadPolicy};
+use protocol::Refusal;
+use runtime::Instant;
+use tokio::sync::{Notify, SetOnce, watch};
+
+use crate::history::{Ballot, DatedRoster, Vote};
+use crate::member::Member;
+use crate::messages::Canvass;
+use crate::peers::Peers;
+use crate::raft::{Command, Raft};
+use crate::roster::{Ids, Roster};
+use crate::{MAX_COMMAND_BYTES, Machine};
+
+/// The right to lead for one term. Once lost it stays lost, even if this member leads again.
+#[derive(Clone)]
+pub struct Leadership<M: Machine>(pub(crate) Arc<Term<M>>);
+
+pub(crate) struct Term<M: Machine> {
+    pub ballot: Ballot,
+    pub raft: Raft<M>,
+    peers: Arc<Peers>,
+    lost: SetOnce<()>,
+    round_wanted: Notify,
+    rounds_begun: AtomicU64,
+    rounds_confirmed: watch::Sender<u64>,
+    /// Held across the steps of one change to the roster.
+    pub changing_roster: tokio::sync::Mutex<()>,
+}
+
+impl<M: Machine> Leadership<M> {
+    /// Commits a command in this term or not at all, and applies it. Concurrent ones commit in any order.
+    ///
+    /// `NotLeader` means that it certainly wasn't logged. `InDoubt` means that a later leader may yet commit it.
+    pub async fn propose(&self, command: M::Command) -> Result<M::Outcome, Refusal> {
+        let term = &self.0;
+        let command = Bytes::from(postcard::to_stdvec(&command).expect("every command can be encoded"));
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(Refusal::Invalid(format!(
+                "a change of {} bytes is too large to commit",
+                command.len()
+            )));
+        }
+        while !self.is_lost() {
+            let (responder, outcome) = ProgressResponder::complete_only();
+            let write =
+                term.raft.write(Command(command.clone())).responder(responder).with_leader(term.ballot);
+            let writing = async { write.await.ok().and(outcome.await.ok()) };
+            match term.unless_lost(writing).await.flatten() {
+                Some(Ok(applied)) => return Ok(*applied.data.downcast().expect("a command has an outcome")),
+                // A quorum is late in answering, or a successor in taking over. Either the term goes on or it ends.
+                Some(Err(ClientWriteError::ForwardToLeader(refused)))
+                    if refused.reason != ForwardReason::NotLeader =>
+                {
+                    term.unless_lost(term.pause()).await;
+                }
+                Some(Err(ClientWriteError::ForwardToLeader(_))) => break,
+                Some(Err(_)) | None => return Err(Refusal::InDoubt),
+            }
+        }
+        Err(term.not_leader())
+    }
+
+    /// Returns once a quorum has confirmed this term in a round begun after the call, and everything committed
+    /// before the call is applied. One round serves all who are waiting.
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        let term = &self.0;
+        let needed = term.rounds_begun.load(Ordering::SeqCst) + 1;
+        term.round_wanted.notify_one();
+        let mut confirmed = term.rounds_confirmed.subscribe();
+        let waiting = async { drop(confirmed.wait_for(|round| *round >= needed).await) };
+        term.unless_lost(waiting).await.ok_or_else(|| term.not_leader())
+    }
+
+    pub async fn lost(&self) {
+        self.0.lost.wait().await;
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.0.lost.initialized()
+    }
+}
+
+impl<M: Machine> Term<M> {
+    async fn unless_lost<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            _ = self.lost.wait() => None,
+        }
+    }
+
+    fn not_leader(&self) -> Refusal {
+        Refusal::NotLeader { leader: self.peers.leader(), members: self.peers.addrs() }
+    }
+
+    async fn pause(&self) {
+        runtime::sleep(self.peers.tuning.heartbeat_interval / 10).await;
+    }
+
+    async fn run_rounds(&self) -> Infallible {
+        loop {
+            self.round_wanted.notified().await;
+            let round = self.rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
+            let is_ours = |read: openraft::raft::linearizable_read::ReadLogId<_>| {
+                self.ballot == Ballot::from(*read.committed_leader_id())
+            };
+            while !self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok_and(is_ours) {
+                self.pause().await;
+            }
+            self.rounds_confirmed.send_replace(round);
+        }
+    }
+
+    /// Commits a roster, provided that `current` still is.
+    pub async fn replace_roster(&self, current: &DatedRoster, new: Roster) -> Result<(), Refusal> {
+        let conditions = [
+            Precondition::CommittedLeaderId { committed_leader_id: self.ballot.into() },
+            Precondition::LastMembershipLogId { last_membership_log_id: Some(current.since.into()) },
+        ];
+        let changing = self.raft.append_membership(new.into(), EntryPayload::Blank, conditions);
+        self.unless_lost(changing).await.and_then(Result::ok).map(drop).ok_or(Refusal::InDoubt)
+    }
+
+    /// Returns when openraft no longer leads under this ballot.
+    async fn deposed(&self) {
+        let mut changes = self.raft.server_metrics();
+        while elected(&self.raft) == Some(self.ballot) && changes.changed().await.is_ok() {}
+    }
+
+    /// Returns when no quorum has answered for too long. openraft by itself would go on calling itself leader.
+    async fn cut_off(&self) {
+        let tuning = &self.peers.tuning;
+        let mut answered = runtime::now();
+        while answered.elapsed() < tuning.cut_off_after {
+            runtime::sleep(tuning.heartbeat_interval).await;
+            let metrics = self.raft.metrics();
+            let metrics = metrics.borrow_watched();
+            if metrics.membership_config.voter_ids().eq([self.peers.me]) {
+                answered = runtime::now();
+            } else if let Some(at) = metrics.last_quorum_acked {
+                answered = answered.max(Instant::from(at.into_inner()));
+            }
+        }
+    }
+
+    /// Ends the term by backing a ballot that is nobody's.
+    async fn abdicate(&self) {
+        let (vote, sponsor) = (self.ballot.end_of_term(), Some(Vote { ballot: self.ballot, won: true }));
+        while elected(&self.raft) == Some(self.ballot) {
+            let canvass = Canvass { trial: false, vote, last: self.peers.log.last(), sponsor };
+            drop(self.raft.vote(canvass.into()).await);
+            self.pause().await;
+        }
+    }
+}
+
+/// Marks a term as lost, however the leading ends.
+struct Tenure<M: Machine>(Arc<Term<M>>);
+
+impl<M: Machine> Drop for Tenure<M> {
+    fn drop(&mut self) {
+        let _ = self.0.lost.set(());
+    }
+}
+
+fn elected<M: Machine>(raft: &Raft<M>) -> Option<Ballot> {
+    let metrics = raft.server_metrics();
+    let metrics = metrics.borrow_watched();
+    let Vote { ballot, won } = metrics.vote.into();
+    (metrics.state.is_leader() && won && ballot.candidate == metrics.id).then_some(ballot)
+}
+
+impl<M: Machine> Member<M> {
+    pub async fn lead_when_elected(&self, raft: &Raft<M>) -> Infallible {
+        let mut changes = raft.server_metrics();
+        loop {
+            match elected(raft) {
+                Some(ballot) => self.lead(raft, ballot).await,
+                None if changes.changed().await.is_ok() => {}
+                None => return std::future::pending().await,
+            }
+        }
+    }
+
+    async fn lead(&self, raft: &Raft<M>, ballot: Ballot) {
+        let term = Arc::new(Term {
+            ballot,
+            raft: raft.clone(),
+            peers: self.peers.clone(),
+            lost: SetOnce::new(),
+            round_wanted: Notify::new(),
+            rounds_begun: AtomicU64::new(0),
+            rounds_confirmed: watch::Sender::new(0),
+            changing_roster: Default::default(),
+        });
+        let tenure = Tenure(term.clone());
+        let serving = async {
+            let is_caught_up = || self.state.image.read().mark.last.is_some_and(|last| last.ballot == ballot);
+            let mut applied = self.state.applied.subscribe();
+            while !is_caught_up() {
+                applied.changed().await.expect("the member holds the sender");
+            }
+            tracing::info!(term = ballot.term, "this coordinator now leads");
+            self.leadership.send_replace(Some(Leadership(term.clone())));
+            self.tend_roster(&term).await
+        };
+        tokio::select! {
+            biased;
+            () = term.deposed() => {}
+            () = term.cut_off() => {
+                runtime::probe("a leader is cut off from its quorum");
+                tracing::warn!(term = ballot.term, "this coordinator can't reach a quorum, and stops leading");
+            }
+            never = term.run_rounds() => match never {},
+            never = serving => match never {},
+        }
+        drop(tenure);
+        self.leadership.send_replace(None);
+        term.abdicate().await;
+    }
+
+    /// Hands over to the voter that has the most of the log, among those that are answering.
+    pub async fn step_down(&self) {
+        let Some(Leadership(term)) = self.leadership() else { return };
+        let voters: Ids = self.peers.log.roster().map(|dated| dated.roster.voters()).unwrap_or_default();
+        let followers = self.followers(&term).into_iter().filter(|(id, follower)| {
+            voters.contains(id)
+                && follower.answered.is_some_and(|at| at.elapsed() < self.tuning().shortest_election_wait)
+        });
+        let Some((successor, _)) = followers.max_by_key(|(_, follower)| follower.matched) else { return };
+        drop(term.raft.trigger().transfer_leader(successor).await);
+        let _ = runtime::timeout(self.tuning().cut_off_after, term.lost.wait()).await;
+    }
+}

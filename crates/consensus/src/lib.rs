@@ -1,0 +1,106 @@
+//! A [`Machine`] replicated by Raft. This crate knows nothing of files.
+//!
+//! openraft makes Raft's decisions, on our clock, network and disk (`raft`, `storage`). Around it is what Raft
+//! leaves out, because Raft trusts a disk never to forget:
+//!
+//! - a restarted member takes no part until the others have told it what it may have promised (`vouch`, S18);
+//! - the leader replaces wiped members, demotes absent ones and promotes those that catch up (`steward`, S17).
+
+mod answers;
+mod config;
+mod error;
+mod history;
+mod init;
+mod leadership;
+mod machine;
+mod member;
+mod messages;
+mod operator;
+mod peers;
+mod raft;
+mod roster;
+mod routes;
+mod steward;
+mod storage;
+mod survey;
+mod vouch;
+
+use std::sync::Arc;
+
+use protocol::{Addr, ClusterId, LogIndex, Refusal};
+use tokio::sync::{oneshot, watch};
+
+pub use config::{Config, Tuning};
+pub use error::StartError;
+pub use init::{InitError, init};
+pub use leadership::Leadership;
+pub use machine::{BadPart, MAX_COMMAND_BYTES, Machine, PartId};
+use member::Member;
+
+/// One member of the cluster. It stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Consensus<M: Machine> {
+    member: Arc<Member<M>>,
+    _running: Arc<oneshot::Sender<()>>,
+}
+
+impl<M: Machine> Consensus<M> {
+    /// Loads the data directory, and adds the routes by which members talk. Serve `router` at `config.addr`.
+    ///
+    /// A member with no data waits for [`init`], or for its cluster's leader to take it back (S17).
+    pub async fn start(config: Config, router: &mut rpc::Router) -> Result<Self, StartError> {
+        let (running, stopped) = oneshot::channel();
+        let member = Member::start(config, stopped).await?;
+        routes::add(&member, router);
+        operator::add_routes(&member, router);
+        Ok(Self { member, _running: Arc::new(running) })
+    }
+
+    /// Looks at this member's copy, which may be behind. Nothing is applied meanwhile, so be brief.
+    pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
+        look(&self.member.state.image.read().machine)
+    }
+
+    /// How far this member's copy has got.
+    pub fn applied(&self) -> watch::Receiver<LogIndex> {
+        self.member.state.applied.subscribe()
+    }
+
+    /// Waits until this member leads, and has applied every entry of earlier terms.
+    pub async fn lead(&self) -> Leadership<M> {
+        let mut changes = self.member.leadership.subscribe();
+        loop {
+            if let Some(leadership) = self.leadership() {
+                return leadership;
+            }
+            changes.changed().await.expect("the member holds the sender");
+        }
+    }
+
+    pub fn leadership(&self) -> Option<Leadership<M>> {
+        self.member.leadership()
+    }
+
+    /// What to tell a caller who wants the leader.
+    pub fn not_leader(&self) -> Refusal {
+        self.member.not_leader()
+    }
+
+    pub fn members(&self) -> Vec<Addr> {
+        self.member.addrs()
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.member.cluster.get().copied()
+    }
+
+    /// If this member leads, hands over to another, which spares the cluster a timeout.
+    pub async fn step_down(&self) {
+        self.member.step_down().await;
+    }
+
+    /// Waits for this member to stop by itself, as it does when its disk fails.
+    pub async fn failed(&self) -> StartError {
+        self.member.failure.wait().await.clone()
+    }
+}

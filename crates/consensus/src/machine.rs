@@ -1,0 +1,39 @@
+//! The state that is replicated.
+
+use protocol::LogIndex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The most that one command, or one part of a snapshot, may take when encoded.
+pub const MAX_COMMAND_BYTES: usize = 4 << 20;
+
+/// A deterministic state machine. Cloning it must be cheap: a snapshot is written from a copy-on-write clone.
+pub trait Machine: Default + Clone + Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Send;
+    type Outcome: Send + Sync + 'static;
+
+    fn apply(&mut self, index: LogIndex, command: Self::Command) -> Self::Outcome;
+
+    /// The parts that differ from those of `earlier`, or all of them, in ascending order of id.
+    ///
+    /// Each is encoded only when it is asked for. `None` says that the part has been removed.
+    fn parts<'a>(
+        &'a self,
+        earlier: Option<&'a Self>,
+    ) -> impl Iterator<Item = (PartId, Option<Vec<u8>>)> + Send + 'a;
+
+    /// Called on a default machine, for each part of a snapshot in ascending order of id.
+    fn restore_part(&mut self, id: PartId, bytes: &[u8]) -> Result<(), BadPart>;
+
+    /// Called after the last part, to rebuild whatever is derived from them.
+    fn restored(&mut self);
+}
+
+/// Names a part of a snapshot: a kind, and two numbers whose meaning the machine chooses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartId(pub u8, pub u64, pub u64);
+
+/// A part that passed its checksum, and still makes no sense to the machine.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadPart(pub String);

@@ -1,0 +1,278 @@
+//! A member's life: blank, waiting to be vouched for, taking part, stopped.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use protocol::{Addr, ClusterId, Incarnation, Refusal};
+use runtime::{Instant, Task};
+use tokio::sync::{SetOnce, oneshot, watch};
+
+use crate::history::Entry;
+use crate::messages::Standing;
+use crate::peers::Peers;
+use crate::raft::{self, Applier, LogStore, Network, Raft, Receiver, State};
+use crate::storage::{Badge, Directory, Snapshots, Storage};
+use crate::survey::{Findings, Surveyor};
+use crate::{Config, Leadership, Machine, StartError, Tuning};
+
+pub struct Member<M: Machine> {
+    pub config: Config,
+    pub started: Instant,
+    incarnation: Incarnation,
+    /// Unset while the member is blank.
+    pub cluster: SetOnce<ClusterId>,
+    pub state: Arc<State<M>>,
+    pub peers: Arc<Peers>,
+    pub surveyor: Surveyor,
+    /// The addresses in the newest roster heard of, which this member's own log may lack.
+    hearsay: Mutex<Vec<Addr>>,
+    /// Unset until the member takes part (S18).
+    pub raft: OnceLock<Raft<M>>,
+    pub leadership: watch::Sender<Option<Leadership<M>>>,
+    pub failure: SetOnce<StartError>,
+    /// Taken away when the member stops, to unlock the directory though connections still refer to the member.
+    pub disk: Mutex<Option<Arc<Disk<M>>>>,
+}
+
+pub struct Disk<M> {
+    /// Locked while a blank member joins a cluster.
+    directory: tokio::sync::Mutex<Arc<Directory>>,
+    snapshots: Arc<Snapshots<M>>,
+    pub receiver: Receiver<M>,
+    _log_writer: Task,
+}
+
+impl<M: Machine> Member<M> {
+    /// The member runs until the sender of `stopped` is dropped.
+    pub async fn start(config: Config, stopped: oneshot::Receiver<()>) -> Result<Arc<Self>, StartError> {
+        let raft_config = raft::config(&config.tuning)?;
+        let directory = Directory::lock(&config.dir).await?;
+        let started = runtime::now();
+        let Storage { id, badge, log, log_writer, snapshots } =
+            Storage::open(&directory, &config.tuning).await?;
+        if let Some(badge) = &badge {
+            check_badge(badge, &config)?;
+        }
+        let state = Arc::new(State::new(snapshots.current().unwrap_or_default()));
+        let receiver = Receiver::new(snapshots.clone());
+        let disk = Disk { directory: directory.into(), snapshots, receiver, _log_writer: log_writer };
+        let member = Arc::new(Self {
+            started,
+            incarnation: Incarnation(runtime::random()),
+            cluster: SetOnce::new_with(badge.as_ref().map(|badge| badge.cluster)),
+            state,
+            peers: Arc::new(Peers::new(id, log, &config.identity, config.tuning.clone())),
+            surveyor: Surveyor::new(config.tuning.survey_time),
+            hearsay: Mutex::new(badge.as_ref().map(|badge| badge.peers.clone()).unwrap_or_default()),
+            raft: OnceLock::new(),
+            leadership: watch::Sender::default(),
+            failure: SetOnce::new(),
+            disk: Mutex::new(Some(Arc::new(disk))),
+            config,
+        });
+        runtime::spawn(member.clone().run(badge.is_some(), raft_config, stopped));
+        Ok(member)
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        restarted: bool,
+        config: Arc<openraft::Config>,
+        stopped: oneshot::Receiver<()>,
+    ) {
+        tokio::select! {
+            biased;
+            _ = stopped => {}
+            _ = self.failure.wait() => {}
+            Err(failure) = self.take_part(restarted, config) => drop(self.failure.set(failure)),
+        }
+        self.leadership.send_replace(None);
+        if let Some(raft) = self.raft.get() {
+            drop(raft.shutdown().await);
+        }
+        self.disk.lock().take();
+    }
+
+    async fn take_part(&self, restarted: bool, config: Arc<openraft::Config>) -> Result<(), StartError> {
+        let cluster = *self.cluster.wait().await;
+        if restarted {
+            self.be_vouched_for(cluster).await?;
+        }
+        let snapshots = self.disk().map_err(|error| self.stopped_by(error))?.snapshots.clone();
+        let applier = Applier { state: self.state.clone(), snapshots };
+        let (network, log) = (Network::new(self.peers.clone()), LogStore(self.peers.clone()));
+        let raft = Raft::new(self.peers.me, config, network, log, applier)
+            .await
+            .map_err(|error| self.stopped_by(error))?;
+        let raft = self.raft.get_or_init(|| raft);
+        tokio::select! {
+            biased;
+            reason = halted(raft) => Err(self.stopped_by(reason)),
+            never = self.lead_when_elected(raft) => match never {},
+            never = self.compact(raft) => match never {},
+            failure = self.keep_in_touch(raft, cluster) => Err(failure),
+        }
+    }
+
+    /// Keeps the log short, by taking snapshots and dropping what they cover.
+    async fn compact(&self, raft: &Raft<M>) -> std::convert::Infallible {
+        let (log, limit_bytes) = (&self.peers.log, self.tuning().snapshot_after_bytes);
+        let mut purged_for = None;
+        loop {
+            runtime::sleep(self.tuning().heartbeat_interval).await;
+            if self.state.unsaved_bytes.load(Ordering::Relaxed) >= limit_bytes {
+                drop(raft.trigger().snapshot().await);
+            }
+            let snapshot = raft.metrics().borrow_watched().snapshot;
+            if snapshot != purged_for {
+                purged_for = snapshot;
+                if let Some(index) = log.purgeable(limit_bytes) {
+                    drop(raft.trigger().purge_log(index).await);
+                }
+            }
+        }
+    }
+
+    /// While there is no leader, learns whose disks are gone, and whether the log that set the floor is lost (S18).
+    async fn keep_in_touch(&self, raft: &Raft<M>, cluster: ClusterId) -> StartError {
+        let patience = self.tuning().cut_off_after;
+        loop {
+            runtime::sleep(patience / 2).await;
+            let contact = raft.metrics().borrow_watched().last_leader_contact;
+            let is_led =
+                contact.is_some_and(|at| runtime::Instant::from(at.into_inner()).elapsed() < patience);
+            // From here on Raft's own rule, that a voter backs no log older than its own, does the floor's work.
+            self.peers.floor.lock().take_if(|floor| Some(*floor) <= self.peers.log.last());
+            let is_short = self.peers.floor.lock().is_some();
+            if is_led || self.leadership().is_some() {
+                continue;
+            }
+            match self.find_floor(cluster).await {
+                Ok(Some(floor)) if is_short => *self.peers.floor.lock() = floor.last,
+                Ok(_) => {}
+                Err(failure) => return failure,
+            }
+        }
+    }
+
+    /// Makes a blank member part of a cluster, with `entries` as the start of its log.
+    pub async fn join(
+        &self,
+        cluster: ClusterId,
+        peers: Vec<Addr>,
+        entries: Vec<Entry>,
+    ) -> Result<(), Refusal> {
+        let disk = self.disk()?;
+        let directory = disk.directory.lock().await;
+        if let Some(ours) = self.cluster.get().copied().or(self.config.identity.cluster()) {
+            let taken = || Refusal::Invalid(format!("{} is already in cluster {ours}", self.config.addr));
+            return if ours == cluster && self.cluster.initialized() { Ok(()) } else { Err(taken()) };
+        }
+        let badge = Badge { cluster, id: self.peers.me, addr: self.config.addr.clone(), peers };
+        let joining = async {
+            self.peers.log.append(entries, drop).await;
+            self.peers.log.sync().await?;
+            directory.write_badge(&badge).await?;
+            self.config.identity.join(cluster)
+        };
+        if let Err(error) = joining.await {
+            drop(self.failure.set(self.stopped_by(&error)));
+            return Err(Refusal::DiskFailed(error.to_string()));
+        }
+        *self.hearsay.lock() = badge.peers;
+        self.cluster.set(cluster).expect("it is set only under the lock");
+        Ok(())
+    }
+
+    /// Asks every member that this one knows of, and notes whose disks are gone.
+    pub async fn survey(&self) -> Findings {
+        let mut addrs: BTreeSet<_> = self.addrs().into_iter().collect();
+        if self.leadership().is_none() {
+            addrs.extend(self.config.peers.iter().chain(&*self.hearsay.lock()).cloned());
+        }
+        addrs.remove(&self.config.addr);
+        let mut heard = self.surveyor.ask(addrs).await;
+        heard.0.insert(self.config.addr.clone(), self.standing());
+        if let Some(newest) = self.cluster.get().and_then(|cluster| heard.newest_roster(*cluster)) {
+            let members = &newest.roster.members;
+            *self.hearsay.lock() = members.values().cloned().collect();
+            let mut gone = self.peers.gone.lock();
+            let ours = self.peers.log.roster().map(|dated| dated.roster.members).unwrap_or_default();
+            gone.retain(|id| heard.of(*id).is_none() && (members.contains_key(id) || ours.contains_key(id)));
+            gone.extend(members.iter().filter(|(id, addr)| heard.is_gone(**id, addr)).map(|(id, _)| *id));
+        }
+        heard
+    }
+
+    pub fn standing(&self) -> Standing {
+        let log = &self.peers.log;
+        Standing {
+            id: self.peers.me,
+            incarnation: self.incarnation,
+            addr: self.config.addr.clone(),
+            cluster: self.cluster.get().copied(),
+            active: self.raft.get().is_some(),
+            leads: self.leadership().is_some(),
+            vote: log.vote(),
+            last: log.last(),
+            roster: log.roster(),
+        }
+    }
+
+    pub fn addrs(&self) -> Vec<Addr> {
+        let known = self.peers.addrs();
+        if known.is_empty() { self.config.peers.clone() } else { known }
+    }
+
+    pub fn leadership(&self) -> Option<Leadership<M>> {
+        self.leadership.borrow().clone().filter(|leadership| !leadership.is_lost())
+    }
+
+    pub fn not_leader(&self) -> Refusal {
+        Refusal::NotLeader { leader: self.peers.leader(), members: self.addrs() }
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.config.tuning
+    }
+
+    pub fn disk(&self) -> Result<Arc<Disk<M>>, Refusal> {
+        self.disk
+            .lock()
+            .clone()
+            .ok_or_else(|| Refusal::Unavailable("this coordinator has stopped".to_owned()))
+    }
+
+    pub fn stopped_by(&self, reason: impl Display) -> StartError {
+        StartError::Stopped { dir: self.config.dir.clone(), reason: reason.to_string() }
+    }
+}
+
+fn check_badge(badge: &Badge, config: &Config) -> Result<(), StartError> {
+    let dir = config.dir.clone();
+    if badge.addr != config.addr {
+        return Err(StartError::OtherAddr { dir, owner: badge.addr.clone() });
+    }
+    config.identity.join(badge.cluster).map_err(|_| StartError::OtherCluster {
+        dir,
+        ours: badge.cluster,
+        theirs: config.identity.cluster().expect("it has joined another"),
+    })
+}
+
+/// Waits for openraft to stop, and says why it did.
+async fn halted<M: Machine>(raft: &Raft<M>) -> String {
+    let mut changes = raft.server_metrics();
+    loop {
+        let ended = changes.changed().await.is_err();
+        match &raft.metrics().borrow_watched().running_state {
+            Err(fatal) => return fatal.to_string(),
+            Ok(()) if ended => return "Raft panicked".to_owned(),
+            Ok(()) => {}
+        }
+    }
+}

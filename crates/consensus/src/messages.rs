@@ -1,0 +1,171 @@
+//! What members say to each other, and what `init` says to them.
+
+use bytes::Bytes;
+use protocol::{Addr, ClusterId, Incarnation, Request};
+use serde::{Deserialize, Serialize};
+
+use crate::history::{DatedRoster, Entry, EntryId, Mark, RaftId, Vote};
+use crate::roster::Roster;
+use crate::storage::Part;
+
+macro_rules! requests {
+    ($($method:literal: $request:ty => $reply:ty;)*) => {$(
+        impl Request for $request {
+            type Reply = $reply;
+            const METHOD: u16 = $method;
+        }
+    )*};
+}
+
+requests! {
+    900: Survey => Standing;
+    901: Found => ();
+    902: Enlist => ();
+    903: Destroyed => ();
+}
+
+/// One of Raft's own messages, which is meant for one life of a member and not just for an address.
+pub trait RaftMessage: Clone + Serialize + for<'a> Deserialize<'a> + Send + Sync + 'static {
+    type Reply: Serialize + for<'a> Deserialize<'a> + Send + 'static;
+    const METHOD: u16;
+}
+
+macro_rules! raft_messages {
+    ($($method:literal: $message:ty => $reply:ty;)*) => {$(
+        impl RaftMessage for $message {
+            type Reply = $reply;
+            const METHOD: u16 = $method;
+        }
+    )*};
+}
+
+raft_messages! {
+    910: Append => Appended;
+    911: Canvass => Verdict;
+    912: HandOver => ();
+    913: SnapshotPiece => ();
+    914: SnapshotEnd => Vote;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct For<T> {
+    pub member: RaftId,
+    pub message: T,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Heard<T> {
+    Reply(T),
+    /// That member's data is no longer at this address (S17).
+    DiskGone,
+}
+
+impl<T: RaftMessage> Request for For<T> {
+    type Reply = Heard<T::Reply>;
+    const METHOD: u16 = T::METHOD;
+}
+
+/// Asks whoever is at an address where it stands. It answers at once, from memory, in any state.
+#[derive(Serialize, Deserialize)]
+pub struct Survey;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub id: RaftId,
+    pub incarnation: Incarnation,
+    pub addr: Addr,
+    /// `None` from a blank member.
+    pub cluster: Option<ClusterId>,
+    /// It takes part in Raft, rather than waiting to be vouched for (S18).
+    pub active: bool,
+    pub leads: bool,
+    pub vote: Option<Vote>,
+    pub last: Option<EntryId>,
+    pub roster: Option<DatedRoster>,
+}
+
+/// Has a blank member begin a cluster, as its only voter.
+#[derive(Serialize, Deserialize)]
+pub struct Found {
+    pub cluster: ClusterId,
+    pub roster: Roster,
+    pub first_command: Bytes,
+}
+
+/// Tells a blank member which cluster it now belongs to.
+#[derive(Serialize, Deserialize)]
+pub struct Enlist {
+    pub member: RaftId,
+    pub cluster: ClusterId,
+    pub peers: Vec<Addr>,
+}
+
+/// Passes on an operator's word that a member's disk is destroyed.
+#[derive(Serialize, Deserialize)]
+pub struct Destroyed {
+    pub member: RaftId,
+}
+
+/// Raft's AppendEntries. With no entries it is a heartbeat.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Append {
+    pub vote: Vote,
+    pub previous: Option<EntryId>,
+    pub entries: Vec<Entry>,
+    pub committed: Option<EntryId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Appended {
+    /// Everything up to here is synced.
+    UpTo(Option<EntryId>),
+    /// The log lacks that entry. The hint lists some that it has.
+    Conflict {
+        missing: EntryId,
+        hint: Option<Vec<EntryId>>,
+    },
+    Outvoted(Vote),
+}
+
+/// Raft's RequestVote.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Canvass {
+    /// A pre-vote, which binds nobody.
+    pub trial: bool,
+    pub vote: Vote,
+    pub last: Option<EntryId>,
+    /// The leader that asked the candidate to take over.
+    pub sponsor: Option<Vote>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Verdict {
+    pub granted: bool,
+    pub vote: Vote,
+    pub last: Option<EntryId>,
+}
+
+/// A leader names its successor.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HandOver {
+    pub vote: Vote,
+    pub successor: RaftId,
+    pub last: Option<EntryId>,
+}
+
+/// Piece 0 begins a transfer, and ends any other.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SnapshotPiece {
+    pub transfer: u64,
+    pub number: u64,
+    pub parts: Vec<Part>,
+}
+
+/// Answered with the receiver's vote, once the snapshot is installed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SnapshotEnd {
+    pub transfer: u64,
+    pub pieces: u64,
+    pub vote: Vote,
+    pub mark: Mark,
+}

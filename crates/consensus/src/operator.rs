@@ -1,0 +1,134 @@
+//! `tallyfs member list`, `add`, `remove` and `forget`.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use protocol::messages::members::{
+    self, AddMember, Condition, ForgetMember, ListMembers, RemoveMember, Role,
+};
+use protocol::{Addr, LogIndex, Refusal};
+use rpc::Router;
+
+use crate::history::{DatedRoster, RaftId};
+use crate::member::Member;
+use crate::messages::{Destroyed, Survey};
+use crate::roster::{Ids, Roster, quorum};
+use crate::survey::Findings;
+use crate::{Leadership, Machine};
+
+/// Every member is sent every entry, so more would only slow the leader.
+pub const MAX_MEMBERS: usize = 9;
+
+pub fn add_routes<M: Machine>(member: &Arc<Member<M>>, router: &mut Router) {
+    router.call(member, list).call(member, add).call(member, remove).call(member, forget);
+}
+
+async fn list<M: Machine>(member: Arc<Member<M>>, _: ListMembers) -> Result<Vec<members::Member>, Refusal> {
+    let (heard, roster) = newest_roster(&member).await?;
+    let describe = |(id, addr): (&RaftId, &Addr)| {
+        let standing = heard.of(*id);
+        let role = match standing {
+            Some(standing) if standing.leads => Role::Leader,
+            _ if roster.is_voter(*id) => Role::Voter,
+            _ => Role::Learner,
+        };
+        let condition = match standing {
+            Some(standing) if standing.active => Condition::Up,
+            Some(_) => Condition::Waiting,
+            None if heard.is_gone(*id, addr) => Condition::DiskGone,
+            None => Condition::Unreachable,
+        };
+        let last_index = standing.and_then(|standing| standing.last).map(|last| LogIndex(last.index));
+        members::Member { addr: addr.clone(), role, condition, last_index }
+    };
+    let mut listed: Vec<_> = roster.members.iter().map(describe).collect();
+    listed.sort_by(|a, b| a.addr.cmp(&b.addr));
+    Ok(listed)
+}
+
+async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) -> Result<(), Refusal> {
+    let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
+    let found = member.surveyor.pool.call(&addr, &Survey, member.peers.call_time()).await;
+    let _changing = term.changing_roster.lock().await;
+    let current = settled_roster(&member)?;
+    if current.roster.id_at(&addr).is_some() {
+        return Ok(());
+    }
+    let found = found
+        .map_err(|error| Refusal::Unavailable(format!("{error}; start a coordinator at {addr} first")))?;
+    let objection = if found.addr != addr {
+        format!("the coordinator at {addr} calls itself {}; use that address", found.addr)
+    } else if found.cluster.is_some_and(|theirs| Some(&theirs) != member.cluster.get()) {
+        format!("{addr} belongs to another cluster; empty its directory first")
+    } else if current.roster.members.len() >= MAX_MEMBERS {
+        format!("a cluster has at most {MAX_MEMBERS} coordinators; remove one first")
+    } else {
+        let mut roster = current.roster.clone();
+        roster.members.insert(found.id, addr);
+        return term.replace_roster(&current, roster).await;
+    };
+    Err(Refusal::Invalid(objection))
+}
+
+async fn remove<M: Machine>(
+    member: Arc<Member<M>>,
+    RemoveMember { addr }: RemoveMember,
+) -> Result<(), Refusal> {
+    let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
+    let heard = member.survey().await;
+    let _changing = term.changing_roster.lock().await;
+    let mut current = settled_roster(&member)?;
+    let Some(id) = current.roster.id_at(&addr) else { return Ok(()) };
+    let (voters, mut members) = (current.roster.voters(), current.roster.members.clone());
+    let staying = &voters - &Ids::from([id]);
+    if staying.iter().filter(|id| heard.of(**id).is_some_and(|standing| standing.active)).count()
+        < quorum(&staying)
+    {
+        return Err(Refusal::Invalid(format!(
+            "without {addr}, too few coordinators would be up to make a quorum; start or add others first"
+        )));
+    }
+    if id == member.peers.me {
+        member.step_down().await;
+        return Err(member.not_leader());
+    }
+    if voters != staying {
+        let joint = Roster { electorates: vec![voters, staying.clone()], members: members.clone() };
+        term.replace_roster(&current, joint).await?;
+        current = member.peers.log.roster().ok_or(Refusal::InDoubt)?;
+    }
+    members.remove(&id);
+    term.replace_roster(&current, Roster { electorates: vec![staying], members }).await
+}
+
+/// The word is kept in memory, by the members that are running. Once they have a leader, it goes in the roster.
+async fn forget<M: Machine>(
+    member: Arc<Member<M>>,
+    ForgetMember { addr }: ForgetMember,
+) -> Result<(), Refusal> {
+    let (heard, roster) = newest_roster(&member).await?;
+    let unknown = || Refusal::Invalid(format!("{addr} is not a coordinator; see `tallyfs member list`"));
+    let id = roster.id_at(&addr).ok_or_else(unknown)?;
+    if heard.of(id).is_some() {
+        return Err(Refusal::Invalid(format!(
+            "{addr} is running and has its data; to take it out, use `tallyfs member remove`"
+        )));
+    }
+    member.peers.gone.lock().insert(id);
+    let (destroyed, limit) = (Destroyed { member: id }, member.tuning().survey_time);
+    let others = heard.0.keys().filter(|other| **other != member.config.addr);
+    join_all(others.map(|other| member.peers.control.call(other, &destroyed, limit))).await;
+    Ok(())
+}
+
+async fn newest_roster<M: Machine>(member: &Member<M>) -> Result<(Findings, Roster), Refusal> {
+    let cluster = *member.cluster.get().ok_or_else(|| member.not_leader())?;
+    let heard = member.survey().await;
+    let roster = heard.newest_roster(cluster).ok_or_else(|| member.not_leader())?.roster.clone();
+    Ok((heard, roster))
+}
+
+/// The roster, unless the voters are in the middle of a change. The caller asks again when told `InDoubt`.
+fn settled_roster<M: Machine>(member: &Member<M>) -> Result<DatedRoster, Refusal> {
+    member.peers.log.roster().filter(|dated| dated.roster.electorates.len() == 1).ok_or(Refusal::InDoubt)
+}

@@ -1,0 +1,183 @@
+//! Between openraft's types and ours.
+
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
+    VoteResponse,
+};
+use openraft::type_config::alias::{
+    EntryOf, LeaderIdOf, LogIdOf, MembershipOf, SnapshotMetaOf, StoredMembershipOf, VoteOf,
+};
+use openraft::{EntryPayload, Membership};
+
+use super::{Command, Types};
+use crate::history::{Ballot, Content, DatedRoster, Entry, EntryId, Mark, Vote};
+use crate::messages::{Append, Appended, Canvass, HandOver, Verdict};
+use crate::roster::Roster;
+
+/// Gives both directions for a pair of types.
+macro_rules! both_ways {
+    ($ours:ty, $theirs:ty, |$their:ident| $to_ours:expr, |$our:ident| $to_theirs:expr) => {
+        impl From<$theirs> for $ours {
+            fn from($their: $theirs) -> Self {
+                $to_ours
+            }
+        }
+
+        impl From<$ours> for $theirs {
+            fn from($our: $ours) -> Self {
+                $to_theirs
+            }
+        }
+    };
+}
+
+fn all<A, B: From<A>>(items: Vec<A>) -> Vec<B> {
+    items.into_iter().map(B::from).collect()
+}
+
+both_ways!(Ballot, LeaderIdOf<Types>, |id| Self { term: id.term, candidate: id.node_id }, |ballot| Self {
+    term: ballot.term,
+    node_id: ballot.candidate
+});
+
+both_ways!(Vote, VoteOf<Types>, |vote| Self { ballot: vote.leader_id.into(), won: vote.committed }, |vote| {
+    Self { leader_id: vote.ballot.into(), committed: vote.won }
+});
+
+both_ways!(EntryId, LogIdOf<Types>, |id| Self { ballot: id.leader_id.into(), index: id.index }, |id| {
+    Self::new(id.ballot.into(), id.index)
+});
+
+both_ways!(
+    Roster,
+    MembershipOf<Types>,
+    |membership| Self {
+        electorates: membership.get_joint_config().clone(),
+        members: membership.nodes().map(|(id, addr)| (*id, addr.as_str().into())).collect(),
+    },
+    |roster| {
+        // A voter without an address gets an empty one, so that a bad roster from a peer is no panic.
+        let voters = roster.voters().into_iter().map(|id| (id, String::new()));
+        let members = voters.chain(roster.members.iter().map(|(id, addr)| (*id, addr.to_string())));
+        let members: std::collections::BTreeMap<_, _> = members.collect();
+        Membership::new(roster.electorates, members).expect("every voter is a member")
+    }
+);
+
+both_ways!(
+    Entry,
+    EntryOf<Types>,
+    |entry| Self {
+        id: entry.log_id.into(),
+        content: match entry.payload {
+            EntryPayload::Blank => Content::Blank,
+            EntryPayload::Normal(command) => Content::Command(command.0),
+            EntryPayload::Membership(membership) => Content::Roster(membership.into()),
+        },
+    },
+    |entry| Self {
+        log_id: entry.id.into(),
+        payload: match entry.content {
+            Content::Blank => EntryPayload::Blank,
+            Content::Command(command) => EntryPayload::Normal(Command(command)),
+            Content::Roster(roster) => EntryPayload::Membership(roster.into()),
+        },
+    }
+);
+
+both_ways!(
+    Mark,
+    SnapshotMetaOf<Types>,
+    |meta| Self {
+        last: meta.last_log_id.map(Into::into),
+        roster: meta.last_membership.log_id().map(|since| DatedRoster {
+            since: since.into(),
+            roster: meta.last_membership.membership().clone().into(),
+        }),
+    },
+    |mark| Self {
+        last_log_id: mark.last.map(Into::into),
+        last_membership: mark.roster.map_or_else(Default::default, |dated| {
+            StoredMembershipOf::<Types>::new(Some(dated.since.into()), dated.roster.into())
+        }),
+    }
+);
+
+both_ways!(
+    Append,
+    AppendEntriesRequest<Types>,
+    |request| Self {
+        vote: request.vote.into(),
+        previous: request.prev_log_id.map(Into::into),
+        entries: all(request.entries),
+        committed: request.leader_commit.map(Into::into),
+    },
+    |append| Self {
+        vote: append.vote.into(),
+        prev_log_id: append.previous.map(Into::into),
+        entries: all(append.entries),
+        leader_commit: append.committed.map(Into::into),
+    }
+);
+
+both_ways!(
+    Appended,
+    AppendResult<Types>,
+    |result| match result {
+        Ok(last) => Self::UpTo(last.map(Into::into)),
+        Err(AppendError::Conflict { log_id, hint }) => {
+            Self::Conflict { missing: log_id.into(), hint: hint.map(|hint| all(hint.log_ids)) }
+        }
+        Err(AppendError::HigherVote(vote)) => Self::Outvoted(vote.into()),
+    },
+    |appended| match appended {
+        Appended::UpTo(last) => Ok(last.map(Into::into)),
+        Appended::Conflict { missing, hint } => Err(AppendError::Conflict {
+            log_id: missing.into(),
+            hint: hint.map(|ids| ConflictHint::new(all(ids))),
+        }),
+        Appended::Outvoted(vote) => Err(AppendError::HigherVote(vote.into())),
+    }
+);
+
+both_ways!(
+    Canvass,
+    VoteRequest<Types>,
+    |request| Self {
+        trial: false,
+        vote: request.vote.into(),
+        last: request.last_log_id.map(Into::into),
+        sponsor: request.leadership_transfer_from.map(Into::into),
+    },
+    |canvass| Self {
+        vote: canvass.vote.into(),
+        last_log_id: canvass.last.map(Into::into),
+        leadership_transfer_from: canvass.sponsor.map(Into::into),
+    }
+);
+
+both_ways!(
+    Verdict,
+    VoteResponse<Types>,
+    |response| Self {
+        granted: response.vote_granted,
+        vote: response.vote.into(),
+        last: response.last_log_id.map(Into::into),
+    },
+    |verdict| Self {
+        vote: verdict.vote.into(),
+        vote_granted: verdict.granted,
+        last_log_id: verdict.last.map(Into::into),
+    }
+);
+
+both_ways!(
+    HandOver,
+    TransferLeaderRequest<Types>,
+    |request| Self {
+        vote: (*request.from_leader()).into(),
+        successor: *request.to_node_id(),
+        last: request.last_log_id().map(|id| (*id).into()),
+    },
+    |hand_over| Self::new(hand_over.vote.into(), hand_over.successor, hand_over.last.map(Into::into))
+);

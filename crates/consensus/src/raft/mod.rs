@@ -1,0 +1,73 @@
+//! What openraft needs from us: types, a runtime, storage and a network.
+
+#[cfg(test)]
+mod conformance;
+mod convert;
+mod log;
+mod network;
+mod seam;
+mod state;
+mod transfer;
+
+use std::any::Any;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::SnapshotPolicy;
+
+pub use self::log::LogStore;
+pub use self::network::Network;
+pub use self::state::{Applier, State};
+pub use self::transfer::Receiver;
+use crate::history::RaftId;
+use crate::{StartError, Tuning};
+
+openraft::declare_raft_types!(
+    pub Types:
+        D = Command,
+        R = Outcome,
+        NodeId = RaftId,
+        Node = String,
+        AsyncRuntime = seam::Seam,
+);
+
+pub type Raft<M> = openraft::Raft<Types, Applier<M>>;
+
+/// A machine's command, encoded.
+#[derive(Clone, Debug)]
+pub struct Command(pub Bytes);
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a command of {} bytes", self.0.len())
+    }
+}
+
+/// A machine's outcome, or `()` for an entry that isn't a command.
+pub type Outcome = Box<dyn Any + Send + Sync>;
+
+pub fn config(tuning: &Tuning) -> Result<Arc<openraft::Config>, StartError> {
+    let millis = |time: Duration| time.as_millis() as u64;
+    let retry_millis = millis(tuning.heartbeat_interval);
+    let config = openraft::Config {
+        heartbeat_interval: millis(tuning.heartbeat_interval),
+        election_timeout_min: millis(tuning.shortest_election_wait),
+        election_timeout_max: millis(tuning.longest_election_wait),
+        enable_pre_vote: Some(true),
+        // A member on an old image has to be sent entries that it once acknowledged. S18 makes that safe.
+        allow_log_reversion: Some(true),
+        // Followers start on an entry while the leader is still syncing it.
+        broadcast_submitted_on_append: Some(true),
+        // A slow apply must not hold up heartbeats. What waits are positions in the log, not entries.
+        enable_unbounded_state_machine_buffer: Some(true),
+        backoff: Some(format!("{retry_millis}ms ...{retry_millis}ms")),
+        // openraft counts these in entries. We go by bytes instead.
+        max_payload_entries: 4096,
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        ..openraft::Config::default()
+    };
+    config.validate().map(Arc::new).map_err(|error| StartError::Tuning(error.to_string()))
+}

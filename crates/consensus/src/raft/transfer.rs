@@ -1,0 +1,110 @@
+//! Sending a snapshot to a member that the log can no longer bring up to date.
+//!
+//! It goes from the leader's memory to the receiver's disk a piece at a time, so neither holds a second copy.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::Snapshot;
+use protocol::Refusal;
+use tokio::sync::{Mutex, mpsc};
+
+use super::Raft;
+use super::state::Source;
+use crate::Machine;
+use crate::history::{Mark, Vote};
+use crate::messages::{SnapshotEnd, SnapshotPiece};
+use crate::peers::{Lane, NoAnswer, Peers, Target};
+use crate::storage::{Draft, Snapshots, pieces};
+
+/// A piece may wait for a sync on a busy disk, and starting over is costly.
+const PIECE_TIME: Duration = Duration::from_secs(10);
+/// Loading the snapshot may take this long for each piece, beyond [`PIECE_TIME`].
+const LOAD_TIME_PER_PIECE: Duration = Duration::from_millis(30);
+
+/// Gives the receiver's vote.
+pub async fn send<M: Machine>(
+    peers: &Peers,
+    target: &Target,
+    vote: Vote,
+    mark: Mark,
+    machine: M,
+) -> Result<Vote, NoAnswer> {
+    let (transfer, piece_bytes) = (runtime::random(), peers.tuning.piece_bytes);
+    let (encoded, mut to_send) = mpsc::channel(2);
+    let _encoding = runtime::on_disk_thread(async move {
+        // An empty first piece finds out cheaply whether anyone is listening.
+        for parts in std::iter::once(Vec::new()).chain(pieces(machine.parts(None), piece_bytes)) {
+            if encoded.send(Some(parts)).await.is_err() {
+                return;
+            }
+        }
+        drop(encoded.send(None).await);
+    });
+    let mut number = 0;
+    while let Some(parts) =
+        to_send.recv().await.ok_or(NoAnswer::Withheld("the snapshot couldn't be encoded"))?
+    {
+        peers
+            .call_within(target, Lane::Entries, SnapshotPiece { transfer, number, parts }, PIECE_TIME)
+            .await?;
+        number += 1;
+    }
+    let limit = PIECE_TIME + LOAD_TIME_PER_PIECE * number as u32;
+    peers
+        .call_within(target, Lane::Entries, SnapshotEnd { transfer, pieces: number, vote, mark }, limit)
+        .await
+}
+
+pub struct Receiver<M> {
+    snapshots: Arc<Snapshots<M>>,
+    incoming: Mutex<Option<Incoming>>,
+}
+
+struct Incoming {
+    transfer: u64,
+    pieces: u64,
+    draft: Draft,
+}
+
+impl<M: Machine> Receiver<M> {
+    pub fn new(snapshots: Arc<Snapshots<M>>) -> Self {
+        Self { snapshots, incoming: Mutex::default() }
+    }
+
+    pub async fn piece(
+        &self,
+        SnapshotPiece { transfer, number, parts }: SnapshotPiece,
+    ) -> Result<(), Refusal> {
+        let mut slot = self.incoming.lock().await;
+        let mut draft = if number == 0 {
+            *slot = None;
+            self.snapshots.draft().await.map_err(disk_failed)?
+        } else {
+            take(&mut slot, transfer, number)?
+        };
+        draft.add(&parts).await.map_err(disk_failed)?;
+        *slot = Some(Incoming { transfer, pieces: number + 1, draft });
+        Ok(())
+    }
+
+    pub async fn end(&self, raft: &Raft<M>, end: SnapshotEnd) -> Result<Vote, Refusal> {
+        let draft = take(&mut *self.incoming.lock().await, end.transfer, end.pieces)?;
+        let layer = draft.finish().await.map_err(disk_failed)?;
+        runtime::probe("a coordinator receives a snapshot");
+        let snapshot = Snapshot { meta: end.mark.into(), snapshot: Source::Received(layer) };
+        let installed = raft.install_full_snapshot(end.vote.into(), snapshot).await;
+        Ok(installed.map_err(|_| Refusal::InDoubt)?.vote.into())
+    }
+}
+
+fn take(slot: &mut Option<Incoming>, transfer: u64, pieces: u64) -> Result<Draft, Refusal> {
+    let expected = slot.take_if(|incoming| (incoming.transfer, incoming.pieces) == (transfer, pieces));
+    expected.map(|incoming| incoming.draft).ok_or(Refusal::OutOfOrder)
+}
+
+fn disk_failed(error: io::Error) -> Refusal {
+    tracing::warn!(%error, "can't store the snapshot that the leader is sending");
+    Refusal::DiskFailed(error.to_string())
+}

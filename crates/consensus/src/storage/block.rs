@@ -1,0 +1,64 @@
+//! The checksummed block, of which every file in the directory is a sequence.
+
+use bytes::{Buf, Bytes};
+use protocol::frame::crc;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::history::RaftId;
+
+pub const HEADER_BYTES: usize = 12;
+
+/// Where a block belongs. Its header's checksum covers this, so it is valid nowhere else: not in a stale
+/// extent of another file, and not inside a command that a user chose.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Place {
+    pub member: RaftId,
+    pub file: u64,
+    pub position: u64,
+}
+
+impl Place {
+    pub fn start_of(member: RaftId, file: u64) -> Self {
+        Self { member, file, position: 0 }
+    }
+
+    pub fn after(self, bytes: usize) -> Self {
+        Self { position: self.position + bytes as u64, ..self }
+    }
+
+    fn checksum(self, length: u32, body_checksum: u32) -> u32 {
+        let fields = u64::from(length) | u64::from(body_checksum) << 32;
+        crc([self.member.0, self.file, self.position, fields].map(u64::to_le_bytes).as_flattened())
+    }
+}
+
+pub fn encode(place: Place, value: &impl Serialize) -> Bytes {
+    let mut block =
+        postcard::to_extend(value, vec![0; HEADER_BYTES]).expect("everything stored can be encoded");
+    let (header, body) = block.split_at_mut(HEADER_BYTES);
+    let (length, checksum) = (u32::try_from(body.len()).expect("blocks are bounded"), crc(body));
+    let fields = [length, checksum, place.checksum(length, checksum)];
+    header.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
+    block.into()
+}
+
+/// The size of the block that `bytes` starts with, if they start with a sound header.
+pub fn size(place: Place, bytes: &[u8]) -> Option<usize> {
+    let mut header = bytes.get(..HEADER_BYTES)?;
+    let (length, checksum) = (header.get_u32_le(), header.get_u32_le());
+    (length > 0 && header.get_u32_le() == place.checksum(length, checksum))
+        .then_some(HEADER_BYTES + length as usize)
+}
+
+/// The body of the block that `bytes` starts with, if it is whole and sound.
+pub fn body(place: Place, bytes: &[u8]) -> Option<&[u8]> {
+    let body = bytes.get(HEADER_BYTES..size(place, bytes)?)?;
+    (crc(body).to_le_bytes() == bytes[4..8]).then_some(body)
+}
+
+/// The value in the block that `bytes` starts with, and the block's size.
+pub fn decode<T: DeserializeOwned>(place: Place, bytes: &[u8]) -> Option<(T, usize)> {
+    let body = body(place, bytes)?;
+    Some((postcard::from_bytes(body).ok()?, HEADER_BYTES + body.len()))
+}

@@ -1,0 +1,133 @@
+//! The directory itself: its lock, whose it is, and what its files are called.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use protocol::{Addr, ClusterId};
+use runtime::disk::{self, File, Mode};
+use serde::{Deserialize, Serialize};
+
+use super::Fault;
+use super::block::{self, Place};
+use crate::StartError;
+use crate::history::RaftId;
+
+/// Covers every file in the directory.
+pub const FORMAT_VERSION: u16 = 1;
+const MAGIC: [u8; 8] = *b"TLFSRAFT";
+
+const LOCK: &str = "lock";
+const BADGE: &str = "member";
+pub(super) const MANIFEST: &str = "snapshot";
+pub(super) const SEGMENT: &str = "log-";
+pub(super) const LAYER: &str = "layer-";
+
+/// A process that was just killed may hold on to the lock for a moment.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_RETRY: Duration = Duration::from_millis(20);
+
+/// Whose data this is. Writing it is what ends a member's being blank.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Badge {
+    pub cluster: ClusterId,
+    pub id: RaftId,
+    pub addr: Addr,
+    /// The members when this one joined, for as long as its log names none.
+    pub peers: Vec<Addr>,
+}
+
+/// Locked for as long as anything that could write to it holds this.
+pub struct Directory {
+    path: PathBuf,
+    _lock: Arc<dyn File>,
+}
+
+impl Directory {
+    pub async fn lock(path: &Path) -> Result<Arc<Self>, StartError> {
+        let locking = async {
+            disk::create_dir_all(path).await?;
+            let lock = disk::open(&path.join(LOCK), Mode::Create).await?;
+            let began = runtime::now();
+            while let Err(error) = lock.lock().await {
+                if error.kind() != io::ErrorKind::WouldBlock || began.elapsed() > LOCK_PATIENCE {
+                    return Err(error);
+                }
+                runtime::sleep(LOCK_RETRY).await;
+            }
+            // What an earlier process left unsynced is about to be relied on.
+            disk::sync_dir(path).await.map(|()| lock)
+        };
+        let dir = path.to_owned();
+        match locking.await {
+            Ok(lock) => Ok(Arc::new(Self { path: dir, _lock: lock })),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StartError::Locked { dir }),
+            Err(error) => Err(StartError::Disk { dir, reason: error.to_string() }),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(super) async fn badge(&self) -> Result<Option<Badge>, Fault> {
+        let Some(bytes) = disk::read(&self.path.join(BADGE)).await? else {
+            return match self.data_files().await?.first() {
+                Some(name) => Err(Fault::Damaged(format!("there is a {name} file, but no {BADGE} file"))),
+                None => Ok(None),
+            };
+        };
+        let damaged = || Fault::Damaged(format!("the {BADGE} file doesn't match its checksum"));
+        match block::body(Place::default(), &bytes).and_then(|body| postcard::take_from_bytes(body).ok()) {
+            Some(((MAGIC, FORMAT_VERSION), badge)) => {
+                postcard::from_bytes(badge).map(Some).map_err(|_| damaged())
+            }
+            Some(((MAGIC, version), _)) => Err(Fault::Version(version)),
+            _ => Err(damaged()),
+        }
+    }
+
+    pub async fn write_badge(&self, badge: &Badge) -> io::Result<()> {
+        disk::replace(
+            &self.path.join(BADGE),
+            block::encode(Place::default(), &(MAGIC, FORMAT_VERSION, badge)),
+        )
+        .await
+    }
+
+    /// Moves the data into a new subdirectory. The badge goes first, so that a crash can't leave half a member.
+    pub(super) async fn set_aside(&self) -> io::Result<PathBuf> {
+        let time = runtime::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let aside = self.path.join(format!("damaged-{}", time.as_millis()));
+        disk::create_dir_all(&aside).await?;
+        let mut names = self.data_files().await?;
+        names.sort_by_key(|name| name != BADGE);
+        for name in names {
+            disk::rename(&self.path.join(&name), &aside.join(&name)).await?;
+            disk::sync_dir(&aside).await?;
+            disk::sync_dir(&self.path).await?;
+        }
+        Ok(aside)
+    }
+
+    async fn data_files(&self) -> io::Result<Vec<String>> {
+        let is_data = |name: &String| {
+            name == BADGE || name == MANIFEST || number(name, SEGMENT).or(number(name, LAYER)).is_some()
+        };
+        Ok(disk::list(&self.path).await?.into_iter().map(|entry| entry.name).filter(is_data).collect())
+    }
+
+    pub(super) fn numbered(&self, kind: &str, number: u64) -> PathBuf {
+        self.path.join(format!("{kind}{number:012}"))
+    }
+
+    /// The numbers of the files of one kind, in order.
+    pub(super) async fn numbers(&self, kind: &str) -> io::Result<Vec<u64>> {
+        Ok(disk::list(&self.path).await?.iter().filter_map(|entry| number(&entry.name, kind)).collect())
+    }
+}
+
+fn number(name: &str, kind: &str) -> Option<u64> {
+    name.strip_prefix(kind).filter(|digits| digits.len() == 12)?.parse().ok()
+}

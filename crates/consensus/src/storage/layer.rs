@@ -1,0 +1,163 @@
+//! One file of a snapshot: parts in ascending order of id, which override those of the layers below.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use runtime::disk::{self, File, Mode};
+use serde::{Deserialize, Serialize};
+
+use super::Fault;
+use super::block::{self, HEADER_BYTES, Place};
+use super::directory::{Directory, LAYER};
+use crate::history::RaftId;
+use crate::{MAX_COMMAND_BYTES, PartId};
+
+/// Syncing as we go keeps the log's own syncs from queueing behind gigabytes.
+const SYNC_EVERY_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub id: PartId,
+    /// `None` removes the part.
+    pub bytes: Option<Bytes>,
+}
+
+impl Part {
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.bytes.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// Gathers a machine's parts into pieces of about `piece_bytes`.
+pub fn pieces(
+    parts: impl Iterator<Item = (PartId, Option<Vec<u8>>)>,
+    piece_bytes: usize,
+) -> impl Iterator<Item = Vec<Part>> {
+    let mut previous = None;
+    let mut parts = parts.fuse().map(move |(id, bytes)| {
+        assert!(previous.replace(id) < Some(id), "the machine gave {id:?} out of order");
+        assert!(bytes.as_ref().is_none_or(|bytes| bytes.len() <= MAX_COMMAND_BYTES), "{id:?} is too large");
+        Part { id, bytes: bytes.map(Bytes::from) }
+    });
+    std::iter::from_fn(move || {
+        let (mut piece, mut bytes) = (Vec::new(), 0);
+        while bytes < piece_bytes
+            && let Some(part) = parts.next()
+        {
+            bytes += part.size();
+            piece.push(part);
+        }
+        (!piece.is_empty()).then_some(piece)
+    })
+}
+
+/// A whole, synced layer. Its file is kept for as long as this is.
+#[derive(Clone)]
+pub struct Layer {
+    pub(super) number: Arc<u64>,
+    pub(super) length: u64,
+}
+
+/// A layer being written.
+pub struct Draft {
+    number: Arc<u64>,
+    file: Arc<dyn File>,
+    end: Place,
+    synced: u64,
+}
+
+impl Draft {
+    pub(super) async fn create(directory: &Directory, member: RaftId, number: Arc<u64>) -> io::Result<Self> {
+        let file = disk::open(&directory.numbered(LAYER, *number), Mode::Create).await?;
+        disk::sync_dir(directory.path()).await?;
+        Ok(Self { end: Place::start_of(member, *number), number, file, synced: 0 })
+    }
+
+    pub async fn add(&mut self, piece: &[Part]) -> io::Result<()> {
+        let block = block::encode(self.end, &piece);
+        let next = self.end.after(block.len());
+        self.file.write_at(self.end.position, vec![block]).await?;
+        self.end = next;
+        if self.end.position - self.synced >= SYNC_EVERY_BYTES {
+            self.file.sync().await?;
+            self.synced = self.end.position;
+        }
+        Ok(())
+    }
+
+    pub async fn finish(self) -> io::Result<Layer> {
+        self.file.sync().await?;
+        Ok(Layer { number: self.number, length: self.end.position })
+    }
+}
+
+/// Reads several layers as one, holding a block of each at a time.
+pub struct Merge {
+    /// From the bottom up.
+    cursors: Vec<Cursor>,
+}
+
+struct Cursor {
+    file: Arc<dyn File>,
+    next_block: Place,
+    length: u64,
+    parts: VecDeque<Part>,
+}
+
+impl Merge {
+    pub async fn open(directory: &Directory, member: RaftId, layers: &[Layer]) -> Result<Self, Fault> {
+        let mut cursors = Vec::new();
+        for Layer { number, length } in layers {
+            let file = match disk::open(&directory.numbered(LAYER, **number), Mode::Read).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    return Err(Fault::Damaged(format!("snapshot layer {number} is missing")));
+                }
+                other => other?,
+            };
+            let next_block = Place::start_of(member, **number);
+            cursors.push(Cursor { file, next_block, length: *length, parts: VecDeque::new() });
+        }
+        Ok(Self { cursors })
+    }
+
+    /// The lowest part that is left, as the topmost layer that mentions it has it.
+    pub async fn next(&mut self) -> Result<Option<Part>, Fault> {
+        for cursor in &mut self.cursors {
+            cursor.fill().await?;
+        }
+        let lowest = self.cursors.iter().filter_map(|cursor| Some(cursor.parts.front()?.id)).min();
+        let versions = self
+            .cursors
+            .iter_mut()
+            .filter_map(|cursor| cursor.parts.pop_front_if(|part| Some(part.id) == lowest));
+        Ok(versions.reduce(|_, upper| upper))
+    }
+
+    pub async fn next_piece(&mut self, piece_bytes: usize) -> Result<Option<Vec<Part>>, Fault> {
+        let (mut piece, mut bytes) = (Vec::new(), 0);
+        while bytes < piece_bytes
+            && let Some(part) = self.next().await?
+        {
+            bytes += part.size();
+            piece.push(part);
+        }
+        Ok((!piece.is_empty()).then_some(piece))
+    }
+}
+
+impl Cursor {
+    async fn fill(&mut self) -> Result<(), Fault> {
+        while self.parts.is_empty() && self.next_block.position < self.length {
+            let place @ Place { file, position, .. } = self.next_block;
+            let damaged = || Fault::Damaged(format!("snapshot layer {file} is damaged at byte {position}"));
+            let size =
+                block::size(place, &self.file.read_at(position, HEADER_BYTES).await?).ok_or_else(damaged)?;
+            (self.parts, _) =
+                block::decode(place, &self.file.read_at(position, size).await?).ok_or_else(damaged)?;
+            self.next_block = place.after(size);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,237 @@
+//! The log and the vote. They are read from memory, and written behind, in order, with group commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use runtime::Task;
+use tokio::sync::{mpsc, oneshot};
+
+use super::segments::{Change, Segments};
+use super::{Directory, Fault};
+use crate::history::{Content, DatedRoster, Entry, EntryId, Mark, RaftId, Vote};
+
+/// With this many writes waiting, the member stalls rather than grow, and another takes over if it leads.
+const QUEUED_WRITES: usize = 1 << 16;
+const GROUP_BYTES: u64 = 8 << 20;
+
+#[derive(Clone)]
+pub struct Log {
+    contents: Arc<Mutex<Contents>>,
+    writes: mpsc::Sender<Write>,
+}
+
+struct Write {
+    changes: Vec<Change>,
+    when_synced: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
+
+#[derive(Default)]
+struct Contents {
+    vote: Option<Vote>,
+    purged: Option<EntryId>,
+    entries: BTreeMap<u64, Entry>,
+    roster_indices: BTreeSet<u64>,
+    snapshot: Mark,
+}
+
+impl Contents {
+    fn apply(&mut self, change: Change) {
+        match change {
+            Change::Vote(vote) => self.vote = Some(vote),
+            Change::Append(entry) => {
+                if matches!(entry.content, Content::Roster(_)) {
+                    self.roster_indices.insert(entry.id.index);
+                }
+                self.entries.insert(entry.id.index, entry);
+            }
+            Change::Truncate(from) => {
+                self.entries.split_off(&from);
+                self.roster_indices.split_off(&from);
+            }
+            Change::Purge(id) => {
+                self.entries = self.entries.split_off(&(id.index + 1));
+                self.roster_indices = self.roster_indices.split_off(&(id.index + 1));
+                self.purged = Some(id);
+            }
+        }
+    }
+
+    fn is_unbroken(&self) -> bool {
+        let mut previous = self.purged;
+        self.entries.values().all(|entry| {
+            let previous = previous.replace(entry.id);
+            entry.id.index == previous.map_or(0, |id| id.index + 1) && Some(entry.id) > previous
+        })
+    }
+}
+
+impl Log {
+    /// The task does the writing, for as long as it is kept.
+    pub async fn open(
+        directory: Arc<Directory>,
+        member: RaftId,
+        segment_bytes: u64,
+    ) -> Result<(Self, Task), Fault> {
+        let mut contents = Contents::default();
+        let segments =
+            Segments::open(directory, member, segment_bytes, |change| contents.apply(change)).await?;
+        if !contents.is_unbroken() {
+            return Err(Fault::Damaged("entries are missing from the log".to_owned()));
+        }
+        let (writes, queue) = mpsc::channel(QUEUED_WRITES);
+        let writer = runtime::on_disk_thread(write_behind(segments, queue));
+        Ok((Self { contents: Arc::new(Mutex::new(contents)), writes }, writer))
+    }
+
+    /// Makes the log continue from the snapshot, which a crash may have left ahead of it.
+    pub(super) async fn follow_on_from(&self, snapshot: Option<EntryId>) -> Result<(), Fault> {
+        if self.purged() > snapshot {
+            return Err(Fault::Damaged("the log starts after the snapshot ends".to_owned()));
+        }
+        let Some(last) = snapshot.filter(|_| snapshot != self.purged()) else { return Ok(()) };
+        if self.contents.lock().entries.get(&last.index).is_none_or(|entry| entry.id != last) {
+            runtime::probe("a coordinator's snapshot is ahead of its log");
+            self.write(vec![Change::Truncate(0), Change::Purge(last)], drop).await;
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_snapshot(&self, mark: Mark) {
+        self.contents.lock().snapshot = mark;
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.contents.lock().vote
+    }
+
+    pub fn purged(&self) -> Option<EntryId> {
+        self.contents.lock().purged
+    }
+
+    pub fn last_entry(&self) -> Option<EntryId> {
+        let contents = self.contents.lock();
+        contents.entries.last_key_value().map(|(_, entry)| entry.id).or(contents.purged)
+    }
+
+    pub fn snapshot_end(&self) -> Option<EntryId> {
+        self.contents.lock().snapshot.last
+    }
+
+    /// The newest entry that this member holds, in its log or in its snapshot.
+    pub fn last(&self) -> Option<EntryId> {
+        self.last_entry().max(self.snapshot_end())
+    }
+
+    /// The roster in force, which in Raft is the newest, committed or not.
+    pub fn roster(&self) -> Option<DatedRoster> {
+        let contents = self.contents.lock();
+        let logged = contents.roster_indices.last().map(|index| match &contents.entries[index] {
+            Entry { id, content: Content::Roster(roster) } => {
+                DatedRoster { since: *id, roster: roster.clone() }
+            }
+            other => unreachable!("{other:?} is not a roster"),
+        });
+        logged.into_iter().chain(contents.snapshot.roster.clone()).max_by_key(|dated| dated.since)
+    }
+
+    /// Stops after the entry that reaches `enough_bytes`.
+    pub fn entries(&self, indices: impl RangeBounds<u64>, enough_bytes: u64) -> Vec<Entry> {
+        let mut bytes = 0;
+        let wanted = |entry: &&Entry| {
+            let before = bytes;
+            bytes += entry.bytes();
+            before < enough_bytes
+        };
+        let contents = self.contents.lock();
+        let from = contents.entries.range((indices.start_bound().cloned(), std::ops::Bound::Unbounded));
+        from.map(|(_, entry)| entry)
+            .take_while(|entry| indices.contains(&entry.id.index))
+            .take_while(wanted)
+            .cloned()
+            .collect()
+    }
+
+    /// The last index to purge, so as to keep `kept_bytes` of what the snapshot covers.
+    pub fn purgeable(&self, kept_bytes: u64) -> Option<u64> {
+        let contents = self.contents.lock();
+        let mut bytes = 0;
+        contents.entries.range(..=contents.snapshot.last?.index).rev().find_map(|(index, entry)| {
+            bytes += entry.bytes();
+            (bytes > kept_bytes).then_some(*index)
+        })
+    }
+
+    pub async fn append(
+        &self,
+        entries: Vec<Entry>,
+        when_synced: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) {
+        self.write(entries.into_iter().map(Change::Append).collect(), when_synced).await;
+    }
+
+    /// Doesn't wait for the disk. Nothing is promised on a truncation until an append behind it is synced.
+    pub async fn truncate(&self, from: u64) {
+        self.write(vec![Change::Truncate(from)], drop).await;
+    }
+
+    pub async fn purge(&self, up_to: EntryId) {
+        self.write(vec![Change::Purge(up_to)], drop).await;
+    }
+
+    /// Returns once the ballot is durable. That it has won is no promise, so that alone isn't waited for.
+    pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
+        let backed_already = self.vote().is_some_and(|earlier| earlier.ballot == vote.ballot);
+        self.write(vec![Change::Vote(vote)], drop).await;
+        if backed_already { Ok(()) } else { self.sync().await }
+    }
+
+    /// Waits until every change so far is durable.
+    pub async fn sync(&self) -> io::Result<()> {
+        let (tell, synced) = oneshot::channel();
+        self.write(Vec::new(), |outcome| drop(tell.send(outcome))).await;
+        synced.await.unwrap_or_else(|_| Err(io::Error::other("the log is closed")))
+    }
+
+    async fn write(&self, changes: Vec<Change>, when_synced: impl FnOnce(io::Result<()>) + Send + 'static) {
+        let Ok(room) = self.writes.reserve().await else {
+            return when_synced(Err(io::Error::other("the log is closed")));
+        };
+        let mut contents = self.contents.lock();
+        changes.iter().for_each(|change| contents.apply(change.clone()));
+        room.send(Write { changes, when_synced: Box::new(when_synced) });
+    }
+}
+
+/// Whatever piles up during one sync shares the next. A failed sync is never retried: all later writes fail.
+async fn write_behind(mut segments: Segments, mut queue: mpsc::Receiver<Write>) {
+    let mut health = Ok(());
+    while let Some(first) = queue.recv().await {
+        let (mut changes, mut waiting, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut next = Some(first);
+        while let Some(write) = next {
+            bytes += write.changes.iter().map(appended_bytes).sum::<u64>();
+            changes.extend(write.changes);
+            waiting.push(write.when_synced);
+            next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
+        }
+        let writing = health.is_ok() && !changes.is_empty();
+        if writing {
+            health = segments.write(changes).await;
+        }
+        for when_synced in waiting {
+            when_synced(
+                health.as_ref().copied().map_err(|error| io::Error::new(error.kind(), error.to_string())),
+            );
+        }
+        if writing && health.is_ok() {
+            health = segments.remove_purged().await;
+        }
+    }
+}
+
+fn appended_bytes(change: &Change) -> u64 {
+    if let Change::Append(entry) = change { entry.bytes() } else { 0 }
+}

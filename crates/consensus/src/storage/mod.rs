@@ -1,0 +1,83 @@
+//! A member's data directory. `docs/coordinator-format.md` has the layout.
+
+mod block;
+mod directory;
+mod layer;
+mod log;
+mod segments;
+mod snapshots;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+
+use runtime::Task;
+
+pub use self::directory::{Badge, Directory, FORMAT_VERSION};
+pub use self::layer::{Draft, Layer, Part, pieces};
+pub use self::log::Log;
+pub use self::snapshots::{Image, Snapshots};
+use crate::history::RaftId;
+use crate::{Machine, StartError, Tuning};
+
+pub struct Storage<M> {
+    pub id: RaftId,
+    /// `None` while the member is blank.
+    pub badge: Option<Badge>,
+    pub log: Log,
+    pub log_writer: Task,
+    pub snapshots: Arc<Snapshots<M>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// What the disk holds isn't what was written.
+    #[error("{0}")]
+    Damaged(String),
+    #[error("format version {0}")]
+    Version(u16),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl From<Fault> for io::Error {
+    fn from(fault: Fault) -> Self {
+        Self::other(fault)
+    }
+}
+
+impl<M: Machine> Storage<M> {
+    /// Damaged data is set aside, which leaves a blank member that the leader will take back (S17).
+    pub async fn open(directory: &Arc<Directory>, tuning: &Tuning) -> Result<Self, StartError> {
+        let dir = directory.path().to_owned();
+        let (directory, tuning) = (directory.clone(), tuning.clone());
+        let opening = runtime::on_disk_thread(async move {
+            match Self::load(&directory, &tuning).await {
+                Err(Fault::Damaged(damage)) => {
+                    runtime::probe("a coordinator's damaged data is set aside");
+                    let kept_in = directory.set_aside().await?;
+                    tracing::error!(
+                        %damage, kept_in = %kept_in.display(),
+                        "this coordinator's data is damaged; it will copy the others' instead"
+                    );
+                    Self::load(&directory, &tuning).await
+                }
+                loaded => loaded,
+            }
+        });
+        opening.await.map_err(|fault| match fault {
+            Fault::Version(found) => StartError::Version { dir, found },
+            fault => StartError::Disk { dir, reason: fault.to_string() },
+        })
+    }
+
+    async fn load(directory: &Arc<Directory>, tuning: &Tuning) -> Result<Self, Fault> {
+        let badge = directory.badge().await?;
+        let id = badge.as_ref().map_or_else(RaftId::draw, |badge| badge.id);
+        let (log, log_writer) = Log::open(directory.clone(), id, tuning.segment_bytes).await?;
+        let snapshots = Snapshots::open(directory.clone(), id, log.clone(), tuning.clone()).await?;
+        log.follow_on_from(snapshots.current().and_then(|image| image.mark.last)).await?;
+        Ok(Self { id, badge, log, log_writer, snapshots: Arc::new(snapshots) })
+    }
+}

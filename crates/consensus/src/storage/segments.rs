@@ -1,0 +1,148 @@
+//! The log on disk: a run of files, in which each group commit is one block.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use runtime::disk::{self, File, Mode};
+use serde::{Deserialize, Serialize};
+
+use super::Fault;
+use super::block::{self, Place};
+use super::directory::{Directory, SEGMENT};
+use crate::history::{Entry, EntryId, RaftId, Vote};
+
+/// One change to the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Vote(Vote),
+    Append(Entry),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    /// Drops the entries up to and including this one, which a snapshot covers.
+    Purge(EntryId),
+}
+
+struct Segment {
+    number: u64,
+    highest_index: Option<u64>,
+}
+
+pub struct Segments {
+    directory: Arc<Directory>,
+    member: RaftId,
+    segment_bytes: u64,
+    segments: VecDeque<Segment>,
+    /// The last segment, unless it was written by an earlier process.
+    open: Option<(Arc<dyn File>, Place)>,
+    /// Each segment begins by restating these, so that those before it can go.
+    vote: Option<Vote>,
+    purged: Option<EntryId>,
+}
+
+impl Segments {
+    /// Gives `replay` every change that was made, in order.
+    pub async fn open(
+        directory: Arc<Directory>,
+        member: RaftId,
+        segment_bytes: u64,
+        mut replay: impl FnMut(Change),
+    ) -> Result<Self, Fault> {
+        let numbers = directory.numbers(SEGMENT).await?;
+        let mut this = Self {
+            directory,
+            member,
+            segment_bytes,
+            segments: VecDeque::new(),
+            open: None,
+            vote: None,
+            purged: None,
+        };
+        for &number in &numbers {
+            this.segments.push_back(Segment { number, highest_index: None });
+            for change in this.recover(number, Some(&number) == numbers.last()).await? {
+                this.note(&change);
+                replay(change);
+            }
+        }
+        Ok(this)
+    }
+
+    /// A block is written only once the one before it is synced, so only the very last can be torn.
+    ///
+    /// Rot in that last block looks the same. It leaves the member as an old image would, which S18 allows for.
+    async fn recover(&self, number: u64, is_last: bool) -> Result<Vec<Change>, Fault> {
+        let file = disk::open(&self.directory.numbered(SEGMENT, number), Mode::Update).await?;
+        if is_last {
+            // The page cache may hold bytes that were never synced, or whose sync failed.
+            file.sync().await?;
+            file.evict().await?;
+        }
+        let bytes = file.read_at(0, file.length().await? as usize).await?;
+        let start = Place::start_of(self.member, number);
+        let (mut changes, mut end) = (Vec::new(), 0);
+        while let Some((batch, size)) = block::decode::<Vec<Change>>(start.after(end), &bytes[end..]) {
+            changes.extend(batch);
+            end += size;
+        }
+        if end < bytes.len() {
+            if !is_last
+                || (end + 1..bytes.len()).any(|at| block::body(start.after(at), &bytes[at..]).is_some())
+            {
+                return Err(Fault::Damaged(format!("log segment {number} is damaged at byte {end}")));
+            }
+            runtime::probe("a coordinator's log has a torn tail");
+            file.set_length(end as u64).await?;
+            file.sync().await?;
+        }
+        Ok(changes)
+    }
+
+    /// Returns once the changes are durable. After a failure it must not be called again.
+    pub async fn write(&mut self, mut changes: Vec<Change>) -> io::Result<()> {
+        let (file, place) = match self.open.take() {
+            Some((file, place)) if place.position < self.segment_bytes => (file, place),
+            _ => {
+                changes.splice(
+                    ..0,
+                    self.vote.map(Change::Vote).into_iter().chain(self.purged.map(Change::Purge)),
+                );
+                self.begin_segment().await?
+            }
+        };
+        let block = block::encode(place, &changes);
+        let next = place.after(block.len());
+        file.write_at(place.position, vec![block]).await?;
+        file.sync().await?;
+        self.open = Some((file, next));
+        changes.iter().for_each(|change| self.note(change));
+        Ok(())
+    }
+
+    async fn begin_segment(&mut self) -> io::Result<(Arc<dyn File>, Place)> {
+        let number = self.segments.back().map_or(1, |last| last.number + 1);
+        let file = disk::open(&self.directory.numbered(SEGMENT, number), Mode::Create).await?;
+        disk::sync_dir(self.directory.path()).await?;
+        self.segments.push_back(Segment { number, highest_index: None });
+        Ok((file, Place::start_of(self.member, number)))
+    }
+
+    fn note(&mut self, change: &Change) {
+        let segment = self.segments.back_mut().expect("a change is in a segment");
+        match change {
+            Change::Vote(vote) => self.vote = Some(*vote),
+            Change::Append(entry) => segment.highest_index = segment.highest_index.max(Some(entry.id.index)),
+            Change::Truncate(_) => {}
+            Change::Purge(id) => self.purged = Some(*id),
+        }
+    }
+
+    /// Call only after a [`write`](Self::write), since that is what restates the vote.
+    pub async fn remove_purged(&mut self) -> io::Result<()> {
+        while self.segments.len() > 1 && self.segments[0].highest_index <= self.purged.map(|id| id.index) {
+            disk::remove(&self.directory.numbered(SEGMENT, self.segments[0].number)).await?;
+            self.segments.pop_front();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,216 @@
+//! The snapshot: a stack of layers, named by a manifest. Taking one writes only the parts that have changed.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use runtime::disk;
+use serde::{Deserialize, Serialize};
+
+use super::block::{self, Place};
+use super::directory::{LAYER, MANIFEST};
+use super::layer::{Draft, Layer, Merge, pieces};
+use super::{Directory, Fault, Log};
+use crate::history::{Mark, RaftId};
+use crate::{Machine, Tuning};
+
+/// A machine, and how much of the log it has applied.
+#[derive(Clone, Default)]
+pub struct Image<M> {
+    pub mark: Mark,
+    pub machine: M,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    mark: Mark,
+    /// The number and length of each, from the bottom up.
+    layers: Vec<(u64, u64)>,
+}
+
+/// Its methods block, so they belong on a disk thread.
+pub struct Snapshots<M> {
+    directory: Arc<Directory>,
+    member: RaftId,
+    log: Log,
+    tuning: Tuning,
+    /// What the layers hold. It shares all its memory with the live machine, but for what has changed since.
+    current: Mutex<Option<Image<M>>>,
+    /// Locked for the whole of a save or an install.
+    layers: tokio::sync::Mutex<Vec<Layer>>,
+    files: Mutex<Files>,
+}
+
+struct Files {
+    highest: u64,
+    /// A file goes once no [`Layer`] or [`Draft`] refers to it.
+    users: BTreeMap<u64, Weak<u64>>,
+}
+
+impl Files {
+    fn hold(&mut self, number: u64) -> Arc<u64> {
+        let held = Arc::new(number);
+        self.highest = self.highest.max(number);
+        self.users.insert(number, Arc::downgrade(&held));
+        held
+    }
+}
+
+impl<M: Machine> Snapshots<M> {
+    pub(super) async fn open(
+        directory: Arc<Directory>,
+        member: RaftId,
+        log: Log,
+        tuning: Tuning,
+    ) -> Result<Self, Fault> {
+        let mut files = Files { highest: 0, users: BTreeMap::new() };
+        directory.numbers(LAYER).await?.into_iter().for_each(|number| drop(files.hold(number)));
+        let manifest = disk::read(&directory.path().join(MANIFEST)).await?;
+        let this = Self {
+            directory,
+            member,
+            log,
+            tuning,
+            current: Mutex::default(),
+            layers: Default::default(),
+            files: Mutex::new(files),
+        };
+        if let Some(bytes) = manifest {
+            let (Manifest { mark, layers }, _) = block::decode(Place::start_of(member, 0), &bytes)
+                .ok_or_else(|| Fault::Damaged(format!("the {MANIFEST} file doesn't match its checksum")))?;
+            let hold = |(number, length)| Layer { number: this.files.lock().hold(number), length };
+            let layers: Vec<_> = layers.into_iter().map(hold).collect();
+            this.make_current(Image { mark, machine: this.restore(&layers).await? });
+            *this.layers.lock().await = layers;
+        }
+        Ok(this)
+    }
+
+    pub fn current(&self) -> Option<Image<M>> {
+        self.current.lock().clone()
+    }
+
+    /// Makes `image` the snapshot, unless a newer one got there first. Gives whichever it is.
+    pub async fn save(&self, image: Image<M>) -> io::Result<Image<M>> {
+        let mut layers = self.layers.lock().await;
+        let stacked = match self.current() {
+            Some(earlier) if earlier.mark.last >= image.mark.last => return Ok(earlier),
+            Some(earlier) => self.stack_on(&layers, &earlier.machine, &image.machine).await?,
+            None => None,
+        };
+        let new = match stacked {
+            Some(stacked) => stacked,
+            None => vec![self.write_layer(&image.machine, None).await?],
+        };
+        self.publish(&mut layers, new, image.clone()).await?;
+        Ok(image)
+    }
+
+    /// `layers` with the changes on top, or `None` if it is time to write the whole machine afresh.
+    async fn stack_on(&self, layers: &[Layer], earlier: &M, machine: &M) -> io::Result<Option<Vec<Layer>>> {
+        let (base, upper) = layers.split_first().expect("a snapshot has a layer");
+        if upper.iter().map(|layer| layer.length).sum::<u64>() > base.length / 2 {
+            return Ok(None);
+        }
+        let mut upper = upper.to_vec();
+        upper.push(self.write_layer(machine, Some(earlier)).await?);
+        if upper.len() >= self.tuning.snapshot_layers {
+            runtime::probe("a snapshot's upper layers are merged");
+            upper = match self.merge(&upper).await {
+                Ok(merged) => vec![merged],
+                Err(Fault::Damaged(damage)) => {
+                    tracing::warn!(%damage, "writing the coordinator's snapshot afresh");
+                    return Ok(None);
+                }
+                Err(fault) => return Err(fault.into()),
+            };
+        }
+        upper.insert(0, base.clone());
+        Ok(Some(upper))
+    }
+
+    /// Makes a layer that came from the leader the whole snapshot, and loads it.
+    ///
+    /// The caller lets go of its own machine first, so that there are never two in memory.
+    pub async fn install(&self, mark: Mark, layer: Layer) -> io::Result<Image<M>> {
+        let mut layers = self.layers.lock().await;
+        let outdated = self.current.lock().take();
+        drop(outdated);
+        let new = vec![layer];
+        let image = Image { mark, machine: self.restore(&new).await? };
+        self.publish(&mut layers, new, image.clone()).await?;
+        Ok(image)
+    }
+
+    pub async fn draft(&self) -> io::Result<Draft> {
+        self.remove_unused().await?;
+        let number = {
+            let mut files = self.files.lock();
+            let next = files.highest + 1;
+            files.hold(next)
+        };
+        Draft::create(&self.directory, self.member, number).await
+    }
+
+    pub async fn write_layer(&self, machine: &M, earlier: Option<&M>) -> io::Result<Layer> {
+        let mut draft = self.draft().await?;
+        for piece in pieces(machine.parts(earlier), self.tuning.piece_bytes) {
+            draft.add(&piece).await?;
+        }
+        draft.finish().await
+    }
+
+    async fn merge(&self, layers: &[Layer]) -> Result<Layer, Fault> {
+        let mut merge = Merge::open(&self.directory, self.member, layers).await?;
+        let mut draft = self.draft().await?;
+        while let Some(piece) = merge.next_piece(self.tuning.piece_bytes).await? {
+            draft.add(&piece).await?;
+        }
+        Ok(draft.finish().await?)
+    }
+
+    async fn restore(&self, layers: &[Layer]) -> Result<M, Fault> {
+        let mut merge = Merge::open(&self.directory, self.member, layers).await?;
+        let mut machine = M::default();
+        while let Some(part) = merge.next().await? {
+            if let Some(Err(bad)) = part.bytes.map(|bytes| machine.restore_part(part.id, &bytes)) {
+                // Its checksum holds, so every member would say the same. None may set its data aside.
+                let reason = format!("this program doesn't understand the snapshot's {:?}: {bad}", part.id);
+                return Err(io::Error::other(reason).into());
+            }
+        }
+        machine.restored();
+        Ok(machine)
+    }
+
+    async fn publish(&self, layers: &mut Vec<Layer>, new: Vec<Layer>, image: Image<M>) -> io::Result<()> {
+        let listed = new.iter().map(|layer| (*layer.number, layer.length)).collect();
+        let manifest = Manifest { mark: image.mark.clone(), layers: listed };
+        // After a failure either manifest may be the one on the disk, so the layers of both must stay.
+        layers.extend(new.iter().cloned());
+        let bytes = block::encode(Place::start_of(self.member, 0), &manifest);
+        disk::replace(&self.directory.path().join(MANIFEST), bytes).await?;
+        *layers = new;
+        self.make_current(image);
+        self.remove_unused().await
+    }
+
+    fn make_current(&self, image: Image<M>) {
+        self.log.note_snapshot(image.mark.clone());
+        let outdated = self.current.lock().replace(image);
+        drop(outdated);
+    }
+
+    async fn remove_unused(&self) -> io::Result<()> {
+        let unused: Vec<_> =
+            self.files.lock().users.extract_if(.., |_, users| users.strong_count() == 0).collect();
+        for (number, _) in unused {
+            match disk::remove(&self.directory.numbered(LAYER, number)).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                other => other?,
+            }
+        }
+        Ok(())
+    }
+}

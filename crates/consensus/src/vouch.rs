@@ -1,0 +1,115 @@
+//! S18: a restarted member may be on an old image of its disk, so it asks the others what it may have promised.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use protocol::ClusterId;
+
+use crate::history::{Ballot, EntryId, RaftId, Vote};
+use crate::member::Member;
+use crate::messages::Standing;
+use crate::roster::{Ids, overlap};
+use crate::survey::Findings;
+use crate::{Machine, StartError};
+
+/// How long a member waits in silence before it says what for.
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+/// At least as high as anything that a quorum has had from this member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Floor {
+    /// The member refuses older ballots.
+    pub ballot: Option<Ballot>,
+    /// The member backs only a log at least this new.
+    pub last: Option<EntryId>,
+}
+
+/// The floor, or `None` until enough of the others have been heard. `heard` includes this member.
+///
+/// Every quorum that this member was in includes one of any n − quorum + 1 other voters. A gone one can't tell, so
+/// if fewer are left, all of those will do. A silent voter may be a leader that still counts on an answer from
+/// before the restart, so doing without one has to wait until such answers have `expired`.
+pub fn floor(me: RaftId, cluster: ClusterId, heard: &Findings, gone: &Ids, expired: bool) -> Option<Floor> {
+    let roster = &heard.newest_roster(cluster)?.roster;
+    let is_silent = |id: &RaftId| heard.of(*id).is_none() && !gone.contains(id);
+    for voters in &roster.electorates {
+        let answered = voters.iter().filter(|id| **id != me && heard.of(**id).is_some()).count();
+        if voters.iter().any(is_silent) && !(expired && answered >= overlap(voters)) {
+            return None;
+        }
+    }
+    // A lone voter has only its learners to tell it that they have been promoted since.
+    if roster.voters() == Ids::from([me]) && roster.members.keys().any(is_silent) {
+        return None;
+    }
+    // A learner's log may be the newest without being committed, and a learner can never stand.
+    let can_stand =
+        |member: &&Standing| member.roster.as_ref().is_some_and(|dated| dated.roster.is_voter(member.id));
+    Some(Floor {
+        ballot: heard.within(cluster).filter_map(|member| Some(member.vote?.ballot)).max(),
+        last: heard.within(cluster).filter(can_stand).filter_map(|member| member.last).max(),
+    })
+}
+
+impl<M: Machine> Member<M> {
+    /// Waits until this member knows its floor, and raises its vote to it.
+    pub async fn be_vouched_for(&self, cluster: ClusterId) -> Result<(), StartError> {
+        let mut complained = runtime::now();
+        loop {
+            if let Some(floor) = self.find_floor(cluster).await? {
+                *self.peers.floor.lock() = floor.last;
+                let log = &self.peers.log;
+                let Some(ballot) = floor.ballot.filter(|_| floor.ballot > log.vote().map(|vote| vote.ballot))
+                else {
+                    return Ok(());
+                };
+                return log
+                    .save_vote(Vote { ballot, won: false })
+                    .await
+                    .map_err(|error| self.stopped_by(error));
+            }
+            if complained.elapsed() > COMPLAIN_EVERY {
+                complained = runtime::now();
+                tracing::warn!(
+                    "this coordinator has restarted, and is waiting to hear from more of the others; see `tallyfs \
+                     member list`, and start them, or use `tallyfs member forget` if a disk is destroyed"
+                );
+            }
+            runtime::sleep(self.tuning().heartbeat_interval).await;
+        }
+    }
+
+    /// Surveys twice, and goes by the processes that answered both times. Otherwise a leader could complete a
+    /// quorum after one member had answered, and lose its disk before answering itself.
+    pub async fn find_floor(&self, cluster: ClusterId) -> Result<Option<Floor>, StartError> {
+        let life = self.tuning().answer_life;
+        let expired = self.started.elapsed() > life + life / 8;
+        let first = self.survey().await;
+        self.check_peers(cluster, &first)?;
+        let gone = self.peers.gone.lock().clone();
+        if floor(self.peers.me, cluster, &first, &gone, expired).is_none() {
+            return Ok(None);
+        }
+        let mut second = self.survey().await;
+        second
+            .0
+            .retain(|addr, now| first.0.get(addr).is_some_and(|then| then.incarnation == now.incarnation));
+        Ok(floor(self.peers.me, cluster, &second, &gone, expired))
+    }
+
+    /// Fails if most of the peers that this member was started with are in another cluster.
+    fn check_peers(&self, ours: ClusterId, heard: &Findings) -> Result<(), StartError> {
+        let others = || self.config.peers.iter().filter(|addr| **addr != self.config.addr);
+        let clusters = || others().filter_map(|addr| heard.0.get(addr)?.cluster);
+        let is_most =
+            |theirs: &ClusterId| clusters().filter(|other| other == theirs).count() * 2 > others().count();
+        match clusters().find(is_most) {
+            Some(theirs) if theirs != ours => {
+                Err(StartError::OtherCluster { dir: self.config.dir.clone(), ours, theirs })
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Operator to coordinator: the coordinators' own membership.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, LogIndex};
+
+requests! {
+    800: ListMembers => Vec<Member>, held Duration::from_secs(1);
+    801: AddMember => (), held Duration::from_secs(5);
+    802: RemoveMember => (), held Duration::from_secs(5);
+    803: ForgetMember => (), held Duration::from_secs(2);
+}
+
+/// Any member answers, since this is needed most when there is no leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListMembers;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub addr: Addr,
+    pub role: Role,
+    pub condition: Condition,
+    /// The end of its log, if it answered and has one.
+    pub last_index: Option<LogIndex>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Leader,
+    Voter,
+    /// Counts toward no quorum. The leader promotes it once it is present and has caught up.
+    Learner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Up,
+    /// It has restarted, and takes no part until it has heard from enough of the others (S18).
+    Waiting,
+    /// Its data is lost. The process at its address is about to rejoin in its place (S17).
+    DiskGone,
+    Unreachable,
+}
+
+/// Adds a running coordinator as a learner. It is no error if it is a member already.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddMember {
+    pub addr: Addr,
+}
+
+/// Takes an address out of the cluster for good. It is no error if it isn't a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemoveMember {
+    pub addr: Addr,
+}
+
+/// Declares a member's disk destroyed, so that the others stop waiting for it (S18). Needs no leader.
+///
+/// The address stays a member, and a coordinator started there later rejoins by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForgetMember {
+    pub addr: Addr,
+}
