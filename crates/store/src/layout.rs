@@ -18,6 +18,12 @@ pub fn replica_path(dir: &Path, handle: Handle, version: Version) -> PathBuf {
     dir.join(CHUNKS).join(replica_name(handle, version))
 }
 
+/// The replica that a path is for, if it is one that [`replica_path`] gives.
+pub fn replica_at(path: &Path) -> Option<(Handle, Version)> {
+    path.parent().filter(|dir| dir.ends_with(CHUNKS))?;
+    parse_replica_name(path.file_name()?.to_str()?)
+}
+
 pub(crate) fn replica_name(handle: Handle, version: Version) -> String {
     format!("{handle}.v{version}")
 }
