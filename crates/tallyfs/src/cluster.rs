@@ -1,0 +1,90 @@
+//! Which cluster a command is for, and how long it keeps trying.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use anyhow::Result;
+use client::{AppendOptions, Client, ReadOptions, Tuning};
+use local::registry;
+use protocol::Addr;
+
+use crate::output::say;
+use crate::units;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Cluster {
+    /// One or more of the coordinators [default: the `dev` cluster on this machine]
+    #[arg(long, global = true, env = "TALLYFS_CLUSTER", value_name = "HOST:PORT,...")]
+    #[arg(value_delimiter = ',', value_parser = units::addr)]
+    cluster: Vec<Addr>,
+    /// How long to keep trying a cluster that doesn't answer, or can't serve
+    #[arg(long, global = true, value_name = "TIME", value_parser = units::duration)]
+    timeout: Option<Duration>,
+    #[arg(skip)]
+    found: OnceLock<Vec<Addr>>,
+}
+
+impl Cluster {
+    /// The coordinators that the user named, if any.
+    pub fn given(&self) -> &[Addr] {
+        &self.cluster
+    }
+
+    pub fn addrs(&self) -> Vec<Addr> {
+        if self.cluster.is_empty() { self.found.get_or_init(find_dev_cluster) } else { &self.cluster }.clone()
+    }
+
+    /// Stands in for the `dev` cluster.
+    pub fn default_to(&self, addrs: Vec<Addr>) {
+        _ = self.found.set(addrs);
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        self.timeout
+    }
+
+    /// Says within a few seconds if nobody is there, rather than waiting as it would for an election.
+    pub async fn connect(&self) -> Result<Client> {
+        let client = self.client();
+        client.reach().await?;
+        Ok(client)
+    }
+
+    /// A client that shares nothing with any other, and connects when it is first used.
+    pub fn client(&self) -> Client {
+        let usual = Tuning::default();
+        let connect_time = self.timeout.unwrap_or(usual.connect_time);
+        Client::new(
+            self.addrs(),
+            Tuning { connect_time, patience: self.timeout.unwrap_or(usual.patience), ..usual },
+        )
+    }
+
+    pub fn read_options(&self) -> ReadOptions {
+        let usual = ReadOptions::default();
+        ReadOptions { give_up_after: self.timeout.unwrap_or(usual.give_up_after), ..usual }
+    }
+
+    pub fn append_options(&self) -> AppendOptions {
+        let usual = AppendOptions::default();
+        AppendOptions { give_up_after: self.timeout.unwrap_or(usual.give_up_after), ..usual }
+    }
+}
+
+pub fn split(addrs: &str) -> Vec<Addr> {
+    addrs.split(',').map(Addr::from).collect()
+}
+
+fn find_dev_cluster() -> Vec<Addr> {
+    let running = registry::running();
+    let Some((dir, latest)) = running.first() else { return split(local::DEFAULT_COORDINATOR) };
+    if running.len() > 1 {
+        say!(
+            "tallyfs: using the latest of {} dev clusters, in {}; --cluster picks another",
+            running.len(),
+            dir.display()
+        );
+    }
+    split(&latest.cluster)
+}

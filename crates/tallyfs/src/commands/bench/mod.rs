@@ -1,0 +1,229 @@
+mod fault;
+mod report;
+mod servers;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use client::Client;
+use indicatif::ProgressBar;
+use load::{Crowd, Offer, Sizes, Window, Workload};
+use protocol::FilePath;
+use serde::{Serialize, Serializer};
+
+use self::fault::Fault;
+pub use self::fault::primary_of;
+use self::report::{Report, Step};
+use self::servers::Servers;
+use crate::exit::Exit;
+use crate::output::{self, say};
+use crate::{Global, units};
+
+/// The warm-up of a ladder's later steps.
+const STEP_WARMUP: Duration = Duration::from_secs(1);
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Put load on a running cluster, then read back and check every byte
+///
+/// MB is 10^6 bytes of payload, counted once. Latency counts from the intended send time. The servers' CPU and
+/// memory, and --fault, need a cluster that `dev` runs on this machine. Exits 0 only if every acknowledged record
+/// came back intact, once, in its writer's order and at its offset.
+#[derive(Serialize, clap::Args)]
+#[command(args_override_self = true)]
+pub struct Bench {
+    /// Writers, each of which appends to one file
+    #[arg(long, value_name = "N", default_value_t = 3000, value_parser = units::count)]
+    writers: usize,
+    /// Independent clients that the writers are spread over
+    #[arg(long, value_name = "N", default_value_t = 32, value_parser = units::count)]
+    clients: usize,
+    /// Shared files
+    #[arg(long, value_name = "N", default_value_t = 300, value_parser = units::count)]
+    files: usize,
+    /// Skew of writers over files; 0 is even
+    #[arg(long, value_name = "S", default_value_t = 1.0, value_parser = units::amount)]
+    zipf: f64,
+    /// Record bytes: fixed:N or loguniform:MIN:MAX
+    #[arg(long, default_value = "loguniform:1024:262144", value_parser = checked_sizes)]
+    sizes: String,
+    /// In a closed loop, the records that each writer keeps in flight
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = units::count)]
+    inflight: usize,
+    /// MB/s in an open loop with Poisson arrivals; 0 is a closed loop; A,B,C climbs a ladder
+    #[arg(long, value_name = "MB/S", default_value = "0", value_delimiter = ',', value_parser = units::amount)]
+    #[arg(action = clap::ArgAction::Set)]
+    #[serde(serialize_with = "with_commas")]
+    rate: Vec<f64>,
+    /// The p99 that a step of the ladder must meet; two misses in a row end the climb
+    #[arg(long, value_name = "MS", default_value_t = 50.0, value_parser = units::amount)]
+    slo_ms: f64,
+    /// Measured time, of each step of a ladder
+    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = units::duration)]
+    #[serde(serialize_with = "in_seconds")]
+    seconds: Duration,
+    /// Unmeasured time of the same load first
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = units::duration)]
+    #[serde(serialize_with = "in_seconds")]
+    warmup: Duration,
+    /// What to do to a node under load
+    #[arg(long, default_value = "none")]
+    fault: Fault,
+    /// How far into the measured time the fault comes
+    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = units::duration)]
+    #[serde(serialize_with = "in_seconds")]
+    fault_at: Duration,
+    /// How long a pause lasts
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = units::duration)]
+    #[serde(serialize_with = "in_seconds")]
+    pause: Duration,
+    /// Readers in the read-back, each on one file at a time
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = units::count)]
+    readers: usize,
+    /// End the measured time early once three copies of what was sent come to this much
+    #[arg(long, value_name = "GB", default_value_t = 36.0, value_parser = units::amount)]
+    max_disk_gb: f64,
+    /// Decides every payload, size and arrival
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Each run's files go in a new directory in this one
+    #[arg(long, value_name = "PATH", default_value = "/bench")]
+    #[serde(skip)]
+    under: FilePath,
+    /// Don't remove the files afterwards
+    #[arg(long)]
+    #[serde(skip)]
+    keep: bool,
+    /// The cluster.json of the cluster, if it isn't found by itself
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    cluster_json: Option<PathBuf>,
+}
+
+/// All that a run works with.
+struct Rig {
+    client: Client,
+    crowd: Crowd,
+    servers: Option<Servers>,
+    progress: ProgressBar,
+}
+
+impl Bench {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let servers = Servers::find(self.cluster_json.as_deref(), &global.cluster)?;
+        self.check(servers.as_ref())?;
+        let new_client = || global.cluster.client();
+        let client = global.cluster.connect().await?;
+        let workload = self.workload()?;
+        let crowd = Crowd::gather(&workload, new_client).await?;
+        let rig = Rig { client, crowd, servers, progress: ProgressBar::new_spinner() };
+
+        let steps = self.climb(&rig).await?;
+        rig.progress.set_message("reading back");
+        let audit = rig.crowd.read_back((0..self.readers).map(|_| new_client()).collect()).await?;
+        rig.progress.finish_and_clear();
+        if self.keep || !audit.is_verified() {
+            say!("The files are in {}", workload.directory);
+        } else if let Err(error) = rig.client.remove(&workload.directory, true).await {
+            say!("Couldn't remove {}: {error}", workload.directory);
+        }
+
+        let report = Report { steps, audit, slo_ms: self.slo_ms, ladder: self.rate.len() > 1 };
+        if global.json { output::json(&report.to_json(&self)) } else { report.print() }?;
+        ensure!(audit.acked_records > 0, "no record was acknowledged; see `tallyfs status`");
+        ensure!(audit.is_verified(), "what was read back isn't what was acknowledged");
+        Ok(())
+    }
+
+    fn check(&self, servers: Option<&Servers>) -> Result<()> {
+        let problem = match self.fault {
+            _ if self.seconds.is_zero() => "--seconds must be above 0",
+            Fault::None => return Ok(()),
+            _ if self.rate.len() > 1 || self.fault_at >= self.seconds => {
+                "--fault needs a single --rate, and --fault-at below --seconds"
+            }
+            _ if servers.is_none() => "--fault needs a `dev` cluster on this machine, or its --cluster-json",
+            _ => return Ok(()),
+        };
+        Err(Exit::Usage.because(problem))
+    }
+
+    fn workload(&self) -> Result<Workload> {
+        let Self { writers, clients, files, zipf, seed, .. } = *self;
+        let directory = self.under.join(&format!("{:016x}", runtime::random()))?.to_string();
+        Ok(Workload { directory, writers, clients, files, zipf, sizes: self.sizes.parse()?, seed })
+    }
+
+    async fn climb(&self, rig: &Rig) -> Result<Vec<Step>> {
+        let mut steps = Vec::<Step>::new();
+        for &rate in &self.rate {
+            let step = self.step(rig, rate, if steps.is_empty() { self.warmup } else { STEP_WARMUP }).await?;
+            if let Some(error) = &step.figures.first_error {
+                rig.progress.suspend(|| say!("{} appends failed, such as: {error}", step.figures.errors));
+            }
+            let missed = |step: &Step| !step.meets(self.slo_ms);
+            let last = step.figures.cut_short || (missed(&step) && steps.last().is_some_and(missed));
+            steps.push(step);
+            if last {
+                break;
+            }
+        }
+        Ok(steps)
+    }
+
+    async fn step(&self, rig: &Rig, rate: f64, warmup: Duration) -> Result<Step> {
+        let offer =
+            if rate > 0.0 { Offer::Open { mb_s: rate } } else { Offer::Closed { in_flight: self.inflight } };
+        let window = Arc::new(Window::starting_now(warmup, self.seconds));
+        let loading = async {
+            rig.crowd.run(offer, &window).await;
+            Ok(())
+        };
+        let striking = async {
+            let Some(servers) = rig.servers.as_ref().filter(|_| self.fault != Fault::None) else {
+                return Ok(());
+            };
+            runtime::timeout_at(window.from + self.fault_at, window.ended()).await.err().ok_or_else(
+                || anyhow::anyhow!("the disk limit was reached before the fault; raise --max-disk-gb"),
+            )?;
+            self.fault.strike(&rig.client, rig.crowd.hottest_path(), servers, self.pause).await
+        };
+        let ((), (), cost) = tokio::try_join!(loading, striking, self.watch(rig, &window))?;
+        Ok(Step { offered_mb_s: (rate > 0.0).then_some(rate), figures: window.figures(), cost })
+    }
+
+    /// Keeps the disk limit and the progress line until the window ends, and gives what the window cost.
+    async fn watch(&self, rig: &Rig, window: &Window) -> Result<servers::Cost> {
+        let mut before = None;
+        while !window.has_ended() {
+            let (now, sent_bytes) = (runtime::now(), rig.crowd.sent_bytes());
+            if now >= window.from {
+                before.get_or_insert_with(|| servers::Cost::so_far(rig.servers.as_ref()));
+            }
+            if 3.0 * sent_bytes as f64 > self.max_disk_gb * 1e9
+                || rig.servers.as_ref().is_some_and(Servers::are_full)
+            {
+                window.cut_short();
+            }
+            let phase = if before.is_some() { "measuring" } else { "warming up" };
+            rig.progress.set_message(format!("{phase}: {} sent", units::show_bytes(sent_bytes)));
+            let next_edge = if before.is_some() { window.until() } else { window.from };
+            runtime::sleep_until(next_edge.min(now + WATCH_INTERVAL)).await;
+        }
+        let after = servers::Cost::so_far(rig.servers.as_ref());
+        Ok(after.since(&before.unwrap_or(after)))
+    }
+}
+
+fn checked_sizes(text: &str) -> Result<String, load::BadSizes> {
+    text.parse::<Sizes>().map(|_| text.to_owned())
+}
+
+fn in_seconds<S: Serializer>(time: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(time.as_secs_f64())
+}
+
+fn with_commas<S: Serializer>(rates: &[f64], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&rates.iter().map(f64::to_string).collect::<Vec<_>>().join(","))
+}

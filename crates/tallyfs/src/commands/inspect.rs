@@ -1,0 +1,125 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use protocol::frame::{Header, Kind};
+use serde_json::{Value, json};
+use store::{DiskInspection, Inspection, ReplicaInspection};
+
+use crate::Global;
+use crate::output::{self, show};
+use crate::units::{show_bytes, show_count};
+
+const PREVIEW_BYTES: usize = 40;
+
+/// Dump a stopped chunkserver's directory, or one replica's file, with no cluster
+///
+/// Checks every frame, changes nothing, and exits 1 if a replica has a torn or damaged one.
+#[derive(clap::Args)]
+pub struct Inspect {
+    #[arg(value_name = "DIR_OR_FILE")]
+    path: PathBuf,
+    /// List every frame, as is done anyway for one file. With --json, that is a line each, with its data
+    #[arg(long)]
+    frames: bool,
+}
+
+impl Inspect {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let inspection = store::inspect(&self.path).await?;
+        let replicas = match &inspection {
+            Inspection::Disk(disk) => &disk.replicas[..],
+            Inspection::Replica(replica) => std::slice::from_ref(replica),
+        };
+        match &inspection {
+            _ if global.json && self.frames => {}
+            Inspection::Disk(disk) if global.json => output::json(&disk_to_json(disk))?,
+            Inspection::Replica(replica) if global.json => output::json(&replica_to_json(replica))?,
+            Inspection::Disk(disk) => print_disk(disk)?,
+            Inspection::Replica(_) => print_replicas(replicas)?,
+        }
+        if self.frames || (matches!(inspection, Inspection::Replica(_)) && !global.json) {
+            for replica in replicas {
+                print_frames(&replica.path, global.json).await?;
+            }
+        }
+        let faulty = replicas.iter().filter(|replica| replica.fault.is_some()).count();
+        ensure!(faulty == 0, "{faulty} of {} replicas have a torn or damaged frame", replicas.len());
+        Ok(())
+    }
+}
+
+fn print_disk(disk: &DiskInspection) -> Result<()> {
+    output::facts([
+        ("disk", disk.disk.to_string()),
+        ("cluster", disk.cluster.map_or("none yet".to_owned(), |cluster| cluster.to_string())),
+        ("replicas", show_count(disk.replicas.len() as u64)),
+        ("size", show_bytes(disk.replicas.iter().map(|replica| replica.file_bytes).sum())),
+        ("quarantined", show_count(disk.quarantined.len() as u64)),
+    ])?;
+    show!("")?;
+    print_replicas(&disk.replicas)
+}
+
+fn print_replicas(replicas: &[ReplicaInspection]) -> Result<()> {
+    let rows = replicas.iter().map(|ReplicaInspection { handle, version, summary, fault, .. }| {
+        let state = match fault {
+            Some(fault) => format!("at {}: {fault}", summary.length),
+            None if summary.padded => "ok, padded".to_owned(),
+            None => "ok".to_owned(),
+        };
+        let (length, records) = (summary.length.to_string(), summary.records.to_string());
+        [handle.to_string(), version.to_string(), length, records, format!("{:08x}", summary.checksum), state]
+    });
+    output::listing(["HANDLE", "VERSION", "LENGTH", "RECORDS", "CHECKSUM", "STATE"], rows)
+}
+
+async fn print_frames(path: &Path, json: bool) -> Result<()> {
+    if !json {
+        show!("\n{}\n  POSITION  KIND    WRITER              SEQUENCE   BYTES  DATA", path.display())?;
+    }
+    let mut printed = Ok(());
+    let visit = |position, header: &Header, payload: &[u8]| {
+        if printed.is_ok() {
+            printed = print_frame(path, position, header, payload, json);
+        }
+    };
+    store::inspect_frames(path, visit).await?;
+    printed
+}
+
+fn print_frame(path: &Path, position: u32, header: &Header, payload: &[u8], json: bool) -> Result<()> {
+    let kind = match header.kind {
+        Kind::Record => "record",
+        Kind::Resent { .. } => "resent",
+        Kind::Pad => "pad",
+    };
+    let (writer, sequence) = (header.writer.to_string(), header.sequence);
+    if json {
+        let (path, data) = (path.to_string_lossy(), BASE64_STANDARD.encode(payload));
+        return output::json(&json!({
+            "path": path, "position": position, "kind": kind, "writer": writer, "seq": sequence, "data": data,
+        }));
+    }
+    let preview = payload[..payload.len().min(PREVIEW_BYTES)].escape_ascii();
+    show!("{position:10}  {kind:6}  {writer}  {sequence:10}  {:6}  {preview}", payload.len())
+}
+
+fn disk_to_json(disk: &DiskInspection) -> Value {
+    json!({
+        "disk": disk.disk.to_string(),
+        "cluster": disk.cluster.map(|cluster| cluster.to_string()),
+        "chunks": Value::from_iter(disk.replicas.iter().map(replica_to_json)),
+        "quarantined": Value::from_iter(disk.quarantined.iter().map(|path| path.to_string_lossy())),
+    })
+}
+
+fn replica_to_json(replica: &ReplicaInspection) -> Value {
+    let ReplicaInspection { path, handle, version, file_bytes, summary, fault } = replica;
+    json!({
+        "path": path.to_string_lossy(), "handle": handle.to_string(), "file": handle.lease.file,
+        "index": handle.index, "version": version, "file_bytes": file_bytes, "length": summary.length,
+        "records": summary.records, "checksum": summary.checksum, "padded": summary.padded,
+        "fault": fault.as_ref().map(ToString::to_string),
+    })
+}

@@ -1,0 +1,73 @@
+//! Every command. Each file has its arguments and a `run`.
+
+mod append;
+mod bench;
+mod cat;
+mod chunkserver;
+mod demo;
+mod dev;
+mod inspect;
+mod locate;
+mod ls;
+mod mkdir;
+mod mv;
+mod rm;
+mod stat;
+mod status;
+mod tail;
+
+use std::num::NonZero;
+
+use anyhow::Result;
+
+use crate::Global;
+use crate::node::block_on;
+use crate::signals::unless_stopped;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Demo(demo::Demo),
+    Dev(dev::Dev),
+    Chunkserver(chunkserver::Chunkserver),
+    Append(append::Append),
+    Cat(cat::Cat),
+    Tail(tail::Tail),
+    Ls(ls::Ls),
+    Stat(stat::Stat),
+    Mkdir(mkdir::Mkdir),
+    Mv(mv::Mv),
+    Rm(rm::Rm),
+    Status(status::Status),
+    Locate(locate::Locate),
+    Inspect(inspect::Inspect),
+    Bench(bench::Bench),
+}
+
+/// Enough for one stream of records. Hundreds of these commands may run at once, as from a shell loop.
+const FEW_THREADS: Option<NonZero<usize>> = NonZero::new(2);
+
+impl Command {
+    pub fn is_node(&self) -> bool {
+        matches!(self, Self::Chunkserver(_))
+    }
+
+    pub fn run(self, global: &Global) -> Result<()> {
+        match self {
+            Self::Chunkserver(command) => command.run(global),
+            Self::Demo(command) => block_on(None, command.run(global)),
+            Self::Bench(command) => block_on(None, unless_stopped(command.run(global))),
+            Self::Dev(command) => block_on(FEW_THREADS, command.run()),
+            Self::Append(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Cat(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Tail(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Ls(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Stat(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Mkdir(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Mv(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Rm(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Status(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Locate(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Inspect(command) => block_on(FEW_THREADS, command.run(global)),
+        }
+    }
+}

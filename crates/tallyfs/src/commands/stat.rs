@@ -1,0 +1,59 @@
+use anyhow::Result;
+use protocol::FilePath;
+use protocol::messages::namespace::Entry;
+use serde_json::{Value, json};
+
+use crate::units::{show_bytes, show_count, show_time};
+use crate::{Global, output};
+
+/// Describe a file or directory
+///
+/// A file's counts include duplicates, and while it is open for appends they can be a moment behind.
+#[derive(clap::Args)]
+pub struct Stat {
+    path: FilePath,
+}
+
+impl Stat {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let entry = global.cluster.connect().await?.stat(self.path.as_str()).await?;
+        if global.json {
+            return output::json(&to_json(&self.path, &entry));
+        }
+        let mut facts = vec![
+            ("path", self.path.to_string()),
+            ("type", kind(&entry).into()),
+            ("created", show_time(entry.created)),
+        ];
+        if let Some(file) = entry.file {
+            facts.extend([
+                ("id", file.id.to_string()),
+                ("records", show_count(file.records)),
+                ("size", show_bytes(file.payload_bytes)),
+                ("chunks", show_count(file.chunks)),
+                ("offsets", format!("{} to {}", file.start, file.end)),
+                ("open", if file.open { "yes" } else { "no" }.into()),
+            ]);
+        }
+        output::facts(facts)
+    }
+}
+
+pub fn kind(entry: &Entry) -> &'static str {
+    if entry.file.is_some() { "file" } else { "directory" }
+}
+
+pub fn to_json(path: &FilePath, entry: &Entry) -> Value {
+    let mut described = match &entry.file {
+        None => json!({}),
+        Some(file) => json!({
+            "id": file.id, "records": file.records, "bytes": file.payload_bytes, "chunks": file.chunks,
+            "start": file.start, "end": file.end, "open": file.open,
+        }),
+    };
+    described["path"] = json!(path);
+    described["name"] = json!(entry.name);
+    described["type"] = json!(kind(entry));
+    described["created"] = json!(show_time(entry.created));
+    described
+}

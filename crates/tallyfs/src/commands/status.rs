@@ -1,0 +1,93 @@
+use std::time::Duration;
+
+use anyhow::Result;
+use client::{Client, ErrorKind, Tuning};
+use protocol::messages::admin::{self, ClusterStatus, Failover};
+use serde_json::{Value, json};
+
+use crate::Global;
+use crate::exit::Exit;
+use crate::output::{self, show};
+use crate::units::{show_bytes, show_count, show_time};
+
+/// Long enough for an election, and short enough for a glance.
+const PATIENCE: Duration = Duration::from_secs(4);
+const FAILOVERS_SHOWN: usize = 5;
+
+/// Show the cluster's health at a glance. Exits 0 if it is healthy, and 3 if not
+#[derive(clap::Args)]
+pub struct Status;
+
+impl Status {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let patience = global.cluster.timeout().unwrap_or(PATIENCE);
+        let client = Client::new(global.cluster.addrs(), Tuning { patience, ..Tuning::default() });
+        let status = match client.call(&admin::Status).await {
+            Ok(status) => status,
+            Err(error) => {
+                if global.json && error.kind() == ErrorKind::Unhealthy {
+                    output::json(&json!({
+                        "healthy": false, "alarms": [error.to_string()], "leader": null, "servers": null,
+                        "chunks": null, "under_replicated": null, "unavailable": null,
+                    }))?;
+                }
+                return Err(error.into());
+            }
+        };
+        let printed = if global.json { output::json(&to_json(&status)) } else { print(&status) };
+        if status.healthy { printed } else { Err(Exit::Unhealthy.because("the cluster is unhealthy")) }
+    }
+}
+
+fn print(status: &ClusterStatus) -> Result<()> {
+    let health = if status.healthy { "healthy" } else { "UNHEALTHY" };
+    let chunks = format!(
+        "{} holding {}; {} under-replicated, {} unavailable",
+        show_count(status.chunks),
+        show_bytes(status.chunk_bytes),
+        show_count(status.under_replicated),
+        show_count(status.unavailable)
+    );
+    let facts = [
+        ("cluster", format!("{}, {health}", status.cluster)),
+        ("leader", status.leader.to_string()),
+        (
+            "servers",
+            format!("{} of {} up, in {} racks", status.servers_up, status.servers, status.racks.len()),
+        ),
+        ("space", format!("{} free of {}", show_bytes(status.free_bytes), show_bytes(status.total_bytes))),
+        ("files", format!("{}, {} of them open", show_count(status.files), show_count(status.open_leases))),
+        ("chunks", chunks),
+        ("appends", format!("{}/s", show_bytes(status.append_bytes_per_second))),
+        ("failovers", show_count(status.failover_count)),
+    ];
+    output::facts(facts.into_iter().chain(status.alarms.iter().map(|alarm| ("ALARM", alarm.clone()))))?;
+    if status.failovers.is_empty() {
+        return Ok(());
+    }
+    show!("\nLatest failovers")?;
+    let rows = status.failovers.iter().take(FAILOVERS_SHOWN).map(|failover| {
+        let accused = failover.accused.as_ref().map_or("-".to_owned(), ToString::to_string);
+        let sealed = failover.sealed_after.map_or("not yet".to_owned(), |time| format!("{time:.0?}"));
+        [show_time(failover.at), failover.path.clone(), accused, sealed, failover.reason.to_string()]
+    });
+    output::listing(["WHEN", "FILE", "SERVER", "SEALED IN", "WHY"], rows)
+}
+
+fn to_json(status: &ClusterStatus) -> Value {
+    let mut described = json!(status);
+    described["cluster"] = json!(status.cluster.to_string());
+    described["failovers"] = status.failovers.iter().map(failover_to_json).collect();
+    described
+}
+
+fn failover_to_json(failover: &Failover) -> Value {
+    json!({
+        "at": show_time(failover.at),
+        "path": failover.path,
+        "lease": failover.lease.to_string(),
+        "reason": failover.reason.to_string(),
+        "accused": failover.accused,
+        "sealed_after_ms": failover.sealed_after.map(|time| time.as_secs_f64() * 1e3),
+    })
+}

@@ -1,0 +1,76 @@
+//! The one binary: argument parsing and printing, a file a command.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod cluster;
+mod commands;
+mod exit;
+mod node;
+mod output;
+mod records;
+mod signals;
+mod units;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::Command;
+use crate::output::say;
+
+/// A distributed file system for durable record append. To see it work, try `tallyfs demo`.
+#[derive(Parser)]
+#[command(version, after_help = exit::HELP, max_term_width = 110)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    global: Global,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options for every command")]
+struct Global {
+    #[command(flatten)]
+    cluster: cluster::Cluster,
+    /// Print results as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+fn main() -> ExitCode {
+    abort_on_panic();
+    local::process::die_with_launcher();
+    local::process::raise_file_limit();
+    let Arguments { command, global } = Arguments::parse();
+    start_logging(if command.is_node() { "info,openraft=off" } else { "error" });
+    match command.run(&global) {
+        Ok(()) => ExitCode::SUCCESS,
+        // Whoever was reading has had enough, as `head` does.
+        Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            say!("tallyfs: {}", exit::explain(&error));
+            exit::code_of(&error).into()
+        }
+    }
+}
+
+/// Tokio would let the other tasks carry on, but a broken invariant has to stop the whole process.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn start_logging(default: &str) {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_env("TALLYFS_LOG").unwrap_or_else(|_| default.into()))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
+}

@@ -1,0 +1,82 @@
+//! Records on their way to stdout.
+
+use std::io::{self, BufWriter, StdoutLock, Write};
+
+use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use client::{Reader, Record, RecordKind};
+use futures::FutureExt;
+
+use crate::output::Unwritable;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    /// A record a line
+    Lines,
+    /// Bytes, with nothing between them
+    Raw,
+    /// An object a line, with the record as base64 in "data"
+    Json,
+}
+
+impl Format {
+    pub fn choose(asked: Option<Self>, json: bool) -> Self {
+        asked.unwrap_or(if json { Self::Json } else { Self::Lines })
+    }
+}
+
+pub struct Printer {
+    stdout: BufWriter<StdoutLock<'static>>,
+    format: Format,
+    /// Say of each frame what kind it is.
+    kinds: bool,
+}
+
+impl Printer {
+    pub fn new(format: Format, kinds: bool) -> Self {
+        Self { stdout: BufWriter::with_capacity(256 << 10, io::stdout().lock()), format, kinds }
+    }
+
+    /// Prints the reader's next record, or says that there is none. Nothing is held back while it waits.
+    ///
+    /// If this is cancelled, the reader hasn't moved.
+    pub async fn print_next(&mut self, reader: &mut Reader) -> Result<bool> {
+        let next = match reader.next().now_or_never() {
+            Some(next) => next,
+            None => {
+                self.flush()?;
+                reader.next().await
+            }
+        };
+        let Some(record) = next? else { return Ok(false) };
+        self.print(&record).map_err(Unwritable)?;
+        Ok(true)
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        Ok(self.stdout.flush().map_err(Unwritable)?)
+    }
+
+    fn print(&mut self, record: &Record) -> io::Result<()> {
+        let Record { offset, writer, sequence, data, kind, .. } = record;
+        let kind = self.kinds.then_some(match kind {
+            RecordKind::Record => "record",
+            RecordKind::Duplicate => "duplicate",
+            RecordKind::Pad => "pad",
+        });
+        let out = &mut self.stdout;
+        match self.format {
+            Format::Raw => out.write_all(data),
+            Format::Lines => {
+                kind.map_or(Ok(()), |kind| write!(out, "{offset}\t{kind}\t"))?;
+                out.write_all(data)?;
+                out.write_all(b"\n")
+            }
+            Format::Json => {
+                write!(out, r#"{{"offset":{offset},"writer":"{writer}","seq":{sequence},"#)?;
+                kind.map_or(Ok(()), |kind| write!(out, r#""kind":"{kind}","#))?;
+                writeln!(out, r#""data":"{}"}}"#, BASE64_STANDARD.encode(data))
+            }
+        }
+    }
+}

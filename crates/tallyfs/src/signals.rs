@@ -1,0 +1,24 @@
+//! Being asked to stop.
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// From this call on, Ctrl-C and SIGTERM no longer end the process, but resolve the future.
+pub fn stop_requested() -> Result<impl Future<Output = ()> + Send + Unpin + 'static> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(Box::pin(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }))
+}
+
+/// Drops `work` on Ctrl-C or SIGTERM, so that it gets to clean up.
+pub async fn unless_stopped(work: impl Future<Output = Result<()>>) -> Result<()> {
+    let stop = stop_requested()?;
+    tokio::select! {
+        done = work => done,
+        () = stop => anyhow::bail!("interrupted"),
+    }
+}
