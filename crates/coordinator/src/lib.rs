@@ -1,6 +1,113 @@
 //! The coordinator: a replicated [`catalog`] of files, chunks and leases, and the work of its leader.
+//!
+//! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`] of a failed lease,
+//! and the [`roster`]'s placement. The `leader` moves messages for them, for one term at a time.
 
+mod backoff;
 pub mod catalog;
+mod leader;
+mod office;
+pub mod roster;
 pub mod seal;
+mod tuning;
 
-pub use catalog::Settings;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use consensus::Consensus;
+pub use consensus::InitError;
+use protocol::{Addr, ClusterId};
+use rpc::{Identity, Router};
+use runtime::Task;
+
+pub use crate::catalog::Settings;
+use crate::catalog::{Catalog, Command, Proposal};
+use crate::office::Office;
+pub use crate::tuning::Tuning;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub listen: Addr,
+    /// Where others should call this member, if not at `listen`.
+    pub advertise: Option<Addr>,
+    pub dir: PathBuf,
+    /// The other members. It may include this one.
+    pub peers: Vec<Addr>,
+    pub tuning: Tuning,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("can't listen on {addr}: {error}; choose another address, or stop what is using this one")]
+    Listen { addr: Addr, error: io::Error },
+    #[error(transparent)]
+    Consensus(#[from] consensus::StartError),
+}
+
+/// A running member of the coordinator.
+pub struct Coordinator {
+    addr: Addr,
+    consensus: Consensus<Catalog>,
+    office: Arc<Office>,
+    _background: [Task; 2],
+}
+
+impl Coordinator {
+    /// Returns once the log is open and the port is bound. A blank member then waits for [`init`], or rejoins.
+    pub async fn start(Config { listen, advertise, dir, peers, tuning }: Config) -> Result<Self, StartError> {
+        let listening = runtime::net::listen(&listen).await;
+        let listener = listening.map_err(|error| StartError::Listen { addr: listen, error })?;
+        let addr = advertise.unwrap_or_else(|| listener.addr().into());
+        let (identity, mut router) = (Identity::default(), Router::default());
+        let member = consensus::Config {
+            addr: addr.clone(),
+            dir,
+            peers,
+            identity: identity.clone(),
+            tuning: tuning.consensus.clone(),
+        };
+        let consensus = Consensus::start(member, &mut router).await?;
+        let office = Arc::new(Office::new(consensus.clone()));
+        office.add_routes(&mut router);
+        let background = [
+            Task::spawn(office.clone().hold(addr.clone(), identity.clone(), tuning)),
+            Task::spawn(rpc::serve(listener, identity, router)),
+        ];
+        Ok(Self { addr, consensus, office, _background: background })
+    }
+
+    pub fn addr(&self) -> &Addr {
+        &self.addr
+    }
+
+    /// This member's copy, which may lag the leader's.
+    pub fn catalog(&self) -> Catalog {
+        self.consensus.read(Catalog::clone)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.office.leader().is_ok()
+    }
+
+    /// Waits for something that the member can't carry on from.
+    pub async fn failed(&self) -> StartError {
+        self.consensus.failed().await.into()
+    }
+
+    /// Hands the lead to another member, so that stopping this one costs no election.
+    pub async fn leave(&self) {
+        self.consensus.step_down().await;
+    }
+}
+
+impl Drop for Coordinator {
+    fn drop(&mut self) {
+        self.office.close();
+    }
+}
+
+/// Has running, blank members form a cluster. It is safe to repeat.
+pub async fn init(members: &[Addr], settings: Settings) -> Result<ClusterId, InitError> {
+    consensus::init::<Catalog>(members, Proposal::new(runtime::wall_time(), Command::Found(settings))).await
+}

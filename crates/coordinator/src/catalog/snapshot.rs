@@ -1,5 +1,6 @@
 //! The catalog as the parts of a snapshot: one for each entry of each map, so only what changed is written.
 
+use consensus::{BadPart, Machine, PartId};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use protocol::wire::decode_message;
@@ -7,10 +8,7 @@ use protocol::{FileId, LeaseId, LogIndex, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalog, DiskNumber, Indices, ServerNumber};
-
-pub struct PartId(pub u8, pub u64, pub u64);
-pub struct BadPart(pub String);
+use super::{Catalog, DiskNumber, Indices, Outcome, Proposal, ServerNumber};
 
 const HEAD: u8 = 0;
 const REIGN: u8 = 1;
@@ -22,8 +20,15 @@ const LEASE: u8 = 6;
 const PROVISIONAL: u8 = 7;
 const PAGE: u8 = 8;
 
-impl Catalog {
-    pub fn parts<'a>(
+impl Machine for Catalog {
+    type Command = Proposal;
+    type Outcome = Outcome;
+
+    fn apply(&mut self, index: LogIndex, proposal: Proposal) -> Outcome {
+        Catalog::apply(self, index, proposal)
+    }
+
+    fn parts<'a>(
         &'a self,
         earlier: Option<&'a Self>,
     ) -> impl Iterator<Item = (PartId, Option<Vec<u8>>)> + Send + 'a {
@@ -44,7 +49,7 @@ impl Catalog {
             ))
     }
 
-    pub fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
+    fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
         let lease = LeaseId { file: FileId(major), version: Version(minor as u32) };
         match kind {
             HEAD => self.head = decode(bytes)?,
@@ -65,7 +70,7 @@ impl Catalog {
         Ok(())
     }
 
-    pub fn restored(&mut self) {
+    fn restored(&mut self) {
         let mut indices = Indices::default();
         self.servers.iter().for_each(|(number, server)| indices.enter_server(*number, server));
         self.nodes.iter().for_each(|(id, node)| indices.enter_node(*id, &node.place));

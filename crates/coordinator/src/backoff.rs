@@ -1,0 +1,39 @@
+//! Counting failures that come one after another.
+
+use std::time::Duration;
+
+use runtime::Instant;
+
+use crate::Tuning;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Backoff {
+    strikes: u32,
+    last: Option<Instant>,
+}
+
+impl Backoff {
+    /// How many there have been in a row. A calm spell wipes them out.
+    pub fn strikes(&self, now: Instant, tuning: &Tuning) -> u32 {
+        let calm = self.wait(0, tuning) + tuning.longest_backoff / 2;
+        if self.last.is_some_and(|last| now < last + calm) { self.strikes } else { 0 }
+    }
+
+    pub fn strike(&mut self, now: Instant, tuning: &Tuning) {
+        *self = Self { strikes: self.strikes(now, tuning).saturating_add(1), last: Some(now) };
+    }
+
+    pub fn last(&self) -> Option<Instant> {
+        self.last
+    }
+
+    /// How long to hold off after the last strike, if the first `forgiven` cost nothing.
+    pub fn wait(&self, forgiven: u32, tuning: &Tuning) -> Duration {
+        let doubled = |times: u32| tuning.first_backoff.saturating_mul(1 << times.min(30));
+        self.strikes.checked_sub(forgiven + 1).map_or(Duration::ZERO, doubled).min(tuning.longest_backoff)
+    }
+
+    pub fn has_waited(&self, time: Duration, now: Instant) -> bool {
+        self.last.is_none_or(|last| now >= last + time)
+    }
+}

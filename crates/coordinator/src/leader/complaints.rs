@@ -1,0 +1,138 @@
+//! Requests to end a lease, from its replicas and its clients, and how much patience each gets.
+//!
+//! A false alarm costs only a short chunk, but it adds to the load that caused it. So a file whose leases keep
+//! ending for lateness waits longer each time. Whoever is turned down asks again if the trouble lasts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::{Cause, Suspect};
+use protocol::messages::layout::CannotReach;
+use protocol::{FileId, Incarnation, LeaseId, Refusal};
+use runtime::Instant;
+use rustc_hash::FxHashMap;
+
+use super::Leader;
+use crate::Tuning;
+use crate::backoff::Backoff;
+use crate::catalog::{Command, ServerNumber};
+
+const LATENESS_FORGIVEN: u32 = 2;
+const MOVES_FORGIVEN: u32 = 3;
+const MOST_SHUNNED: usize = 32;
+
+#[derive(Default)]
+pub struct Complaints {
+    by_file: FxHashMap<FileId, History>,
+}
+
+#[derive(Default)]
+struct History {
+    lateness: Backoff,
+    /// Leases ended because a client couldn't reach the primary.
+    moves: Backoff,
+    /// Those primaries, oldest first.
+    shunned: Vec<ServerNumber>,
+}
+
+impl Complaints {
+    pub fn shunned(&self, file: FileId) -> &[ServerNumber] {
+        self.by_file.get(&file).map_or(&[], |history| &history.shunned)
+    }
+
+    pub fn note_lateness(&mut self, file: FileId, now: Instant, tuning: &Tuning) {
+        self.by_file.entry(file).or_default().lateness.strike(now, tuning);
+    }
+
+    pub fn nudge_time(&self, file: FileId, now: Instant, tuning: &Tuning) -> Duration {
+        let strikes = self.by_file.get(&file).map_or(0, |history| history.lateness.strikes(now, tuning));
+        tuning.nudge_time * (1 << strikes.saturating_sub(1).min(3))
+    }
+
+    /// Whether the file's back-off is over, or has lasted for `at_most`.
+    fn heeds_lateness(&self, file: FileId, at_most: Duration, now: Instant, tuning: &Tuning) -> bool {
+        let Some(History { lateness, .. }) = self.by_file.get(&file) else { return true };
+        lateness.has_waited(lateness.wait(LATENESS_FORGIVEN, tuning).min(at_most), now)
+    }
+
+    /// Notes that a client can't reach `primary`, unless the file has moved too often lately.
+    fn heeds_client(&mut self, file: FileId, primary: ServerNumber, now: Instant, tuning: &Tuning) -> bool {
+        let History { moves, shunned, .. } = self.by_file.entry(file).or_default();
+        // Hundreds of appenders may complain of one lease at once, and that is one complaint.
+        let wait =
+            moves.wait(MOVES_FORGIVEN, tuning).clamp(tuning.first_backoff / 2, tuning.first_backoff * 8);
+        if !moves.has_waited(wait, now) {
+            return false;
+        }
+        moves.strike(now, tuning);
+        shunned.retain(|server| *server != primary);
+        shunned.drain(..shunned.len().saturating_sub(MOST_SHUNNED - 1));
+        shunned.push(primary);
+        true
+    }
+
+    /// A shunned primary is remembered for many tenures, or each hand-over would stall the same client again.
+    pub fn forget_old(&mut self, now: Instant, tuning: &Tuning) {
+        self.by_file.retain(|_, history| {
+            history.lateness.strikes(now, tuning) > 0 || !history.moves.has_waited(10 * tuning.tenure, now)
+        });
+    }
+}
+
+impl Leader {
+    pub async fn suspect(self: Arc<Self>, suspect: Suspect) -> Result<(), Refusal> {
+        let Some(grant) = self.grant_of(suspect.lease).filter(|grant| grant.stage.is_open()) else {
+            return self.confirm().await;
+        };
+        let has_seat = |incarnation| grant.lease.seats.iter().any(|seat| seat.incarnation == incarnation);
+        if !has_seat(suspect.accuser) || !has_seat(suspect.accused) {
+            return Err(Refusal::Invalid(format!("lease {} doesn't name that server", suspect.lease)));
+        }
+        if !self.heeds(&suspect) {
+            runtime::probe("a suspicion is met with patience");
+            return Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()));
+        }
+        self.end(suspect.lease, Reason::Suspected(suspect.cause), Some(suspect.accused)).await
+    }
+
+    fn heeds(&self, Suspect { lease, accused, cause, .. }: &Suspect) -> bool {
+        let (tuning, now) = (&self.tuning, runtime::now());
+        let at_most = match cause {
+            // The lease can't go on after any of these.
+            Cause::Gone | Cause::DiskFailed | Cause::Refused => return true,
+            Cause::Silent => tuning.missing_time,
+            Cause::Slow => tuning.longest_backoff / 2,
+        };
+        // When most servers are called slow it is the load, and a lease is as well off where it is.
+        let server = self.read(|catalog| catalog.server_run_by(*accused));
+        let futile = *cause == Cause::Slow && server.is_some_and(|it| self.roster.read().cannot_spare(it));
+        let young = self.wards.lock().get(lease).is_none_or(|ward| now - ward.since < at_most);
+        !(futile && young) && self.complaints.lock().heeds_lateness(lease.file, at_most, now, tuning)
+    }
+
+    pub async fn cannot_reach(self: Arc<Self>, CannotReach { lease }: CannotReach) -> Result<(), Refusal> {
+        let primary = self.read(|catalog| {
+            let grant = catalog.lease(lease).filter(|grant| grant.stage.is_open())?;
+            catalog.server_run_by(grant.lease.primary().incarnation)
+        });
+        let heeded = |it| self.complaints.lock().heeds_client(lease.file, it, runtime::now(), &self.tuning);
+        if !primary.is_some_and(heeded) {
+            return Ok(());
+        }
+        runtime::probe("a lease moves for a client that can't reach it");
+        self.end(lease, Reason::ClientCannotReach, None).await
+    }
+
+    async fn end(
+        self: &Arc<Self>,
+        lease: LeaseId,
+        reason: Reason,
+        accused: Option<Incarnation>,
+    ) -> Result<(), Refusal> {
+        match self.propose(Command::End { lease, reason, accused }).await {
+            Ok(_) | Err(Refusal::NoLease) => Ok(()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Fencing a lease whose end is committed, hearing its witnesses, and sealing it (S10 to S12).
+//!
+//! Nothing here waits for a tick: the seal is proposed as soon as the answers allow.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::Cause;
+use protocol::messages::orders::{Fence, Testimony};
+use protocol::{Chunk, ChunkIndex, Incarnation};
+use runtime::Instant;
+
+use super::Leader;
+use crate::catalog::{Catalog, Command, DiskState, Grant, Stage};
+use crate::seal::{self, Evidence, Witness};
+
+/// A restarted witness reads its chunks back before it answers.
+const FENCE_TIME: Duration = Duration::from_secs(10);
+const FIRST_RETRY_TIME: Duration = Duration::from_millis(5);
+const LONGEST_RETRY_TIME: Duration = Duration::from_millis(250);
+
+/// The answers so far, by seat.
+struct Hearing {
+    testimony: [Option<Testimony>; 3],
+    /// Worth a brief wait: not accused, not known to be down, and not yet answered or failed to.
+    expected: [bool; 3],
+    /// Set by the first answer.
+    wait_ends: Option<Instant>,
+}
+
+impl Hearing {
+    fn is_waiting(&self, now: Instant) -> bool {
+        self.expected.contains(&true) && self.wait_ends.is_none_or(|end| now < end)
+    }
+}
+
+impl Leader {
+    /// Returns once the lease is sealed.
+    pub(super) async fn fail_over(self: &Arc<Self>, grant: &Grant) {
+        let (id, runs_out) = (grant.lease.id, self.when_it_runs_out(grant));
+        let accused = self.apportion_blame(grant);
+        let expected = std::array::from_fn(|seat| {
+            accused != Some(grant.lease.seats[seat].incarnation)
+                && self.roster.read().is_answering(grant.disks[seat])
+        });
+        let mut hearing = Hearing { testimony: Default::default(), expected, wait_ends: None };
+        let mut fences: FuturesUnordered<_> =
+            (0..3).map(|seat| self.fence(grant, seat, Duration::ZERO)).collect();
+        loop {
+            // That a disk is destroyed, or that the lease has run out, is seen by looking.
+            let look_again = runtime::now() + LONGEST_RETRY_TIME;
+            let wait_ends = hearing.wait_ends.filter(|_| hearing.is_waiting(runtime::now()));
+            tokio::select! {
+                biased;
+                Some((seat, delay, answer)) = fences.next() => {
+                    hearing.expected[seat] = false;
+                    if answer.is_some() {
+                        hearing.testimony[seat] = answer;
+                        hearing.wait_ends.get_or_insert(runtime::now() + self.tuning.witness_time);
+                    } else {
+                        fences.push(self.fence(grant, seat, (2 * delay).clamp(FIRST_RETRY_TIME, LONGEST_RETRY_TIME)));
+                    }
+                }
+                () = runtime::sleep_until(wait_ends.unwrap_or(look_again)) => {}
+            }
+
+            let Some((stage, evidence)) = self.read(|catalog| gather(catalog, grant, &hearing)) else {
+                return;
+            };
+            match seal::choose_end(&evidence) {
+                Some(_) if hearing.is_waiting(runtime::now()) => {}
+                Some(verdict) => {
+                    let next = self.place_successor(id);
+                    if self.propose_placed(id.file, Command::Seal { lease: id, verdict, next }).await.is_ok()
+                    {
+                        return;
+                    }
+                }
+                None if stage == Stage::Skipped => self.offer_verified(grant, &evidence),
+                None if runtime::now() >= runs_out => {
+                    runtime::probe("a lease that can't be sealed is skipped");
+                    tracing::warn!(lease = %id, "a lease can't be sealed until more of its servers are back");
+                    let _ = self.propose_placed(id.file, Command::Skip(id)).await;
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Asks one seat for its testimony, after a delay that is handed back for the next try to double.
+    async fn fence(
+        &self,
+        grant: &Grant,
+        seat: usize,
+        delay: Duration,
+    ) -> (usize, Duration, Option<Testimony>) {
+        if !delay.is_zero() {
+            runtime::sleep(delay).await;
+        }
+        let (lease, named) = (&grant.lease, &grant.lease.seats[seat]);
+        let (decision, holder) = self.read(|catalog| (catalog.decision(), catalog.holder(grant.disks[seat])));
+        let order = Fence { decision, lease: lease.id, seat: named.clone(), from: lease.unrecorded };
+        // The disk may have moved to another address since.
+        let addr = holder.map_or_else(|| named.addr.clone(), |holder| holder.addr);
+        (seat, delay, self.fences.call(&addr, &order, FENCE_TIME).await.ok())
+    }
+
+    /// A renewal counts from when the primary asked, which is before we last heard from it, and no view renews
+    /// a lease that is ending. An earlier leader's renewals were all asked for before this reign began (S3).
+    fn when_it_runs_out(&self, grant: &Grant) -> Instant {
+        self.read(|catalog| {
+            let (roster, primary) =
+                (self.roster.read(), catalog.server_run_by(grant.lease.primary().incarnation));
+            let renewed = match primary.and_then(|primary| roster.member(primary)) {
+                Some(member) => member.last_heard.unwrap_or(self.began),
+                None => runtime::now(),
+            };
+            // The margin is for a primary whose clock runs slow.
+            renewed + catalog.settings().lease_time * 9 / 8
+        })
+    }
+
+    /// Keeps the next lease away from what ended this one. Gives the accused.
+    fn apportion_blame(&self, grant: &Grant) -> Option<Incarnation> {
+        let Stage::Ending { reason, accused } = grant.stage else { return None };
+        let (id, now) = (grant.lease.id, runtime::now());
+        if let Some(seat) = grant.lease.seats.iter().find(|seat| Some(seat.incarnation) == accused) {
+            tracing::info!(lease = %id, accused = %seat.addr, "failing over, because {reason}");
+        }
+        if matches!(reason, Reason::Suspected(Cause::Silent | Cause::Slow) | Reason::NudgeUnanswered) {
+            self.complaints.lock().note_lateness(id.file, now, &self.tuning);
+        }
+        if matches!(
+            reason,
+            Reason::Suspected(_) | Reason::NudgeUnanswered | Reason::HandOverOverdue | Reason::Damaged
+        ) {
+            let granted = self.wards.lock()[&id].since;
+            self.read(|catalog| {
+                let incarnations = grant.lease.seats.iter().map(|seat| seat.incarnation);
+                let seats =
+                    incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == accused)));
+                self.roster.write().blame(&seats.collect::<Vec<_>>(), granted, now);
+            });
+        }
+        accused
+    }
+
+    /// Only once the file has gone on past this lease, so that no offset that a reader saw is ever used again.
+    fn offer_verified(&self, grant: &Grant, evidence: &Evidence) {
+        let lease = &grant.lease;
+        let chunks = self.read(|catalog| {
+            let describe = |(index, kept): (u32, seal::Kept)| Chunk {
+                handle: lease.id.handle(ChunkIndex(index)),
+                version: lease.id.version,
+                summary: kept.summary,
+                holders: (0..3)
+                    .filter(|seat| kept.held[*seat])
+                    .filter_map(|it| catalog.holder(grant.disks[it]))
+                    .collect(),
+                provisional: true,
+            };
+            (lease.unrecorded.0..lease.limit.0).zip(seal::verified(evidence)).map(describe).collect()
+        });
+        self.wards.lock().get_mut(&lease.id).expect("this is its steward").verified = chunks;
+    }
+}
+
+/// `None` if the lease has been sealed meanwhile, by its primary's release.
+fn gather(catalog: &Catalog, grant: &Grant, hearing: &Hearing) -> Option<(Stage, Evidence)> {
+    let now = catalog.lease(grant.lease.id)?;
+    let witnesses = std::array::from_fn(|seat| {
+        let destroyed = catalog.disk(grant.disks[seat]).state == DiskState::Destroyed;
+        match &hearing.testimony[seat] {
+            None | Some(Testimony::Restarted { .. }) if destroyed => Witness::Destroyed,
+            Some(testimony) => Witness::Heard(testimony.clone()),
+            None => Witness::Silent,
+        }
+    });
+    let (chunk_size, from) = (catalog.chunk_size(), now.lease.unrecorded);
+    Some((now.stage, Evidence { chunk_size, from, commit: now.commit, witnesses }))
+}

@@ -1,0 +1,119 @@
+//! Giving leases to files that appenders are waiting on, and taking them back.
+
+use std::sync::Arc;
+
+use protocol::messages::LONG_POLL;
+use protocol::messages::heartbeat::Release;
+use protocol::messages::layout::AwaitLease;
+use protocol::{FileId, Lease, LeaseId, Refusal};
+
+use super::Leader;
+use crate::catalog::{Command, Stage, Terms};
+
+/// Where a file stands, for an appender.
+enum Prospect {
+    Ready(Lease),
+    /// A lease is being announced or sealed, and its steward will have news.
+    Pending,
+    Unleased,
+}
+
+impl Leader {
+    pub async fn await_lease(
+        self: Arc<Self>,
+        AwaitLease { file, past }: AwaitLease,
+    ) -> Result<Option<Lease>, Refusal> {
+        let deadline = runtime::now() + LONG_POLL;
+        self.confirm().await?;
+        loop {
+            let news = self.news.next(file);
+            let (answer, look_again) = match self.prospect(file)? {
+                Prospect::Ready(lease) if lease.id.version > past => return Ok(Some(lease)),
+                Prospect::Ready(lease) => (Ok(Some(lease)), deadline),
+                Prospect::Pending => (Ok(None), deadline),
+                // A server that turns healthy is no file's news, so this has to look again by itself.
+                Prospect::Unleased => match self.grant(file).await {
+                    Err(Refusal::Full) => return Err(Refusal::Full),
+                    granted => (granted.map(|()| None), runtime::now() + self.tuning.progress_interval),
+                },
+            };
+            let _ = runtime::timeout_at(look_again.min(deadline), news).await;
+            if runtime::now() >= deadline {
+                return answer;
+            }
+        }
+    }
+
+    fn prospect(&self, file: FileId) -> Result<Prospect, Refusal> {
+        self.read(|catalog| {
+            catalog.live_file(file)?;
+            Ok(match catalog.current_lease(file) {
+                Some(it) if it.stage.is_open() && self.is_announced(it.lease.id) => {
+                    Prospect::Ready(it.lease.clone())
+                }
+                Some(_) => Prospect::Pending,
+                None => Prospect::Unleased,
+            })
+        })
+    }
+
+    pub(super) fn is_announced(&self, lease: LeaseId) -> bool {
+        self.wards.lock().get(&lease).is_some_and(|ward| ward.announced)
+    }
+
+    /// Of all the appenders that find a file without a lease, one proposes it.
+    async fn grant(self: &Arc<Self>, file: FileId) -> Result<(), Refusal> {
+        self.roster.read().can_place()?;
+        if !self.granting.lock().insert(file) {
+            return Ok(());
+        }
+        let granting = async {
+            if self.read(|catalog| catalog.current_lease(file).is_none()) {
+                self.propose_placed(file, Command::Grant { file, terms: self.place(file)? }).await?;
+            }
+            Ok(())
+        };
+        let granted = granting.await;
+        self.granting.lock().remove(&file);
+        granted
+    }
+
+    pub async fn release(self: Arc<Self>, Release { progress, idle }: Release) -> Result<(), Refusal> {
+        let lease = progress.lease;
+        let next = if idle { None } else { self.place_successor(lease) };
+        match self.propose_placed(lease.file, Command::Release { progress, next }).await {
+            // It was sealed already, by this very release or by a failover.
+            Err(Refusal::NoLease) => Ok(()),
+            released => released,
+        }
+    }
+
+    /// The lease to grant in the same entry as this one's seal, if the file should and can have one (S12).
+    pub(super) fn place_successor(&self, lease: LeaseId) -> Option<Terms> {
+        let is_current =
+            self.read(|catalog| catalog.lease(lease).is_some_and(|it| it.stage != Stage::Skipped));
+        is_current.then(|| self.place(lease.file).ok())?
+    }
+
+    fn place(&self, file: FileId) -> Result<Terms, Refusal> {
+        let shunned = self.complaints.lock().shunned(file).to_vec();
+        let reach =
+            self.read(|catalog| catalog.live_file(file).map(|_| self.tuning.reach(catalog.chunk_size())))?;
+        Ok(Terms { seats: self.roster.write().place(file, &shunned, runtime::now())?, reach })
+    }
+
+    /// Proposes a command that may start or finish one of a file's leases, and books the load that results.
+    pub(super) async fn propose_placed(
+        self: &Arc<Self>,
+        file: FileId,
+        command: Command,
+    ) -> Result<(), Refusal> {
+        let answer = self.propose(command).await;
+        self.rebook(file);
+        answer.map(drop)
+    }
+
+    pub(super) fn rebook(&self, file: FileId) {
+        self.read(|catalog| self.roster.write().follow_file(catalog, file));
+    }
+}

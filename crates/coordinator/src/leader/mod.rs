@@ -1,0 +1,219 @@
+//! The leader's work, for one reign. All that it keeps in memory can be rebuilt from the catalog and heartbeats.
+//!
+//! Each lease has a [`steward`], a task that sees it from grant to seal. Everything else proposes a command,
+//! and [`Leader::notice`] wakes whoever is waiting on what that changed.
+//!
+//! Locks are taken in this order: the catalog, then the roster, then any other.
+
+mod complaints;
+mod failover;
+mod grants;
+mod layout;
+mod namespace;
+mod news;
+mod servers;
+mod status;
+mod steward;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use consensus::{Consensus, Leadership};
+use parking_lot::{Mutex, RwLock};
+use protocol::messages::heartbeat::Progress;
+use protocol::{Addr, Chunk, ClusterId, Decision, FileId, LeaseId, Refusal, Reign};
+use rpc::{Identity, Pool};
+use runtime::Instant;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::{Notify, SetOnce, broadcast, oneshot};
+
+use self::complaints::Complaints;
+use self::news::News;
+use crate::Tuning;
+use crate::catalog::{Answer, Catalog, Change, Command, Proposal};
+use crate::roster::Roster;
+
+/// A listener that falls this far behind looks through the catalog's provisional seals instead.
+const SEALS_QUEUED: usize = 4096;
+
+pub(crate) struct Leader {
+    pub tuning: Tuning,
+    pub roster: RwLock<Roster>,
+    /// Each lease that gets provisional chunks, as soon as its seal has committed.
+    pub seals: broadcast::Sender<LeaseId>,
+    pub identity: Identity,
+    pub began: Instant,
+    addr: Addr,
+    consensus: Consensus<Catalog>,
+    leadership: Leadership<Catalog>,
+    over: SetOnce<()>,
+    /// What a server last showed that isn't in our history, and when (S19).
+    lost_history: Mutex<Option<(Decision, Instant)>>,
+
+    news: News,
+    /// One for each lease that has a steward.
+    wards: Mutex<FxHashMap<LeaseId, Ward>>,
+    /// The files for which a grant is being proposed.
+    granting: Mutex<FxHashSet<FileId>>,
+    complaints: Mutex<Complaints>,
+    progress: Mutex<BTreeMap<LeaseId, Progress>>,
+    progress_arrived: Notify,
+    /// A nudge that runs out of time closes its connection, so fences have their own.
+    nudges: Pool,
+    fences: Pool,
+    census_turn: tokio::sync::Mutex<()>,
+}
+
+/// What a lease's steward has found out.
+struct Ward {
+    /// When this leader granted it, or inherited it.
+    since: Instant,
+    /// All three servers hold it, so clients may be told.
+    announced: bool,
+    /// What its witnesses have verified, once the seal is overdue.
+    verified: Vec<Chunk>,
+}
+
+impl Leader {
+    pub async fn begin(
+        consensus: Consensus<Catalog>,
+        leadership: Leadership<Catalog>,
+        addr: &Addr,
+        identity: &Identity,
+        tuning: &Tuning,
+    ) -> Result<Arc<Self>, Refusal> {
+        let reign = Command::BeginReign(Reign(runtime::random()));
+        leadership.propose(Proposal::new(runtime::wall_time(), reign)).await?;
+        let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
+        let leader = Arc::new(Self {
+            tuning: tuning.clone(),
+            roster: RwLock::new(Roster::new(&catalog, tuning.clone(), began)),
+            seals: broadcast::Sender::new(SEALS_QUEUED),
+            identity: identity.clone(),
+            began,
+            addr: addr.clone(),
+            consensus,
+            leadership,
+            over: SetOnce::new(),
+            lost_history: Mutex::default(),
+            news: News::default(),
+            wards: Mutex::default(),
+            granting: Mutex::default(),
+            complaints: Mutex::default(),
+            progress: Mutex::default(),
+            progress_arrived: Notify::new(),
+            nudges: Pool::new(identity.clone()),
+            fences: Pool::new(identity.clone()),
+            census_turn: tokio::sync::Mutex::default(),
+        });
+        // An earlier leader may have told clients of any of these.
+        catalog.leases().for_each(|grant| leader.appoint_steward(grant.lease.id, true));
+        Ok(leader)
+    }
+
+    /// Starts the leader's standing tasks, and returns when its reign is over.
+    pub async fn reign(self: &Arc<Self>) {
+        tracing::info!("leading the cluster");
+        self.spawn(self.clone().keep_watch());
+        self.spawn(self.clone().record_progress());
+        self.during_reign(self.leadership.lost()).await;
+        self.abdicate();
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.identity.cluster().expect("only a member of a cluster leads")
+    }
+
+    pub fn abdicate(&self) {
+        let _ = self.over.set(());
+    }
+
+    /// `None` if the reign ends first.
+    pub async fn during_reign<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = self.over.wait() => None,
+            done = work => Some(done),
+        }
+    }
+
+    /// Runs `work` until it ends, or the reign does.
+    pub fn spawn(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        let leader = self.clone();
+        runtime::spawn(async move { _ = leader.during_reign(work).await });
+    }
+
+    /// Reads this member's catalog. To know that no other leader has a newer one, [`confirm`](Self::confirm) first.
+    pub fn read<T>(&self, read: impl FnOnce(&Catalog) -> T) -> T {
+        self.consensus.read(read)
+    }
+
+    /// After this, the catalog has everything that was committed before the call.
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        self.leadership.confirm().await?;
+        self.check_history()
+    }
+
+    /// Commits a command. Dropping the future doesn't withdraw it.
+    pub async fn propose(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
+        self.check_history()?;
+        let (leader, (reply, answer)) = (self.clone(), oneshot::channel());
+        self.spawn(async move {
+            let outcome = leader.leadership.propose(Proposal::new(runtime::wall_time(), command)).await;
+            match &outcome {
+                Ok(outcome) => outcome.changes.iter().for_each(|change| leader.notice(*change)),
+                // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
+                Err(Refusal::InDoubt) => leader.abdicate(),
+                Err(_) => {}
+            }
+            let _ = reply.send(outcome.and_then(|outcome| outcome.answer));
+        });
+        answer.await.unwrap_or(Err(Refusal::InDoubt))
+    }
+
+    /// Proposes a command whose cause will show itself again if this fails.
+    fn suggest(self: &Arc<Self>, command: Command) {
+        let leader = self.clone();
+        self.spawn(async move { drop(leader.propose(command).await) });
+    }
+
+    /// Changes can be noticed out of order, so this goes by how the catalog is now.
+    fn notice(self: &Arc<Self>, change: Change) {
+        match change {
+            Change::File(file) => {
+                self.read(|it| {
+                    it.leases_of(file).for_each(|grant| self.appoint_steward(grant.lease.id, false))
+                });
+                self.news.tell(file);
+            }
+            Change::Sealed(lease) => _ = self.seals.send(lease),
+            Change::Server(number) => {
+                self.read(|catalog| self.roster.write().follow_server(catalog, number, runtime::now()));
+            }
+        }
+    }
+
+    /// Confirms, and checks that what a server has acted on is in our history (S19).
+    async fn confirm_for(&self, server_has_seen: Option<Decision>) -> Result<(), Refusal> {
+        self.leadership.confirm().await?;
+        if let Some(decision) = server_has_seen.filter(|it| !self.read(|catalog| catalog.has_made(*it))) {
+            runtime::probe("a server shows a decision that the leader never made");
+            if self.lost_history.lock().replace((decision, runtime::now())).is_none() {
+                self.check_history().inspect_err(|alarm| tracing::error!("{alarm}"))?;
+            }
+        }
+        self.check_history()
+    }
+
+    /// The alarm lasts for as long as some server keeps raising it, and a while after.
+    pub fn check_history(&self) -> Result<(), Refusal> {
+        let mut lost = self.lost_history.lock();
+        lost.take_if(|(_, shown)| shown.elapsed() > self.tuning.longest_backoff);
+        let Some((decision, _)) = *lost else { return Ok(()) };
+        Err(Refusal::Unavailable(format!(
+            "the coordinators have lost history: a server has acted on log entry {} of reign {}, which they \
+             don't have, so they have stopped; bring back their newest data directories",
+            decision.index, decision.reign
+        )))
+    }
+}

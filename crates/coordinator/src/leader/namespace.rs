@@ -1,0 +1,75 @@
+//! Answering for files and directories by name.
+
+use std::sync::Arc;
+
+use protocol::messages::LONG_POLL;
+use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat};
+use protocol::{LeaseId, Nonce, Refusal};
+
+use super::Leader;
+use crate::catalog::{Answer, Catalog, Command, Stage};
+
+impl Leader {
+    pub async fn open(self: Arc<Self>, Open { path, create }: Open) -> Result<Opened, Refusal> {
+        self.confirm().await?;
+        let file = match self.read(|catalog| catalog.resolve_file(&path)) {
+            Err(Refusal::NotFound(_)) if create => match self.propose(Command::Create(path)).await? {
+                Answer::File(file) => file,
+                other => unreachable!("creating a file answered {other:?}"),
+            },
+            found => found?,
+        };
+        Ok(Opened { file, chunk_size: self.read(Catalog::chunk_size) })
+    }
+
+    pub async fn stat(self: Arc<Self>, Stat { path }: Stat) -> Result<Entry, Refusal> {
+        self.confirm().await?;
+        self.read(|catalog| catalog.stat(&path))
+    }
+
+    pub async fn list(self: Arc<Self>, list: List) -> Result<Page, Refusal> {
+        self.confirm().await?;
+        self.read(Catalog::clone).list(&list, self.tuning.entries_per_page)
+    }
+
+    pub async fn make_directory(
+        self: Arc<Self>,
+        MakeDirectory { path }: MakeDirectory,
+    ) -> Result<(), Refusal> {
+        self.propose(Command::MakeDirectory(path)).await.map(drop)
+    }
+
+    pub async fn rename(self: Arc<Self>, rename: Rename) -> Result<(), Refusal> {
+        self.change_once(rename.nonce, Command::Rename(rename)).await
+    }
+
+    pub async fn remove(self: Arc<Self>, remove: Remove) -> Result<(), Refusal> {
+        self.change_once(remove.nonce, Command::Remove(remove)).await
+    }
+
+    /// Succeeds only once no file that the change removed can take another append (S3).
+    async fn change_once(self: Arc<Self>, nonce: Nonce, command: Command) -> Result<(), Refusal> {
+        let answer = match self.read(|catalog| catalog.answer_to(nonce).cloned()) {
+            Some(answer) => answer?,
+            None => self.propose(command).await?,
+        };
+        let Answer::Outlast(leases) = answer else { return Ok(()) };
+        let outlasting = async {
+            for lease in leases {
+                self.outlast(lease).await;
+            }
+        };
+        // Callers don't expect this request to be held, so they hear well before they would give up on it.
+        runtime::timeout(LONG_POLL / 2, outlasting).await.map_err(|_| Refusal::InDoubt)
+    }
+
+    async fn outlast(&self, lease: LeaseId) {
+        loop {
+            let news = self.news.next(lease.file);
+            if self.read(|catalog| catalog.lease(lease).is_none_or(|grant| grant.stage == Stage::Skipped)) {
+                return;
+            }
+            news.await;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Keeping in touch with chunkservers: registration, heartbeats, and noticing when those stop.
+
+use std::sync::Arc;
+
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::{DiskHealth, Heartbeat, Progress, Register, Registered, View};
+use protocol::{Handle, Refusal};
+
+use super::Leader;
+use crate::catalog::{Catalog, Command, Grant, ServerNumber, Stage};
+
+/// Keeps an entry of the log small, so that no seal waits long behind it.
+const CHUNKS_PER_ENTRY: usize = 8192;
+
+impl Leader {
+    pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
+        self.confirm_for(register.decision).await?;
+        let incarnation = register.incarnation;
+        if !self.read(|catalog| catalog.is_registered(&register)) {
+            self.propose(Command::Register(register)).await?;
+        }
+        self.read(|catalog| {
+            if let Some(number) = catalog.server_run_by(incarnation) {
+                self.roster.write().greet(number, runtime::now());
+            }
+            Ok(Registered { cluster: self.cluster(), chunk_size: catalog.chunk_size() })
+        })
+    }
+
+    /// Answers after one quorum round. What the heartbeat calls for is committed in the background.
+    pub async fn heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> Result<View, Refusal> {
+        // The time is noted before the view is made, since a lease is taken to run out from then (S3).
+        let is_known = self.read(|catalog| {
+            let number = catalog.server_run_by(heartbeat.incarnation);
+            number.is_some_and(|number| self.roster.write().hear(number, &heartbeat, runtime::now()))
+        });
+        self.confirm_for(heartbeat.decision).await?;
+        self.read(|catalog| {
+            if !is_known || catalog.server_run_by(heartbeat.incarnation).is_none() {
+                return Err(Refusal::NotRegistered);
+            }
+            let leases = catalog.leases_naming(heartbeat.incarnation);
+            leases
+                .filter_map(|grant| self.remedy(grant, &heartbeat))
+                .for_each(|command| self.suggest(command));
+            self.gather_progress(catalog, &heartbeat);
+            Ok(View {
+                decision: catalog.decision(),
+                assignments: catalog.assignments(heartbeat.incarnation),
+                lease_time: catalog.settings().lease_time,
+                interval: self.tuning.heartbeat_interval,
+            })
+        })
+    }
+
+    /// What to do about a lease, given what one of its servers says of itself.
+    fn remedy(&self, grant: &Grant, heartbeat: &Heartbeat) -> Option<Command> {
+        let lease = Some(&grant.lease).filter(|_| grant.stage.is_open())?;
+        let seat = lease.seats.iter().position(|seat| seat.incarnation == heartbeat.incarnation)?;
+        let report = heartbeat.disks.iter().find(|report| report.disk == lease.seats[seat].disk)?;
+        let is_open = |handle: &Handle| handle.lease == lease.id && handle.index >= lease.unrecorded;
+        let reason = match report.health {
+            DiskHealth::Failed => Reason::DiskFailed,
+            DiskHealth::Full => Reason::DiskFull,
+            DiskHealth::Healthy if report.damaged.iter().any(is_open) => Reason::Damaged,
+            DiskHealth::Healthy => {
+                let vacate =
+                    grant.stage == Stage::Active && self.roster.read().should_vacate(grant.disks[seat]);
+                return vacate.then_some(Command::HandOver(lease.id));
+            }
+        };
+        Some(Command::End { lease: lease.id, reason, accused: Some(heartbeat.incarnation) })
+    }
+
+    fn gather_progress(&self, catalog: &Catalog, heartbeat: &Heartbeat) {
+        let is_news = |progress: &&Progress| {
+            catalog.lease(progress.lease).is_some_and(|grant| {
+                grant.lease.primary().incarnation == heartbeat.incarnation && progress.commit > grant.commit
+            })
+        };
+        for progress in heartbeat.progress.iter().filter(is_news) {
+            self.progress.lock().insert(progress.lease, progress.clone());
+            self.progress_arrived.notify_one();
+        }
+    }
+
+    /// Records finished chunks and raises limits, for all leases together. What fails is reported again.
+    pub(super) async fn record_progress(self: Arc<Self>) {
+        let reach = self.tuning.reach(self.read(Catalog::chunk_size));
+        loop {
+            self.progress_arrived.notified().await;
+            let mut waiting = std::mem::take(&mut *self.progress.lock()).into_values().peekable();
+            while waiting.peek().is_some() {
+                let (mut reports, mut chunks) = (Vec::new(), 0);
+                while let Some(progress) = waiting.next_if(|_| chunks < CHUNKS_PER_ENTRY) {
+                    chunks += 1 + progress.chunks.len();
+                    reports.push(progress);
+                }
+                let _ = self.propose(Command::Progress { reports, reach }).await;
+            }
+            runtime::sleep(self.tuning.progress_interval).await;
+        }
+    }
+
+    /// Ends the leases of servers that go missing. Replicas usually accuse one long before this, unless it is
+    /// cut off from the coordinator alone, or all three are gone.
+    pub(super) async fn keep_watch(self: Arc<Self>) {
+        let interval = self.roster.read().tick_interval();
+        loop {
+            runtime::sleep(interval).await;
+            let now = runtime::now();
+            let missing = self.roster.write().tick(now);
+            missing.into_iter().for_each(|number| self.read(|catalog| self.give_up_on(catalog, number)));
+            self.complaints.lock().forget_old(now, &self.tuning);
+            self.news.forget_unawaited();
+        }
+    }
+
+    fn give_up_on(self: &Arc<Self>, catalog: &Catalog, number: ServerNumber) {
+        let Some(server) = catalog.server(number) else { return };
+        tracing::warn!(server = %server.addr, "a server has missed its heartbeats");
+        for grant in catalog.leases_naming(server.incarnation).filter(|grant| grant.stage.is_open()) {
+            let (lease, accused) = (grant.lease.id, Some(server.incarnation));
+            self.suggest(Command::End { lease, reason: Reason::MissedHeartbeats, accused });
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The cluster's health at a glance.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use protocol::Refusal;
+use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
+
+use super::Leader;
+use crate::catalog::{Catalog, Stage};
+use crate::roster::Roster;
+
+impl Leader {
+    /// Answers even when the leader has stopped for lost history, since this is where an operator learns of it.
+    pub async fn status(self: Arc<Self>, Status: Status) -> Result<ClusterStatus, Refusal> {
+        self.leadership.confirm().await?;
+        let catalog = self.read(Catalog::clone);
+        let (under_replicated, unavailable) = self.census(&catalog).await;
+        let roster = self.roster.read();
+
+        let refusals = [self.check_history(), roster.can_place()].into_iter().filter_map(Result::err);
+        let mut alarms: Vec<_> = refusals.map(|refusal| refusal.to_string()).collect();
+        let overdue = catalog.leases().filter(|grant| grant.stage == Stage::Skipped);
+        for grant in overdue.take(10) {
+            let ([a, b, c], path) = (&grant.lease.seats, catalog.path_of(grant.lease.id.file));
+            alarms.push(format!(
+                "part of {path} can't be sealed until {}, {} and {} are back with their data, or forgotten",
+                a.addr, b.addr, c.addr
+            ));
+        }
+        if unavailable > 0 {
+            alarms.push(format!("chunks with no copy within reach: {unavailable}; bring their servers back"));
+        }
+        if under_replicated > 0 {
+            alarms.push(format!("chunks with fewer than three copies within reach: {under_replicated}"));
+        }
+
+        let racks = racks(&roster);
+        let reports =
+            || catalog.disks().filter(|(disk, _)| roster.is_up(*disk)).filter_map(|it| roster.report(it.0));
+        let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
+        Ok(ClusterStatus {
+            cluster: self.cluster(),
+            leader: self.addr.clone(),
+            chunk_size: catalog.chunk_size(),
+            healthy: alarms.is_empty(),
+            alarms,
+            servers: racks.iter().map(|rack| rack.servers).sum(),
+            servers_up: racks.iter().map(|rack| rack.servers_up).sum(),
+            racks,
+            total_bytes: reports().map(|it| it.total_bytes).fold(0, u64::saturating_add),
+            free_bytes: reports().map(|it| it.free_bytes).fold(0, u64::saturating_add),
+            append_bytes_per_second: reports()
+                .map(|it| it.append_bytes_per_second)
+                .fold(0, u64::saturating_add)
+                / 3,
+            files: catalog.file_count(),
+            chunks: catalog.table().total().chunks,
+            chunk_bytes: catalog.table().total().bytes,
+            under_replicated,
+            unavailable,
+            open_leases,
+            unsealed_leases: catalog.leases().count() as u64 - open_leases,
+            failover_count: catalog.failover_count(),
+            failovers: catalog.failovers().cloned().collect(),
+        })
+    }
+
+    /// Counts the chunks with fewer than three holders up, and with none. While all is well that takes no scan,
+    /// and otherwise one at a time runs, off the threads that serve leases.
+    async fn census(&self, catalog: &Catalog) -> (u64, u64) {
+        let table = catalog.table().clone();
+        let mut down = Vec::new();
+        for (disk, _) in catalog.disks().filter(|(disk, _)| table.holding(*disk).chunks > 0) {
+            down.resize(disk.slot() + 1, false);
+            down[disk.slot()] = !self.roster.read().is_up(disk);
+        }
+        if table.short().is_empty() && !down.contains(&true) {
+            return (0, 0);
+        }
+        let _turn = self.census_turn.lock().await;
+        let counting = runtime::on_disk_thread(async move {
+            let rows = table.pages().flat_map(|(_, rows)| rows);
+            let copies = rows.map(|row| row.holders.iter().filter(|disk| !down[disk.slot()]).count());
+            copies.fold((0, 0), |(few, none), up| (few + u64::from(up < 3), none + u64::from(up == 0)))
+        });
+        counting.await
+    }
+}
+
+fn racks(roster: &Roster) -> Vec<RackStatus> {
+    let mut racks = BTreeMap::new();
+    for (_, member) in roster.members() {
+        let name = &member.server.rack;
+        let rack = racks.entry(name).or_insert_with(|| RackStatus {
+            name: name.to_string(),
+            servers: 0,
+            servers_up: 0,
+        });
+        rack.servers += 1;
+        rack.servers_up += usize::from(member.is_up());
+    }
+    racks.into_values().collect()
+}

@@ -1,0 +1,119 @@
+//! One lease's life at the leader: announced, left alone for its tenure, handed over, and if need be failed over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use protocol::messages::admin::Reason;
+use protocol::messages::orders::Nudge;
+use protocol::{Incarnation, Lease, LeaseId, Seat};
+
+use super::{Leader, Ward};
+use crate::catalog::{Command, Grant, Stage};
+
+/// A lease that hasn't finished a chunk stays for this many tenures, so that a slow file isn't all short chunks.
+const TENURES_OF_A_SLOW_FILE: u32 = 10;
+
+impl Leader {
+    /// Does nothing if the lease has one.
+    pub(super) fn appoint_steward(self: &Arc<Self>, lease: LeaseId, announced: bool) {
+        let mut wards = self.wards.lock();
+        if wards.contains_key(&lease) {
+            return;
+        }
+        wards.insert(lease, Ward { since: runtime::now(), announced, verified: Vec::new() });
+        let leader = self.clone();
+        self.spawn(async move {
+            leader.steward(lease).await;
+            leader.wards.lock().remove(&lease);
+            leader.rebook(lease.file);
+        });
+    }
+
+    /// Does what each stage calls for, until the lease moves to another, whoever moves it.
+    async fn steward(self: &Arc<Self>, id: LeaseId) {
+        while let Some(grant) = self.grant_of(id) {
+            let work = async {
+                match grant.stage {
+                    Stage::Active | Stage::HandOver if !self.is_announced(id) => {
+                        self.announce(&grant.lease).await
+                    }
+                    Stage::Active => self.serve_tenure(id).await,
+                    Stage::HandOver => self.press_hand_over(&grant.lease).await,
+                    Stage::Ending { .. } | Stage::Skipped => self.fail_over(&grant).await,
+                }
+            };
+            // A failover carries on through being skipped, with the testimony that it has.
+            let moved_on = |now: Stage| grant.stage.is_open() && now != grant.stage;
+            tokio::select! {
+                biased;
+                () = self.until_sealed_or(id, moved_on) => {}
+                () = work => {}
+            }
+        }
+    }
+
+    pub(super) fn grant_of(&self, id: LeaseId) -> Option<Grant> {
+        self.read(|catalog| catalog.lease(id).cloned())
+    }
+
+    async fn until_sealed_or(&self, id: LeaseId, reached: impl Fn(Stage) -> bool) {
+        loop {
+            let news = self.news.next(id.file);
+            if self.read(|catalog| catalog.lease(id).is_none_or(|grant| reached(grant.stage))) {
+                return;
+            }
+            news.await;
+        }
+    }
+
+    async fn announce(self: &Arc<Self>, lease: &Lease) {
+        let time = self.complaints.lock().nudge_time(lease.id.file, runtime::now(), &self.tuning);
+        match try_join_all(lease.seats.iter().map(|seat| self.nudge(lease.id, seat, time))).await {
+            Ok(_) => {
+                self.wards.lock().get_mut(&lease.id).expect("this is its steward").announced = true;
+                self.news.tell(lease.id.file);
+            }
+            Err(accused) => {
+                runtime::probe("a server doesn't take up a new lease");
+                let end =
+                    Command::End { lease: lease.id, reason: Reason::NudgeUnanswered, accused: Some(accused) };
+                self.insist(end).await;
+            }
+        }
+    }
+
+    async fn nudge(&self, lease: LeaseId, seat: &Seat, time: Duration) -> Result<(), Incarnation> {
+        let nudged = self.nudges.call(&seat.addr, &Nudge { lease }, time).await;
+        nudged
+            .inspect_err(|error| tracing::debug!(%lease, %error, "a nudge failed"))
+            .map_err(|_| seat.incarnation)
+    }
+
+    /// Moves the lease on after a while, so that the file's chunks spread over the cluster.
+    async fn serve_tenure(self: &Arc<Self>, id: LeaseId) {
+        for _ in 0..TENURES_OF_A_SLOW_FILE {
+            runtime::sleep(runtime::jitter(self.tuning.tenure)).await;
+            if self.grant_of(id).is_some_and(|grant| grant.lease.unrecorded > grant.lease.first) {
+                break;
+            }
+        }
+        self.insist(Command::HandOver(id)).await;
+    }
+
+    async fn press_hand_over(self: &Arc<Self>, lease: &Lease) {
+        let deadline = runtime::now() + self.tuning.hand_over_time;
+        // Without the nudge, it hears at its next heartbeat.
+        let _ = self.nudge(lease.id, lease.primary(), self.tuning.hand_over_time).await;
+        runtime::sleep_until(deadline).await;
+        runtime::probe("a hand-over is overdue");
+        self.insist(Command::End { lease: lease.id, reason: Reason::HandOverOverdue, accused: None }).await;
+    }
+
+    /// Proposes a command that moves the lease to another stage. That the steward sees it move is what ends this.
+    async fn insist(self: &Arc<Self>, command: Command) {
+        while self.propose(command.clone()).await.is_err() {
+            runtime::sleep(self.tuning.progress_interval).await;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Who answers at this member: its leader of the moment, or a pointer to somebody else's.
+
+use std::sync::Arc;
+
+use consensus::Consensus;
+use parking_lot::RwLock;
+use protocol::{Addr, Refusal, Request};
+use rpc::{Identity, Router};
+
+use crate::Tuning;
+use crate::catalog::Catalog;
+use crate::leader::Leader;
+
+pub(crate) struct Office {
+    /// `None` once the coordinator is dropped. Connections outlive it, and mustn't keep the member running.
+    consensus: RwLock<Option<Consensus<Catalog>>>,
+    leader: RwLock<Option<Arc<Leader>>>,
+}
+
+impl Office {
+    pub fn new(consensus: Consensus<Catalog>) -> Self {
+        Self { consensus: RwLock::new(Some(consensus)), leader: RwLock::default() }
+    }
+
+    pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        self.route(router, Leader::open);
+        self.route(router, Leader::stat);
+        self.route(router, Leader::list);
+        self.route(router, Leader::make_directory);
+        self.route(router, Leader::rename);
+        self.route(router, Leader::remove);
+
+        self.route(router, Leader::await_lease);
+        self.route(router, Leader::locate);
+        self.route(router, Leader::watch);
+        self.route(router, Leader::cannot_reach);
+
+        self.route(router, Leader::register);
+        self.route(router, Leader::heartbeat);
+        self.route(router, Leader::suspect);
+        self.route(router, Leader::release);
+
+        self.route(router, Leader::status);
+    }
+
+    /// Has the leader answer `R`, if this member has one, and for as long as it does.
+    pub fn route<R: Request, F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        answer: impl Fn(Arc<Leader>, R) -> F + Copy + Send + Sync + 'static,
+    ) {
+        router.call(self, move |office, request| async move {
+            let leader = office.leader()?;
+            leader.during_reign(answer(leader.clone(), request)).await.unwrap_or(Err(Refusal::InDoubt))
+        });
+    }
+
+    pub fn leader(&self) -> Result<Arc<Leader>, Refusal> {
+        self.leader.read().clone().ok_or_else(|| match &*self.consensus.read() {
+            Some(consensus) => consensus.not_leader(),
+            None => Refusal::NotLeader { leader: None, members: Vec::new() },
+        })
+    }
+
+    /// Leads whenever this member is elected.
+    pub async fn hold(self: Arc<Self>, addr: Addr, identity: Identity, tuning: Tuning) {
+        let Some(consensus) = self.consensus.read().clone() else { return };
+        loop {
+            let leadership = consensus.lead().await;
+            match Leader::begin(consensus.clone(), leadership, &addr, &identity, &tuning).await {
+                Ok(leader) => {
+                    *self.leader.write() = Some(leader.clone());
+                    leader.reign().await;
+                    *self.leader.write() = None;
+                }
+                Err(_) => runtime::sleep(tuning.progress_interval).await,
+            }
+        }
+    }
+
+    pub fn close(&self) {
+        self.consensus.write().take();
+        if let Some(leader) = self.leader.write().take() {
+            leader.abdicate();
+        }
+    }
+}

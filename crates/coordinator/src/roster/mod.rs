@@ -1,0 +1,292 @@
+//! What a leader knows of the servers beyond the catalog: who is up, who can be trusted, and who is busy.
+//!
+//! None of it is replicated, and no promise rests on it. No IO: time is an argument.
+
+mod bookings;
+mod copysets;
+mod placement;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use protocol::DiskId;
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat};
+use runtime::Instant;
+use rustc_hash::FxHashMap;
+
+use self::bookings::Bookings;
+use self::copysets::Copysets;
+use crate::Tuning;
+use crate::backoff::Backoff;
+use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
+
+/// A server that is never the accused sits out from its third failed lease in a row.
+const BYSTANDER_STRIKES_FORGIVEN: u32 = 2;
+
+pub struct Roster {
+    tuning: Tuning,
+    chunk_bytes: u64,
+    members: BTreeMap<ServerNumber, Member>,
+    /// The disks that are present.
+    shelves: FxHashMap<DiskNumber, Shelf>,
+    /// Silence before this says nothing about a server, since nobody was listening.
+    listening_since: Instant,
+    last_tick: Instant,
+    /// Those that are `Fit`.
+    copysets: Copysets,
+    benched: BTreeSet<ServerNumber>,
+    cramped: BTreeSet<ServerNumber>,
+    bookings: Bookings,
+}
+
+pub struct Member {
+    pub server: Arc<Server>,
+    /// `None` if not since the election, which isn't the same as missing.
+    pub last_heard: Option<Instant>,
+    pub missing: bool,
+    pub leaving: bool,
+    /// Accused, and not heard from since.
+    doubted: bool,
+    failures: Backoff,
+    benched_until: Instant,
+    standing: Standing,
+}
+
+/// Whether a server can be given a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Fit,
+    /// Only if there aren't three that are fit.
+    Benched,
+    /// It would be, if it had room.
+    Cramped,
+    Out,
+}
+
+struct Shelf {
+    id: DiskId,
+    server: ServerNumber,
+    report: Option<DiskReport>,
+}
+
+impl Roster {
+    pub fn new(catalog: &Catalog, tuning: Tuning, now: Instant) -> Self {
+        let mut roster = Self {
+            // Servers have to find the new leader before they can be heard.
+            listening_since: now + tuning.missing_time,
+            last_tick: now,
+            tuning,
+            chunk_bytes: catalog.chunk_size().bytes().into(),
+            members: BTreeMap::new(),
+            shelves: FxHashMap::default(),
+            copysets: Copysets::default(),
+            benched: BTreeSet::new(),
+            cramped: BTreeSet::new(),
+            bookings: Bookings::default(),
+        };
+        catalog.servers().for_each(|(number, _)| roster.follow_server(catalog, number, now));
+        catalog.leases().for_each(|grant| roster.follow_file(catalog, grant.lease.id.file));
+        roster
+    }
+
+    pub fn member(&self, number: ServerNumber) -> Option<&Member> {
+        self.members.get(&number)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = (ServerNumber, &Member)> {
+        self.members.iter().map(|(number, member)| (*number, member))
+    }
+
+    /// From the last heartbeat of the process that now runs the disk.
+    pub fn report(&self, disk: DiskNumber) -> Option<&DiskReport> {
+        self.shelves.get(&disk)?.report.as_ref()
+    }
+
+    /// Whether the disk can be read, for all that is known.
+    pub fn is_up(&self, disk: DiskNumber) -> bool {
+        self.shelves.get(&disk).is_some_and(|shelf| {
+            let failed = shelf.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
+            !failed && !self.members[&shelf.server].missing
+        })
+    }
+
+    /// Whether the disk is up, and its server hasn't been accused since it was last heard from.
+    pub fn is_answering(&self, disk: DiskNumber) -> bool {
+        self.is_up(disk) && !self.members[&self.shelves[&disk].server].doubted
+    }
+
+    /// Takes in what the catalog now says about a server.
+    pub fn follow_server(&mut self, catalog: &Catalog, number: ServerNumber, now: Instant) {
+        self.set_standing(number, Standing::Out);
+        let before = self.members.remove(&number);
+        let mut reports = BTreeMap::new();
+        for disk in before.iter().flat_map(|member| &member.server.disks) {
+            if self.shelves.get(disk).is_some_and(|shelf| shelf.server == number) {
+                reports.extend(self.shelves.remove(disk).and_then(|shelf| Some((*disk, shelf.report?))));
+            }
+        }
+        let Some(server) = catalog.server(number).cloned() else { return };
+        let member = match before {
+            Some(same) if same.server.incarnation == server.incarnation => Member { server, ..same },
+            // A restart is a fresh chance, but a server that keeps failing is benched for longer each time.
+            earlier => {
+                reports.clear();
+                Member::new(server, earlier.map(|member| member.failures).unwrap_or_default())
+            }
+        };
+        for disk in member.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
+        {
+            let shelf = Shelf { id: catalog.disk(*disk).id, server: number, report: reports.remove(disk) };
+            self.shelves.insert(*disk, shelf);
+        }
+        self.members.insert(number, member);
+        self.review(number, now);
+    }
+
+    /// Notes a sign of life.
+    pub fn greet(&mut self, number: ServerNumber, now: Instant) {
+        if let Some(member) = self.members.get_mut(&number) {
+            if std::mem::take(&mut member.missing) {
+                tracing::info!(server = %member.server.addr, "a missing server is back");
+            }
+            (member.last_heard, member.doubted) = (Some(now), false);
+            self.review(number, now);
+        }
+    }
+
+    /// `false` if the heartbeat is from a process that the roster doesn't know.
+    pub fn hear(&mut self, number: ServerNumber, heartbeat: &Heartbeat, now: Instant) -> bool {
+        let member = self.members.get_mut(&number);
+        let Some(member) = member.filter(|member| member.server.incarnation == heartbeat.incarnation) else {
+            return false;
+        };
+        member.leaving = heartbeat.leaving;
+        for disk in &member.server.disks {
+            if let Some(shelf) = self.shelves.get_mut(disk) {
+                shelf.report = heartbeat.disks.iter().find(|report| report.disk == shelf.id).cloned();
+            }
+        }
+        heartbeat.progress.iter().for_each(|progress| self.bookings.weigh(progress, now));
+        self.greet(number, now);
+        true
+    }
+
+    /// Gives the servers that have just gone missing. Due every [`tick_interval`](Self::tick_interval).
+    pub fn tick(&mut self, now: Instant) -> Vec<ServerNumber> {
+        if now - self.last_tick > 3 * self.tick_interval() {
+            runtime::probe("a leader finds that it was paused");
+            self.listening_since = self.listening_since.max(now);
+        }
+        self.last_tick = now;
+        let mut gone = Vec::new();
+        for (number, member) in self.members.iter_mut().filter(|(_, member)| !member.missing) {
+            let silence = now - self.listening_since.max(member.last_heard.unwrap_or(Instant::BOOT));
+            member.missing = silence > self.tuning.missing_time;
+            gone.extend(member.missing.then_some(*number));
+        }
+        for number in self.benched.iter().chain(&gone).copied().collect::<Vec<_>>() {
+            self.review(number, now);
+        }
+        gone
+    }
+
+    pub fn tick_interval(&self) -> std::time::Duration {
+        self.tuning.missing_time / 12
+    }
+
+    /// Counts a failed lease against all three of its servers, since the fault may be the accuser's, or lie
+    /// between them. Leases that fail together count once.
+    pub fn blame(&mut self, seats: &[(ServerNumber, bool)], granted: Instant, now: Instant) {
+        for &(number, accused) in seats {
+            let Some(member) = self.members.get_mut(&number) else { continue };
+            if member.failures.last().is_none_or(|last| last <= granted) {
+                member.failures.strike(now, &self.tuning);
+            }
+            let forgiven = if accused { 0 } else { BYSTANDER_STRIKES_FORGIVEN };
+            let since = if accused { now } else { member.failures.last().unwrap_or(now) };
+            member.benched_until =
+                member.benched_until.max(since + member.failures.wait(forgiven, &self.tuning));
+            member.doubted |= accused;
+            self.review(number, now);
+        }
+    }
+
+    /// Whether benching this server too would leave a lease nowhere better to go.
+    pub fn cannot_spare(&self, number: ServerNumber) -> bool {
+        let fit = self.copysets.len();
+        self.members.get(&number).is_some_and(|member| member.standing == Standing::Fit)
+            && (fit <= 3 || 2 * self.benched.len() >= fit)
+    }
+
+    /// Whether a lease's seat should be handed over while that can still be done in peace.
+    pub fn should_vacate(&self, disk: DiskNumber) -> bool {
+        self.shelves.get(&disk).is_some_and(|shelf| {
+            let nearly_full = shelf.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve(it) / 2);
+            nearly_full || self.members[&shelf.server].wants_out()
+        })
+    }
+
+    fn reserve(&self, report: &DiskReport) -> u64 {
+        (report.total_bytes / 20).min(self.tuning.reserve_bytes).max(2 * self.chunk_bytes)
+    }
+
+    /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a nudge soon shows that.
+    fn has_room(&self, disk: DiskNumber) -> bool {
+        let roomy = |it: &DiskReport| it.health == DiskHealth::Healthy && it.free_bytes >= self.reserve(it);
+        self.shelves.get(&disk).is_some_and(|shelf| shelf.report.as_ref().is_none_or(roomy))
+    }
+
+    fn review(&mut self, number: ServerNumber, now: Instant) {
+        let member = &self.members[&number];
+        let disks = || member.server.disks.iter().copied();
+        let standing = if member.doubted || member.wants_out() || !disks().any(|disk| self.is_up(disk)) {
+            Standing::Out
+        } else if !disks().any(|disk| self.has_room(disk)) {
+            Standing::Cramped
+        } else if now < member.benched_until {
+            Standing::Benched
+        } else {
+            Standing::Fit
+        };
+        self.set_standing(number, standing);
+    }
+
+    fn set_standing(&mut self, number: ServerNumber, standing: Standing) {
+        let Some(member) = self.members.get_mut(&number).filter(|it| it.standing != standing) else { return };
+        match std::mem::replace(&mut member.standing, standing) {
+            Standing::Fit => self.copysets.remove(number, &member.server.rack),
+            Standing::Benched => _ = self.benched.remove(&number),
+            Standing::Cramped => _ = self.cramped.remove(&number),
+            Standing::Out => {}
+        }
+        match standing {
+            Standing::Fit => self.copysets.insert(number, &member.server.rack),
+            Standing::Benched => _ = self.benched.insert(number),
+            Standing::Cramped => _ = self.cramped.insert(number),
+            Standing::Out => {}
+        }
+    }
+}
+
+impl Member {
+    fn new(server: Arc<Server>, failures: Backoff) -> Self {
+        Self {
+            server,
+            last_heard: None,
+            missing: false,
+            leaving: false,
+            doubted: false,
+            failures,
+            benched_until: Instant::BOOT,
+            standing: Standing::Out,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.last_heard.is_some() && !self.missing
+    }
+
+    fn wants_out(&self) -> bool {
+        self.leaving || self.server.mode != Mode::InService
+    }
+}

@@ -1,0 +1,64 @@
+//! A coordinator's limits and times. What all members must agree on is in [`Settings`](crate::Settings).
+
+use std::time::Duration;
+
+use protocol::ChunkSize;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub heartbeat_interval: Duration,
+    /// A server is missing after this much silence, and its leases end.
+    pub missing_time: Duration,
+    /// Progress is gathered for this long, and proposed as one entry.
+    pub progress_interval: Duration,
+
+    /// How far a lease's limit is kept beyond its finished chunks, so that appends outlast an election.
+    pub reach_bytes: u64,
+    /// About how long a lease that has finished a chunk stays put. One that hasn't stays ten times as long.
+    pub tenure: Duration,
+    /// How long a server has to take up a new lease, or more if the file's leases have been failing.
+    pub nudge_time: Duration,
+    /// How long a primary has to hand over, before it is fenced.
+    pub hand_over_time: Duration,
+    /// How long the other witnesses are waited for, once a live one has answered (S10).
+    pub witness_time: Duration,
+
+    /// The first time out for a server that fails a lease, or for a file that keeps moving. Each next one doubles.
+    pub first_backoff: Duration,
+    pub longest_backoff: Duration,
+
+    /// The most room that a disk must have to be given a lease. It is a twentieth of the disk if that is less.
+    pub reserve_bytes: u64,
+    pub entries_per_page: usize,
+    pub chunks_per_layout: u32,
+
+    pub consensus: consensus::Tuning,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_secs(1),
+            missing_time: Duration::from_secs(3),
+            progress_interval: Duration::from_millis(100),
+            reach_bytes: 32 << 30,
+            tenure: Duration::from_secs(60),
+            nudge_time: Duration::from_millis(300),
+            hand_over_time: Duration::from_secs(5),
+            witness_time: Duration::from_millis(100),
+            first_backoff: Duration::from_secs(1),
+            longest_backoff: Duration::from_secs(60),
+            reserve_bytes: 2 << 30,
+            entries_per_page: 1000,
+            chunks_per_layout: 1024,
+            consensus: consensus::Tuning::default(),
+        }
+    }
+}
+
+impl Tuning {
+    /// Skipping a lease uses up this many of a file's four billion indices (S12), hence the cap.
+    pub(crate) fn reach(&self, chunk_size: ChunkSize) -> u32 {
+        (self.reach_bytes / u64::from(chunk_size.bytes())).clamp(2, 1 << 15) as u32
+    }
+}
