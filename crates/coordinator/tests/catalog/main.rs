@@ -1,0 +1,125 @@
+//! The catalog and the roster, a command at a time.
+
+mod leases;
+mod namespace;
+mod placement;
+mod servers;
+mod snapshots;
+
+use std::ops::Deref;
+use std::time::{Duration, SystemTime};
+
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::{Progress, Register};
+use protocol::messages::layout::{Layout, Locate};
+use protocol::messages::namespace::{Remove, Rename};
+use protocol::{
+    ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Offset, Refusal, Reign,
+    Seat, Summary,
+};
+use tallyfs_coordinator::Settings;
+use tallyfs_coordinator::catalog::{Answer, Catalog, Command, Proposal, Terms};
+
+/// So that offset 2300 reads as position 300 of chunk 2.
+const CHUNK: u64 = 1000;
+const REACH: u32 = 500;
+
+/// A catalog, and the log that feeds it. Server `n` starts as incarnation `n`, with disk `n`.
+#[derive(Clone)]
+struct Log {
+    catalog: Catalog,
+    entries: u64,
+}
+
+impl Deref for Log {
+    type Target = Catalog;
+
+    fn deref(&self) -> &Catalog {
+        &self.catalog
+    }
+}
+
+impl Log {
+    fn new(servers: u64, racks: u64) -> Self {
+        let mut log = Self { catalog: Catalog::default(), entries: 0 };
+        let settings = Settings { chunk_size: (CHUNK as u32).try_into().unwrap(), ..Settings::default() };
+        log.apply(Command::Found(settings)).unwrap();
+        log.apply(Command::BeginReign(Reign(1))).unwrap();
+        for server in 0..servers {
+            let register = Register {
+                rack: format!("rack{}", server % racks),
+                ..registration(server, server, &[server])
+            };
+            log.apply(Command::Register(register)).unwrap();
+        }
+        log
+    }
+
+    fn apply(&mut self, command: Command) -> Result<Answer, Refusal> {
+        self.entries += 1;
+        let at = SystemTime::UNIX_EPOCH + Duration::from_secs(self.entries);
+        self.catalog.apply(LogIndex(self.entries), Proposal::new(at, command)).answer
+    }
+
+    fn create(&mut self, name: &str) -> FileId {
+        self.apply(Command::Create(path(name))).unwrap();
+        self.resolve(&path(name)).unwrap()
+    }
+
+    fn rename(&mut self, from: &str, to: &str, replace: bool) -> Result<Answer, Refusal> {
+        self.apply(Command::Rename(Rename {
+            nonce: Nonce(self.entries),
+            from: path(from),
+            to: path(to),
+            replace,
+        }))
+    }
+
+    fn remove(&mut self, name: &str, recursive: bool) -> Result<Answer, Refusal> {
+        self.apply(Command::Remove(Remove { nonce: Nonce(self.entries), path: path(name), recursive }))
+    }
+
+    fn grant(&mut self, file: FileId) -> LeaseId {
+        self.apply(Command::Grant { file, terms: terms([0, 1, 2]) }).unwrap();
+        self.current_lease(file).unwrap().lease.id
+    }
+
+    fn report(&mut self, progress: Progress) {
+        self.apply(Command::Progress { reports: vec![progress], reach: REACH }).unwrap();
+    }
+
+    fn end(&mut self, lease: LeaseId) -> Result<Answer, Refusal> {
+        self.apply(Command::End { lease, reason: Reason::MissedHeartbeats, accused: Some(Incarnation(0)) })
+    }
+
+    fn locate(&self, file: FileId, from: u32) -> Layout {
+        self.layout(&Locate { file, from: ChunkIndex(from), limit: 1000 }, |_| true).unwrap()
+    }
+}
+
+fn path(text: &str) -> FilePath {
+    text.parse().unwrap()
+}
+
+fn registration(server: u64, incarnation: u64, disks: &[u64]) -> Register {
+    let (addr, disks) = (format!("server{server}:1").into(), disks.iter().copied().map(DiskId).collect());
+    Register { addr, rack: "rack".to_owned(), incarnation: Incarnation(incarnation), disks, decision: None }
+}
+
+fn terms(servers: [u64; 3]) -> Terms {
+    let seat = |n| Seat { addr: format!("server{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
+    Terms { seats: servers.map(seat), reach: REACH }
+}
+
+/// The chunks from `first` up to the offset `end`, with a record in each.
+fn chunks(first: u32, end: u64) -> Vec<Summary> {
+    let chunk = |index| {
+        let length = CHUNK.min(end - index * CHUNK);
+        Summary { length: length as u32, checksum: index as u32, records: 1, padded: length == CHUNK }
+    };
+    (u64::from(first)..end.div_ceil(CHUNK)).map(chunk).collect()
+}
+
+fn progress(lease: LeaseId, first: u32, commit: u64) -> Progress {
+    Progress { lease, commit: Offset(commit), first: ChunkIndex(first), chunks: chunks(first, commit) }
+}

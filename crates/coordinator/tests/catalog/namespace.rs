@@ -1,0 +1,92 @@
+use protocol::messages::namespace::List;
+
+use super::*;
+
+#[test]
+fn creating_a_file_makes_the_directories_above_it_and_is_safe_to_repeat() {
+    let mut log = Log::new(0, 1);
+    let file = log.create("/queues/web/clicks");
+    assert_eq!(log.create("/queues/web/clicks"), file);
+    assert_eq!(log.stat(&path("/queues/web")).unwrap().file, None);
+    assert_eq!(log.path_of(file), "/queues/web/clicks");
+
+    let mut create = |name| log.apply(Command::Create(path(name)));
+    assert_eq!(create("/queues"), Err(Refusal::IsADirectory(path("/queues"))));
+    assert_eq!(create("/"), Err(Refusal::IsADirectory(path("/"))));
+    assert_eq!(create("/queues/web/clicks/a/b"), Err(Refusal::NotADirectory(path("/queues/web/clicks"))));
+}
+
+#[test]
+fn a_file_keeps_its_id_and_its_lease_when_its_directory_moves() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/old/file");
+    let lease = log.grant(file);
+    log.rename("/old", "/new", false).unwrap();
+    assert_eq!(log.resolve(&path("/new/file")), Ok(file));
+    assert_eq!(log.resolve(&path("/old")), Err(Refusal::NotFound(path("/old"))));
+    assert!(log.lease(lease).unwrap().stage.is_open());
+}
+
+#[test]
+fn a_refused_rename_changes_nothing() {
+    let mut log = Log::new(0, 1);
+    let files = ["/a/file", "/b/file"].map(|name| log.create(name));
+    assert!(matches!(log.rename("/a", "/a/under", true), Err(Refusal::Invalid(_))));
+    assert!(matches!(log.rename("/", "/root", true), Err(Refusal::Invalid(_))));
+    assert_eq!(log.rename("/a/file", "/b/file", false), Err(Refusal::Exists(path("/b/file"))));
+    assert_eq!(log.rename("/a/file", "/b", true), Err(Refusal::IsADirectory(path("/b"))));
+    assert_eq!(log.rename("/a", "/b/file", true), Err(Refusal::NotADirectory(path("/b/file"))));
+    assert_eq!(log.rename("/a/file", "/c/file", true), Err(Refusal::NotFound(path("/c"))));
+    assert_eq!(files.map(|file| log.path_of(file)), ["/a/file", "/b/file"]);
+    assert_eq!(log.trash().count(), 0);
+}
+
+#[test]
+fn a_replaced_file_goes_to_the_trash_and_its_lease_must_be_outlasted() {
+    let mut log = Log::new(3, 3);
+    let (old, new) = (log.create("/live"), log.create("/staged"));
+    let lease = log.grant(old);
+    assert_eq!(log.rename("/staged", "/live", true), Ok(Answer::Outlast(vec![lease])));
+    assert_eq!(log.resolve(&path("/live")), Ok(new));
+    assert_eq!(log.trash().map(|(_, id)| id).collect::<Vec<_>>(), [old]);
+    assert!(!log.lease(lease).unwrap().stage.is_open());
+}
+
+#[test]
+fn removing_a_directory_ends_the_leases_under_it_and_no_others() {
+    let mut log = Log::new(3, 3);
+    let [under, beside, unleased] =
+        ["/dir/deep/file", "/dir2/file", "/dir/idle"].map(|name| log.create(name));
+    let [ended, spared] = [under, beside].map(|file| log.grant(file));
+    assert_eq!(log.remove("/dir", false), Err(Refusal::NotEmpty(path("/dir"))));
+    assert_eq!(log.remove("/dir", true), Ok(Answer::Outlast(vec![ended])));
+    assert!(log.lease(spared).unwrap().stage.is_open());
+    assert_eq!(log.apply(Command::Grant { file: unleased, terms: terms([0, 1, 2]) }), Err(Refusal::Removed));
+    assert_ne!(log.create("/dir/deep/file"), under, "a file id was reused");
+}
+
+#[test]
+fn a_retried_removal_spares_the_file_that_has_since_taken_the_name() {
+    let mut log = Log::new(0, 1);
+    log.create("/file");
+    let remove = Command::Remove(Remove { nonce: Nonce(77), path: path("/file"), recursive: false });
+    let first_answer = log.apply(remove.clone());
+    let newcomer = log.create("/file");
+    assert_eq!(log.apply(remove), first_answer);
+    assert_eq!(log.resolve(&path("/file")), Ok(newcomer));
+}
+
+#[test]
+fn pages_list_each_entry_once_and_in_order() {
+    let mut log = Log::new(0, 1);
+    let names: Vec<_> = (0..250).map(|nth| format!("{nth:03}")).collect();
+    names.iter().rev().for_each(|name| _ = log.create(&format!("/dir/{name}/inner")));
+    let (mut listed, mut more) = (Vec::<String>::new(), true);
+    while more {
+        let page = log.list(&List { path: path("/dir"), after: listed.last().cloned() }, 50).unwrap();
+        assert_eq!(page.entries.len(), 50);
+        listed.extend(page.entries.into_iter().map(|entry| entry.name));
+        more = page.more;
+    }
+    assert_eq!(listed, names);
+}

@@ -1,0 +1,63 @@
+use protocol::Decision;
+use tallyfs_coordinator::catalog::DiskState::{self, Absent, Destroyed, Present};
+
+use super::*;
+
+fn register(log: &mut Log, server: u64, incarnation: u64, disks: &[u64]) {
+    log.apply(Command::Register(registration(server, incarnation, disks))).unwrap();
+}
+
+fn states<const N: usize>(log: &Log, disks: [u64; N]) -> [DiskState; N] {
+    disks.map(|id| log.disk(log.disk_number(DiskId(id)).unwrap()).state)
+}
+
+#[test]
+fn a_restart_ends_a_servers_leases_but_registering_again_does_not() {
+    let mut log = Log::new(3, 3);
+    let [file, other] = ["/file", "/other"].map(|name| log.create(name));
+    let lease = log.grant(file);
+    register(&mut log, 1, 1, &[1]);
+    assert!(log.lease(lease).unwrap().stage.is_open());
+    register(&mut log, 1, 101, &[1]);
+    assert!(!log.lease(lease).unwrap().stage.is_open());
+    assert_eq!(log.assignments(Incarnation(101)), []);
+    assert!(log.apply(Command::Grant { file: other, terms: terms([0, 1, 2]) }).is_err());
+}
+
+#[test]
+fn a_disk_counts_as_destroyed_only_when_a_new_one_has_taken_its_place() {
+    let mut log = Log::new(0, 1);
+    register(&mut log, 0, 1, &[10, 11, 12]);
+    register(&mut log, 0, 2, &[10, 13]);
+    assert_eq!(states(&log, [10, 11, 12, 13]), [Present, Absent, Absent, Present]);
+    register(&mut log, 0, 3, &[10, 11, 13, 14]);
+    assert_eq!(states(&log, [11, 12, 14]), [Present, Destroyed, Present]);
+    register(&mut log, 0, 4, &[10, 11, 12, 13, 14]);
+    assert_eq!(states(&log, [12]), [Present]);
+}
+
+#[test]
+fn a_disk_takes_its_chunks_with_it_to_a_new_address() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/file");
+    let lease = log.grant(file);
+    log.report(progress(lease, 0, 1000));
+    register(&mut log, 9, 109, &[0]);
+    assert_eq!(&*log.locate(file, 0).chunks[0].holders[0].addr, "server9:1");
+    assert_eq!(log.servers().count(), 3);
+    assert!(!log.lease(lease).unwrap().stage.is_open());
+}
+
+#[test]
+fn a_catalog_restored_from_a_backup_does_not_own_the_decisions_that_it_lost() {
+    let mut log = Log::new(0, 1);
+    let (mut restored, kept) = (log.clone(), log.decision());
+    log.create("/lost");
+    let lost = log.decision();
+
+    restored.apply(Command::BeginReign(Reign(2))).unwrap();
+    restored.create("/new");
+    assert!(restored.has_made(kept) && restored.has_made(restored.decision()));
+    assert!(!restored.has_made(lost));
+    assert!(!restored.has_made(Decision { index: LogIndex(1000), reign: Reign(2) }));
+}

@@ -1,0 +1,91 @@
+use std::collections::BTreeMap;
+
+use consensus::{Machine, PartId};
+use proptest::prelude::*;
+
+use super::leases::seal;
+use super::*;
+
+#[derive(Default)]
+struct Snapshot {
+    parts: BTreeMap<PartId, Vec<u8>>,
+    of: Option<Catalog>,
+}
+
+impl Snapshot {
+    /// Gives the bytes that it had to write.
+    fn update(&mut self, catalog: &Catalog) -> usize {
+        let changed: Vec<_> = catalog.parts(self.of.as_ref()).collect();
+        assert!(changed.is_sorted_by(|a, b| a.0 < b.0));
+        self.of = Some(catalog.clone());
+        let write = |(id, bytes): (PartId, Option<Vec<u8>>)| {
+            self.parts.remove(&id);
+            bytes.map_or(0, |bytes| self.parts.entry(id).or_insert(bytes).len())
+        };
+        changed.into_iter().map(write).sum()
+    }
+
+    fn restore(&self) -> Catalog {
+        let mut catalog = Catalog::default();
+        self.parts.iter().for_each(|(id, bytes)| catalog.restore_part(*id, bytes).unwrap());
+        catalog.restored();
+        catalog
+    }
+}
+
+/// Most of these are refused at any one time, and that is part of the test.
+fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
+    let name = |n: u64| format!("/{}/{}", n % 3, n % 100);
+    let file = log.resolve(&path(&name(a))).unwrap_or(FileId(a));
+    let grant = log.leases().nth(a as usize % 4).map(|grant| (grant.lease.id, grant.lease.unrecorded.0));
+    let (lease, from) = grant.unwrap_or((LeaseId { file, version: Default::default() }, 0));
+    let end = u64::from(from) * CHUNK + b * 300;
+    let _ = match action {
+        0..4 => log.apply(Command::Create(path(&name(a)))),
+        4 => log.rename(&name(a), &name(b), true),
+        5 if b < 20 => log.remove(&format!("/{}", a % 3), true),
+        5 => log.remove(&name(a), false),
+        6..9 => log.apply(Command::Grant { file, terms: terms([0, 1, 2]) }),
+        9..12 => log.apply(Command::Progress { reports: vec![progress(lease, from, end)], reach: REACH }),
+        12 => {
+            log.apply(Command::Release { progress: progress(lease, from, end / CHUNK * CHUNK), next: None })
+        }
+        13 => log.end(lease),
+        14 => log.apply(Command::Skip(lease)),
+        15 => log.apply(seal(lease, from, end / 2, end, Some(terms([2, 0, 1])))),
+        _ => log.apply(Command::Register(registration(3 + a % 3, 100 + log.entries, &[3 + b % 5]))),
+    };
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn snapshots_taken_one_on_top_of_another_restore_the_catalog(
+        spells in prop::collection::vec(prop::collection::vec((0..17_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
+    ) {
+        let (mut log, mut snapshot) = (Log::new(3, 3), Snapshot::default());
+        for spell in spells {
+            spell.into_iter().for_each(|step| stumble(&mut log, step));
+            snapshot.update(&log);
+            let restored = snapshot.restore();
+            prop_assert!(restored == log.catalog);
+            prop_assert!(log.disks().all(|(disk, _)| restored.table().holding(disk) == log.table().holding(disk)));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_rewrites_only_what_changed() {
+    let (mut log, mut snapshot) = (Log::new(3, 3), Snapshot::default());
+    for nth in 0..500 {
+        let file = log.create(&format!("/{nth}"));
+        let lease = log.grant(file);
+        log.report(progress(lease, 0, 400 * CHUNK));
+    }
+    let everything = snapshot.update(&log);
+    let lease = log.leases().nth(250).unwrap().lease.id;
+    log.report(progress(lease, 400, 401 * CHUNK));
+    assert!(snapshot.update(&log) < everything / 1000);
+    assert_eq!(snapshot.restore().table().total().chunks, 200_001);
+}

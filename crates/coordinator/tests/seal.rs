@@ -1,0 +1,132 @@
+//! Where a failed lease ends (S10), and each tempting shortcut that would lose an acknowledged record.
+
+use proptest::prelude::*;
+use protocol::messages::orders::Testimony;
+use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
+use tallyfs_coordinator::seal::Witness::{Destroyed, Silent};
+use tallyfs_coordinator::seal::{Evidence, Verdict, Witness, choose_end, verified};
+
+/// So that offset 2300 reads as position 300 of chunk 2.
+const CHUNK: u64 = 1000;
+
+fn chunk(length: u64) -> Summary {
+    Summary { length: length as u32, checksum: length as u32, records: 1, padded: length == CHUNK }
+}
+
+fn up_to(end: u64) -> Vec<Summary> {
+    (0..end.div_ceil(CHUNK)).map(|nth| chunk(CHUNK.min(end - nth * CHUNK))).collect()
+}
+
+fn live(synced: u64, commit: u64) -> Witness {
+    Witness::Heard(Testimony::Live { commit: Offset(commit), chunks: up_to(synced) })
+}
+
+fn restarted(lengths: &[u64]) -> Witness {
+    Witness::Heard(Testimony::Restarted { chunks: lengths.iter().copied().map(chunk).collect() })
+}
+
+fn evidence(commit: u64, witnesses: [Witness; 3]) -> Evidence {
+    let chunk_size = ChunkSize::try_from(CHUNK as u32).unwrap();
+    Evidence { chunk_size, from: ChunkIndex(0), commit: Offset(commit), witnesses }
+}
+
+fn end(witnesses: [Witness; 3]) -> Option<u64> {
+    choose_end(&evidence(0, witnesses)).map(|verdict| verdict.end.0)
+}
+
+fn holders(verdict: &Verdict) -> Vec<(bool, [bool; 3])> {
+    verdict.chunks.iter().map(|kept| (kept.finished, kept.held)).collect()
+}
+
+#[test]
+fn the_shortest_live_witness_decides() {
+    assert_eq!(end([live(900, 300), live(500, 200), live(700, 300)]), Some(500));
+    assert_eq!(end([Silent, Silent, live(700, 300)]), Some(700));
+}
+
+#[test]
+fn a_restarted_witness_never_shortens_the_end() {
+    assert_eq!(end([restarted(&[]), live(700, 300), restarted(&[100])]), Some(700));
+    assert_eq!(end([restarted(&[100]), restarted(&[700]), restarted(&[])]), Some(700));
+}
+
+#[test]
+fn silence_is_not_loss() {
+    assert_eq!(end([restarted(&[700]), restarted(&[700]), Silent]), None);
+    assert_eq!(end([restarted(&[700]), Destroyed, Destroyed]), Some(700));
+}
+
+#[test]
+fn empty_disks_do_not_say_that_nothing_was_written() {
+    assert_eq!(end([Destroyed, Destroyed, Destroyed]), None);
+}
+
+#[test]
+fn no_end_is_below_a_commit_mark_that_anyone_reported() {
+    assert_eq!(choose_end(&evidence(800, [restarted(&[700]), Destroyed, Destroyed])), None);
+    assert_eq!(end([live(900, 800), live(700, 0), Silent]), None);
+}
+
+#[test]
+fn rotten_replicas_make_up_a_whole_between_them() {
+    let witnesses = [restarted(&[1000, 40, 300]), restarted(&[10, 1000]), Destroyed];
+    let verdict = choose_end(&evidence(1000, witnesses)).unwrap();
+    assert_eq!(verdict.end, Offset(2300));
+    let (first, second) = ([true, false, false], [false, true, false]);
+    assert_eq!(holders(&verdict), [(true, first), (false, second), (false, first)]);
+}
+
+#[test]
+fn nothing_is_kept_after_a_chunk_that_nobody_has_whole() {
+    assert_eq!(end([restarted(&[1000, 600, 1000]), restarted(&[1000, 500, 200]), Destroyed]), Some(1600));
+    assert_eq!(end([restarted(&[1000, 0, 1000]), Destroyed, Destroyed]), Some(1000));
+}
+
+#[test]
+fn a_silent_seat_holds_only_what_was_finished() {
+    let verdict = choose_end(&evidence(0, [Silent, live(2300, 1200), live(2800, 1000)])).unwrap();
+    assert_eq!(verdict.commit, Offset(1200));
+    let witnesses = [false, true, true];
+    assert_eq!(holders(&verdict), [(true, [true; 3]), (false, witnesses), (false, witnesses)]);
+}
+
+#[test]
+fn a_lease_that_took_nothing_leaves_no_chunk() {
+    let verdict = choose_end(&evidence(0, [live(300, 0), live(0, 0), Silent])).unwrap();
+    assert_eq!(verdict.chunks, []);
+}
+
+#[test]
+fn readers_of_an_overdue_seal_get_what_a_witness_verified() {
+    let kept = verified(&evidence(1000, [restarted(&[1000, 300]), Silent, Silent]));
+    let lengths: Vec<_> = kept.iter().map(|kept| (kept.summary.length, kept.held)).collect();
+    assert_eq!(lengths, [(1000, [true, false, false]), (300, [true, false, false])]);
+}
+
+proptest! {
+    /// Seat `intact` lost nothing, though it may be silent. The other two may have lost anything.
+    #[test]
+    fn an_acknowledged_byte_is_never_cut_off(
+        acknowledged in 0..4000_u64,
+        intact in 0..3_usize,
+        seats in prop::array::uniform3((0..4, 0..2000_u64, prop::collection::vec(0..=CHUNK, 0..6))),
+    ) {
+        let witnesses = std::array::from_fn(|seat| {
+            let (fate, extra, left) = &seats[seat];
+            match fate {
+                0 => Silent,
+                1 => live(acknowledged + extra, acknowledged / 2),
+                _ if seat == intact => Witness::Heard(Testimony::Restarted { chunks: up_to(acknowledged + extra) }),
+                2 => restarted(left),
+                _ => Destroyed,
+            }
+        });
+        let can_decide = !witnesses.contains(&Silent) || seats.iter().any(|seat| seat.0 == 1);
+        let verdict = choose_end(&evidence(0, witnesses));
+        prop_assert_eq!(verdict.is_some(), can_decide);
+        if let Some(verdict) = verdict {
+            prop_assert!(verdict.end.0 >= acknowledged);
+            prop_assert!(verdict.chunks.iter().all(|kept| kept.held.contains(&true)));
+        }
+    }
+}
