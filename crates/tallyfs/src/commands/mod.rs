@@ -4,8 +4,10 @@ mod append;
 mod bench;
 mod cat;
 mod chunkserver;
+mod coordinator;
 mod demo;
 mod dev;
+mod init;
 mod inspect;
 mod locate;
 mod ls;
@@ -28,7 +30,9 @@ use crate::signals::unless_stopped;
 pub enum Command {
     Demo(demo::Demo),
     Dev(dev::Dev),
+    Coordinator(coordinator::Coordinator),
     Chunkserver(chunkserver::Chunkserver),
+    Init(init::Init),
     Append(append::Append),
     Cat(cat::Cat),
     Tail(tail::Tail),
@@ -48,15 +52,17 @@ const FEW_THREADS: Option<NonZero<usize>> = NonZero::new(2);
 
 impl Command {
     pub fn is_node(&self) -> bool {
-        matches!(self, Self::Chunkserver(_))
+        matches!(self, Self::Coordinator(_) | Self::Chunkserver(_))
     }
 
     pub fn run(self, global: &Global) -> Result<()> {
         match self {
+            Self::Coordinator(command) => command.run(global),
             Self::Chunkserver(command) => command.run(global),
             Self::Demo(command) => block_on(None, command.run(global)),
             Self::Bench(command) => block_on(None, unless_stopped(command.run(global))),
             Self::Dev(command) => block_on(FEW_THREADS, command.run()),
+            Self::Init(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Append(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Cat(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Tail(command) => block_on(FEW_THREADS, command.run(global)),
