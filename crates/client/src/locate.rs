@@ -25,7 +25,7 @@ pub enum ChunkState {
     Finished,
     /// Where the next append goes.
     Open { primary: Addr },
-    /// Its lease has ended, and the end isn't known yet. Nothing past such a lease is listed.
+    /// Its lease has ended, and the end isn't known yet. Its length and holders are what witnesses have verified.
     Unsealed,
 }
 
@@ -63,12 +63,23 @@ impl Client {
             }
             match layout.beyond {
                 Beyond::More => continue,
-                Beyond::End { .. } => {}
                 Beyond::Open(lease) => locations.extend(self.locate_open(&lease, opened.chunk_size).await),
-                Beyond::Unsealed { verified, .. } => {
+                Beyond::Unsealed { lease, indices, verified } if request.from < indices.end => {
+                    let (handle, version) = (lease.handle(indices.start), lease.version);
+                    let unknown = Location {
+                        handle,
+                        version,
+                        length: 0,
+                        holders: Vec::new(),
+                        state: ChunkState::Unsealed,
+                    };
+                    locations.extend(verified.is_empty().then_some(unknown));
                     locations
                         .extend(verified.into_iter().map(|chunk| Location::new(chunk, ChunkState::Unsealed)));
+                    request.from = indices.end;
+                    continue;
                 }
+                Beyond::End { .. } | Beyond::Unsealed { .. } => {}
             }
             return Ok(locations);
         }

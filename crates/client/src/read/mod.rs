@@ -96,9 +96,7 @@ impl Client {
             }
             Start::Beginning => Cursor::at_boundary(file, source.locate(Default::default(), 1).await?.start),
             Start::End | Start::Last(_) => {
-                // The path may have come to name another file, which costs only a longer way to the end.
-                let facts = self.stat(path).await?.file.filter(|facts| facts.id == file);
-                let end = source.find_end(facts.map_or(Offset(0), |facts| facts.end)).await?;
+                let end = source.find_end().await?;
                 if !options.follow {
                     options.to = Some(options.to.map_or(end, |to| to.min(end)));
                 }

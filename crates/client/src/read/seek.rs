@@ -13,17 +13,22 @@ use super::survey::{Purpose, Source, Survey};
 use crate::{Client, Error};
 
 impl Source {
-    /// A frame boundary after every record that has been acknowledged. `near` is no later than the end.
-    pub async fn find_end(&self, near: Offset) -> Result<Offset, Error> {
+    /// A frame boundary after every record that has been acknowledged.
+    pub async fn find_end(&self) -> Result<Offset, Error> {
         let mut survey = Survey::new(self.clone(), Purpose::Snapshot);
-        let mut at = self.chunk_start(near);
         loop {
-            at = match survey.next_patiently(at).await {
-                Ok(stretch) if stretch.is_last => return Ok(stretch.end),
-                Ok(stretch) => stretch.end,
-                Err(Error::Trimmed { start }) => start,
-                Err(error) => return Err(error),
+            let end = match self.locate(ChunkIndex(u32::MAX), 1).await?.beyond {
+                Beyond::End { next } => Ok(self.chunk_size.start_of(next)),
+                Beyond::Open(lease) => survey.commit_mark(&lease).await,
+                Beyond::Unsealed { indices, .. } => {
+                    Err(Error::Unsealed { offset: self.chunk_size.start_of(indices.start) })
+                }
+                Beyond::More => Err(Error::Invalid("the file has used up its chunk indices".to_owned())),
             };
+            match end {
+                Ok(end) => return Ok(end),
+                Err(error) => survey.handle_failure(error).await?,
+            }
         }
     }
 
@@ -64,9 +69,9 @@ impl Source {
                 (Beyond::Open(lease), _) if lease.unrecorded <= last => {
                     break Ok(Some(self.chunk_size.start_of(last)));
                 }
-                // Reading from here says what is wrong, if it is in the way.
-                (Beyond::Unsealed { .. }, None) if found.is_none() => {
-                    break Ok(Some(self.chunk_size.start_of(from)));
+                // Reading from there says what is wrong.
+                (Beyond::Unsealed { indices, .. }, _) if indices.start <= last => {
+                    break Ok(Some(self.chunk_size.start_of(indices.start)));
                 }
                 _ if found.is_some() || self.chunk_size.start_of(from) <= layout.start => {
                     break Ok(found.map(|index| self.chunk_size.start_of(index)));

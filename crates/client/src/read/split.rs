@@ -29,14 +29,18 @@ impl Client {
         let mut survey = Survey::new(self.source(opened, self.tuning().patience), Purpose::Snapshot);
         let (mut splits, mut at) = (Vec::<Split>::new(), Offset(0));
         loop {
-            let stretch = match survey.next_patiently(at).await {
+            let stretch = match survey.next(at, Offset(u64::MAX)).await {
+                Ok(stretch) => stretch,
                 Err(Error::Trimmed { start }) => {
-                    splits.clear();
-                    at = start;
+                    (splits, at) = (Vec::new(), start);
                     continue;
                 }
-                stretch => stretch?,
+                Err(error) => {
+                    survey.handle_failure(error).await?;
+                    continue;
+                }
             };
+            survey.handle_progress();
             for extent in &stretch.extents {
                 let (from, bytes) = (extent.start(), u64::from(extent.to - extent.from));
                 match splits.last_mut() {

@@ -136,8 +136,12 @@ impl Survey {
                 stretch.skip_to(lease.unrecorded);
                 self.open = Some(lease).filter(|_| stretch.end < until);
             }
-            Beyond::Unsealed { .. } if self.skips_provisional => stretch.is_last = true,
-            Beyond::Unsealed { verified, .. } => {
+            Beyond::Unsealed { indices, .. } if self.skips_provisional => {
+                stretch.skip_to(indices.end);
+                stretch.is_last = stretch.end == at;
+            }
+            Beyond::Unsealed { indices, verified, .. } => {
+                stretch.skip_to(indices.start);
                 if purpose != Purpose::LookBack && !verified.is_empty() {
                     runtime::probe("a reader reads what witnesses have verified");
                     stretch.add_verified(verified);
@@ -146,6 +150,13 @@ impl Survey {
             }
         }
         Ok(())
+    }
+
+    pub async fn commit_mark(&mut self, lease: &Lease) -> Result<Offset, Error> {
+        self.version = self.version.max(lease.id.version);
+        let chunk_size = self.source.chunk_size;
+        let mut stretch = Stretch::new(chunk_size, chunk_size.start_of(lease.unrecorded), self.seed);
+        self.tail(lease, &mut stretch, false).await.map(|()| stretch.end)
     }
 
     /// Asks the primary for its commit mark. A paused one never answers, so the coordinator is watched too.
@@ -223,19 +234,6 @@ impl Survey {
             return Err(error);
         }
         Ok(())
-    }
-
-    /// Like [`next`](Self::next), but tries until it gets somewhere.
-    pub async fn next_patiently(&mut self, at: Offset) -> Result<Stretch, Error> {
-        loop {
-            match self.next(at, Offset(u64::MAX)).await {
-                Ok(stretch) => {
-                    self.handle_progress();
-                    return Ok(stretch);
-                }
-                Err(error) => self.handle_failure(error).await?,
-            }
-        }
     }
 }
 

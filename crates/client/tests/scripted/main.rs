@@ -92,7 +92,11 @@ fn an_unsealed_lease_gives_what_is_verified_and_then_an_error_or_a_wait() {
         let mut sealed = stage.script().layout.clone();
         let mut verified = std::mem::take(&mut stage.script().layout.chunks);
         verified[0].summary.length = 2 * FRAME_BYTES as u32;
-        stage.script().layout.beyond = Beyond::Unsealed { lease: verified[0].handle.lease, verified };
+        stage.script().layout.beyond = Beyond::Unsealed {
+            lease: verified[0].handle.lease,
+            indices: ChunkIndex(0)..ChunkIndex(9),
+            verified,
+        };
 
         let mut reader = stage.reader(Start::Beginning).await;
         assert_eq!(drain(&mut reader).await, (vec![0, 1], Err(Error::Unsealed { offset: place(0, 2) })));

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use protocol::frame::{Header, Kind};
 use protocol::messages::data::{Read, ReportDamage};
 use protocol::messages::layout::{Beyond, Layout, Locate, Watch};
-use protocol::messages::namespace::{Open, Stat};
+use protocol::messages::namespace::Open;
 use protocol::{Chunk, ChunkIndex, DiskId, Holder, LeaseId, Refusal, Summary, Version};
 use rpc::{Identity, Router};
 use tallyfs_client::*;
@@ -141,9 +141,6 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
     router
         .call(script, |_, _: Open| async {
             Ok(Opened { file: FILE, chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap() })
-        })
-        .call(script, |_, _: Stat| async {
-            Ok(Entry { name: String::new(), created: runtime::wall_time(), file: None })
         })
         .call(script, |script, Locate { from, limit, .. }| async move {
             let mut layout = script.lock().layout.clone();

@@ -55,7 +55,11 @@ impl Catalog {
             _ if rows.next().is_some() => Beyond::More,
             None => Beyond::End { next: file.next },
             Some(grant) if grant.stage.is_open() => Beyond::Open(grant.lease.clone()),
-            Some(grant) => Beyond::Unsealed { lease: grant.lease.id, verified: Vec::new() },
+            Some(grant) => Beyond::Unsealed {
+                lease: grant.lease.id,
+                indices: until..grant.lease.limit,
+                verified: Vec::new(),
+            },
         };
         Ok(Layout { version: file.version, start: file.start, chunks, beyond })
     }

@@ -23,7 +23,7 @@ impl Leader {
                 runtime::timeout(LONG_POLL, news).await.map_err(|_| Refusal::InDoubt)?;
             }
         }
-        if let Beyond::Unsealed { lease, verified } = &mut layout.beyond
+        if let Beyond::Unsealed { lease, verified, .. } = &mut layout.beyond
             && let Some(ward) = self.wards.lock().get(lease)
         {
             verified.extend(ward.verified.iter().filter(|chunk| chunk.handle.index >= locate.from).cloned());

@@ -2,6 +2,8 @@
 //!
 //! Every answer reflects all that was committed before the request arrived.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
@@ -25,6 +27,8 @@ pub struct AwaitLease {
 }
 
 /// Lists a file's chunks with index `from` or more, as many as `limit` and the coordinator allow.
+///
+/// Asked from the last possible index, it lists none, and tells how the file ends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Locate {
     pub file: FileId,
@@ -54,6 +58,8 @@ pub enum Beyond {
     /// A lease that has ended, but whose end isn't known yet (S10). This is never the end of the file.
     Unsealed {
         lease: LeaseId,
+        /// Where its data may be: from its `unrecorded` to its `limit`.
+        indices: Range<ChunkIndex>,
         /// What restarted witnesses have verified, once the seal is overdue. Provisional, at the lease's
         /// version, and each replica may be longer than its summary.
         verified: Vec<Chunk>,
