@@ -79,7 +79,13 @@ impl Client {
 
     /// Finds a file's id and the cluster's chunk size. With `create`, makes the file if it is missing.
     pub async fn open(&self, path: &str, create: bool) -> Result<Opened, Error> {
-        self.call(&Open { path: path.parse()?, create }).await
+        let path: FilePath = path.parse()?;
+        match self.call(&Open { path: path.clone(), create: None }).await {
+            Err(Error::NotFound(_)) if create => {
+                self.call(&Open { path, create: Some(Nonce(runtime::random())) }).await
+            }
+            found => found,
+        }
     }
 
     pub async fn stat(&self, path: &str) -> Result<Entry, Error> {
@@ -102,7 +108,7 @@ impl Client {
 
     /// Makes a directory and those above it. It is no error if it is already there.
     pub async fn make_directory(&self, path: &str) -> Result<(), Error> {
-        self.change(&MakeDirectory { path: path.parse()? }).await
+        self.change(&MakeDirectory { nonce: Nonce(runtime::random()), path: path.parse()? }).await
     }
 
     /// Moves a file or directory in one step. Appenders and readers follow a file to its new name.

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::namespace::{Remove, Rename};
-use protocol::{FileId, FilePath, Incarnation, LeaseId, LogIndex, Refusal, Reign, Seat};
+use protocol::{FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Seat};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, ServerNumber, Settings};
@@ -36,8 +36,8 @@ pub enum Command {
     BeginReign(Reign),
     Register(Register),
 
-    Create(FilePath),
-    MakeDirectory(FilePath),
+    Create(Nonce, FilePath),
+    MakeDirectory(Nonce, FilePath),
     Rename(Rename),
     Remove(Remove),
 
@@ -119,8 +119,10 @@ impl Catalog {
             Command::BeginReign(reign) => self.begin_reign(reign),
             Command::Register(register) => self.register(register)?,
 
-            Command::Create(path) => return self.create(&path).map(Answer::File),
-            Command::MakeDirectory(path) => _ = self.make_directory(&path)?,
+            Command::Create(nonce, path) => return self.once(nonce, |it| it.create(&path).map(Answer::File)),
+            Command::MakeDirectory(nonce, path) => {
+                return self.once(nonce, |it| it.make_directory(&path).map(|_| Answer::Done));
+            }
             Command::Rename(rename) => return self.once(rename.nonce, |catalog| catalog.rename(&rename)),
             Command::Remove(remove) => return self.once(remove.nonce, |catalog| catalog.remove(&remove)),
 

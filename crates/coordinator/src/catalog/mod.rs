@@ -58,7 +58,7 @@ pub struct Catalog {
     servers: OrdMap<ServerNumber, Arc<Server>>,
     disks: OrdMap<DiskNumber, Disk>,
     nodes: OrdMap<FileId, Arc<Node>>,
-    /// What the latest renames and removals were told.
+    /// What the latest changes to the namespace were told.
     answers: OrdMap<LogIndex, (Nonce, Result<Answer, Refusal>)>,
     /// Every lease that isn't sealed.
     leases: OrdMap<LeaseId, Arc<Grant>>,

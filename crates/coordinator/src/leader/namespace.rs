@@ -11,13 +11,15 @@ use crate::catalog::{Answer, Catalog, Command, Stage};
 
 impl Leader {
     pub async fn open(self: Arc<Self>, Open { path, create }: Open) -> Result<Opened, Refusal> {
-        self.confirm().await?;
-        let file = match self.read(|catalog| catalog.resolve_file(&path)) {
-            Err(Refusal::NotFound(_)) if create => match self.propose(Command::Create(path)).await? {
+        let file = match create {
+            Some(nonce) => match self.propose(Command::Create(nonce, path)).await? {
                 Answer::File(file) => file,
-                other => unreachable!("creating a file answered {other:?}"),
+                _ => return Err(Refusal::Invalid("the nonce was used for another change".to_owned())),
             },
-            found => found?,
+            None => {
+                self.confirm().await?;
+                self.read(|catalog| catalog.resolve_file(&path))?
+            }
         };
         Ok(Opened { file, chunk_size: self.read(Catalog::chunk_size) })
     }
@@ -34,9 +36,9 @@ impl Leader {
 
     pub async fn make_directory(
         self: Arc<Self>,
-        MakeDirectory { path }: MakeDirectory,
+        MakeDirectory { nonce, path }: MakeDirectory,
     ) -> Result<(), Refusal> {
-        self.propose(Command::MakeDirectory(path)).await.map(drop)
+        self.propose(Command::MakeDirectory(nonce, path)).await.map(drop)
     }
 
     pub async fn rename(self: Arc<Self>, rename: Rename) -> Result<(), Refusal> {

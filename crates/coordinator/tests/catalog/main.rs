@@ -61,8 +61,12 @@ impl Log {
         self.catalog.apply(LogIndex(self.entries), Proposal::new(at, command)).answer
     }
 
+    fn try_create(&mut self, name: &str) -> Result<Answer, Refusal> {
+        self.apply(Command::Create(Nonce(self.entries), path(name)))
+    }
+
     fn create(&mut self, name: &str) -> FileId {
-        self.apply(Command::Create(path(name))).unwrap();
+        self.try_create(name).unwrap();
         self.resolve(&path(name)).unwrap()
     }
 

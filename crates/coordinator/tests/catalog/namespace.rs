@@ -10,10 +10,20 @@ fn creating_a_file_makes_the_directories_above_it_and_is_safe_to_repeat() {
     assert_eq!(log.stat(&path("/queues/web")).unwrap().file, None);
     assert_eq!(log.path_of(file), "/queues/web/clicks");
 
-    let mut create = |name| log.apply(Command::Create(path(name)));
+    let mut create = |name| log.try_create(name);
     assert_eq!(create("/queues"), Err(Refusal::IsADirectory(path("/queues"))));
     assert_eq!(create("/"), Err(Refusal::IsADirectory(path("/"))));
     assert_eq!(create("/queues/web/clicks/a/b"), Err(Refusal::NotADirectory(path("/queues/web/clicks"))));
+}
+
+#[test]
+fn a_late_retry_of_a_creation_does_not_bring_a_removed_file_back() {
+    let mut log = Log::new(0, 1);
+    let create = Command::Create(Nonce(u64::MAX), path("/file"));
+    let first = log.apply(create.clone());
+    log.remove("/file", false).unwrap();
+    assert_eq!(log.apply(create), first);
+    assert_eq!(log.resolve(&path("/file")), Err(Refusal::NotFound(path("/file"))));
 }
 
 #[test]

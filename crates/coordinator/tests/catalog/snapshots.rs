@@ -41,7 +41,7 @@ fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
     let (lease, from) = grant.unwrap_or((LeaseId { file, version: Default::default() }, 0));
     let end = u64::from(from) * CHUNK + b * 300;
     let _ = match action {
-        0..4 => log.apply(Command::Create(path(&name(a)))),
+        0..4 => log.try_create(&name(a)),
         4 => log.rename(&name(a), &name(b), true),
         5 if b < 20 => log.remove(&format!("/{}", a % 3), true),
         5 => log.remove(&name(a), false),

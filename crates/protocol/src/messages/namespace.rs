@@ -19,8 +19,9 @@ requests! {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Open {
     pub path: FilePath,
-    /// Create the file, and the directories above it, if they are missing.
-    pub create: bool,
+    /// Create the file, and the directories above it, if they are missing. That is done once for the nonce, or a
+    /// try that was held up on the way could bring the file back after it has been removed.
+    pub create: Option<Nonce>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +73,7 @@ pub struct Page {
 /// Makes a directory and those above it. It is no error if it is already there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MakeDirectory {
+    pub nonce: Nonce,
     pub path: FilePath,
 }
 
