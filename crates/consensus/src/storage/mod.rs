@@ -7,7 +7,7 @@ mod log;
 mod segments;
 mod snapshots;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::io;
 use std::sync::Arc;

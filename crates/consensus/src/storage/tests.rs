@@ -1,1 +1,214 @@
+//! The edges of the disk format, on a simulated disk.
 
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use protocol::{ClusterId, LogIndex};
+use runtime::disk::{self, Mode};
+use world::Volume;
+
+use super::*;
+use crate::history::{Ballot, Content, Entry, EntryId, Mark, Vote};
+use crate::{BadPart, PartId};
+
+/// Parts and nothing else.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Slots(BTreeMap<u64, Vec<u8>>);
+
+impl Machine for Slots {
+    type Command = ();
+    type Outcome = ();
+
+    fn apply(&mut self, _: LogIndex, (): ()) {}
+
+    fn parts<'a>(
+        &'a self,
+        earlier: Option<&'a Self>,
+    ) -> impl Iterator<Item = (PartId, Option<Vec<u8>>)> + Send + 'a {
+        let changed = move |slot: &u64| self.0.get(slot) != earlier.and_then(|earlier| earlier.0.get(slot));
+        (0..100).filter(changed).map(|slot| (PartId(0, slot, 0), self.0.get(&slot).cloned()))
+    }
+
+    fn restore_part(&mut self, id: PartId, bytes: &[u8]) -> Result<(), BadPart> {
+        self.0.insert(id.1, bytes.to_vec());
+        if bytes.is_empty() { Err(BadPart("it is empty".to_owned())) } else { Ok(()) }
+    }
+
+    fn restored(&mut self) {}
+}
+
+const FIRST_SEGMENT: &str = "/data/log-000000000001";
+const VOTE: Vote = Vote { ballot: Ballot { term: 7, candidate: RaftId(1) }, won: false };
+
+fn id(index: u64) -> EntryId {
+    EntryId { ballot: VOTE.ballot, index }
+}
+
+fn entry(index: u64) -> Entry {
+    Entry { id: id(index), content: Content::Command(Bytes::from(vec![index as u8; 100])) }
+}
+
+fn image(index: u64, machine: &Slots) -> Image<Slots> {
+    Image { mark: Mark { last: Some(id(index)), roster: None }, machine: machine.clone() }
+}
+
+fn on_a_disk<F: Future<Output = ()> + 'static>(test: impl FnOnce(Volume) -> F + 'static) {
+    world::run(1, |world| async move {
+        let machine = world.machine("a");
+        machine.run(test(machine.disk())).await;
+    });
+}
+
+async fn open() -> Result<Storage<Slots>, StartError> {
+    let tuning = Tuning { segment_bytes: 1000, piece_bytes: 3000, ..Tuning::default() };
+    let directory = Directory::lock(Path::new("/data")).await?;
+    let storage = Storage::open(&directory, &tuning).await?;
+    let badge = Badge { cluster: ClusterId(1), id: storage.id, addr: "a:1".into(), peers: Vec::new() };
+    directory.write_badge(&badge).await.unwrap();
+    Ok(storage)
+}
+
+/// Each entry is a block of its own.
+async fn with_entries(count: u64) -> Storage<Slots> {
+    let storage = open().await.unwrap();
+    storage.log.save_vote(VOTE).await.unwrap();
+    for index in 0..count {
+        storage.log.append(vec![entry(index)], drop).await;
+        storage.log.sync().await.unwrap();
+    }
+    storage
+}
+
+fn bytes_in(disk: &Volume, kind: &str) -> Vec<usize> {
+    let prefix = format!("/data/{kind}");
+    let of_kind = disk.files().into_iter().filter(|(path, _)| path.to_string_lossy().starts_with(&prefix));
+    of_kind.map(|(_, length)| length).collect()
+}
+
+#[test]
+fn appends_that_pile_up_share_a_sync() {
+    on_a_disk(async |disk| {
+        let storage = with_entries(1).await;
+        let before = disk.syncs();
+        join_all((1..100).map(|index| storage.log.append(vec![entry(index)], drop))).await;
+        storage.log.sync().await.unwrap();
+        assert!(disk.syncs() - before <= 2);
+    });
+}
+
+#[test]
+fn a_tail_torn_at_any_byte_loses_only_its_own_block() {
+    on_a_disk(async |disk| {
+        drop(with_entries(2).await);
+        let two = bytes_in(&disk, "log-")[0];
+        disk.wipe();
+        drop(with_entries(3).await);
+        let (whole, three) = (disk.image(), bytes_in(&disk, "log-")[0]);
+        for length in two..three {
+            disk.restore(&whole);
+            let segment = disk::open(Path::new(FIRST_SEGMENT), Mode::Update).await.unwrap();
+            segment.set_length(length as u64).await.unwrap();
+            let storage = open().await.unwrap();
+            assert_eq!(storage.log.entries(.., u64::MAX), [entry(0), entry(1)]);
+            storage.log.append(vec![entry(2)], drop).await;
+            storage.log.sync().await.unwrap();
+            drop(storage);
+            assert_eq!(open().await.unwrap().log.last(), Some(id(2)));
+        }
+    });
+}
+
+#[test]
+fn rot_in_any_byte_before_the_last_block_sets_the_data_aside() {
+    on_a_disk(async |disk| {
+        let storage = with_entries(12).await;
+        storage.snapshots.save(image(1, &Slots(BTreeMap::from([(1, vec![1; 50])])))).await.unwrap();
+        let (old_id, whole, files) = (storage.id, disk.image(), disk.files());
+        drop(storage);
+        for (path, length) in files {
+            let last_block = if path.ends_with("log-000000000002") { 130 } else { 0 };
+            for position in 0..length - last_block {
+                disk.restore(&whole);
+                disk.rot(&path, position);
+                disk.evict();
+                let storage = open().await.unwrap();
+                assert!(storage.badge.is_none() && storage.id != old_id, "{path:?} at {position}");
+                assert_eq!((storage.log.vote(), storage.log.last()), (None, None));
+                assert_eq!(bytes_in(&disk, "damaged-").len(), 5);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_missing_file_sets_the_data_aside() {
+    on_a_disk(async |disk| {
+        let storage = with_entries(40).await;
+        storage.snapshots.save(image(10, &Slots::default())).await.unwrap();
+        storage.log.purge(id(2)).await;
+        storage.log.sync().await.unwrap();
+        let whole = disk.image();
+        drop(storage);
+        for name in ["member", "snapshot", "layer-000000000001", "log-000000000001", "log-000000000003"] {
+            disk.restore(&whole);
+            disk::remove(&Path::new("/data").join(name)).await.unwrap();
+            assert!(open().await.unwrap().badge.is_none(), "{name}");
+        }
+    });
+}
+
+#[test]
+fn purging_removes_old_segments_and_keeps_the_vote() {
+    on_a_disk(async |disk| {
+        let storage = with_entries(100).await;
+        storage.snapshots.save(image(95, &Slots::default())).await.unwrap();
+        storage.log.purge(id(95)).await;
+        storage.log.truncate(98).await;
+        storage.log.sync().await.unwrap();
+        storage.log.sync().await.unwrap();
+        assert!(bytes_in(&disk, "log-").len() <= 3);
+        drop(storage);
+        let log = open().await.unwrap().log;
+        assert_eq!((log.vote(), log.purged()), (Some(VOTE), Some(id(95))));
+        assert_eq!(log.entries(.., u64::MAX), [entry(96), entry(97)]);
+    });
+}
+
+#[test]
+fn a_snapshot_writes_what_changed_and_stays_compact() {
+    on_a_disk(async |disk| {
+        let mut machine = Slots((0..100).map(|slot| (slot, vec![0; 1000])).collect());
+        let mut full_rewrites = 0;
+        for round in 0..300 {
+            let storage = open().await.unwrap();
+            assert!(round == 0 || storage.snapshots.current().unwrap().machine == machine);
+            machine.0.insert(round % 100, vec![round as u8; 1000]);
+            machine.0.remove(&(round * 7 % 100));
+            storage.snapshots.save(image(round, &machine)).await.unwrap();
+            let layers = bytes_in(&disk, "layer-");
+            assert!(layers.len() <= 8 && layers.iter().sum::<usize>() < 160_000, "{layers:?}");
+            full_rewrites += usize::from(layers.len() == 1);
+        }
+        assert!((2..15).contains(&full_rewrites), "{full_rewrites}");
+    });
+}
+
+#[test]
+fn data_that_this_program_does_not_understand_is_left_alone() {
+    on_a_disk(async |disk| {
+        open()
+            .await
+            .unwrap()
+            .snapshots
+            .save(image(1, &Slots(BTreeMap::from([(1, Vec::new())]))))
+            .await
+            .unwrap();
+        assert!(matches!(open().await, Err(StartError::Disk { .. })));
+        let from_the_future = block::encode(Default::default(), &(*b"TLFSRAFT", FORMAT_VERSION + 1));
+        disk::replace(Path::new("/data/member"), from_the_future).await.unwrap();
+        assert!(matches!(open().await, Err(StartError::Version { .. })));
+        assert!(bytes_in(&disk, "damaged-").is_empty());
+    });
+}

@@ -1,0 +1,73 @@
+//! Members on real sockets and disks.
+
+#[path = "simulated/tally.rs"]
+mod tally;
+
+use std::path::Path;
+
+use futures::future::select_all;
+use protocol::Addr;
+use rpc::{Identity, Router};
+use runtime::Task;
+use tally::{Put, Tally};
+use tallyfs_consensus::{Config, Consensus, StartError, Tuning};
+
+struct Member {
+    addr: Addr,
+    consensus: Consensus<Tally>,
+    _serving: Task,
+}
+
+async fn start(dir: &Path) -> Result<Member, StartError> {
+    let listener = runtime::net::listen("127.0.0.1:0").await.unwrap();
+    let (addr, identity, mut router) = (Addr::from(listener.addr()), Identity::default(), Router::default());
+    let tuning = Tuning { snapshot_after_bytes: 10_000, ..Tuning::default() };
+    let config = Config {
+        addr: addr.clone(),
+        dir: dir.to_owned(),
+        peers: Vec::new(),
+        identity: identity.clone(),
+        tuning,
+    };
+    let consensus = Consensus::start(config, &mut router).await?;
+    Ok(Member { addr, consensus, _serving: Task::spawn(rpc::serve(listener, identity, router)) })
+}
+
+async fn commit(members: &[Member], put: Put) -> u64 {
+    loop {
+        let (leadership, ..) =
+            select_all(members.iter().map(|member| Box::pin(member.consensus.lead()))).await;
+        if let Ok(position) = leadership.propose(put).await {
+            return position;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_others_go_on_when_a_member_is_dropped() {
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let mut members = Vec::new();
+    for dir in &dirs {
+        members.push(start(dir.path()).await.unwrap());
+    }
+    let addrs: Vec<_> = members.iter().map(|member| member.addr.clone()).collect();
+    tallyfs_consensus::init::<Tally>(&addrs, Put::default()).await.unwrap();
+    let position = commit(&members, Put { nonce: 7, slot: 0, bytes: Some(20_000) }).await;
+
+    let (_, leader, _) = select_all(members.iter().map(|member| Box::pin(member.consensus.lead()))).await;
+    members.remove(leader);
+    assert!(commit(&members, Put::default()).await > position);
+    for Member { consensus, .. } in &members {
+        let has_it = |_: &_| consensus.read(|tally| tally.history(position).next() == Some(7));
+        consensus.applied().wait_for(has_it).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_directory_is_locked_while_its_member_runs() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = start(dir.path()).await.unwrap();
+    assert!(matches!(start(dir.path()).await, Err(StartError::Locked { .. })));
+    drop(first);
+    start(dir.path()).await.unwrap();
+}

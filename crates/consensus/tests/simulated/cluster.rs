@@ -1,0 +1,276 @@
+//! Members on simulated machines, and a referee who sees everything that they answer.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use protocol::messages::members::{Condition, ListMembers, Member, Role};
+use protocol::{Addr, Refusal, Request};
+use rpc::{CallError, Coordinators, Identity, Router};
+use tallyfs_consensus::{Config, Consensus, Leadership, StartError, Tuning};
+use world::{Machine, World};
+
+use crate::tally::{Put, Tally};
+
+pub const DIR: &str = "/data";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Holds the one history that every answer must agree with.
+#[derive(Default)]
+pub struct Referee {
+    pub history: Vec<u64>,
+    /// How much of the history some caller has been told of.
+    pub revealed: u64,
+    refused: BTreeSet<u64>,
+    pub terms: u64,
+}
+
+impl Referee {
+    fn see(&mut self, tally: &Tally, from: u64) {
+        let from = from.min(self.history.len() as u64);
+        for (nonce, position) in tally.history(from).zip(from as usize..) {
+            match self.history.get(position) {
+                Some(known) => {
+                    assert_eq!(*known, nonce, "two commands were committed at position {position}")
+                }
+                None => self.history.push(nonce),
+            }
+        }
+    }
+
+    pub fn check_refusals(&self) {
+        assert!(
+            !self.history.iter().any(|nonce| self.refused.contains(nonce)),
+            "a refused command was applied"
+        );
+    }
+}
+
+#[derive(Clone)]
+pub struct Node {
+    pub machine: Machine,
+    pub addr: Addr,
+    running: Rc<RefCell<Option<Consensus<Tally>>>>,
+    pub failure: Rc<RefCell<Option<StartError>>>,
+}
+
+/// Empties a node's handle when its process dies.
+struct Running(Rc<RefCell<Option<Consensus<Tally>>>>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.take();
+    }
+}
+
+impl Node {
+    pub fn new(world: &World, name: &str) -> Self {
+        let addr = format!("{name}:1").into();
+        Self { machine: world.machine(name), addr, running: Rc::default(), failure: Rc::default() }
+    }
+
+    pub fn consensus(&self) -> Option<Consensus<Tally>> {
+        self.running.borrow().clone()
+    }
+
+    pub fn leadership(&self) -> Option<Leadership<Tally>> {
+        self.consensus()?.leadership()
+    }
+
+    pub fn tally(&self) -> Option<Tally> {
+        Some(self.consensus()?.read(Tally::clone))
+    }
+}
+
+#[derive(Clone)]
+pub struct Cluster {
+    pub world: World,
+    pub nodes: Vec<Node>,
+    pub tuning: Tuning,
+    pub referee: Rc<RefCell<Referee>>,
+}
+
+impl Cluster {
+    pub fn blank(world: &World, prefix: &str, size: usize, tuning: Tuning) -> Self {
+        let nodes = (0..size).map(|index| Node::new(world, &format!("{prefix}{index}"))).collect();
+        let cluster = Self { world: world.clone(), nodes, tuning, referee: Rc::default() };
+        cluster.start_all();
+        cluster
+    }
+
+    pub async fn new(world: &World, size: usize) -> Self {
+        let cluster = Self::blank(world, "m", size, Tuning::default());
+        cluster.init().await;
+        cluster
+    }
+
+    pub async fn init(&self) {
+        tallyfs_consensus::init::<Tally>(&self.addrs(), Put::default()).await.unwrap();
+    }
+
+    pub fn addrs(&self) -> Vec<Addr> {
+        self.nodes.iter().map(|node| node.addr.clone()).collect()
+    }
+
+    pub fn start_all(&self) {
+        self.nodes.iter().filter(|node| !node.machine.is_running()).for_each(|node| self.start(node));
+    }
+
+    pub fn start(&self, node: &Node) {
+        let (cluster, this) = (self.clone(), node.clone());
+        node.failure.take();
+        node.machine.spawn(async move {
+            let failure = cluster.run(&this).await.unwrap_or_else(|error| error);
+            this.failure.replace(Some(failure));
+        });
+    }
+
+    async fn run(&self, node: &Node) -> Result<StartError, StartError> {
+        let (identity, mut router) = (Identity::default(), Router::default());
+        let listener = runtime::net::listen(&node.addr).await.unwrap();
+        let (addr, peers, tuning) = (node.addr.clone(), self.addrs(), self.tuning.clone());
+        let config = Config { addr, dir: DIR.into(), peers, identity: identity.clone(), tuning };
+        let consensus = Consensus::<Tally>::start(config, &mut router).await?;
+        runtime::spawn(rpc::serve(listener, identity, router));
+        node.running.replace(Some(consensus.clone()));
+        let _running = Running(node.running.clone());
+        let refereeing = async {
+            loop {
+                let leadership = consensus.lead().await;
+                self.referee.borrow_mut().terms += 1;
+                consensus.read(|tally| self.referee.borrow_mut().see(tally, 0));
+                leadership.lost().await;
+            }
+        };
+        tokio::select! {
+            failure = consensus.failed() => Ok(failure),
+            never = refereeing => never,
+        }
+    }
+
+    /// Proposes a random command, and checks the answer. Runs in `node`'s process.
+    pub async fn propose(&self, node: &Node, leadership: Leadership<Tally>) -> Result<(), Refusal> {
+        let random = self.world.random();
+        let bytes = (!random.one_in(4)).then(|| random.spread(1..=2000));
+        let put = Put { nonce: random.number(), slot: random.below(20) as u64, bytes };
+        let revealed_before = self.referee.borrow().revealed;
+        let outcome = leadership.propose(put).await;
+        let referee = &mut *self.referee.borrow_mut();
+        match outcome {
+            Ok(position) => {
+                assert!(position >= revealed_before, "a committed command was lost");
+                referee.see(&node.tally().unwrap_or_default(), position);
+                assert_eq!(referee.history[position as usize], put.nonce);
+                referee.revealed = referee.revealed.max(position + 1);
+            }
+            Err(Refusal::InDoubt) => {}
+            Err(_) => drop(referee.refused.insert(put.nonce)),
+        }
+        outcome.map(drop)
+    }
+
+    /// Reads after a `confirm`, and checks the answer. Runs in `node`'s process.
+    pub async fn read(&self, node: &Node, leadership: Leadership<Tally>) -> Result<(), Refusal> {
+        let revealed_before = self.referee.borrow().revealed;
+        leadership.confirm().await?;
+        let (tally, referee) = (node.tally().unwrap_or_default(), &mut *self.referee.borrow_mut());
+        assert!(tally.count >= revealed_before, "a confirmed read was stale");
+        referee.see(&tally, tally.count.saturating_sub(1));
+        referee.revealed = referee.revealed.max(tally.count);
+        Ok(())
+    }
+
+    pub async fn commit_at(&self, node: &Node) -> Result<(), Refusal> {
+        let (cluster, this, leadership) = (self.clone(), node.clone(), node.leadership().expect("it leads"));
+        node.machine.run(async move { cluster.propose(&this, leadership).await }).await
+    }
+
+    /// Commits `count` commands, at whoever leads.
+    pub async fn commit(&self, count: usize) {
+        for _ in 0..count {
+            while self.commit_at(&self.leader().await).await.is_err() {}
+        }
+    }
+
+    pub async fn leader(&self) -> Node {
+        self.until("a leader", async || self.leaders().next().is_some()).await;
+        self.leaders().next().expect("just seen").clone()
+    }
+
+    pub fn leaders(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| !node.machine.is_paused() && node.leadership().is_some())
+    }
+
+    /// The leader, and then the others.
+    pub async fn roles<const N: usize>(&self) -> [Node; N] {
+        let leader = self.leader().await;
+        let mut nodes = self.nodes.clone();
+        nodes.sort_by_key(|node| node.addr != leader.addr);
+        nodes.try_into().ok().expect("the cluster's size")
+    }
+
+    pub fn isolate(&self, node: &Node) {
+        let others: Vec<_> = self
+            .nodes
+            .iter()
+            .filter(|other| other.addr != node.addr)
+            .map(|other| other.machine.clone())
+            .collect();
+        self.world.network().partition(std::slice::from_ref(&node.machine), &others);
+    }
+
+    pub async fn until(&self, what: &str, mut holds: impl AsyncFnMut() -> bool) {
+        let began = runtime::now();
+        while !holds().await {
+            if began.elapsed() > PATIENCE {
+                panic!("waited in vain for {what}: {:#?}", self.call(&ListMembers).await);
+            }
+            runtime::sleep(millis(5).max(began.elapsed() / 50)).await;
+        }
+    }
+
+    /// Checks that nobody is elected, for long enough that somebody would have been.
+    pub async fn stays_leaderless(&self) {
+        let terms = self.referee.borrow().terms;
+        runtime::sleep(seconds(20)).await;
+        assert_eq!(self.referee.borrow().terms, terms, "a leader was elected");
+        assert_eq!(self.leaders().count(), 0);
+    }
+
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
+        Coordinators::new(self.addrs(), Identity::client()).call(request, seconds(10)).await
+    }
+
+    pub async fn member(&self, node: &Node) -> Option<Member> {
+        self.call(&ListMembers).await.ok()?.into_iter().find(|member| member.addr == node.addr)
+    }
+
+    /// Waits until every node votes and they all have the same machine, which holds all that was ever committed.
+    pub async fn settle(&self) {
+        self.commit(1).await;
+        let votes = |member: &Member| member.role != Role::Learner && member.condition == Condition::Up;
+        self.until("every member to vote", async || {
+            let listed = self.call(&ListMembers).await.unwrap_or_default();
+            listed.len() == self.nodes.len() && listed.iter().all(votes)
+        })
+        .await;
+        self.commit(1).await;
+        let agree = async || {
+            self.nodes.iter().all(|node| node.tally().is_some() && node.tally() == self.nodes[0].tally())
+        };
+        self.until("the members to agree", agree).await;
+        let (tally, referee) = (self.nodes[0].tally().unwrap(), &mut *self.referee.borrow_mut());
+        referee.see(&tally, 0);
+        assert_eq!(tally.count, referee.history.len() as u64, "a committed command was lost");
+        referee.check_refusals();
+    }
+}

@@ -1,0 +1,137 @@
+//! Who leads, and for how long. Times here are simulated, so they hold on any machine.
+
+use futures::future::join_all;
+use protocol::Refusal;
+use tallyfs_consensus::{InitError, Tuning};
+use world::Pace;
+
+use crate::cluster::{Cluster, millis, seconds};
+use crate::tally::{Put, Tally};
+
+#[test]
+fn blank_members_wait_for_init_which_happens_once() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::blank(&world, "m", 3, Tuning::default());
+        cluster.stays_leaderless().await;
+        let addrs = cluster.addrs();
+        let outcomes =
+            join_all([0, 1].map(|_| tallyfs_consensus::init::<Tally>(&addrs, Put::default()))).await;
+        let id = cluster.leader().await.consensus().unwrap().cluster().unwrap();
+        assert!(outcomes.contains(&Ok(id)) && outcomes.contains(&Err(InitError::AlreadyInitialised(id))));
+        assert_eq!(cluster.leader().await.tally().unwrap().count, 1);
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_killed_leader_is_replaced_within_a_second() {
+    for seed in 0..30 {
+        world::run(seed, |world| async move {
+            let cluster = Cluster::new(&world, 5).await;
+            cluster.commit(3).await;
+            cluster.leader().await.machine.cut_power();
+            let killed = runtime::now();
+            cluster.commit(1).await;
+            assert!(killed.elapsed() < seconds(1), "it took {:?}", killed.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_commit_takes_one_sync_and_a_confirmation_none() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 5).await;
+        cluster.settle().await;
+        for node in &cluster.nodes {
+            node.machine.disk().set_pace(Pace { sync: millis(20)..=millis(20), ..Pace::default() });
+        }
+        let leader = cluster.leader().await;
+        for _ in 0..20 {
+            runtime::sleep(millis(37)).await;
+            let began = runtime::now();
+            cluster.commit(1).await;
+            assert!(began.elapsed() < millis(25), "it took {:?}", began.elapsed());
+        }
+        let (leadership, began) = (leader.leadership().unwrap(), runtime::now());
+        let confirmed =
+            leader.machine.run(async move { join_all((0..1000).map(|_| leadership.confirm())).await }).await;
+        assert!(confirmed.iter().all(Result::is_ok) && began.elapsed() < millis(5));
+    });
+}
+
+#[test]
+fn slow_disks_cause_no_election_and_prevent_none() {
+    for seed in 0..10 {
+        world::run(seed, |world| async move {
+            let cluster =
+                Cluster::blank(&world, "m", 5, Tuning { snapshot_after_bytes: 2000, ..Tuning::default() });
+            cluster.init().await;
+            for node in &cluster.nodes {
+                node.machine.disk().set_pace(Pace { sync: millis(300)..=millis(900), ..Pace::default() });
+            }
+            cluster.commit(60).await;
+            assert_eq!(cluster.referee.borrow().terms, 1);
+
+            cluster.leader().await.machine.crash();
+            cluster.commit(10).await;
+            assert_eq!(cluster.referee.borrow().terms, 2);
+        });
+    }
+}
+
+#[test]
+fn a_cut_off_leader_fails_its_calls_and_does_not_disturb_its_successor() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        let old = cluster.leader().await;
+        let leadership = old.leadership().unwrap();
+        cluster.isolate(&old);
+        let cut = runtime::now();
+        let calls = async move {
+            let (proposed, confirmed) =
+                tokio::join!(leadership.propose(Put::default()), leadership.confirm());
+            (proposed, confirmed, leadership.propose(Put::default()).await)
+        };
+        let answers = old.machine.run(calls).await;
+        assert!(matches!(
+            answers,
+            (Err(Refusal::InDoubt), Err(Refusal::NotLeader { .. }), Err(Refusal::NotLeader { .. }))
+        ));
+        assert!(cut.elapsed() < millis(1200));
+
+        runtime::sleep(seconds(10)).await;
+        world.network().heal();
+        cluster.settle().await;
+        assert_eq!(cluster.referee.borrow().terms, 2);
+    });
+}
+
+#[test]
+fn a_leader_that_steps_down_is_succeeded_at_once() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 5).await;
+        cluster.settle().await;
+        let old = cluster.leader().await;
+        let (consensus, began) = (old.consensus().unwrap(), runtime::now());
+        old.machine.run(async move { consensus.step_down().await }).await;
+        old.machine.crash();
+        cluster.commit(1).await;
+        assert!(began.elapsed() < millis(50), "it took {:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn a_cluster_of_any_size_comes_back_from_a_power_cut_by_itself() {
+    for size in 1..=5 {
+        world::run(1, move |world| async move {
+            let cluster = Cluster::new(&world, size).await;
+            cluster.commit(10).await;
+            cluster.nodes.iter().for_each(|node| node.machine.cut_power());
+            cluster.start_all();
+            let started = runtime::now();
+            cluster.commit(1).await;
+            assert!(started.elapsed() < millis(1500), "it took {:?}", started.elapsed());
+            cluster.settle().await;
+        });
+    }
+}

@@ -1,0 +1,253 @@
+//! Members whose disks forget: wiped and damaged ones (S17), and old images (S18).
+
+use protocol::messages::members::{Condition, ForgetMember, Role};
+use tallyfs_consensus::{StartError, Tuning};
+use world::Pace;
+
+use crate::cluster::{Cluster, Node, millis, seconds};
+
+fn wipe(node: &Node) {
+    node.machine.cut_power();
+    node.machine.disk().wipe();
+}
+
+#[test]
+fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
+    world::run(1, |world| async move {
+        let tuning = Tuning { snapshot_after_bytes: 4000, piece_bytes: 1000, ..Tuning::default() };
+        let cluster = Cluster::blank(&world, "m", 3, tuning);
+        cluster.init().await;
+        cluster.commit(300).await;
+        let [_, wiped, _] = cluster.roles().await;
+        wipe(&wiped);
+        cluster.start(&wiped);
+        cluster.settle().await;
+        assert_eq!(cluster.referee.borrow().terms, 1);
+        assert!(world.probes().contains_key("a coordinator receives a snapshot"));
+    });
+}
+
+#[test]
+fn a_damaged_member_sets_its_data_aside_and_rejoins() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        cluster.commit(20).await;
+        let damaged = cluster.leader().await;
+        damaged.machine.cut_power();
+        assert!(damaged.machine.disk().rot("/data/log-000000000001", 20));
+        cluster.start(&damaged);
+        cluster.settle().await;
+        let is_kept = |(path, _): &(std::path::PathBuf, _)| path.to_string_lossy().contains("damaged-");
+        assert_eq!(damaged.machine.disk().files().iter().filter(|file| is_kept(file)).count(), 2);
+    });
+}
+
+#[test]
+fn a_wiped_minority_rejoins_though_all_the_others_restart() {
+    for size in [3, 5] {
+        world::run(1, move |world| async move {
+            let cluster = Cluster::new(&world, size).await;
+            cluster.commit(10).await;
+            cluster.nodes.iter().for_each(|node| node.machine.cut_power());
+            cluster.nodes[..size / 2].iter().for_each(wipe);
+            cluster.start_all();
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn a_wiped_majority_never_goes_on_without_what_it_committed() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        let [leader, second, behind] = cluster.roles().await;
+        cluster.isolate(&behind);
+        cluster.commit_at(&leader).await.unwrap();
+        [&leader, &second].into_iter().for_each(wipe);
+        world.network().heal();
+        cluster.start_all();
+        cluster.stays_leaderless().await;
+    });
+}
+
+#[test]
+fn an_old_image_does_not_help_a_stale_member_to_win() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        let [leader, forgetful, behind] = cluster.roles().await;
+        let image = forgetful.machine.disk().image();
+        cluster.isolate(&behind);
+        cluster.commit_at(&leader).await.unwrap();
+
+        // Only the leader now has that command. The other two are a majority.
+        leader.machine.cut_power();
+        forgetful.machine.cut_power();
+        forgetful.machine.disk().restore(&image);
+        world.network().heal();
+        cluster.start(&forgetful);
+        cluster.stays_leaderless().await;
+        assert_eq!(cluster.member(&forgetful).await.unwrap().condition, Condition::Waiting);
+
+        // Nor is it enough to have heard from the leader, if that goes before passing the command on.
+        leader.machine.disk().set_pace(Pace { sync: millis(900)..=millis(900), ..Pace::default() });
+        cluster.start(&leader);
+        let is_up =
+            async || cluster.member(&forgetful).await.is_some_and(|member| member.condition == Condition::Up);
+        cluster.until("the old image to be vouched for", is_up).await;
+        leader.machine.cut_power();
+        cluster.stays_leaderless().await;
+
+        leader.machine.disk().set_pace(Pace::default());
+        cluster.start(&leader);
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn an_old_image_does_not_revive_a_deposed_leader() {
+    world::run(1, |world| async move {
+        let cluster =
+            Cluster::blank(&world, "m", 3, Tuning { cut_off_after: seconds(50), ..Tuning::default() });
+        cluster.init().await;
+        let [deposed, one, other] = cluster.roles().await;
+        let images = [&one, &other].map(|node| node.machine.disk().image());
+        deposed.machine.pause();
+        cluster.commit(1).await;
+        let (successor, forgetful, image) =
+            if one.leadership().is_some() { (&one, &other, &images[1]) } else { (&other, &one, &images[0]) };
+
+        world
+            .network()
+            .partition(std::slice::from_ref(&deposed.machine), std::slice::from_ref(&successor.machine));
+        forgetful.machine.cut_power();
+        forgetful.machine.disk().restore(image);
+        // It may ask the successor, but isn't caught up by it.
+        world.network().raise_firewall(&successor.machine, &forgetful.machine);
+        cluster.start(forgetful);
+        deposed.machine.resume();
+        let (this, node, leadership) = (cluster.clone(), deposed.clone(), deposed.leadership().unwrap());
+        assert!(deposed.machine.run(async move { this.read(&node, leadership).await }).await.is_err());
+
+        world.network().heal();
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_leader_does_not_count_an_answer_that_its_giver_may_have_forgotten() {
+    world::run(1, |world| async move {
+        // Without the cut-off, and with no elections, only the answer's expiry stands in the way.
+        let (shortest_election_wait, longest_election_wait) = (seconds(12), seconds(13));
+        let tuning = Tuning {
+            cut_off_after: seconds(50),
+            shortest_election_wait,
+            longest_election_wait,
+            ..Tuning::default()
+        };
+        let cluster = Cluster::blank(&world, "m", 5, tuning);
+        cluster.init().await;
+        let [leader, forgetful, late, fourth, fifth] = cluster.roles().await;
+        let (network, image) = (world.network(), forgetful.machine.disk().image());
+        [&late, &fourth, &fifth]
+            .into_iter()
+            .for_each(|node| network.raise_firewall(&leader.machine, &node.machine));
+        let (this, node) = (cluster.clone(), leader.clone());
+        let proposal = world.spawn(async move { this.commit_at(&node).await });
+        runtime::sleep(millis(100)).await;
+
+        // The command is on two disks of five, until one forgets it. That one can't ask the leader.
+        forgetful.machine.cut_power();
+        forgetful.machine.disk().restore(&image);
+        network.partition(std::slice::from_ref(&leader.machine), std::slice::from_ref(&forgetful.machine));
+        cluster.start(&forgetful);
+        runtime::sleep(seconds(6)).await;
+
+        network.lower_firewall(&leader.machine, &late.machine);
+        assert!(proposal.await.unwrap().is_err(), "it was committed on two disks of five");
+        network.heal();
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn five_members_ride_out_a_restart_while_another_is_down() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 5).await;
+        cluster.nodes.iter().for_each(|node| node.machine.cut_power());
+        cluster.nodes[1..].iter().for_each(|node| cluster.start(node));
+        cluster.commit(1).await;
+    });
+}
+
+#[test]
+fn three_members_wait_for_a_silent_one_until_it_is_declared_destroyed() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        let [destroyed, second, third] = cluster.roles().await;
+        cluster.commit(5).await;
+        cluster.nodes.iter().for_each(|node| node.machine.cut_power());
+        [&second, &third].into_iter().for_each(|node| cluster.start(node));
+        cluster.stays_leaderless().await;
+
+        assert!(
+            cluster.call(&ForgetMember { addr: second.addr.clone() }).await.is_err(),
+            "that one is running"
+        );
+        cluster.call(&ForgetMember { addr: destroyed.addr.clone() }).await.unwrap();
+        cluster.commit(1).await;
+        wipe(&destroyed);
+        cluster.start(&destroyed);
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_voter_that_stays_away_is_demoted_so_that_the_others_can_restart() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        let [leader, second, away] = cluster.roles().await;
+        away.machine.cut_power();
+        cluster
+            .until("a demotion", async || cluster.member(&away).await.unwrap().role == Role::Learner)
+            .await;
+        for node in [&leader, &second] {
+            node.machine.cut_power();
+            cluster.start(node);
+            cluster.commit(1).await;
+        }
+        cluster.start(&away);
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_demotion_does_not_make_one_wipe_fatal() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        let [leader, _, away] = cluster.roles().await;
+        away.machine.cut_power();
+        cluster
+            .until("a demotion", async || cluster.member(&away).await.unwrap().role == Role::Learner)
+            .await;
+        cluster.commit(5).await;
+        // One of two voters is left, which is no majority.
+        wipe(&leader);
+        cluster.start_all();
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_failed_sync_stops_the_member() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        let failing = cluster.leader().await;
+        failing.machine.disk().fail_syncs(1);
+        cluster.commit(5).await;
+        cluster.until("it to stop", async || failing.failure.borrow().is_some()).await;
+        assert!(matches!(*failing.failure.borrow(), Some(StartError::Stopped { .. })));
+        failing.machine.crash();
+        cluster.start(&failing);
+        cluster.settle().await;
+    });
+}
