@@ -1,0 +1,243 @@
+//! Each command does what it says.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use local::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, eventually, tallyfs};
+
+const LARGEST: usize = 256 << 10;
+
+fn numbered(range: std::ops::Range<usize>) -> String {
+    range.map(|number| format!("record {number}\n")).collect()
+}
+
+fn column(rows: &[Value], key: &str) -> Vec<Value> {
+    rows.iter().map(|row| row[key].clone()).collect()
+}
+
+#[test]
+fn lines_come_back_at_the_offsets_that_were_acknowledged() {
+    let cluster = Cluster::small();
+    let acks = cluster.tallyfs("append /a/b/log --acks").feed(numbered(0..30_000)).json_lines();
+    assert!(acks.iter().map(|ack| ack["index"].as_u64().unwrap()).eq(0..30_000));
+    assert_eq!(cluster.tallyfs("cat /a/b/log").run().ok(), numbered(0..30_000));
+
+    let records = cluster.tallyfs("cat /a/b/log --format json").run().json_lines();
+    assert_eq!(column(&records, "offset"), column(&acks, "offset"));
+    assert_eq!(column(&records, "seq"), column(&acks, "index"));
+    assert_eq!(records[1]["data"], BASE64_STANDARD.encode("record 1"));
+    assert!(
+        records.iter().all(|record| record["writer"].is_string() && record["writer"] == records[0]["writer"])
+    );
+
+    let range = format!("cat /a/b/log --from {} --to {}", acks[10]["offset"], acks[29_000]["offset"]);
+    assert_eq!(cluster.tallyfs(&range).run().ok(), numbered(10..29_000));
+    assert_eq!(
+        cluster.tallyfs("cat /a/b/log --from 1 --to 1KiB").run().ok().lines().next(),
+        Some("record 1")
+    );
+    assert_eq!(cluster.tallyfs("cat /a/b/log --from 1TiB").run().ok(), "");
+}
+
+#[test]
+fn any_bytes_survive_the_raw_and_json_formats() {
+    let cluster = Cluster::small();
+    let bytes: Vec<u8> = (0..LARGEST).map(|position| position as u8).collect();
+    cluster.tallyfs("append /one --format raw").feed(bytes.clone()).ok();
+    cluster.tallyfs("append /one").feed("x").ok();
+    let dump = cluster.tallyfs("cat /one --json").run().ok();
+    assert_eq!(dump.lines().count(), 2);
+    cluster.tallyfs("append /copy --format json").feed(dump).ok();
+    assert!(cluster.tallyfs("cat /copy --format raw").run().stdout == [&bytes[..], b"x"].concat());
+}
+
+#[test]
+fn a_record_that_does_not_fit_leaves_a_pad_and_starts_the_next_chunk() {
+    let cluster = Cluster::small();
+    let acks =
+        cluster.tallyfs("append /big --acks").feed(("x".repeat(LARGEST) + "\n").repeat(4)).json_lines();
+    assert_eq!(acks[3]["offset"], 1 << 20);
+    let frames = cluster.tallyfs("cat /big --frames").run().json_lines();
+    assert_eq!(column(&frames, "kind"), ["record", "record", "record", "pad", "record"]);
+
+    let chunks = cluster.tallyfs("locate /big --json").run().json()["chunks"].as_array().unwrap().clone();
+    assert_eq!(column(&chunks, "index"), [0, 1]);
+    assert_eq!(column(&chunks, "open"), [false, true]);
+    assert_eq!(column(&chunks, "length"), [3 * (LARGEST + 36) + 36, LARGEST + 36]);
+    let replicas = chunks[1]["replicas"].as_array().unwrap();
+    assert!(
+        replicas.len() == 3 && replicas.contains(&chunks[1]["primary"]) && chunks[0]["primary"].is_null()
+    );
+    assert!(cluster.tallyfs("locate /big").run().ok().contains("(primary)"));
+}
+
+#[test]
+fn acknowledgements_and_followers_do_not_wait_for_the_end_of_input() {
+    let cluster = Cluster::small();
+    let mut appender = cluster.tallyfs("append /live --acks").start();
+    appender.write("first\n");
+    assert_eq!(appender.read_line(), r#"{"index":0,"offset":0}"#);
+    let mut follower = cluster.tallyfs("tail -f /live").start();
+    assert_eq!(follower.read_line(), "first");
+    appender.write("second\n");
+    assert_eq!(follower.read_line(), "second");
+    appender.finish().ok();
+}
+
+#[test]
+fn tail_gives_the_last_records_and_resumes_from_a_cursor() {
+    let cluster = Cluster::small();
+    cluster.tallyfs("append /log").feed(numbered(0..50)).ok();
+    assert_eq!(cluster.tallyfs("tail /log").run().ok(), numbered(40..50));
+    assert_eq!(cluster.tallyfs("tail -n 99 /log").run().ok(), numbered(0..50));
+    assert_eq!(cluster.tallyfs("tail -n 0 /log").run().ok(), "");
+
+    let tail = format!("tail -n 2 --cursor {}/cursor /log", cluster.dir.path().display());
+    assert_eq!(cluster.tallyfs(&tail).run().ok(), numbered(48..50));
+    assert_eq!(cluster.tallyfs(&tail).run().ok(), "");
+    cluster.tallyfs("append /log").feed(numbered(50..55)).ok();
+    assert_eq!(cluster.tallyfs(&tail).run().ok(), numbered(50..55));
+
+    let mut follower = cluster.tallyfs(&format!("{tail} -f")).start();
+    cluster.tallyfs("append /log").feed(numbered(55..56)).ok();
+    assert_eq!(follower.read_line(), "record 55");
+    follower.signal(Signal::TERM).ok();
+    cluster.tallyfs("append /log").feed(numbered(56..60)).ok();
+    assert_eq!(cluster.tallyfs(&tail).run().ok(), numbered(56..60));
+}
+
+#[test]
+fn a_closed_pipe_ends_a_reader_quietly_but_does_not_stop_an_appender() {
+    let cluster = Cluster::small();
+    let mut appender = cluster.tallyfs("append /log --acks").start();
+    appender.close_stdout();
+    appender.write(&numbered(0..50_000));
+    appender.finish().ok();
+    assert_eq!(cluster.tallyfs("tail -n 1 /log").run().ok(), "record 49999\n");
+
+    let mut reader = cluster.tallyfs("cat /log").start();
+    assert_eq!(reader.read_line(), "record 0");
+    reader.close_stdout();
+    let ended = reader.finish();
+    assert_eq!((ended.code, ended.stderr.as_str()), (Some(0), ""));
+}
+
+#[test]
+fn files_and_directories_can_be_made_listed_moved_and_removed() {
+    let cluster = Cluster::small();
+    let run = |arguments| cluster.tallyfs(arguments).run();
+    run("mkdir /queues/old /empty").ok();
+    cluster.tallyfs("append /queues/clicks").feed("one\ntwo\n").ok();
+    assert_eq!(run("ls").ok(), "empty/\nqueues/\n");
+    let listed = run("ls /queues --json").json().as_array().unwrap().clone();
+    assert_eq!(column(&listed, "path"), ["/queues/clicks", "/queues/old"]);
+    assert_eq!(column(&listed, "type"), ["file", "directory"]);
+    let counted = || Some(run("stat /queues/clicks --json").json()).filter(|stat| stat["records"] == 2);
+    assert_eq!(eventually("the records are counted", counted)["bytes"], 6);
+    assert!(run("stat /queues/clicks").ok().contains("6 B") && run("ls -l /queues").ok().contains("6 B"));
+
+    run("mv /queues/clicks /queues/old").ok();
+    run("mv /queues /archive").ok();
+    assert_eq!(run("ls -R").ok(), "/archive/\n/archive/old/\n/archive/old/clicks\n/empty/\n");
+    assert_eq!(run("cat /archive/old/clicks").ok(), "one\ntwo\n");
+
+    cluster.tallyfs("append /new").feed("three\n").ok();
+    run("mv --no-clobber /new /archive/old/clicks").fails(1, "already exists");
+    run("mv /new /archive/old/clicks").ok();
+    assert_eq!(run("cat /archive/old/clicks").ok(), "three\n");
+
+    run("rm /archive").fails(1, "not empty");
+    run("rm -r /archive /empty").ok();
+    run("rm -f /archive").ok();
+    assert_eq!(run("ls --json").json(), json!([]));
+}
+
+#[test]
+fn an_appender_follows_its_file_through_a_move_and_stops_at_its_removal() {
+    let cluster = Cluster::small();
+    let mut appender = cluster.tallyfs("append /before --acks").start();
+    appender.write("one\n");
+    appender.read_line();
+    cluster.tallyfs("mv /before /after").run().ok();
+    appender.write("two\n");
+    appender.read_line();
+    assert_eq!(cluster.tallyfs("cat /after").run().ok(), "one\ntwo\n");
+    cluster.tallyfs("rm /after").run().ok();
+    appender.write("three\n");
+    assert!(appender.finish().fails(1, "removed").stdout.is_empty());
+}
+
+#[test]
+fn status_tells_a_healthy_cluster_from_one_that_cannot_take_appends() {
+    let mut cluster = Cluster::small();
+    let status = cluster.tallyfs("status --json").run().json();
+    assert_eq!((&status["healthy"], &status["leader"]), (&json!(true), &json!(cluster.addrs())));
+    let counts =
+        ["servers", "chunks", "under_replicated", "unavailable"].map(|key| status[key].as_u64().unwrap());
+    assert_eq!(counts, [3, 0, 0, 0]);
+    assert!(cluster.tallyfs("status").run().ok().contains("3 of 3 up"));
+
+    cluster.kill(3);
+    let unhealthy = eventually("it is missed", || {
+        Some(cluster.tallyfs("status --json").run()).filter(|run| run.code == Some(3))
+    });
+    assert_eq!(serde_json::from_slice::<Value>(&unhealthy.stdout).unwrap()["healthy"], false);
+    cluster.tallyfs("append /log --timeout 3s").feed("refused\n").fails(3, "servers");
+}
+
+#[test]
+fn an_append_that_gets_no_answer_has_an_unknown_outcome() {
+    let cluster = Cluster::small();
+    let mut appender = cluster.tallyfs("append /log --acks --timeout 3s").start();
+    appender.write("one\n");
+    appender.read_line();
+    (0..4).for_each(|node| cluster.pause(node));
+    let stopped = |node| {
+        std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(node).unwrap()))
+            .unwrap()
+            .contains(") T ")
+    };
+    eventually("all have stopped", || (0..4).all(stopped).then_some(()));
+    appender.write("two\n");
+    assert!(appender.finish().fails(5, "may or may not").stdout.is_empty());
+}
+
+#[test]
+fn inspect_dumps_a_stopped_server_and_finds_a_rotten_byte() {
+    let mut cluster = Cluster::small();
+    cluster.tallyfs("append /log").feed("one\ntwo\n").ok();
+    let dir = cluster.plan().nodes[1].dir.display().to_string();
+    cluster.stop();
+
+    let replica = tallyfs(&format!("inspect {dir} --json")).run().json()["chunks"][0].clone();
+    assert_eq!((&replica["records"], &replica["fault"]), (&json!(2), &Value::Null));
+    let path = replica["path"].as_str().unwrap();
+    assert!(tallyfs(&format!("inspect {path}")).run().ok().contains("two"));
+    let frames = tallyfs(&format!("inspect {dir} --frames --json")).run().json_lines();
+    assert_eq!(frames[0]["data"], BASE64_STANDARD.encode("one"));
+
+    let mut bytes = std::fs::read(path).unwrap();
+    bytes[37] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    tallyfs(&format!("inspect {dir}")).run().fails(1, "damaged");
+}
+
+#[test]
+fn bench_ends_on_the_fields_of_the_peer_harness_and_leaves_no_files() {
+    let cluster = Cluster::small();
+    let load = "--writers 20 --files 4 --sizes loguniform:100:9000 --warmup 0.2 --seconds 1s --slo-ms 60000";
+    let figures = cluster.tallyfs(&format!("bench --json {load} --rate 0.5,1")).run().json();
+    let numbers = "offered_mb_s measured_s acked_mb_s records_s p50_ms p99_ms p999_ms max_ms hot_gap_ms unanswered \
+        unsent best_rate_within_slo errors read_mb_s acked_records missing duplicates corrupt";
+    numbers.split(' ').for_each(|key| assert!(figures[key].is_number(), "{key} in {figures}"));
+    assert_eq!((&figures["verified"], &figures["cut_short"]), (&json!(true), &json!(false)));
+    assert_eq!(
+        (figures["steps"].as_array().unwrap().len(), &figures["options"]["rate"]),
+        (2, &json!("0.5,1"))
+    );
+
+    let table = cluster.tallyfs(&format!("bench {load} --seconds 1h --max-disk-gb 0.01")).run().ok();
+    assert!(table.contains("cut short") && table.contains("records verified"), "{table}");
+    assert_eq!(cluster.tallyfs("ls /bench").run().ok(), "");
+}

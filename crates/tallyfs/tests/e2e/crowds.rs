@@ -1,0 +1,104 @@
+//! Many writers at once, with no faults.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::{ReadOptions, Start};
+use local::{Manifest, Role};
+
+use crate::harness::{Cluster, tallyfs};
+use crate::trial::{MB, Trial, acknowledged};
+
+async fn everything_is_kept_through_a_stop_and_a_start(chunk_mib: u32, writers: usize, files: usize) {
+    let mut trial = Trial::new(chunk_mib, writers, files).await;
+    trial.rush(2, async |_, window| acknowledged(window, 100 * MB).await).await;
+    trial.verify().await;
+
+    let (shape, manifest) = (*trial.cluster.plan().shape(), trial.cluster.manifest());
+    let chunks = current_chunks(&trial.cluster, files).await;
+    trial.cluster.stop();
+    assert_three_identical_replicas_in_three_racks(&manifest, &chunks);
+    trial.cluster.start(shape);
+    trial.verify().await;
+
+    trial.rush(1, async |_, window| acknowledged(window, MB).await).await;
+    trial.verify().await;
+}
+
+/// Each chunk's handle, and its length.
+async fn current_chunks(cluster: &Cluster, files: usize) -> BTreeMap<String, usize> {
+    let (client, mut chunks) = (cluster.client(), BTreeMap::new());
+    for rank in 0..files {
+        // A chunk that a false alarm has sealed may take a moment to reach its third holder.
+        let located = loop {
+            let located = client.locate(&format!("/trial/{rank}")).await.unwrap();
+            if located.iter().all(|chunk| chunk.holders.len() >= 3) {
+                break located;
+            }
+            runtime::sleep(std::time::Duration::from_millis(50)).await;
+        };
+        let written = located.iter().filter(|chunk| chunk.length > 0);
+        chunks.extend(written.map(|chunk| (chunk.handle.to_string(), chunk.length as usize)));
+    }
+    chunks
+}
+
+fn assert_three_identical_replicas_in_three_racks(manifest: &Manifest, chunks: &BTreeMap<String, usize>) {
+    let mut replicas = BTreeMap::<String, Vec<_>>::new();
+    for node in manifest.nodes.iter().filter(|node| node.role == Role::Chunkserver) {
+        let disk = tallyfs(&format!("inspect --json {}", node.dir.display())).run().json();
+        for replica in disk["chunks"].as_array().unwrap() {
+            let handle = replica["handle"].as_str().unwrap().to_owned();
+            replicas.entry(handle).or_default().push((node.rack.clone(), replica.clone()));
+        }
+    }
+    for (handle, &length) in chunks {
+        let newest = replicas[handle].iter().map(|(_, replica)| replica["version"].as_u64()).max().unwrap();
+        let current = replicas[handle].iter().filter(|(_, replica)| replica["version"].as_u64() == newest);
+        let (racks, contents): (BTreeSet<_>, Vec<_>) = current
+            .map(|(rack, replica)| (rack, std::fs::read(replica["path"].as_str().unwrap()).unwrap()))
+            .unzip();
+        assert_eq!(racks.len(), 3, "chunk {handle}");
+        assert!(
+            contents.iter().all(|bytes| bytes.len() >= length && *bytes == contents[0]),
+            "chunk {handle}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn five_hundred_writers_share_one_file_of_4_mib_chunks() {
+    everything_is_kept_through_a_stop_and_a_start(4, 500, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn five_hundred_writers_share_one_file_of_64_mib_chunks() {
+    everything_is_kept_through_a_stop_and_a_start(64, 500, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn three_thousand_writers_share_300_files_of_4_mib_chunks() {
+    everything_is_kept_through_a_stop_and_a_start(4, 3000, 300).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn three_thousand_writers_share_300_files_of_64_mib_chunks() {
+    everything_is_kept_through_a_stop_and_a_start(64, 3000, 300).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_reader_that_starts_after_an_acknowledgement_sees_that_record() {
+    let cluster = Cluster::small();
+    let writers = (0..8_u8).map(async |writer| {
+        let appender = cluster.client().appender("/fresh").await.unwrap();
+        for round in 0..40 {
+            let data = [writer, round].repeat(1 + usize::from(round) * 2000);
+            let offset = appender.append(data.clone()).await.unwrap().await.unwrap();
+            let stranger = cluster.client();
+            assert!(stranger.read_at("/fresh", offset).await.unwrap().data == data);
+            let options = ReadOptions { from: Start::Offset(offset), frames: true, ..ReadOptions::default() };
+            let first = stranger.reader("/fresh", options).await.unwrap().next().await.unwrap().unwrap();
+            assert!(first.offset == offset && first.data == data);
+        }
+    });
+    futures::future::join_all(writers).await;
+}

@@ -1,0 +1,213 @@
+//! Running the binary, and clusters of it.
+
+use std::io::{BufRead, BufReader, Write};
+use std::ops::{Deref, DerefMut};
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use client::{Client, Tuning};
+use local::process::{self, Signal};
+use local::{LocalCluster, Plan, Shape};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyfs");
+/// Only a failing test waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// The binary, with arguments that are split at spaces.
+pub fn tallyfs(arguments: &str) -> Invocation {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split_whitespace()).env_remove("TALLYFS_CLUSTER");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    Invocation(command)
+}
+
+pub struct Invocation(Command);
+
+impl Invocation {
+    pub fn run(self) -> Ended {
+        self.feed([])
+    }
+
+    pub fn feed(self, input: impl Into<Vec<u8>>) -> Ended {
+        let mut child = process::launch(self.0).unwrap();
+        let (mut stdin, input) = (child.stdin.take().unwrap(), input.into());
+        std::thread::spawn(move || stdin.write_all(&input));
+        Ended::collect(child)
+    }
+
+    pub fn start(self) -> Running {
+        let mut child = process::launch(self.0).unwrap();
+        Running { stdout: child.stdout.take().map(BufReader::new), child: Some(child) }
+    }
+}
+
+pub struct Ended {
+    pub code: Option<i32>,
+    pub stdout: Vec<u8>,
+    pub stderr: String,
+}
+
+impl Ended {
+    fn collect(child: Child) -> Self {
+        let output = child.wait_with_output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
+        Self { code: output.status.code(), stdout: output.stdout, stderr }
+    }
+
+    /// Its stdout, given that it succeeded.
+    #[track_caller]
+    pub fn ok(self) -> String {
+        let stdout = String::from_utf8_lossy(&self.stdout).into_owned();
+        assert_eq!(self.code, Some(0), "{stdout}{}", self.stderr);
+        stdout
+    }
+
+    #[track_caller]
+    pub fn json(self) -> Value {
+        serde_json::from_str(&self.ok()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn json_lines(self) -> Vec<Value> {
+        self.ok().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    #[track_caller]
+    pub fn fails(self, code: i32, saying: &str) -> Self {
+        assert_eq!(self.code, Some(code), "{}", self.stderr);
+        assert!(self.stderr.contains(saying), "expected {saying:?} in: {}", self.stderr);
+        self
+    }
+}
+
+/// A command that is still going. Dropping it kills it.
+pub struct Running {
+    child: Option<Child>,
+    stdout: Option<BufReader<ChildStdout>>,
+}
+
+impl Running {
+    pub fn write(&mut self, text: &str) {
+        self.child.as_mut().unwrap().stdin.as_mut().unwrap().write_all(text.as_bytes()).unwrap();
+    }
+
+    pub fn read_line(&mut self) -> String {
+        let mut line = String::new();
+        self.stdout.as_mut().unwrap().read_line(&mut line).unwrap();
+        line.trim_end().to_owned()
+    }
+
+    pub fn close_stdout(&mut self) {
+        self.stdout = None;
+    }
+
+    pub fn is_alive(&self) -> bool {
+        process::is_alive(self.child.as_ref().unwrap().id())
+    }
+
+    pub fn signal(self, signal: Signal) -> Ended {
+        process::signal(self.child.as_ref().unwrap().id(), signal).unwrap();
+        self.finish()
+    }
+
+    /// Closes its stdin, and waits for it to end.
+    pub fn finish(mut self) -> Ended {
+        let mut child = self.child.take().unwrap();
+        child.stdout = self.stdout.take().map(BufReader::into_inner);
+        Ended::collect(child)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Some(child) = &mut self.child {
+            _ = child.kill();
+            _ = child.wait();
+        }
+    }
+}
+
+/// A cluster in a temporary directory. A test that fails shows the ends of its logs.
+pub struct Cluster {
+    running: Option<LocalCluster>,
+    pub dir: TempDir,
+}
+
+impl Cluster {
+    /// The least that takes appends, with chunks that soon fill.
+    pub fn small() -> Self {
+        Self::new(Shape { servers: 3, coordinators: 1, chunk_bytes: 1 << 20, ..Shape::default() })
+    }
+
+    pub fn new(shape: Shape) -> Self {
+        let mut cluster = Self { running: None, dir: TempDir::with_prefix("tallyfs-test-").unwrap() };
+        cluster.start(shape);
+        cluster
+    }
+
+    pub fn start(&mut self, shape: Shape) {
+        let plan = Plan::new(Path::new(BINARY), self.dir.path(), shape).unwrap();
+        self.running = Some(LocalCluster::start(plan).unwrap());
+    }
+
+    pub fn stop(&mut self) {
+        self.running.take().unwrap().stop();
+    }
+
+    pub fn tallyfs(&self, arguments: &str) -> Invocation {
+        let mut invocation = tallyfs(arguments);
+        invocation.0.env("TALLYFS_CLUSTER", self.addrs());
+        invocation
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(
+            self.addrs().split(',').map(Into::into),
+            Tuning { patience: PATIENCE, ..Tuning::default() },
+        )
+    }
+}
+
+impl Deref for Cluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        self.running.as_ref().unwrap()
+    }
+}
+
+impl DerefMut for Cluster {
+    fn deref_mut(&mut self) -> &mut LocalCluster {
+        self.running.as_mut().unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let logs = std::fs::read_dir(self.dir.path().join("logs")).into_iter().flatten().flatten();
+        for log in logs.filter(|_| std::thread::panicking()) {
+            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+            let lines: Vec<_> = text.lines().collect();
+            eprintln!(
+                "--- {}\n{}",
+                log.file_name().display(),
+                lines[lines.len().saturating_sub(25)..].join("\n")
+            );
+        }
+    }
+}

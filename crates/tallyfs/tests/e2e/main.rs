@@ -1,0 +1,11 @@
+//! The whole system as users meet it: real processes, sockets and disks.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod bad_input;
+mod commands;
+mod crowds;
+mod dev;
+mod faults;
+mod harness;
+mod trial;
