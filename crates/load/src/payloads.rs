@@ -1,7 +1,10 @@
 //! Records that say who sent them, and can be checked byte for byte without being remembered.
 
+use std::fmt;
+
 use bytes::{Buf, BufMut, Bytes};
 use rand::Rng as _;
+use serde::{Deserialize, Serialize};
 
 /// Room for the length, the producer and the sequence number.
 pub const MIN_PAYLOAD_BYTES: usize = 12;
@@ -11,10 +14,16 @@ pub(crate) const MAX_PAYLOAD_BYTES: usize = 256 << 10;
 const POOL_BYTES: usize = 64 << 20;
 
 /// Which record of which producer a payload is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Label {
     pub producer: u32,
     pub sequence: u32,
+}
+
+impl fmt::Display for Label {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "producer {}'s record {}", self.producer, self.sequence)
+    }
 }
 
 /// A payload is its length and label, then a slice of a random pool, so making one is a copy and checking one

@@ -7,11 +7,11 @@ use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 pub(crate) const LOCK: &str = "lock";
 pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const RESERVE: &str = "reserve";
-pub(crate) const CHUNKS: &str = "chunks";
-pub(crate) const QUARANTINE: &str = "quarantine";
+pub const CHUNKS: &str = "chunks";
+pub const QUARANTINE: &str = "quarantine";
 
 /// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.
-pub(crate) const INCOMING: &str = "incoming-";
+pub const INCOMING: &str = "incoming-";
 
 /// Where the disk at `dir` keeps a replica.
 pub fn replica_path(dir: &Path, handle: Handle, version: Version) -> PathBuf {
@@ -28,7 +28,7 @@ pub(crate) fn replica_name(handle: Handle, version: Version) -> String {
     format!("{handle}.v{version}")
 }
 
-pub(crate) fn parse_replica_name(name: &str) -> Option<(Handle, Version)> {
+pub fn parse_replica_name(name: &str) -> Option<(Handle, Version)> {
     let (handle, version) = name.split_once(".v")?;
     let (file, rest) = handle.split_once('-')?;
     let (lease_version, index) = rest.split_once('-')?;

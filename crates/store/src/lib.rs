@@ -28,7 +28,7 @@ mod verify;
 pub use append::Syncing;
 pub use error::{OpenError, StoreError};
 pub use inspect::{DiskInspection, InspectError, Inspection, ReplicaInspection, inspect, inspect_frames};
-pub use layout::{replica_at, replica_path};
+pub use layout::{CHUNKS, INCOMING, QUARANTINE, parse_replica_name, replica_at, replica_path};
 pub use receive::Incoming;
 pub use store::Store;
 pub use table::ReplicaInfo;

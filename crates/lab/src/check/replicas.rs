@@ -1,0 +1,112 @@
+//! Compares the acknowledgements with what the replicas hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use load::Label;
+use protocol::{ChunkIndex, ChunkSize, FileId, Handle};
+
+use super::ledger::Ack;
+use super::{Breach, Ledger, Violations};
+
+/// The replicas, as found after the run.
+pub struct Evidence {
+    pub chunk_size: ChunkSize,
+    /// Over how many racks each chunk must be spread.
+    pub racks: usize,
+    pub replicas: BTreeMap<(FileId, ChunkIndex), Vec<Replica>>,
+    /// Chunks that were short of replicas when the time to settle ran out, even if they no longer are.
+    pub lacking_in_time: BTreeSet<(FileId, ChunkIndex)>,
+}
+
+pub struct Replica {
+    pub server: String,
+    pub rack: String,
+    pub handle: Handle,
+    /// It is at its chunk's version, and readers are sent to it.
+    pub current: bool,
+    /// A fault changed its bytes, so they may be missing, but never those of another record.
+    pub tampered: bool,
+    /// The records whose every byte is right, in order.
+    pub frames: Vec<StoredFrame>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredFrame {
+    pub position: u32,
+    pub label: Label,
+}
+
+impl Replica {
+    fn label_at(&self, position: u32) -> Option<Label> {
+        let index = self.frames.binary_search_by_key(&position, |frame| frame.position).ok()?;
+        Some(self.frames[index].label)
+    }
+}
+
+pub fn check(evidence: &Evidence, ledger: &Ledger, violations: &mut Violations) {
+    let size = evidence.chunk_size;
+    for file in ledger.files().filter(|file| !ledger.retired.contains(file)) {
+        for acks in ledger.acks_of(file).chunk_by(|a, b| size.index_of(a.offset) == size.index_of(b.offset)) {
+            let index = size.index_of(acks[0].offset);
+            let replicas = evidence.replicas.get(&(file, index)).map_or(&[][..], Vec::as_slice);
+            let chunk = Chunk { name: format!("chunk {index} of file {file}"), size, acks, replicas };
+            let whole = chunk.whole_replicas(violations);
+            let servers = whole.iter().map(|replica| &replica.server).collect::<BTreeSet<_>>();
+            let racks = whole.iter().map(|replica| &replica.rack).collect::<BTreeSet<_>>();
+            if servers.len() < 3 || racks.len() < evidence.racks {
+                let what = format_args!("{} is whole only on {servers:?}, in {racks:?}", chunk.name);
+                violations.add(Breach::TooFewReplicas, what);
+            } else if evidence.lacking_in_time.contains(&(file, index)) {
+                violations.add(Breach::TooFewReplicas, format_args!("{} was repaired too late", chunk.name));
+            }
+            chunk.check_one_primary(violations);
+        }
+    }
+}
+
+struct Chunk<'a> {
+    name: String,
+    size: ChunkSize,
+    acks: &'a [Ack],
+    replicas: &'a [Replica],
+}
+
+impl Chunk<'_> {
+    fn holds(&self, replica: &Replica, ack: &Ack) -> bool {
+        replica.label_at(self.size.position_of(ack.offset)) == Some(ack.label)
+    }
+
+    fn whole_replicas(&self, violations: &mut Violations) -> Vec<&Replica> {
+        let mut whole = Vec::new();
+        for replica in self.replicas.iter().filter(|replica| replica.current) {
+            match self.acks.iter().find(|ack| !self.holds(replica, ack)) {
+                None => whole.push(replica),
+                Some(ack)
+                    if replica.tampered && replica.label_at(self.size.position_of(ack.offset)).is_none() => {}
+                Some(ack) => {
+                    let what = format_args!("the replica of {} on {} lacks {ack}", self.name, replica.server);
+                    violations.add(Breach::Disagreement, what);
+                }
+            }
+        }
+        whole
+    }
+
+    /// A handle names its lease, and so its primary. One of them must account for all that any of them holds.
+    fn check_one_primary(&self, violations: &mut Violations) {
+        let handles: BTreeSet<_> = self.replicas.iter().map(|replica| replica.handle).collect();
+        if handles.len() < 2 {
+            return;
+        }
+        let under = |handle: Handle, ack: &Ack| {
+            self.replicas.iter().any(|replica| replica.handle == handle && self.holds(replica, ack))
+        };
+        let stored: Vec<_> = self.acks.iter().filter(|ack| handles.iter().any(|&h| under(h, ack))).collect();
+        if !handles.iter().any(|&handle| stored.iter().all(|ack| under(handle, ack))) {
+            let leases: Vec<_> = handles.iter().map(|handle| handle.lease.to_string()).collect();
+            let what =
+                format_args!("{} has records acknowledged under leases {}", self.name, leases.join(" and "));
+            violations.add(Breach::TwoPrimaries, what);
+        }
+    }
+}

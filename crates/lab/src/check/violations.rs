@@ -1,0 +1,87 @@
+//! The ways in which a run can be unsafe.
+
+use std::collections::BTreeMap;
+
+const EXAMPLES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Breach {
+    Lost,
+    Overlap,
+    Torn,
+    NeverSent,
+    RefusedButRead,
+    Repeated,
+    Reordered,
+    Disagreement,
+    Stale,
+    FalseEnd,
+    Passed,
+    TwoPrimaries,
+    Unacknowledged,
+    TooFewReplicas,
+    Exit,
+    /// The scenario couldn't be carried out as written.
+    FaultSkipped,
+}
+
+impl Breach {
+    fn title(self) -> &'static str {
+        match self {
+            Self::Lost => "rule 1, lost record",
+            Self::Overlap => "rule 1, overlapping records",
+            Self::Torn => "rule 2, torn or corrupt record",
+            Self::NeverSent => "rule 2, record never sent",
+            Self::RefusedButRead => "rule 2, refused record was read",
+            Self::Repeated => "rule 2, record read twice",
+            Self::Reordered => "rule 2, records out of order",
+            Self::Disagreement => "rule 3, disagreement on acknowledged bytes",
+            Self::Stale => "rule 3, stale read",
+            Self::FalseEnd => "rule 3, false end of file",
+            Self::Passed => "rule 3, reader passed a record",
+            Self::TwoPrimaries => "rule 4, two primaries",
+            Self::Unacknowledged => "rule 5, never acknowledged",
+            Self::TooFewReplicas => "rule 5, too few replicas",
+            Self::Exit => "rule 6, process failed",
+            Self::FaultSkipped => "fault skipped",
+        }
+    }
+}
+
+/// Counts every breach, and keeps the first few of each kind.
+#[derive(Debug, Default)]
+pub struct Violations(BTreeMap<Breach, (usize, Vec<String>)>);
+
+impl Violations {
+    pub fn add(&mut self, breach: Breach, what: impl std::fmt::Display) {
+        let (count, examples) = self.0.entry(breach).or_default();
+        *count += 1;
+        if examples.len() < EXAMPLES {
+            examples.push(what.to_string());
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (breach, (more, theirs)) in other.0 {
+            let (count, examples) = self.0.entry(breach).or_default();
+            *count += more;
+            examples.extend(theirs);
+            examples.truncate(EXAMPLES);
+        }
+    }
+
+    pub fn kinds(&self) -> Vec<Breach> {
+        self.0.keys().copied().collect()
+    }
+
+    pub fn lines(&self) -> Vec<String> {
+        let mut lines = Vec::new();
+        for (breach, (count, examples)) in &self.0 {
+            lines.extend(examples.iter().map(|example| format!("{}: {example}", breach.title())));
+            if *count > examples.len() {
+                lines.push(format!("{}: and {} more", breach.title(), count - examples.len()));
+            }
+        }
+        lines
+    }
+}

@@ -1,0 +1,248 @@
+//! Producers: the shared load generator, steered by a scenario and written to a tape.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use client::{AppendError, Client};
+use futures::{StreamExt, TryStreamExt};
+use load::{
+    Arrivals, Attempt, Label, Observer, Outcome, Pace, Payloads, Producer, Record, Retry, Route, Zipf,
+};
+
+use super::worker::Stage;
+use super::{Draw, Names, Share};
+use crate::history::{Event, PRELOAD, Recorder};
+use crate::scenario::{MB, Mode, Pick, ReaderKind, Scenario};
+
+/// A producer's id is its place among all producers, under the number of times that it has been restarted.
+const LIFE_SHIFT: u32 = 22;
+const PRELOAD_RECORD_BYTES: usize = 64 << 10;
+
+/// Each producer's records a second, by group.
+pub(super) fn rates(scenario: &Scenario) -> Vec<Vec<f64>> {
+    let of_group = |(index, group): (usize, &crate::scenario::ProducerGroup)| {
+        let records_s = group.mb_s.map_or(0.0, |mb_s| mb_s * MB / group.sizes.mean_bytes());
+        let shares =
+            load::spread(group.count, group.rate_sigma, &mut Draw::Rates.rng(scenario.seed, index, 0));
+        shares.iter().map(|share| share * records_s).collect()
+    };
+    scenario.producers.iter().enumerate().map(of_group).collect()
+}
+
+fn producers_before(scenario: &Scenario, group: usize) -> usize {
+    scenario.producers[..group].iter().map(|group| group.count).sum()
+}
+
+pub(super) async fn produce(stage: Arc<Stage>, client: Client, group: usize, member: usize, records_s: f64) {
+    let (scenario, clock, life) = (&stage.scenario, stage.clock, stage.orders.life);
+    let given = &scenario.producers[group];
+    let rng = |draw: Draw| draw.rng(scenario.seed, group, member);
+    let id = (life << LIFE_SHIFT) | (producers_before(scenario, group) + member) as u32;
+    let span_s = given.span_s(scenario);
+    let pace = match given.mode {
+        Mode::Closed => Pace::Closed,
+        Mode::Open => {
+            let from_s = if life == 0 { span_s.start } else { span_s.start.max(clock.now()) };
+            let arrivals = Arrivals::new(
+                given.arrival(),
+                given.rate(records_s),
+                from_s..span_s.end,
+                rng(Draw::Arrivals),
+            );
+            Pace::Open { timer: stage.timer.clone(), origin: clock.origin, arrivals }
+        }
+    };
+    let set = scenario.set(&given.files);
+    let zipf = Zipf::new(scenario.files[set].count, scenario.files[set].zipf_s);
+    let rank = match given.pick {
+        Pick::Fixed => Rank::Fixed(zipf.draw(&mut rng(Draw::Picks))),
+        Pick::PerRecord => Rank::Drawn(zipf),
+    };
+    let spotted = scenario
+        .readers
+        .iter()
+        .any(|readers| readers.kind == ReaderKind::Spot && readers.files == given.files);
+    let script =
+        Script { stage: &stage, group, set, rank, spotted, stop_s: span_s.end, taken: Taken::default() };
+    let mut producer =
+        Producer::new(id, client, stage.payloads.clone(), given.sizes.clone(), rng(Draw::Sizes));
+    clock.sleep_until(span_s.start).await;
+    _ = runtime::timeout_at(clock.instant(scenario.end_s()), producer.run(pace, given.in_flight, &script))
+        .await;
+}
+
+enum Rank {
+    Fixed(usize),
+    Drawn(Zipf),
+}
+
+struct Script<'a> {
+    stage: &'a Stage,
+    group: usize,
+    set: usize,
+    rank: Rank,
+    spotted: bool,
+    stop_s: f64,
+    taken: Taken,
+}
+
+/// Tells a new record from one that is being tried again.
+#[derive(Default)]
+struct Taken(AtomicU32);
+
+impl Taken {
+    fn is_new(&self, record: &Record) -> bool {
+        self.0.fetch_max(record.label.sequence + 1, Ordering::Relaxed) <= record.label.sequence
+    }
+}
+
+impl Script<'_> {
+    /// What becomes of a new record, unless it is to be sent.
+    fn turn_away(&self, record: &Record, now_s: f64) -> Option<Route> {
+        let Stage { scenario, recorder, board, orders, .. } = self.stage;
+        let given = &scenario.producers[self.group];
+        let shares = orders.share.count.min(given.clients()) as f64;
+        let spent = |max_mb| board.spend(self.group, record.bytes) as f64 >= max_mb * MB / shares;
+        if (given.mode == Mode::Closed && now_s >= self.stop_s) || given.max_mb.is_some_and(spent) {
+            return Some(Route::Stop);
+        }
+        // A backlog may use half the time to settle. What is left then counts as never acknowledged.
+        (now_s > self.stop_s + scenario.settle_s / 2.0).then(|| {
+            recorder.record(&Event::Shed { group: self.group as u16, late_us: late_us(record) });
+            Route::Skip
+        })
+    }
+}
+
+impl Observer for Script<'_> {
+    fn route(&self, record: &Record) -> Route {
+        let (stage, now_s) = (self.stage, self.stage.clock.now());
+        if self.taken.is_new(record) {
+            if let Some(route) = self.turn_away(record, now_s) {
+                return route;
+            }
+            record_due(&stage.recorder, self.group as u16, record);
+        }
+        let Label { producer, sequence } = record.label;
+        let rank = match &self.rank {
+            Rank::Fixed(rank) => *rank,
+            Rank::Drawn(zipf) => {
+                zipf.draw(&mut Draw::Picks.rng(stage.scenario.seed, producer as usize, sequence as usize))
+            }
+        };
+        Route::To(stage.names[self.set].path_at(rank, now_s))
+    }
+
+    fn sending(&self, record: &Record, attempt: &Attempt) {
+        record_sending(&self.stage.recorder, record, attempt);
+    }
+
+    fn settled(&self, record: &Record, attempt: Option<&Attempt>, outcome: Outcome) -> Retry {
+        let retry = record_outcome(&self.stage.recorder, record, attempt, &outcome);
+        if let (true, Some(attempt), Ok((offset, _))) = (self.spotted, attempt, outcome) {
+            let (file, generation) =
+                self.stage.names[self.set].parse(&attempt.path).expect("the path is ours");
+            self.stage.board.post_ack(self.set, file, generation, offset);
+        }
+        retry
+    }
+}
+
+fn late_us(record: &Record) -> u64 {
+    record.due.elapsed().as_micros() as u64
+}
+
+fn record_due(recorder: &Recorder, group: u16, record: &Record) {
+    recorder.record(&Event::Due {
+        group,
+        label: record.label,
+        bytes: record.bytes as u32,
+        late_us: late_us(record),
+    });
+}
+
+fn record_sending(recorder: &Recorder, record: &Record, attempt: &Attempt) {
+    recorder.record(&Event::Sent { label: record.label, writer: attempt.writer, file: attempt.file });
+}
+
+/// Like any producer that must not lose a record, these try again until they have an acknowledgement.
+fn record_outcome(
+    recorder: &Recorder,
+    record: &Record,
+    attempt: Option<&Attempt>,
+    outcome: &Outcome,
+) -> Retry {
+    let label = record.label;
+    match (outcome, attempt) {
+        (Ok((offset, _)), _) => recorder.record(&Event::Acked { label, offset: *offset }),
+        (Err(AppendError::Refused(_)), Some(_)) => recorder.record(&Event::Refused { label }),
+        (Err(AppendError::Unknown(_)), Some(_)) => recorder.record(&Event::Unknown { label }),
+        (Err(_), None) => {}
+    }
+    let Err(error) = outcome else { return Retry::No };
+    recorder.record_failure(error);
+    Retry::Yes
+}
+
+/// Creates every set's first files, and fills a share of them evenly with `preload_mb`.
+pub async fn preload(
+    scenario: &Scenario,
+    names: &[Names],
+    share: Share,
+    client: &Client,
+    recorder: &Recorder,
+) -> Result<()> {
+    let files = names.iter().flat_map(|names| {
+        let (records, count) =
+            ((names.set.preload_mb * MB / PRELOAD_RECORD_BYTES as f64).ceil() as usize, names.set.count);
+        (0..count)
+            .map(move |file| (names.path(file, 0), records / count + usize::from(file < records % count)))
+    });
+    let payloads = &Payloads::new(scenario.seed);
+    let first_id = producers_before(scenario, scenario.producers.len());
+    let fill = |(index, (path, records)): (usize, (Arc<str>, usize))| async move {
+        client.open(&path, true).await.with_context(|| format!("can't create {path}"))?;
+        let sizes = format!("fixed:{PRELOAD_RECORD_BYTES}").parse()?;
+        let rng = Draw::Sizes.rng(scenario.seed, 0, 0);
+        let mut producer =
+            Producer::new((first_id + index) as u32, client.clone(), payloads.clone(), sizes, rng);
+        let records = if share.has(index) { records } else { 0 };
+        let filling = Filling { recorder, path, records, taken: Taken::default() };
+        // Enough for a megabyte a second.
+        let limit = Duration::from_secs(60 + records as u64 / 16);
+        runtime::timeout(limit, producer.run(Pace::Closed, 32, &filling))
+            .await
+            .ok()
+            .context("the preload is stuck")
+    };
+    futures::stream::iter(files.enumerate()).map(fill).buffer_unordered(32).try_collect().await
+}
+
+struct Filling<'a> {
+    recorder: &'a Recorder,
+    path: Arc<str>,
+    records: usize,
+    taken: Taken,
+}
+
+impl Observer for Filling<'_> {
+    fn route(&self, record: &Record) -> Route {
+        if record.label.sequence as usize >= self.records {
+            return Route::Stop;
+        }
+        if self.taken.is_new(record) {
+            record_due(self.recorder, PRELOAD, record);
+        }
+        Route::To(self.path.clone())
+    }
+
+    fn sending(&self, record: &Record, attempt: &Attempt) {
+        record_sending(self.recorder, record, attempt);
+    }
+
+    fn settled(&self, record: &Record, attempt: Option<&Attempt>, outcome: Outcome) -> Retry {
+        record_outcome(self.recorder, record, attempt, &outcome)
+    }
+}

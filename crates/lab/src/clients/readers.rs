@@ -1,0 +1,281 @@
+//! Readers of each kind, and the lab's own reading back of a file.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Client, Error, ReadOptions, Reader, Record, RecordKind, Start};
+use futures::future::join_all;
+use load::Payloads;
+use parking_lot::Mutex;
+use protocol::messages::namespace::Opened;
+use protocol::{FileId, Offset};
+use rand::RngExt;
+use tokio::task::JoinSet;
+
+use super::worker::Stage;
+use super::{Draw, Names};
+use crate::history::{Event, Found, Manner, PRELOAD, PassId, Recorder, Seen, Time};
+use crate::scenario::{MB, ReaderGroup, ReaderKind};
+
+const FAILURE_PAUSE: Duration = Duration::from_millis(50);
+/// How long a tail stays with a file that its rank has left, for the appends that were under way.
+const LINGER_S: f64 = 2.0;
+const MAX_SPOT_READS: usize = 256;
+
+/// One reader's journey through one file, as it goes onto a tape.
+struct Pass<'a> {
+    id: PassId,
+    opened: Opened,
+    reader: Reader,
+    recorder: &'a Recorder,
+    payloads: &'a Payloads,
+}
+
+impl<'a> Pass<'a> {
+    async fn open(
+        client: &Client,
+        path: &str,
+        (group, manner): (u16, Manner),
+        (recorder, payloads): (&'a Recorder, &'a Payloads),
+    ) -> Result<Self, Error> {
+        let asked = runtime::now();
+        let options = ReadOptions {
+            from: if manner == Manner::TailFromEnd { Start::End } else { Start::Beginning },
+            follow: matches!(manner, Manner::TailFromStart | Manner::TailFromEnd),
+            frames: manner == Manner::ReadBack,
+            ..ReadOptions::default()
+        };
+        // A tail races the writers to create a new generation, rather than poll for it.
+        let opened = client.open(path, options.follow).await?;
+        let reader = client.reader(path, options).await?;
+        let (id, took_us) = (recorder.new_pass(), asked.elapsed().as_micros() as u64);
+        recorder.record(&Event::Opened { pass: id, group, file: opened.file, manner, took_us });
+        Ok(Self { id, opened, reader, recorder, payloads })
+    }
+
+    /// Reads and records one frame, and gives its payload's size. `None` is the end. Safe to cancel.
+    async fn next(&mut self) -> Result<Option<usize>, Error> {
+        let pass = self.id;
+        let Some(record) = self.reader.next().await? else {
+            self.recorder.record(&Event::Ended { pass });
+            return Ok(None);
+        };
+        self.recorder.record(&if record.kind == RecordKind::Pad {
+            let size = self.opened.chunk_size;
+            Event::Padded { pass, gap_bytes: size.bytes() - size.position_of(record.offset) }
+        } else {
+            Event::Got {
+                pass,
+                seen: see(&record, self.payloads),
+                duplicate: record.kind == RecordKind::Duplicate,
+            }
+        });
+        Ok(Some(record.data.len()))
+    }
+}
+
+fn see(record: &Record, payloads: &Payloads) -> Seen {
+    let (label, bytes) = (payloads.verify(&record.data), record.data.len() as u32);
+    Seen { offset: record.offset, writer: record.writer, label, bytes }
+}
+
+/// Reads every frame of a file onto a tape, waiting out trouble for as long as any reader would.
+pub async fn read_back(
+    client: &Client,
+    path: &str,
+    recorder: &Recorder,
+    payloads: &Payloads,
+) -> Result<FileId, Error> {
+    let mut pass = Pass::open(client, path, (PRELOAD, Manner::ReadBack), (recorder, payloads)).await?;
+    while pass.next().await?.is_some() {}
+    Ok(pass.opened.file)
+}
+
+pub(super) async fn read(stage: Arc<Stage>, group: usize, reader: usize) {
+    let given = stage.scenario.readers[group].clone();
+    let (ranks, set) = (given.ranks_of(reader, &stage.scenario), stage.scenario.set(&given.files));
+    let (clock, duration_s) = (stage.clock, stage.scenario.duration_s);
+    clock.sleep_until(given.start_s).await;
+    let client = stage.new_client();
+    let actor = Arc::new(Actor { stage, client, given, group, set, ids: Mutex::default() });
+    let stop = clock.instant(duration_s);
+    match actor.given.kind {
+        ReaderKind::Tail => _ = join_all(ranks.iter().map(|&rank| actor.clone().tail(rank))).await,
+        ReaderKind::Batch => _ = runtime::timeout_at(stop, actor.batch(&ranks)).await,
+        ReaderKind::Spot => _ = runtime::timeout_at(stop, actor.spot(&ranks, reader)).await,
+    }
+}
+
+struct Actor {
+    stage: Arc<Stage>,
+    client: Client,
+    given: ReaderGroup,
+    group: usize,
+    set: usize,
+    ids: Mutex<BTreeMap<Arc<str>, FileId>>,
+}
+
+impl Actor {
+    fn names(&self) -> &Names {
+        &self.stage.names[self.set]
+    }
+
+    async fn open(&self, path: &str, manner: Manner) -> Result<Pass<'_>, Error> {
+        let tools = (&self.stage.recorder, &self.stage.payloads);
+        Pass::open(&self.client, path, (self.group as u16, manner), tools).await
+    }
+
+    async fn note(&self, error: &Error) {
+        self.stage.recorder.record_failure(error);
+        runtime::sleep(FAILURE_PAUSE).await;
+    }
+
+    async fn obey_cap(&self, bytes: usize) {
+        if let Some(mb_s) = self.given.mb_s {
+            let shares = self.stage.orders.share.count.min(self.given.count) as f64;
+            let paid =
+                self.stage.board.book(self.group, Duration::from_secs_f64(bytes as f64 * shares / MB / mb_s));
+            if paid > runtime::now() {
+                runtime::sleep_until(paid).await;
+            }
+        }
+    }
+
+    /// Reads on after failures, until the file ends or is gone.
+    async fn drain(&self, pass: &mut Pass<'_>) {
+        loop {
+            match pass.next().await {
+                Ok(Some(bytes)) => self.obey_cap(bytes).await,
+                Ok(None) | Err(Error::Removed) => return,
+                Err(error) => self.note(&error).await,
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    async fn batch(&self, ranks: &[usize]) {
+        loop {
+            for &rank in ranks {
+                let mut pass = loop {
+                    match self.open(&self.names().path_at(rank, self.stage.clock.now()), Manner::Batch).await
+                    {
+                        Ok(pass) => break Some(pass),
+                        Err(Error::NotFound(_)) => break None,
+                        Err(error) => self.note(&error).await,
+                    }
+                };
+                if let Some(pass) = &mut pass {
+                    self.drain(pass).await;
+                }
+            }
+            if !self.given.loops {
+                return;
+            }
+            // Files that are still empty would otherwise be asked for flat out.
+            runtime::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    /// Follows a rank from file to file. A new file is read from its start, and one with a past from its end.
+    async fn tail(self: Arc<Self>, rank: usize) {
+        let (names, clock) = (self.names(), self.stage.clock);
+        let mut follows = JoinSet::new();
+        let mut is_new =
+            self.given.start_s == 0.0 && self.stage.orders.life == 0 && names.set.preload_mb == 0.0;
+        let mut from_s = if self.stage.orders.life == 0 { self.given.start_s } else { clock.now() };
+        loop {
+            let path = names.path_at(rank, from_s);
+            let mut changes = std::iter::successors(names.next_change(from_s), |&at| names.next_change(at));
+            let until_s = changes.find(|&at| names.path_at(rank, at) != path);
+            let rotates = until_s.is_some_and(|at| names.generation_at(at) != names.generation_at(from_s));
+            let manner = if is_new { Manner::TailFromStart } else { Manner::TailFromEnd };
+            follows.spawn(self.clone().follow(path, manner, until_s, rotates));
+            let Some(until_s) = until_s else { break };
+            clock.sleep_until(until_s).await;
+            (from_s, is_new) = (until_s, rotates);
+        }
+        follows.join_all().await;
+    }
+
+    async fn follow(self: Arc<Self>, path: Arc<str>, manner: Manner, until_s: Option<Time>, rotates: bool) {
+        let (clock, end_s) = (self.stage.clock, self.stage.scenario.end_s());
+        let mut leave =
+            pin!(clock.sleep_until(until_s.map_or(end_s, |until_s| end_s.min(until_s + LINGER_S))));
+        let mut pass = loop {
+            tokio::select! {
+                biased;
+                () = &mut leave => return,
+                opened = self.open(&path, manner) => match opened {
+                    Ok(pass) => break pass,
+                    Err(error) => self.note(&error).await,
+                },
+            }
+        };
+        tokio::select! {
+            () = leave => {}
+            () = self.drain(&mut pass) => return,
+        }
+        // A slow tail finishes a generation that has closed.
+        while rotates && clock.now() < end_s {
+            match runtime::timeout(Duration::from_secs(1), pass.next()).await {
+                Ok(Ok(Some(bytes))) => {
+                    _ = runtime::timeout_at(clock.instant(end_s), self.obey_cap(bytes)).await
+                }
+                Ok(Ok(None) | Err(Error::Removed)) => return,
+                _ => break,
+            }
+        }
+        self.stage.recorder.record(&Event::Left { pass: pass.id });
+    }
+
+    /// Each turn reads the latest acknowledgement of some file that has had one since the last turn.
+    async fn spot(self: Arc<Self>, ranks: &[usize], reader: usize) {
+        let stage = &self.stage;
+        let gap =
+            Duration::from_secs_f64(self.given.count as f64 / self.given.per_s.expect("it was checked"));
+        let mut rng = Draw::Spots.rng(stage.scenario.seed, self.group, reader);
+        let (mut due, mut reads) = (runtime::now() + gap.mul_f64(rng.random()), JoinSet::new());
+        let mut seen = vec![None; self.names().set.count];
+        loop {
+            stage.timer.sleep_until(due).await;
+            due = due + gap;
+            let now_s = stage.clock.now();
+            let files = ranks.iter().map(|&rank| self.names().file_at(rank, now_s));
+            let latest: Vec<_> =
+                files.filter_map(|file| Some((file, stage.board.latest_ack(self.set, file)?))).collect();
+            let fresh: Vec<_> =
+                latest.iter().filter(|(file, ack)| seen[*file].replace(*ack) != Some(*ack)).collect();
+            let choice = if fresh.is_empty() { latest.iter().collect() } else { fresh };
+            while reads.try_join_next().is_some() {}
+            if !choice.is_empty() && reads.len() < MAX_SPOT_READS {
+                let &(file, (generation, offset)) = choice[rng.random_range(0..choice.len())];
+                reads.spawn(self.clone().read_one(self.names().path(file, generation), offset));
+            }
+            self.obey_cap(0).await;
+        }
+    }
+
+    async fn read_one(self: Arc<Self>, path: Arc<str>, offset: Offset) {
+        let (recorder, may_be_removed) = (&self.stage.recorder, self.names().set.keep_generations.is_some());
+        let found = match self.client.read_at(&path, offset).await {
+            Ok(record) => Found::Record(see(&record, &self.stage.payloads)),
+            Err(Error::NotFound(_) | Error::Removed) if may_be_removed => return,
+            Err(Error::NoRecord { .. } | Error::NotFound(_) | Error::Removed) => Found::Nothing,
+            Err(error) => return recorder.record_failure(error),
+        };
+        let known = self.ids.lock().get(&path).copied();
+        let file = match known {
+            Some(file) => file,
+            None => match self.client.open(&path, false).await {
+                Ok(opened) => *self.ids.lock().entry(path).or_insert(opened.file),
+                Err(error) => return recorder.record_failure(error),
+            },
+        };
+        recorder.record(&Event::Spot { group: self.group as u16, file, offset, found });
+        if let Found::Record(seen) = found {
+            self.obey_cap(seen.bytes as usize).await;
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Turns a fault's `target` and `peer` into nodes, at the moment that it fires.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use protocol::Lease;
+use rand::seq::SliceRandom;
+
+use super::Director;
+use crate::clients::Draw;
+use crate::rig::NodeId;
+use crate::scenario::{Harm, Target};
+
+const RETRY: Duration = Duration::from_millis(20);
+
+/// What one of the listed targets could mean just now.
+struct Choice {
+    candidates: Vec<NodeId>,
+    /// How many to pick, or `None` to take them all.
+    count: Option<usize>,
+}
+
+impl Choice {
+    fn all(nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        Self { candidates: Vec::from_iter(nodes), count: None }
+    }
+
+    fn some(count: usize, nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        Self { count: Some(count), ..Self::all(nodes) }
+    }
+}
+
+impl Director<'_> {
+    /// The target and the peer. The target counts as faulted from here on.
+    pub(super) fn aim(&self, index: usize) -> Result<(Vec<NodeId>, Vec<NodeId>)> {
+        let fault = &self.scenario.faults[self.firings[index].fault];
+        loop {
+            let choices = |side, targets: &[Target]| -> Result<Vec<_>> {
+                let named = targets.iter().filter(|target| **target != Target::Rest);
+                named.map(|target| self.choice(target, index, side)).collect()
+            };
+            let sides = [choices(0, fault.target())?, choices(1, fault.peer())?];
+            if let Some(sides) = self.pick(index, sides) {
+                return Ok(sides);
+            }
+            ensure!(self.clock.now() < self.scenario.duration_s, "it found no target before the load ended");
+            std::thread::sleep(RETRY);
+        }
+    }
+
+    pub(super) fn lease_of(&self, (set, rank): (&str, usize)) -> Option<Lease> {
+        let path = self.sets[self.scenario.set(set)].path_at(rank, self.clock.now());
+        self.tokio.block_on(self.scout.lease(&path))
+    }
+
+    fn choice(&self, target: &Target, index: usize, side: usize) -> Result<Choice> {
+        let rig = self.rig;
+        let lease = target.file().and_then(|file| self.lease_of(file));
+        let seats = lease.iter().flat_map(|lease| &lease.seats).filter_map(|seat| rig.server_at(&seat.addr));
+        let leader = || self.tokio.block_on(self.scout.leader());
+        Ok(match target {
+            Target::Primary { .. } => Choice::some(1, seats.take(1)),
+            Target::Secondary { .. } => Choice::some(1, seats.skip(1)),
+            Target::Replicas { count, .. } => Choice::some(*count, seats),
+            Target::Servers(count) => Choice::some(*count, rig.servers.clone()),
+            Target::Rack(rack) => {
+                let name = Some(format!("rack{rack}"));
+                Choice::all(rig.servers.clone().filter(|&server| rig.nodes[server].rack == name))
+            }
+            Target::AllServers => Choice::all(rig.servers.clone()),
+            Target::Leader => Choice::some(1, leader()),
+            Target::Follower => {
+                let leader = leader();
+                Choice::some(1, rig.coordinators.clone().filter(|&member| Some(member) != leader))
+            }
+            Target::Coordinators => Choice::all(rig.coordinators.clone()),
+            Target::Clients => Choice::all(rig.workers.clone()),
+            Target::Producers { .. } => {
+                Choice::all(rig.crew.victims(index, side).map(|worker| rig.workers.start + worker))
+            }
+            Target::Label(label) => Choice::all(self.labelled(label, index)?),
+            Target::Rest => unreachable!("the rest is known only once the others are"),
+        })
+    }
+
+    /// The nodes of the labelled fault's latest firing before this one.
+    fn labelled(&self, label: &str, index: usize) -> Result<Vec<NodeId>> {
+        let fault = self.scenario.labelled(label);
+        let latest = self.firings[..index].iter().rposition(|firing| Some(firing.fault) == fault);
+        let nodes = self.struck[latest.expect("a label comes before its use")].wait();
+        nodes.clone().with_context(|| format!("{label:?} was skipped"))
+    }
+
+    /// `None` if some target has to be waited for.
+    fn pick(&self, index: usize, sides: [Vec<Choice>; 2]) -> Option<(Vec<NodeId>, Vec<NodeId>)> {
+        let fault = &self.scenario.faults[self.firings[index].fault];
+        let mut rng = Draw::Targets.rng(self.scenario.seed, index, 0);
+        let earlier = (0..index).filter(|&earlier| self.firings[earlier].fault == self.firings[index].fault);
+        let earlier: Vec<_> =
+            earlier.filter_map(|earlier| self.struck[earlier].get()?.as_ref()).flatten().collect();
+        let mut faulted = self.faulted.lock();
+        let mut picked = [Vec::new(), Vec::new()];
+        for (side, choices) in sides.into_iter().enumerate() {
+            for Choice { mut candidates, count } in choices {
+                let offered = candidates.len();
+                candidates.retain(|node| !picked.iter().any(|side| side.contains(node)));
+                if let Some(count) = count {
+                    if fault.harm == Harm::Restore && side == 0 {
+                        candidates.retain(|&node| self.injuries.has_snapshot(node));
+                    }
+                    candidates.shuffle(&mut rng);
+                    candidates.sort_by_key(|node| {
+                        (faulted[*node] > 0, earlier.iter().filter(|hit| **hit == node).count())
+                    });
+                    let single_is_free =
+                        count > 1 || candidates.first().is_some_and(|&node| faulted[node] == 0);
+                    if offered < count || !single_is_free {
+                        return None;
+                    }
+                    candidates.truncate(count);
+                }
+                picked[side].extend(candidates);
+            }
+        }
+        if let Some(side) =
+            [fault.target(), fault.peer()].iter().position(|side| side.contains(&Target::Rest))
+        {
+            let rest: Vec<_> =
+                (0..faulted.len()).filter(|node| !picked.iter().any(|side| side.contains(node))).collect();
+            picked[side].extend(rest);
+        }
+        let [mut target, peer] = picked;
+        target.sort_unstable();
+        target.iter().for_each(|&node| faulted[node] += 1);
+        Some((target, peer))
+    }
+}

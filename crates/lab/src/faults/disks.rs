@@ -1,0 +1,73 @@
+//! What faults do to a node's directory.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rustix::fs::Advice;
+
+use crate::rig::{Node, tool};
+use crate::watch::shelf::Shelved;
+
+pub fn empty(dir: &Path) -> Result<()> {
+    fs::remove_dir_all(dir)
+        .and_then(|()| fs::create_dir(dir))
+        .with_context(|| format!("can't empty {}", dir.display()))
+}
+
+/// Kept off the node's own volume, so that nothing that happens there touches it.
+pub fn snapshot_of(node: &Node) -> PathBuf {
+    node.volume.as_ref().map_or(&node.dir, |volume| &volume.root).with_extension("snapshot")
+}
+
+pub fn replace(to: &Path, from: &Path) -> Result<()> {
+    _ = fs::remove_dir_all(to);
+    tool::run("cp", &[&"--archive", &"--reflink=auto", &from, &to])
+}
+
+/// What a fault puts on a disk is on the medium, and not just in a cache that a power cut would empty.
+pub fn settle(node: &Node) -> Result<()> {
+    match &node.volume {
+        Some(volume) => Ok(rustix::fs::syncfs(File::open(&volume.root)?)?),
+        None => Ok(()),
+    }
+}
+
+/// Evicts this node's files, and nobody else's.
+pub fn drop_cache(path: &Path) {
+    if let Ok(entries) = fs::read_dir(path) {
+        entries.flatten().for_each(|entry| drop_cache(&entry.path()));
+    } else if let Ok(file) = File::open(path) {
+        _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
+    }
+}
+
+/// A payload byte that the lab has changed, and what to.
+#[derive(Clone, Copy)]
+pub struct Flip {
+    position: u64,
+    byte: u8,
+}
+
+impl Flip {
+    /// `None` if the replica has no record yet, or has just gone.
+    pub fn make(replica: &Shelved, rng: &mut load::Rng) -> Option<Self> {
+        let payload = replica.payloads().choose(rng)?.clone();
+        let (file, position) =
+            (File::options().read(true).write(true).open(&replica.path).ok()?, rng.random_range(payload));
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, position).ok()?;
+        byte[0] ^= 1 << rng.random_range(0..8);
+        file.write_all_at(&byte, position).and_then(|()| file.sync_data()).ok()?;
+        Some(Self { position, byte: byte[0] })
+    }
+
+    pub fn is_in(self, path: &Path) -> bool {
+        let mut byte = [0];
+        File::open(path).and_then(|file| file.read_exact_at(&mut byte, self.position)).is_ok()
+            && byte[0] == self.byte
+    }
+}

@@ -1,0 +1,119 @@
+//! What can happen to a client.
+
+use load::Label;
+use protocol::{FileId, Offset, WriterId};
+use serde::{Deserialize, Serialize};
+
+/// The group of the records that are written before the clock starts, and of the lab's own reads.
+pub const PRELOAD: u16 = u16::MAX;
+
+/// One reader's journey through one file. Unique within a tape.
+pub type PassId = u32;
+
+/// A send is recorded before it happens, and a reply after it came, so that the recorded span covers the real one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    /// A producer took up a record that it had meant to send `late_us` ago.
+    Due {
+        group: u16,
+        label: Label,
+        bytes: u32,
+        late_us: u64,
+    },
+    /// A record was still waiting its turn long after the load had ended, and was never sent.
+    Shed {
+        group: u16,
+        late_us: u64,
+    },
+    /// Each attempt at a record has a writer of its own.
+    Sent {
+        label: Label,
+        writer: WriterId,
+        file: FileId,
+    },
+    Acked {
+        label: Label,
+        offset: Offset,
+    },
+    Refused {
+        label: Label,
+    },
+    Unknown {
+        label: Label,
+    },
+
+    /// A reader was asked for `took_us` ago, and is now ready.
+    Opened {
+        pass: PassId,
+        group: u16,
+        file: FileId,
+        manner: Manner,
+        took_us: u64,
+    },
+    /// Only a read-back is shown duplicates.
+    Got {
+        pass: PassId,
+        seen: Seen,
+        duplicate: bool,
+    },
+    /// A read-back met a pad, with this much of its chunk left.
+    Padded {
+        pass: PassId,
+        gap_bytes: u32,
+    },
+    /// The reader was told that the file ends here.
+    Ended {
+        pass: PassId,
+    },
+    /// A tailing reader stopped following its file.
+    Left {
+        pass: PassId,
+    },
+    /// A read failed, which it may.
+    Failed {
+        why: String,
+    },
+    /// A read at an offset that had already been acknowledged.
+    Spot {
+        group: u16,
+        file: FileId,
+        offset: Offset,
+        found: Found,
+    },
+    /// The lab read this file back, and is about to remove it.
+    Retired {
+        file: FileId,
+    },
+
+    /// Since the last pulse: how much of its threads' time the process used, and how late a timer was at worst.
+    Pulse {
+        busy_pct: u8,
+        late_us: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Manner {
+    Batch,
+    TailFromStart,
+    TailFromEnd,
+    /// The lab's own reading of every frame.
+    ReadBack,
+}
+
+/// A record as a reader got it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub offset: Offset,
+    pub writer: WriterId,
+    /// `None` unless every byte is right.
+    pub label: Option<Label>,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    Record(Seen),
+    /// The reader was told that there is no record there.
+    Nothing,
+}

@@ -1,0 +1,120 @@
+//! One process's events, written so that killing it loses none.
+//!
+//! Events go straight into a shared mapping of a file, each behind a length byte that is written last. A zero
+//! length ends a segment.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering, compiler_fence};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use memmap2::MmapMut;
+use parking_lot::Mutex;
+use runtime::Instant;
+use serde::{Deserialize, Serialize};
+
+use super::{Event, PassId, Time};
+use crate::rig::sys;
+
+const SEGMENT_BYTES: usize = 1 << 20;
+const MAX_EVENT_BYTES: usize = u8::MAX as usize;
+const MAX_REASON_BYTES: usize = 200;
+
+pub struct Recorder {
+    head: Mutex<Head>,
+    passes: AtomicU32,
+}
+
+struct Head {
+    file: File,
+    segments: usize,
+    segment: MmapMut,
+    used: usize,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create_new(path).with_context(|| format!("can't create {}", path.display()))?;
+        let segment = sys::map(&file, 0, SEGMENT_BYTES)?;
+        Ok(Self { head: Mutex::new(Head { file, segments: 1, segment, used: 0 }), passes: AtomicU32::new(0) })
+    }
+
+    pub fn new_pass(&self) -> PassId {
+        self.passes.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn record(&self, event: &Event) {
+        let mut buffer = [0; MAX_EVENT_BYTES];
+        let bytes = encode(runtime::now(), event, &mut buffer);
+        let head = &mut *self.head.lock();
+        if head.used + 1 + bytes.len() >= SEGMENT_BYTES {
+            head.segment = sys::map(&head.file, head.segments * SEGMENT_BYTES, SEGMENT_BYTES)
+                .expect("there is room for the history");
+            (head.segments, head.used) = (head.segments + 1, 0);
+        }
+        head.segment[head.used + 1..][..bytes.len()].copy_from_slice(bytes);
+        compiler_fence(Ordering::Release);
+        head.segment[head.used] = bytes.len() as u8;
+        head.used += 1 + bytes.len();
+    }
+
+    pub fn record_failure(&self, why: impl std::fmt::Display) {
+        let mut why = why.to_string();
+        why.truncate(why.floor_char_boundary(MAX_REASON_BYTES));
+        self.record(&Event::Failed { why });
+    }
+}
+
+fn encode<'a>(at: Instant, event: &Event, buffer: &'a mut [u8; MAX_EVENT_BYTES]) -> &'a [u8] {
+    postcard::to_slice(&(at.since_boot.as_nanos() as u64, event), buffer).expect("an event is short")
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Tape {
+    /// The start of load, on the monotonic clock of the machine that wrote the tape.
+    origin_ns: u64,
+    segments: Vec<Bytes>,
+    /// When its producers were first killed or paused.
+    pub disturbed_at: Option<Time>,
+    pub killed: bool,
+}
+
+impl Tape {
+    pub fn read(path: &Path, origin: Instant) -> Result<Self> {
+        let bytes =
+            Bytes::from(std::fs::read(path).with_context(|| format!("can't read {}", path.display()))?);
+        let segments = bytes.chunks(SEGMENT_BYTES).map(|segment| bytes.slice_ref(segment)).collect();
+        Ok(Self {
+            origin_ns: origin.since_boot.as_nanos() as u64,
+            segments,
+            disturbed_at: None,
+            killed: false,
+        })
+    }
+
+    /// A made-up tape, with no time before 0.
+    pub fn of(events: &[(Time, Event)]) -> Self {
+        let mut segment = Vec::new();
+        for (at, event) in events {
+            let mut buffer = [0; MAX_EVENT_BYTES];
+            let bytes = encode(Instant::BOOT + std::time::Duration::from_secs_f64(*at), event, &mut buffer);
+            segment.push(bytes.len() as u8);
+            segment.extend_from_slice(bytes);
+        }
+        Self { origin_ns: 0, segments: vec![segment.into()], disturbed_at: None, killed: false }
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = (Time, Event)> {
+        self.segments.iter().flat_map(move |segment| {
+            let mut rest = &segment[..];
+            std::iter::from_fn(move || {
+                let (&length, after) = rest.split_first().filter(|(length, _)| **length != 0)?;
+                let bytes;
+                (bytes, rest) = after.split_at(length.into());
+                let (at_ns, event): (u64, Event) = postcard::from_bytes(bytes).expect("a tape holds events");
+                Some((at_ns.wrapping_sub(self.origin_ns) as i64 as f64 / 1e9, event))
+            })
+        })
+    }
+}

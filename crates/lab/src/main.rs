@@ -1,0 +1,269 @@
+//! The lab's command line.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser};
+use protocol::Addr;
+use tallyfs_lab::clients::{Share, worker};
+use tallyfs_lab::report::Report;
+use tallyfs_lab::rig::workspace;
+use tallyfs_lab::scenario::{Place, Scenario};
+use tallyfs_lab::{mix, remote, run};
+
+/// Runs scenarios of load and faults on real processes, and checks every promise.
+///
+/// Exits with 0 if all was well, 1 if a rule or an expectation was broken, and 2 if the run couldn't be made.
+#[derive(Parser)]
+#[command(name = "tallyfs-lab")]
+enum Cli {
+    /// Starts a cluster on this machine, plays a scenario against it, judges it, and cleans up
+    Run(RunArgs),
+    /// Runs scenarios drawn from one seed after another, until the time is up or one fails
+    Soak(SoakArgs),
+    /// Prints the scenario that `soak` draws from a seed
+    Mix {
+        seed: u64,
+        #[arg(long, default_value_t = 20.0)]
+        duration_s: f64,
+    },
+    /// Plays a share of a scenario's clients against a running cluster, and writes their history
+    Load(LoadArgs),
+    /// Merges the histories that `load` wrote, reads the cluster back, and judges both
+    Check(CheckArgs),
+    #[command(hide = true)]
+    Work { orders: PathBuf },
+    #[command(hide = true)]
+    Sweep { dirs: Vec<PathBuf> },
+}
+
+#[derive(Args)]
+struct Output {
+    /// End with one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Write the report, its plot and the nodes' logs here
+    #[arg(long, value_name = "DIR")]
+    report: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct Machine {
+    /// The binary under test [default: the one beside this, built afresh if the source is at hand]
+    #[arg(long, env = "TALLYFS_BINARY", value_name = "PATH")]
+    tallyfs: Option<PathBuf>,
+    /// Where the nodes' disks go [default: the temporary directory]
+    #[arg(long, env = "TALLYFS_LAB_DIR")]
+    dir: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct RunArgs {
+    scenario: PathBuf,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    machine: Machine,
+    /// Multiply every rate by this, and judge only safety
+    #[arg(long)]
+    scale: Option<f64>,
+    /// Leave the disks and tapes behind
+    #[arg(long)]
+    keep: bool,
+    /// Make the servers' syncs do nothing, to show that `power_loss` notices
+    #[arg(long)]
+    skip_syncs: bool,
+}
+
+#[derive(Args)]
+struct SoakArgs {
+    #[arg(long, default_value_t = 10.0)]
+    minutes: f64,
+    /// The first seed
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How long each scenario's load lasts
+    #[arg(long, default_value_t = 20.0)]
+    duration_s: f64,
+    /// Where a scenario that fails is left, with its report and logs
+    #[arg(long, value_name = "DIR", default_value = "target/soak")]
+    report: PathBuf,
+    #[command(flatten)]
+    machine: Machine,
+}
+
+#[derive(Args)]
+struct LoadArgs {
+    scenario: PathBuf,
+    #[arg(long, env = "TALLYFS_CLUSTER", value_delimiter = ',', required = true)]
+    cluster: Vec<String>,
+    /// Which of how many machines this is, from 0
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    share: Share,
+    /// Where to write the history
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The directory in Tallyfs for the scenario's files. Each run needs a new one
+    #[arg(long, default_value = run::ROOT)]
+    root: String,
+    /// When the load starts, in seconds since 1970 [default: when ready]
+    #[arg(long)]
+    start_at: Option<u64>,
+    /// Multiply every rate by this, and judge only safety
+    #[arg(long)]
+    scale: Option<f64>,
+}
+
+#[derive(Args)]
+struct CheckArgs {
+    #[arg(required = true)]
+    histories: Vec<PathBuf>,
+    #[arg(long, env = "TALLYFS_CLUSTER", value_delimiter = ',', required = true)]
+    cluster: Vec<String>,
+    /// The most by which the machines may have disagreed about when the load started
+    #[arg(long, default_value_t = 1000)]
+    skew_ms: u64,
+    #[command(flatten)]
+    output: Output,
+}
+
+fn main() -> ExitCode {
+    let outcome = match Cli::parse() {
+        Cli::Run(args) => args.output.show(&args.scenario, args.run()),
+        Cli::Soak(args) => args.soak(),
+        Cli::Mix { seed, duration_s } => {
+            print!("{}", mix::scenario(seed, duration_s));
+            Ok(true)
+        }
+        Cli::Load(args) => args.load(),
+        Cli::Check(args) => {
+            let report =
+                remote::check(&args.histories, addrs(&args.cluster), Duration::from_millis(args.skew_ms));
+            args.output.show(&args.histories[0], report)
+        }
+        Cli::Work { orders } => worker::work(&orders).map(|()| true),
+        Cli::Sweep { dirs } => {
+            workspace::sweep(&dirs);
+            Ok(true)
+        }
+    };
+    ExitCode::from(
+        outcome.inspect_err(|error| eprintln!("tallyfs-lab: {error:#}")).map_or(2, |well| u8::from(!well)),
+    )
+}
+
+fn addrs(given: &[String]) -> Vec<Addr> {
+    given.iter().map(|addr| addr.as_str().into()).collect()
+}
+
+fn scaled(scenario: Scenario, scale: Option<f64>) -> Result<Scenario> {
+    let Some(scale) = scale else { return Ok(scenario) };
+    ensure!(scale > 0.0 && scale.is_finite(), "--scale must be above 0");
+    Ok(scenario.scaled(scale))
+}
+
+impl Output {
+    fn show(&self, input: &Path, report: Result<Report>) -> Result<bool> {
+        if let Ok(report) = &report {
+            print!("\n{}", report.text);
+            self.report.iter().try_for_each(|dir| report.save(dir))?;
+        }
+        if self.json {
+            let name = input.file_stem().unwrap_or_default().to_string_lossy();
+            let failure = report.as_ref().err().map(|error| Report::of_failure(&name, error));
+            println!("{}", serde_json::to_string(&report.as_ref().ok().or(failure.as_ref()))?);
+        }
+        Ok(report?.passed)
+    }
+}
+
+impl Machine {
+    /// Testing a stale binary would prove nothing, so one in a cargo target directory is brought up to date.
+    fn binary(&self) -> Result<PathBuf> {
+        if let Some(given) = &self.tallyfs {
+            return given.canonicalize().with_context(|| format!("can't find {}", given.display()));
+        }
+        let beside = std::env::current_exe()?.with_file_name("tallyfs");
+        let (profile, source) =
+            (beside.parent().context("the lab is in a directory")?, env!("CARGO_MANIFEST_DIR"));
+        if Path::new(source).exists() && profile.join(".fingerprint").exists() {
+            let mut build = Command::new("cargo");
+            build.current_dir(source).args([
+                "build",
+                "--quiet",
+                "--workspace",
+                "--bin",
+                "tallyfs",
+                "--target-dir",
+            ]);
+            build.arg(profile.join("..")).args(profile.ends_with("release").then_some("--release"));
+            ensure!(build.status().ok().is_none_or(|status| status.success()), "`tallyfs` doesn't build");
+        }
+        ensure!(beside.exists(), "there is no {}; build it, or give --tallyfs", beside.display());
+        Ok(beside)
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.dir.clone().unwrap_or_else(std::env::temp_dir)
+    }
+}
+
+impl RunArgs {
+    fn run(&self) -> Result<Report> {
+        local::process::die_with_launcher();
+        let scenario = Scenario::read(&self.scenario)?;
+        let scale = scenario.one_machine_scale.filter(|_| scenario.place == Place::Vms);
+        let scenario = scaled(scaled(scenario, scale)?, self.scale)?;
+        let options = run::Options {
+            binary: self.machine.binary()?,
+            dir: self.machine.dir(),
+            keep: self.keep,
+            skip_syncs: self.skip_syncs,
+            logs_to: self.output.report.clone(),
+        };
+        run::run(&scenario, &options)
+    }
+}
+
+impl SoakArgs {
+    fn soak(&self) -> Result<bool> {
+        ensure!(self.duration_s >= 6.0, "--duration-s must be at least 6");
+        let (began, binary) = (Instant::now(), self.machine.binary()?);
+        for seed in (self.seed..).take_while(|_| began.elapsed().as_secs_f64() < self.minutes * 60.0) {
+            let dir = self.report.join(format!("mix-{seed}"));
+            std::fs::create_dir_all(&dir).with_context(|| format!("can't create {}", dir.display()))?;
+            std::fs::write(dir.join("scenario.toml"), mix::scenario(seed, self.duration_s))?;
+            let mut run = Command::new("/proc/self/exe");
+            run.arg("run").arg(dir.join("scenario.toml")).arg("--json").arg("--report").arg(&dir);
+            run.arg("--tallyfs").arg(&binary).arg("--dir").arg(self.machine.dir());
+            run.stdout(Stdio::piped()).stderr(std::fs::File::create(dir.join("progress.log"))?);
+            let output = local::process::launch(run)?.wait_with_output()?;
+            let text = String::from_utf8_lossy(&output.stdout);
+            if !output.status.success() {
+                println!(
+                    "{text}\nseed {seed} failed; its scenario, report and logs are in {}",
+                    dir.display()
+                );
+                return Ok(false);
+            }
+            println!("{}", text.lines().last().unwrap_or_default());
+            std::fs::remove_dir_all(&dir)?;
+        }
+        Ok(true)
+    }
+}
+
+impl LoadArgs {
+    fn load(&self) -> Result<bool> {
+        let scenario = scaled(Scenario::read(&self.scenario)?, self.scale)?;
+        let start_at = self.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
+        let history = remote::load(&scenario, addrs(&self.cluster), &self.root, self.share, start_at)?;
+        history.write(&self.out)?;
+        history.exits.iter().for_each(|exit| eprintln!("{exit}"));
+        Ok(history.exits.is_empty())
+    }
+}

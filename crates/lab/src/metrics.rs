@@ -1,0 +1,172 @@
+//! The figures that a scenario can ask for. One with nothing to measure is not a number.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::check::{Findings, Record, Surplus};
+use crate::history::Time;
+use crate::scenario::{Expect, MB, Metric, Scenario};
+
+const STEP_P99_MS: f64 = 50.0;
+const BUSY_FILE_APPENDS: usize = 200;
+
+/// What watching the servers' disks showed of repair.
+#[derive(Clone, Debug, Default)]
+pub struct Repairs {
+    /// When the disks were looked at, and the bytes of the copies that had appeared.
+    pub copies: Vec<(Time, u64)>,
+    /// When each census was taken, and how many chunks lacked a replica.
+    pub lacking: Vec<(Time, usize)>,
+}
+
+impl Repairs {
+    /// Until the end of the last shortage that began before the window's end.
+    fn seconds(&self, window_s: &Range<f64>) -> f64 {
+        let last_short = self.lacking.iter().rposition(|(at, lacking)| window_s.contains(at) && *lacking > 0);
+        let since =
+            last_short.unwrap_or_else(|| self.lacking.partition_point(|census| census.0 < window_s.start));
+        match self.lacking[since..].iter().position(|census| census.1 == 0) {
+            Some(0) => 0.0,
+            Some(later) => self.lacking[since + later].0 - window_s.start,
+            None => f64::INFINITY,
+        }
+    }
+}
+
+pub struct Measures<'a> {
+    pub scenario: &'a Scenario,
+    pub findings: &'a Findings,
+    pub repairs: &'a Repairs,
+}
+
+/// The smallest value that at least `fraction` of them don't exceed.
+pub fn quantile(values: &mut [f64], fraction: f64) -> f64 {
+    if values.is_empty() {
+        return f64::NAN;
+    }
+    let rank = ((values.len() as f64 * fraction).ceil() as usize).clamp(1, values.len());
+    *values.select_nth_unstable_by(rank - 1, f64::total_cmp).1
+}
+
+impl Measures<'_> {
+    pub fn value(&self, expect: &Expect) -> f64 {
+        let window_s = expect.window_s(self.scenario);
+        let per_second = |bytes: u64| bytes as f64 / MB / (window_s.end - window_s.start);
+        let (ledger, readings) = (&self.findings.ledger, &self.findings.readings);
+        let producers: Vec<_> =
+            self.scenario.producers.iter().map(|group| expect.covers(&group.name)).collect();
+        let producers = |group: u16| producers.get(usize::from(group)) == Some(&true);
+        let readers: Vec<_> = self.scenario.readers.iter().map(|group| expect.covers(&group.name)).collect();
+        let readers = |group: u16| readers.get(usize::from(group)) == Some(&true);
+        match expect.metric {
+            Metric::P50Ms => quantile(&mut self.latencies_ms(producers, &window_s), 0.5),
+            Metric::P99Ms => quantile(&mut self.latencies_ms(producers, &window_s), 0.99),
+            Metric::MaxStallMs => quantile(&mut self.latencies_ms(producers, &window_s), 1.0),
+            Metric::WorstFileP99Ms => self.worst_file_p99_ms(producers, &window_s),
+            Metric::BestStepMbS => self.best_step_mb_s(producers, &window_s),
+            Metric::AckedMbS => {
+                let in_window =
+                    |record: &&Record| ledger.acked_at(record).is_some_and(|at| window_s.contains(&at));
+                let acked = ledger.records.iter().filter(|record| producers(record.group)).filter(in_window);
+                per_second(acked.map(|record| u64::from(record.bytes)).sum())
+            }
+            Metric::TailLagP99Ms => {
+                let lags = readings
+                    .lags
+                    .iter()
+                    .filter(|lag| readers(lag.group) && window_s.contains(&lag.due.into()));
+                quantile(&mut lags.map(|lag| lag.lag_ms.into()).collect::<Vec<_>>(), 0.99)
+            }
+            Metric::ReadMbS => {
+                let counts =
+                    |(group, ms): (u16, i64)| readers(group) && window_s.contains(&(ms as f64 / 1e3));
+                per_second(readings.bytes.iter().filter(|read| counts(*read.0)).map(|read| read.1).sum())
+            }
+            Metric::DupPct => self.percent_of_payload(&readings.duplicates, producers, &window_s),
+            Metric::PadPct => self.percent_of_payload(&readings.pads, producers, &window_s),
+            Metric::RepairMb if self.repairs.copies.is_empty() => f64::NAN,
+            Metric::RepairS if self.repairs.lacking.is_empty() => f64::NAN,
+            Metric::RepairMb => {
+                // Repair goes on while the cluster settles, so by default that counts too.
+                let window_s = window_s.start..expect.window.map_or(f64::INFINITY, |window| window.1);
+                let copies = self.repairs.copies.iter().filter(|copy| window_s.contains(&copy.0));
+                copies.map(|copy| copy.1).sum::<u64>() as f64 / MB
+            }
+            Metric::RepairS => self.repairs.seconds(&window_s),
+        }
+    }
+
+    fn latency_ms(&self, record: &Record) -> f64 {
+        self.findings.ledger.acked_at(record).map_or(f64::INFINITY, |at| (at - record.due) * 1e3)
+    }
+
+    /// The group, intended send time and latency of every append that counts.
+    pub fn appends(&self) -> impl Iterator<Item = (u16, Time, f64)> {
+        let ledger = &self.findings.ledger;
+        let sent = ledger.records.iter().filter(|record| !record.disturbed);
+        let shed = ledger.shed.iter().map(|&(group, due)| (group, due, f64::INFINITY));
+        sent.map(|record| (record.group, record.due, self.latency_ms(record))).chain(shed)
+    }
+
+    fn latencies_ms(&self, groups: impl Fn(u16) -> bool, window_s: &Range<f64>) -> Vec<f64> {
+        self.appends()
+            .filter(|(group, due, _)| groups(*group) && window_s.contains(due))
+            .map(|append| append.2)
+            .collect()
+    }
+
+    fn worst_file_p99_ms(&self, groups: impl Fn(u16) -> bool, window_s: &Range<f64>) -> f64 {
+        let ledger = &self.findings.ledger;
+        let mut by_file = BTreeMap::<_, Vec<f64>>::new();
+        for record in &ledger.records {
+            if !record.disturbed && groups(record.group) && window_s.contains(&record.due) {
+                let file = ledger.last_attempt(record).map(|attempt| attempt.file);
+                by_file.entry(file).or_default().push(self.latency_ms(record));
+            }
+        }
+        let busy = by_file.values_mut().filter(|latencies| latencies.len() >= BUSY_FILE_APPENDS);
+        busy.map(|latencies| quantile(latencies, 0.99)).fold(f64::NAN, f64::max)
+    }
+
+    /// Each stretch of the window over which the offered rate holds still: that rate, and the worst group's p99.
+    pub fn steps(&self, groups: impl Fn(u16) -> bool, window_s: &Range<f64>) -> Vec<(f64, f64)> {
+        let scenario = self.scenario;
+        let chosen: Vec<_> = (0..).zip(&scenario.producers).filter(|(index, _)| groups(*index)).collect();
+        let mut edges = vec![window_s.start, window_s.end];
+        for (_, group) in chosen.iter().filter(|(_, group)| group.mb_s.is_some()) {
+            let span_s = group.span_s(scenario);
+            edges.extend(group.steps.iter().map(|step| step.0).chain([span_s.start, span_s.end]));
+        }
+        edges.retain(|edge| (window_s.start..=window_s.end).contains(edge));
+        edges.sort_by(f64::total_cmp);
+        edges.dedup();
+        let step = |&[from_s, to_s]: &[f64; 2]| {
+            let offered = chosen.iter().map(|(_, group)| group.offered_mb_s(from_s, scenario)).sum();
+            let p99 = |index| quantile(&mut self.latencies_ms(|group| group == index, &(from_s..to_s)), 0.99);
+            (offered, chosen.iter().map(|(index, _)| p99(*index)).fold(f64::NAN, f64::max))
+        };
+        edges.array_windows().map(step).filter(|step| !step.1.is_nan()).collect()
+    }
+
+    fn best_step_mb_s(&self, groups: impl Fn(u16) -> bool, window_s: &Range<f64>) -> f64 {
+        let steps = self.steps(groups, window_s);
+        let lowest_miss =
+            steps.iter().filter(|step| step.1 > STEP_P99_MS).fold(f64::INFINITY, |low, step| step.0.min(low));
+        steps.iter().map(|step| step.0).filter(|&offered| offered < lowest_miss).fold(0.0, f64::max)
+    }
+
+    fn percent_of_payload(
+        &self,
+        surplus: &[Surplus],
+        groups: impl Fn(u16) -> bool,
+        window_s: &Range<f64>,
+    ) -> f64 {
+        let ledger = &self.findings.ledger;
+        let counts = |record: &Record| groups(record.group) && window_s.contains(&record.due);
+        let acked =
+            ledger.records.iter().filter(|record| counts(record) && ledger.acked_at(record).is_some());
+        let surplus = surplus.iter().filter(|surplus| counts(ledger.record_of(surplus.attempt)));
+        let surplus_bytes: u64 = surplus.map(|surplus| u64::from(surplus.bytes)).sum();
+        100.0 * surplus_bytes as f64 / acked.map(|record| u64::from(record.bytes)).sum::<u64>() as f64
+    }
+}

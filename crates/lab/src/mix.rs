@@ -1,0 +1,147 @@
+//! Scenarios drawn from a seed: any faults at all, overlapping freely, within what Tallyfs promises to survive.
+
+use std::fmt::Write as _;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::clients::Draw;
+
+const ONE_SERVER: &[&str] = &["primary:queue:1", "primary:queue:2", "secondary:queue:1", "servers:1"];
+const SERVERS: &[&str] =
+    &["replicas:queue:1:2", "replicas:queue:1:3", "servers:2", "rack:0", "rack:1", "all_servers"];
+const MEMBERS: &[&str] = &["leader", "leader", "follower", "coordinators"];
+const PEERS: &[&str] = &["rest", "rest", "coordinators", "clients", "all_servers"];
+
+struct Mix {
+    rng: load::Rng,
+    text: String,
+    duration_s: f64,
+    /// How many more servers, and members, may lose what is on their disks.
+    losses_left: [u32; 2],
+    labels: u32,
+}
+
+pub fn scenario(seed: u64, duration_s: f64) -> String {
+    let mut mix = Mix {
+        rng: Draw::Mix.rng(seed, 0, 0),
+        text: String::new(),
+        duration_s,
+        losses_left: [2, 1],
+        labels: 0,
+    };
+    mix.load(seed);
+    // The last seconds are left clear, so that a fault that has to wait for its target still finds one.
+    let mut at_s = 1.0;
+    while at_s < duration_s - 4.0 {
+        let for_s = mix.rng.random_range(0.2..(duration_s - 3.5 - at_s).min(4.0));
+        mix.fault(at_s, for_s);
+        at_s += mix.rng.random_range(0.1..2.5);
+    }
+    mix.text
+}
+
+impl Mix {
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.rng).expect("there are choices")
+    }
+
+    fn load(&mut self, seed: u64) {
+        let (servers, coordinators, chunk_mib) =
+            (self.pick(&[6, 6, 9]), self.pick(&[3, 5, 5]), self.pick(&[1, 4, 4]));
+        let (repair_delay_s, duration_s) = (self.pick(&[1, 3, 60]), self.duration_s);
+        let files =
+            self.pick(&["", "", ", reshuffle_at_s = [5]", ", rotate_every_s = 4, keep_generations = 2"]);
+        let (in_flight, pick) = (self.pick(&[1, 4, 32]), self.pick(&["fixed", "per_record"]));
+        let arrival = self.pick(&[
+            "\"poisson\"",
+            "\"onoff\"\non_ms = 100\noff_ms = 400",
+            "\"tick\"\ntick_ms = 250\njitter_ms = 20",
+        ]);
+        self.text = format!(
+            r#"name = "mix-{seed}"
+about = "Faults drawn from a seed."
+seed = {seed}
+duration_s = {duration_s}
+settle_s = 12
+cluster = {{ servers = {servers}, racks = 3, coordinators = {coordinators}, chunk_mib = {chunk_mib}, repair_delay_s = {repair_delay_s} }}
+files = [{{ name = "queue", count = 4, zipf_s = 1{files} }}]
+readers = [
+    {{ name = "tails", kind = "tail", count = 4, files = "queue" }},
+    {{ name = "late-tails", kind = "tail", count = 2, files = "queue", start_s = 3 }},
+    {{ name = "scans", kind = "batch", count = 2, files = "queue", loop = true, mb_s = 100 }},
+    {{ name = "spots", kind = "spot", count = 2, files = "queue", per_s = 200 }},
+]
+expect = [{{ metric = "max_stall_ms", score = true }}]
+
+[[producers]]
+name = "crowd"
+count = 100
+files = "queue"
+pick = "{pick}"
+mode = "open"
+mb_s = 10
+arrival = {arrival}
+in_flight = {in_flight}
+sizes = [{{ w = 0.9, dist = "lognormal", median_kib = 4, sigma = 1 }}, {{ w = 0.1, dist = "uniform", min_kib = 64, max_kib = 256 }}]
+"#
+        );
+    }
+
+    fn any_node(&mut self) -> &'static str {
+        let kind = self.pick(&[ONE_SERVER, ONE_SERVER, SERVERS, MEMBERS]);
+        self.pick(kind)
+    }
+
+    fn add(&mut self, at_s: f64, harm: &str, target: &str, rest: &str) {
+        _ = write!(
+            self.text,
+            "\n[[faults]]\nat_s = {at_s:.2}\ndo = \"{harm}\"\ntarget = \"{target}\"\n{rest}\n"
+        );
+    }
+
+    fn fault(&mut self, at_s: f64, for_s: f64) {
+        let (node, server, lasts) = (self.any_node(), self.pick(ONE_SERVER), format!("for_s = {for_s:.2}"));
+        let (harm, target, settings) = match self.rng.random_range(0..16) {
+            0..=2 => ("kill", node, String::new()),
+            3..=4 => ("pause", node, String::new()),
+            5..=7 => {
+                let (peer, direction) = (self.pick(PEERS), self.pick(&["both", "both", "in", "out"]));
+                let peer = if peer == node { "rest" } else { peer };
+                ("partition", node, format!("\npeer = \"{peer}\"\ndirection = \"{direction}\""))
+            }
+            8 => ("power_loss", node, String::new()),
+            9 => ("slow_disk", node, format!("\nsync_ms = {}", self.pick(&[20, 200, 1500]))),
+            10 => (
+                "lossy",
+                node,
+                format!("\nloss_pct = {}\ndelay_ms = {}", self.pick(&[1, 5, 20]), self.pick(&[0, 5, 50])),
+            ),
+            11 => ("disk_full", server, String::new()),
+            12 => ("clock_step", node, format!("\nby_s = {}", self.pick(&[-86400, -30, 30, 86400]))),
+            13 => (self.pick(&["kill", "pause"]), "producers:crowd:10", String::new()),
+            _ => return self.loss(at_s, for_s),
+        };
+        self.add(at_s, harm, target, &(lasts + &settings));
+    }
+
+    /// Any two of a chunk's three replicas may be lost, so at most two servers' disks are, and one member's.
+    fn loss(&mut self, at_s: f64, for_s: f64) {
+        let of_member = self.rng.random_bool(0.3);
+        let target = if of_member { self.pick(&["leader", "follower"]) } else { self.pick(ONE_SERVER) };
+        let Some(left) = self.losses_left[usize::from(of_member)].checked_sub(1) else {
+            return self.add(at_s, "drop_cache", "all_servers", "");
+        };
+        self.losses_left[usize::from(of_member)] = left;
+        let (lasts, half) = (format!("for_s = {for_s:.2}"), format!("for_s = {:.2}", for_s / 2.0));
+        match self.rng.random_range(0..3) {
+            0 if !of_member => self.add(at_s, "corrupt", target, "chunks = 2"),
+            0 | 1 => self.add(at_s, "wipe", target, &lasts),
+            _ => {
+                self.labels += 1;
+                self.add(at_s, "snapshot", target, &format!("label = \"image{}\"", self.labels));
+                self.add(at_s + for_s / 2.0, "restore", &format!("@image{}", self.labels), &half);
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! A scenario against a cluster that someone else runs and breaks: `load` on each client machine, then `check`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use load::Payloads;
+use protocol::Addr;
+use protocol::messages::admin::Status;
+use tokio::runtime::Runtime;
+
+use crate::check::{self, Breach, Evidence};
+use crate::clients::{self, Crew, Names, Share};
+use crate::history::{HistoryFile, Recorder, Tape};
+use crate::report::{Report, Surroundings};
+use crate::retire::Retirer;
+use crate::rig::workspace::Workspace;
+use crate::scenario::{Metric, Scenario};
+use crate::watch::{Scout, survey};
+
+/// Plays one share of the clients. The wall clock is read once, to start together; after that it may do anything.
+pub fn load(
+    scenario: &Scenario,
+    cluster: Vec<Addr>,
+    root: &str,
+    share: Share,
+    start_at: Option<SystemTime>,
+) -> Result<HistoryFile> {
+    if !scenario.faults.is_empty() {
+        eprintln!(
+            "`load` only plays the clients; the scenario's {} faults are for you to apply",
+            scenario.faults.len()
+        );
+    }
+    let space = Workspace::create(&std::env::temp_dir(), false)?;
+    let (tokio, client) = (Runtime::new()?, Scout::new(cluster.clone()).client);
+    let (sets, own_tape) = (Names::of_every_set(scenario, root), space.scratch.join("lab.tape"));
+    let recorder = Recorder::create(&own_tape)?;
+    tokio.block_on(clients::preload(scenario, &sets, share, &client, &recorder))?;
+    let crew = Crew::new(scenario, share, root, &space.scratch)?;
+    crew.assemble(cluster)?;
+    let wait = start_at.map(|at| at.duration_since(SystemTime::now())).transpose();
+    let clock = crew.start_clock(
+        wait.context("--start-at had passed before the clients were ready")?.unwrap_or_default(),
+    );
+    let retirer = Retirer {
+        client: &client,
+        recorder: &recorder,
+        payloads: &Payloads::new(scenario.seed),
+        clock,
+        share,
+    };
+    tokio.block_on(retirer.run(&sets, scenario.end_s()));
+    clock.block_until(scenario.end_s());
+    let (mut tapes, exits) = crew.finish(clock, scenario.end_s())?;
+    tapes.push(Tape::read(&own_tape, clock.origin)?);
+    Ok(HistoryFile { source: scenario.source.clone(), root: root.to_owned(), share, tapes, exits })
+}
+
+/// `skew` is the most by which the machines may have disagreed about when the load started.
+pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> Result<Report> {
+    let histories = paths.iter().map(|path| HistoryFile::read(path.as_ref())).collect::<Result<Vec<_>>>()?;
+    let first = histories.first().context("give at least one history")?;
+    let same_run = |other: &HistoryFile| (&other.source, &other.root) == (&first.source, &first.root);
+    ensure!(histories.iter().all(same_run), "these histories aren't of the same scenario and root");
+    let (shares, count) =
+        (histories.iter().map(|history| history.share).collect::<BTreeSet<_>>(), histories.len());
+    let complete = shares.into_iter().eq((0..count).map(|index| Share { index, count }));
+    ensure!(complete, "give each of the {} shares' histories once", first.share.count);
+    let scenario = Scenario::from_source(&first.source)?;
+    let of_repair = |metric| matches!(metric, Metric::RepairMb | Metric::RepairS);
+    if scenario.expects.iter().any(|expect| of_repair(expect.metric)) {
+        eprintln!("repair is measured on the servers' disks, so `check` can't meet an expectation of it");
+    }
+
+    let (space, began) = (Workspace::create(&std::env::temp_dir(), false)?, runtime::now());
+    let (tokio, scout, payloads) = (Runtime::new()?, Scout::new(cluster), Payloads::new(scenario.seed));
+    let sets = Names::of_every_set(&scenario, &first.root);
+    let chunk_size = tokio.block_on(scout.client.call(&Status))?.chunk_size;
+    let (replicas, racks) = tokio.block_on(survey::from_servers(&scout, &sets, &payloads))?;
+    let evidence = Evidence { chunk_size, racks: racks.min(2), replicas, lacking_in_time: BTreeSet::new() };
+    let origin =
+        runtime::Instant::BOOT + began.since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
+    let mut tapes = tokio.block_on(survey::read_back(&scout, &sets, &payloads, &space.scratch, origin))?;
+    tapes.extend(histories.iter().flat_map(|history| history.tapes.clone()));
+
+    let mut findings = check::check(&tapes, &evidence, if count == 1 { 0.0 } else { skew.as_secs_f64() });
+    histories
+        .iter()
+        .flat_map(|history| &history.exits)
+        .for_each(|exit| findings.violations.add(Breach::Exit, exit));
+    let replicas = evidence.replicas.values().map(Vec::len).sum();
+    let surroundings = Surroundings { replicas, checked_in: began.elapsed(), ..Surroundings::default() };
+    Ok(Report::new(&scenario, &tapes, &findings, surroundings))
+}

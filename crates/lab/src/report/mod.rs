@@ -1,0 +1,283 @@
+//! What a run came to: for a person, and as one line of JSON.
+
+mod plot;
+
+use std::fmt::Write as _;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use crate::check::Findings;
+use crate::faults::Mark;
+use crate::history::{Event, PRELOAD, Tape};
+use crate::metrics::{Measures, Repairs, quantile};
+use crate::scenario::{Expect, MIB, Metric, ReaderKind, Scenario};
+use crate::watch::Usage;
+
+/// A worker this busy, or a timer this late, was in the way of the measurement.
+const SATURATED_PCT: u8 = 90;
+const LATE_US: u64 = 20_000;
+
+/// What is known of a run besides its history.
+#[derive(Default)]
+pub struct Surroundings {
+    pub marks: Vec<Mark>,
+    pub repairs: Repairs,
+    /// Of the servers, and of the coordinators.
+    pub usage: Option<[Usage; 2]>,
+    pub replicas: usize,
+    pub checked_in: Duration,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    pub name: String,
+    pub passed: bool,
+    pub violations: Vec<String>,
+    pub expects: Vec<Verdict>,
+    pub acked_records: usize,
+    #[serde(skip)]
+    pub text: String,
+    #[serde(skip)]
+    plot: String,
+}
+
+/// JSON has no infinity, so that is `null`, as is a figure with nothing to measure.
+#[derive(Serialize)]
+pub struct Verdict {
+    pub metric: Metric,
+    pub value: f64,
+    pub passed: bool,
+}
+
+impl Report {
+    pub fn new(scenario: &Scenario, tapes: &[Tape], findings: &Findings, around: Surroundings) -> Self {
+        let (measures, ledger) =
+            (Measures { scenario, findings, repairs: &around.repairs }, &findings.ledger);
+        let verdict = |expect: &Expect| {
+            let value = measures.value(expect);
+            Verdict {
+                metric: expect.metric,
+                value,
+                passed: scenario.source.scale.is_some() || expect.is_met_by(value),
+            }
+        };
+        let (violations, expects) =
+            (findings.violations.lines(), Vec::from_iter(scenario.expects.iter().map(verdict)));
+        let acked = ledger
+            .records
+            .iter()
+            .filter(|record| record.group != PRELOAD && ledger.acked_at(record).is_some());
+        let mut report = Self {
+            name: scenario.name.clone(),
+            passed: violations.is_empty() && expects.iter().all(|verdict| verdict.passed),
+            violations,
+            expects,
+            acked_records: acked.count(),
+            text: String::new(),
+            plot: plot::draw(&measures, &around.marks),
+        };
+        let sections = [
+            report.summary(&measures, &around),
+            report.expectations(scenario),
+            producers(&measures),
+            steps(&measures),
+            readers(&measures),
+            faults(&around.marks),
+            notes(tapes, findings, &around),
+        ];
+        report.text =
+            sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n");
+        report
+    }
+
+    /// A run that couldn't be carried out.
+    pub fn of_failure(name: &str, error: &anyhow::Error) -> Self {
+        let (name, violations) = (name.to_owned(), vec![format!("error: {error:#}")]);
+        let (text, plot) = Default::default();
+        Self { name, passed: false, violations, expects: Vec::new(), acked_records: 0, text, plot }
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        std::fs::create_dir_all(dir)?;
+        std::fs::write(dir.join("plot.svg"), &self.plot)?;
+        std::fs::write(dir.join("report.json"), serde_json::to_string(self)? + "\n")?;
+        Ok(std::fs::write(
+            dir.join("report.md"),
+            format!("{}\n![Throughput and latency](plot.svg)\n", self.text),
+        )?)
+    }
+
+    fn summary(&self, measures: &Measures, around: &Surroundings) -> String {
+        let about = &measures.scenario.about;
+        let mut text = format!("# {}: {}\n\n", self.name, if self.passed { "passed" } else { "FAILED" });
+        if !about.is_empty() {
+            _ = writeln!(text, "{}\n", about.trim());
+        }
+        _ = writeln!(
+            text,
+            "{} records acknowledged, {} read and {} replicas examined; the check took {:.1?}. {}",
+            self.acked_records,
+            measures.findings.readings.records,
+            around.replicas,
+            around.checked_in,
+            if self.violations.is_empty() { "No violation." } else { "Violations:\n" },
+        );
+        self.violations.iter().for_each(|violation| _ = writeln!(text, "- {violation}"));
+        text
+    }
+
+    fn expectations(&self, scenario: &Scenario) -> String {
+        let row = |(expect, verdict): (&Expect, &Verdict)| {
+            let bounds =
+                [expect.min.map(|min| format!(">= {min}")), expect.max.map(|max| format!("<= {max}"))];
+            let (bounds, window_s) =
+                (bounds.into_iter().flatten().collect::<Vec<_>>(), expect.window_s(scenario));
+            let result = match (bounds.is_empty(), scenario.source.scale, verdict.passed) {
+                (true, ..) => "score",
+                (_, Some(_), _) => "not judged",
+                (.., true) => "met",
+                (.., false) => "MISSED",
+            };
+            let of = if expect.of.is_empty() { "all".to_owned() } else { expect.of.join(", ") };
+            let window = format!("{}-{} s", window_s.start, window_s.end);
+            vec![
+                expect.metric.to_string(),
+                of,
+                window,
+                figure(verdict.value),
+                bounds.join(", "),
+                result.to_owned(),
+            ]
+        };
+        table(
+            &["expected", "of", "window", "value", "bound", ""],
+            scenario.expects.iter().zip(&self.expects).map(row),
+        )
+    }
+}
+
+fn group_row(measures: &Measures, name: &str, metrics: &[Metric]) -> Vec<String> {
+    let value =
+        |&metric| figure(measures.value(&Expect { of: vec![name.to_owned()], ..Expect::plain(metric) }));
+    [name.to_owned()].into_iter().chain(metrics.iter().map(value)).collect()
+}
+
+fn producers(measures: &Measures) -> String {
+    use Metric::{AckedMbS, DupPct, MaxStallMs, P50Ms, P99Ms, PadPct};
+    let metrics = [AckedMbS, P50Ms, P99Ms, MaxStallMs, DupPct, PadPct];
+    let rows = measures.scenario.producers.iter().map(|group| group_row(measures, &group.name, &metrics));
+    table(&["producers", "MB/s", "p50 ms", "p99 ms", "worst ms", "duplicate %", "padding %"], rows)
+}
+
+fn steps(measures: &Measures) -> String {
+    let scenario = measures.scenario;
+    if scenario.producers.iter().all(|group| group.steps.is_empty()) {
+        return String::new();
+    }
+    let steps = measures.steps(|_| true, &Expect::plain(Metric::BestStepMbS).window_s(scenario));
+    table(
+        &["offered MB/s", "worst group's p99 ms"],
+        steps.iter().map(|step| vec![figure(step.0), figure(step.1)]),
+    )
+}
+
+fn readers(measures: &Measures) -> String {
+    let row = |group: &crate::scenario::ReaderGroup| {
+        let metrics = [Metric::ReadMbS, Metric::TailLagP99Ms];
+        group_row(measures, &group.name, &metrics[..1 + usize::from(group.kind == ReaderKind::Tail)])
+    };
+    table(&["readers", "MB/s", "p99 lag ms"], measures.scenario.readers.iter().map(row))
+}
+
+fn faults(marks: &[Mark]) -> String {
+    let row = |mark: &Mark| {
+        vec![
+            mark.harm.to_string(),
+            format!("{:.2}", mark.from),
+            format!("{:.2}", mark.to),
+            mark.nodes.clone(),
+        ]
+    };
+    table(&["fault", "from s", "to s", "nodes"], marks.iter().map(row))
+}
+
+fn notes(tapes: &[Tape], findings: &Findings, around: &Surroundings) -> String {
+    let mut text = format!("- {}\n", generator(tapes));
+    for (who, usage) in ["Chunkservers", "Coordinators"].into_iter().zip(around.usage.iter().flatten()) {
+        let (cpu_s, peak_mib) = (usage.cpu.as_secs_f64(), usage.peak_bytes as f64 / MIB);
+        _ = writeln!(text, "- {who} used {cpu_s:.1} s of CPU in all, and at most {peak_mib:.0} MiB each.");
+    }
+    if let shed @ 1.. = findings.ledger.shed.len() {
+        _ = writeln!(
+            text,
+            "- {shed} records were never sent, since their producers' backlog outlasted the load."
+        );
+    }
+    let mut failures = Vec::from_iter(&findings.readings.failures);
+    failures.sort_by_key(|failure| std::cmp::Reverse(failure.1));
+    failures
+        .iter()
+        .take(5)
+        .for_each(|(why, count)| _ = writeln!(text, "- Clients were told {count} times: {why}"));
+    text
+}
+
+/// Whether the figures are the product's, or the load generator's own.
+fn generator(tapes: &[Tape]) -> String {
+    let pulses = |tape: &Tape| {
+        let pulse = |(_, event)| match event {
+            Event::Pulse { busy_pct, late_us } => Some((busy_pct, late_us)),
+            _ => None,
+        };
+        tape.events().filter_map(pulse).collect::<Vec<_>>()
+    };
+    let workers: Vec<_> = tapes.iter().filter(|tape| tape.disturbed_at.is_none()).map(pulses).collect();
+    let in_the_way = |pulses: &Vec<(u8, u64)>| {
+        let hindered =
+            pulses.iter().filter(|&&(busy_pct, late_us)| busy_pct >= SATURATED_PCT || late_us >= LATE_US);
+        hindered.count() * 100 / pulses.len().max(1)
+    };
+    let worst_pct = workers.iter().map(in_the_way).max().unwrap_or(0);
+    let all = || workers.iter().flatten();
+    let late_ms = quantile(&mut all().map(|pulse| pulse.1 as f64 / 1e3).collect::<Vec<_>>(), 0.99);
+    let facts = format!(
+        "its busiest process peaked at {}% of its threads, and its timers were up to {} ms late",
+        all().map(|pulse| pulse.0).max().unwrap_or(0),
+        figure(late_ms),
+    );
+    if worst_pct >= 10 {
+        format!("THE GENERATOR WAS A LIMIT, for {worst_pct}% of the time: {facts}.")
+    } else {
+        format!("The generator kept up: {facts}.")
+    }
+}
+
+fn figure(value: f64) -> String {
+    match value {
+        _ if value.is_nan() => "-".to_owned(),
+        f64::INFINITY => "infinite".to_owned(),
+        100.0.. => format!("{value:.0}"),
+        10.0.. => format!("{value:.1}"),
+        _ => format!("{value:.2}"),
+    }
+}
+
+/// Markdown that also lines up in a terminal.
+fn table(head: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut rows: Vec<_> = rows.collect();
+    if rows.is_empty() {
+        return String::new();
+    }
+    rows.iter_mut().for_each(|row| row.resize(head.len(), String::new()));
+    rows.insert(0, head.iter().map(|&title| title.to_owned()).collect());
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0).max(3);
+    let widths: Vec<_> = (0..head.len()).map(width).collect();
+    rows.insert(1, widths.iter().map(|&width| "-".repeat(width)).collect());
+    let cells = |row: &[String]| {
+        row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}")).collect::<Vec<_>>()
+    };
+    rows.iter().map(|row| format!("| {} |\n", cells(row).join(" | "))).collect()
+}

@@ -1,0 +1,266 @@
+//! The machine's side of a run: every process, with its address, its disk and its shim.
+
+pub mod network;
+pub mod shim;
+pub mod sys;
+pub mod tool;
+mod volume;
+pub mod workspace;
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use local::process::Signal;
+use local::{LocalCluster, Plan, PlannedNode, Shape};
+use parking_lot::Mutex;
+use protocol::Addr;
+use rayon::prelude::*;
+
+use crate::clients::Crew;
+use crate::scenario::{Harm, MIB, Scenario, Target};
+use network::Network;
+use shim::{Knob, Knobs};
+use volume::Volume;
+use workspace::Workspace;
+
+/// An index into [`Rig::nodes`].
+pub type NodeId = usize;
+
+pub struct Node {
+    pub name: String,
+    pub ip: Ipv4Addr,
+    pub addr: Option<Addr>,
+    pub rack: Option<String>,
+    pub dir: PathBuf,
+    pub volume: Option<Volume>,
+    knobs: Option<Knobs>,
+}
+
+impl Node {
+    pub fn knobs(&self) -> &Knobs {
+        self.knobs.as_ref().expect("a scenario that turns knobs has the shim")
+    }
+
+    fn env(&self) -> Vec<(String, String)> {
+        self.knobs.as_ref().map_or_else(Vec::new, |knobs| knobs.env.clone())
+    }
+}
+
+/// A scenario gets only the machinery that its faults call for, so that the rest costs it nothing.
+#[derive(Clone, Copy)]
+pub struct Needs {
+    pub namespaces: bool,
+    server_volumes: bool,
+    coordinator_volumes: bool,
+    slow_disks: bool,
+    shim: bool,
+    skip_syncs: bool,
+}
+
+impl Needs {
+    pub fn of(scenario: &Scenario, skip_syncs: bool) -> Self {
+        let volumes_for = |kind| {
+            let mut on_volumes =
+                scenario.faults.iter().filter(|fault| matches!(fault.harm, Harm::PowerLoss | Harm::DiskFull));
+            on_volumes.any(|fault| fault.may_hit(kind, scenario))
+        };
+        let harms = [Harm::Partition, Harm::Lossy, Harm::PowerLoss, Harm::DiskFull];
+        let namespaces = harms.into_iter().any(|harm| scenario.has(harm));
+        let cluster = &scenario.cluster;
+        let slow_disks = scenario.has(Harm::SlowDisk) || cluster.sync_ms.or(cluster.disk_mib_s).is_some();
+        Self {
+            namespaces,
+            server_volumes: volumes_for(Target::is_servers),
+            coordinator_volumes: volumes_for(Target::is_coordinators),
+            slow_disks,
+            shim: namespaces || slow_disks || skip_syncs || scenario.has(Harm::ClockStep),
+            skip_syncs,
+        }
+    }
+}
+
+pub struct Rig {
+    /// The coordinators, then the chunkservers, then the processes that hold clients.
+    pub nodes: Vec<Node>,
+    pub coordinators: Range<NodeId>,
+    pub servers: Range<NodeId>,
+    pub workers: Range<NodeId>,
+    pub crew: Crew,
+    cluster: Mutex<LocalCluster>,
+    network: Option<Network>,
+    needs: Needs,
+}
+
+impl Rig {
+    /// Starts the cluster. The crew waits to be started.
+    pub fn start(
+        scenario: &Scenario,
+        needs: Needs,
+        binary: &Path,
+        space: &Workspace,
+        mut crew: Crew,
+    ) -> Result<Self> {
+        let given = &scenario.cluster;
+        let shape = Shape {
+            servers: given.servers,
+            racks: given.racks,
+            coordinators: given.coordinators,
+            chunk_bytes: (given.chunk_mib * MIB) as u32,
+            repair_delay: given.repair_delay_s.map(Duration::from_secs_f64),
+        };
+        let delays = scenario.faults.iter().any(|fault| fault.delay_ms.is_some());
+        let network = needs.namespaces.then(|| Network::new(delays)).transpose()?;
+        let mut plan = Plan::new(binary, &space.data.join("cluster"), shape)?;
+        let library = shim::install(&space.data)?;
+        let bare = |id: NodeId, name: String| -> Result<Node> {
+            let ip = network::address_of(id);
+            let path = space.scratch.join(format!("{name}.knobs"));
+            let knobs = needs.shim.then(|| Knobs::create(&library, &path)).transpose()?;
+            if let Some(knobs) = &knobs {
+                knobs.set(Knob::SourceIp, if needs.namespaces { ip.to_bits().into() } else { 0 });
+            }
+            Ok(Node { name, ip, addr: None, rack: None, dir: PathBuf::new(), volume: None, knobs })
+        };
+        let equip = |(id, planned): (NodeId, &mut PlannedNode)| {
+            equip(bare(id, planned.name.clone())?, planned, scenario, needs)
+        };
+        let mut nodes = plan.nodes.par_iter_mut().enumerate().map(equip).collect::<Result<Vec<_>>>()?;
+        let servers = given.coordinators..nodes.len();
+        for worker in 0..crew.size() {
+            nodes.push(bare(servers.end + worker, Crew::name(worker))?);
+            crew.set_env(worker, nodes[servers.end + worker].env());
+        }
+        let cluster = Mutex::new(LocalCluster::start(plan)?);
+        let (coordinators, workers) = (0..servers.start, servers.end..nodes.len());
+        let rig = Self { nodes, coordinators, servers, workers, crew, cluster, network, needs };
+        rig.check_shim()?;
+        Ok(rig)
+    }
+
+    /// A fault that silently did nothing would make a run look better than it was.
+    fn check_shim(&self) -> Result<()> {
+        for node in self.nodes[..self.servers.end].iter().filter(|_| self.needs.shim) {
+            ensure!(
+                node.knobs().get(Knob::Loaded) != 0,
+                "the shim didn't load; is `tallyfs` linked statically?"
+            );
+            let seen = !self.needs.slow_disks || node.knobs().get(Knob::BytesWritten) > 0;
+            ensure!(
+                seen,
+                "{} writes by calls that the shim doesn't see, so its disk can't be slowed",
+                node.name
+            );
+        }
+        Ok(())
+    }
+
+    pub fn network(&self) -> &Network {
+        self.network.as_ref().expect("a scenario with faults on the network has one")
+    }
+
+    pub fn addrs(&self, ids: Range<NodeId>) -> Vec<Addr> {
+        self.nodes[ids].iter().filter_map(|node| node.addr.clone()).collect()
+    }
+
+    pub fn server_at(&self, addr: &Addr) -> Option<NodeId> {
+        self.servers.clone().find(|&id| self.nodes[id].addr.as_ref() == Some(addr))
+    }
+
+    /// Which of the crew a node is.
+    pub fn worker(&self, id: NodeId) -> Option<usize> {
+        id.checked_sub(self.workers.start)
+    }
+
+    pub fn pid(&self, id: NodeId) -> Option<u32> {
+        self.worker(id).map_or_else(|| self.cluster.lock().pid(id), |worker| self.crew.pid(worker))
+    }
+
+    pub fn signal(&self, ids: &[NodeId], signal: Signal) {
+        ids.iter().filter_map(|&id| self.pid(id)).for_each(|pid| _ = local::process::signal(pid, signal));
+    }
+
+    /// Returns once every thread has stopped, and so no write is under way.
+    pub fn freeze(&self, ids: &[NodeId]) {
+        self.signal(ids, Signal::STOP);
+        for pid in ids.iter().filter_map(|&id| self.pid(id)) {
+            while !is_still(pid) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
+
+    pub fn kill(&self, ids: &[NodeId]) {
+        let (workers, nodes): (Vec<_>, Vec<_>) = ids.iter().partition(|&&id| self.workers.contains(&id));
+        self.cluster.lock().kill_together(&nodes);
+        workers.iter().for_each(|id| self.crew.kill(id - self.workers.start));
+    }
+
+    pub fn restart(&self, id: NodeId) -> Result<()> {
+        match self.worker(id) {
+            Some(worker) => self.crew.restart(worker),
+            None => Ok(self.cluster.lock().restart(id)?),
+        }
+    }
+
+    /// The coordinators and servers that have ended by themselves since this was last asked.
+    pub fn exits(&self) -> Vec<String> {
+        let mut cluster = self.cluster.lock();
+        let exited = cluster.exited().into_iter();
+        let describe = |(id, status): (NodeId, _)| {
+            let log = cluster.plan().log(&cluster.plan().nodes[id]);
+            format!("{} ended ({status}): {}", self.nodes[id].name, last_words(&log))
+        };
+        exited.map(describe).collect()
+    }
+
+    pub fn logs(&self) -> PathBuf {
+        self.cluster.lock().plan().dir.join("logs")
+    }
+}
+
+fn equip(mut node: Node, planned: &mut PlannedNode, scenario: &Scenario, needs: Needs) -> Result<Node> {
+    let is_server = planned.rack.is_some();
+    if needs.namespaces {
+        planned.addr = planned.addr.replace("127.0.0.1", &node.ip.to_string());
+    }
+    if if is_server { needs.server_volumes } else { needs.coordinator_volumes } {
+        node.volume =
+            Some(Volume::create(&planned.dir).with_context(|| format!("can't give {} a disk", node.name))?);
+        planned.dir.push("disk");
+    }
+    if is_server && needs.shim {
+        set_disk_speed(&node, scenario.cluster.sync_ms, scenario.cluster.disk_mib_s);
+        node.knobs().set(Knob::SkipSyncs, needs.skip_syncs.into());
+    }
+    planned.env.extend(node.env());
+    Ok(Node {
+        addr: Some(planned.addr.as_str().into()),
+        rack: planned.rack.clone(),
+        dir: planned.dir.clone(),
+        ..node
+    })
+}
+
+pub fn set_disk_speed(node: &Node, sync_ms: Option<f64>, mib_s: Option<f64>) {
+    node.knobs().set(Knob::SyncNs, sync_ms.map_or(0, |ms| (ms * 1e6) as i64));
+    node.knobs().set(Knob::BytesPerSecond, mib_s.map_or(0, |mib_s| (mib_s * MIB).ceil() as i64));
+}
+
+fn is_still(pid: u32) -> bool {
+    std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().all(|thread| {
+        let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        stat.rsplit_once(") ").is_none_or(|(_, state)| state.starts_with(['T', 'Z', 'X']))
+    })
+}
+
+/// Why a process ended, as far as its log says.
+pub fn last_words(log: &Path) -> String {
+    let text = std::fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<_> = text.lines().collect();
+    let from =
+        lines.iter().rposition(|line| line.contains("panicked at")).unwrap_or(lines.len().saturating_sub(2));
+    lines[from..].iter().take(2).copied().collect::<Vec<_>>().join(" ")
+}

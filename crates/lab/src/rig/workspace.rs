@@ -1,0 +1,90 @@
+//! The run's directories, which go away however the lab ends.
+//!
+//! The kernel clears up the rest: nodes die with their launcher, and mounts, loop devices and packet rules with
+//! the lab's namespaces. Files need a janitor: a process that waits for the lab's end of a pipe to close.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+const PREFIX: &str = "tallyfs-lab-";
+const MEMORY: &str = "/dev/shm";
+const MEMORY_NEEDED_BYTES: u64 = 8 << 30;
+
+pub struct Workspace {
+    /// The nodes' disks and logs.
+    pub data: PathBuf,
+    /// Tapes and knobs. In memory if there is room, so that recording never waits for the disk under test.
+    pub scratch: PathBuf,
+    janitor: Option<Child>,
+    _locks: [File; 2],
+}
+
+impl Workspace {
+    pub fn create(under: &Path, keep: bool) -> Result<Self> {
+        let under = under.canonicalize().with_context(|| format!("can't use {}", under.display()))?;
+        let roomy = free_bytes(Path::new(MEMORY)).is_ok_and(|free| free >= MEMORY_NEEDED_BYTES);
+        let memory = if roomy { Path::new(MEMORY) } else { &under };
+        let name = format!("{}{:08x}", if keep { "tallyfs-kept-" } else { PREFIX }, runtime::random() as u32);
+        let (data, scratch) = (under.join(&name), memory.join(format!("{name}-tapes")));
+        let mut janitor = Command::new(std::env::current_exe()?);
+        janitor.arg("sweep").args([&data, &scratch]).process_group(0);
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        let janitor = (!keep).then(|| janitor.spawn()).transpose()?;
+        [&under, memory].into_iter().for_each(remove_abandoned);
+        Ok(Self { _locks: [claim(&data)?, claim(&scratch)?], data, scratch, janitor })
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        // Waiting closes the pipe.
+        _ = self.janitor.as_mut().map(Child::wait);
+    }
+}
+
+fn claim(dir: &Path) -> Result<File> {
+    fs::create_dir(dir).with_context(|| format!("can't create {}", dir.display()))?;
+    let lock = File::open(dir)?;
+    lock.lock()?;
+    Ok(lock)
+}
+
+/// Clears up after runs whose janitor was killed too.
+fn remove_abandoned(under: &Path) {
+    let is_ours = |name: &str| {
+        let id = name.strip_prefix(PREFIX).map(|rest| rest.trim_end_matches("-tapes"));
+        id.is_some_and(|id| id.len() == 8 && u32::from_str_radix(id, 16).is_ok())
+    };
+    for entry in fs::read_dir(under).into_iter().flatten().flatten() {
+        let age = entry.metadata().ok().and_then(|facts| facts.modified().ok()?.elapsed().ok());
+        if is_ours(&entry.file_name().to_string_lossy())
+            && age > Some(Duration::from_secs(60))
+            && File::open(entry.path()).is_ok_and(|dir| dir.try_lock().is_ok())
+        {
+            _ = fs::remove_dir_all(entry.path());
+        }
+    }
+}
+
+/// The janitor. Dying nodes may still be making files, so it tries for a while.
+pub fn sweep(dirs: &[PathBuf]) {
+    _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+    for dir in dirs {
+        for _ in 0..300 {
+            if fs::remove_dir_all(dir).is_ok() || !dir.exists() {
+                break;
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+}
+
+pub fn free_bytes(path: &Path) -> Result<u64> {
+    let stats = rustix::fs::statvfs(path)?;
+    Ok(stats.f_bavail * stats.f_frsize)
+}

@@ -1,0 +1,231 @@
+//! One scenario on one machine, from starting the cluster to judging what it did.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use load::Payloads;
+use protocol::{ChunkIndex, ChunkSize, FileId};
+use tokio::runtime::Runtime;
+
+use crate::check::{self, Breach, Evidence, Violations};
+use crate::clients::{self, Clock, Crew, Names, Share};
+use crate::faults::{Director, Injuries, Mark};
+use crate::history::{Recorder, Tape};
+use crate::metrics::Repairs;
+use crate::report::{Report, Surroundings};
+use crate::retire::Retirer;
+use crate::rig::workspace::{Workspace, free_bytes};
+use crate::rig::{self, Needs, Rig};
+use crate::scenario::{MIB, Metric, Scenario};
+use crate::watch::{Census, Copies, Scout, Vitals, survey};
+
+pub const ROOT: &str = "/lab";
+const WATCH_EVERY: Duration = Duration::from_millis(100);
+const CENSUS_EVERY: Duration = Duration::from_millis(200);
+
+pub struct Options {
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+    pub keep: bool,
+    pub skip_syncs: bool,
+    pub logs_to: Option<PathBuf>,
+}
+
+/// Must be called before the process has any other thread.
+pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
+    let space = Workspace::create(&options.dir, options.keep)?;
+    let free_gb = free_bytes(&space.data)? as f64 / 1e9;
+    if let Some(raw_gb) =
+        scenario.raw_gb.filter(|raw_gb| raw_gb * scenario.source.scale.unwrap_or(1.0) > free_gb)
+    {
+        eprintln!(
+            "this scenario may need {raw_gb} GB, and there are {free_gb:.0}; it will stop if they run out"
+        );
+    }
+    let needs = Needs::of(scenario, options.skip_syncs);
+    if needs.namespaces {
+        rig::network::isolate()?;
+    }
+    let tokio = Runtime::new()?;
+    let crew = Crew::new(scenario, Share::WHOLE, ROOT, &space.scratch)?;
+    let began = runtime::now();
+    let rig = Rig::start(scenario, needs, &options.binary, &space, crew)?;
+    eprintln!("{}: {} nodes ready in {:.1?}", scenario.name, rig.servers.end, began.elapsed());
+    let run = Run {
+        scenario,
+        space: &space,
+        tokio: &tokio,
+        payloads: Payloads::new(scenario.seed),
+        over: AtomicBool::new(false),
+        census: Census {
+            rig: &rig,
+            injuries: &Injuries::new(scenario, &rig),
+            scout: &Scout::new(rig.addrs(rig.coordinators.clone())),
+            sets: &Names::of_every_set(scenario, ROOT),
+        },
+    };
+    let report = run.perform();
+    if let Some(dir) = &options.logs_to {
+        std::fs::create_dir_all(dir)?;
+        _ = std::fs::remove_dir_all(dir.join("logs"));
+        rig::tool::run("cp", &[&"-r", &rig.logs(), dir])?;
+    }
+    if options.keep {
+        eprintln!("kept {} and {}", space.data.display(), space.scratch.display());
+    }
+    report
+}
+
+struct Run<'a> {
+    scenario: &'a Scenario,
+    space: &'a Workspace,
+    tokio: &'a Runtime,
+    census: Census<'a>,
+    payloads: Payloads,
+    over: AtomicBool,
+}
+
+/// What was seen between the start of load and the end of settling.
+struct Seen {
+    marks: Vec<Mark>,
+    skipped: Vec<String>,
+    repairs: Repairs,
+    vitals: Vitals,
+    lacking_in_time: BTreeSet<(FileId, ChunkIndex)>,
+}
+
+impl Run<'_> {
+    fn perform(&self) -> Result<Report> {
+        let (scenario, Census { rig, scout, sets, .. }) = (self.scenario, &self.census);
+        let own_tape = self.space.scratch.join("lab.tape");
+        let recorder = Recorder::create(&own_tape)?;
+        std::thread::scope(|scope| {
+            let _over = Over(&self.over);
+            scope.spawn(|| self.guard_disk());
+            let _ballast = crate::ballast::load(scenario, rig, self.tokio)?;
+            self.tokio.block_on(clients::preload(scenario, sets, Share::WHOLE, &scout.client, &recorder))?;
+            rig.crew.assemble(rig.addrs(rig.coordinators.clone()))?;
+            let clock = rig.crew.start_clock(Duration::ZERO);
+            let seen = self.play(clock, &recorder)?;
+            self.judge(clock, seen, Tape::read(&own_tape, clock.origin)?)
+        })
+    }
+
+    /// Ends the whole process if need be, since everything that it started ends with it.
+    fn guard_disk(&self) {
+        let Ok(vitals) = Vitals::new(&self.space.data) else { return };
+        while !self.over.load(Ordering::SeqCst) {
+            if let Err(error) = vitals.check_room(&self.space.data) {
+                eprintln!("tallyfs-lab: {error:#}");
+                std::process::exit(2);
+            }
+            std::thread::sleep(WATCH_EVERY);
+        }
+    }
+
+    fn play(&self, clock: Clock, recorder: &Recorder) -> Result<Seen> {
+        let (scenario, census) = (self.scenario, &self.census);
+        let director = Director::new(scenario, census, clock, self.tokio.handle().clone());
+        let retirer = Retirer {
+            client: &census.scout.client,
+            recorder,
+            payloads: &self.payloads,
+            clock,
+            share: Share::WHOLE,
+        };
+        std::thread::scope(|scope| {
+            let faults = scope.spawn(|| director.run());
+            scope.spawn(|| self.tokio.block_on(retirer.run(census.sets, scenario.end_s())));
+            let lacking = scope.spawn(|| self.follow_repair(clock));
+            let watched = self.watch(clock);
+            let lacking_in_time = self.tokio.block_on(census.lacking()).unwrap_or_default();
+            let ((marks, skipped), mut lacking) =
+                (faults.join().expect("no panic"), lacking.join().expect("no panic"));
+            lacking.push((scenario.end_s(), lacking_in_time.len()));
+            let (vitals, copies) = watched?;
+            Ok(Seen { marks, skipped, repairs: Repairs { copies, lacking }, vitals, lacking_in_time })
+        })
+    }
+
+    fn expects(&self, metric: Metric) -> bool {
+        self.scenario.expects.iter().any(|expect| expect.metric == metric)
+    }
+
+    /// Returns when the time to settle is up.
+    fn watch(&self, clock: Clock) -> Result<(Vitals, Vec<(f64, u64)>)> {
+        let (mut vitals, mut copied, rig) = (Vitals::new(&self.space.data)?, Vec::new(), self.census.rig);
+        let mut copies = self.expects(Metric::RepairMb).then(Copies::new).transpose()?;
+        for turn in (0..).take_while(|_| clock.now() < self.scenario.end_s()) {
+            if turn % 5 == 0 {
+                vitals.sample(rig);
+            }
+            if let Some(copies) = &mut copies {
+                copied.push((clock.now(), copies.collect(rig)?));
+            }
+            clock.block_until(self.scenario.end_s().min(clock.now() + WATCH_EVERY.as_secs_f64()));
+        }
+        Ok((vitals, copied))
+    }
+
+    /// Takes censuses only if a metric needs them, and never so often as to be a load of its own.
+    fn follow_repair(&self, clock: Clock) -> Vec<(f64, usize)> {
+        let mut lacking = Vec::new();
+        while self.expects(Metric::RepairS) && clock.now() < self.scenario.end_s() {
+            let began = runtime::now();
+            if let Ok(chunks) = self.tokio.block_on(self.census.lacking()) {
+                lacking.push((clock.now(), chunks.len()));
+            }
+            std::thread::sleep((began.elapsed() * 3).clamp(CENSUS_EVERY, Duration::from_secs(1)));
+        }
+        lacking
+    }
+
+    fn judge(&self, clock: Clock, seen: Seen, own_tape: Tape) -> Result<Report> {
+        let (scenario, &Census { rig, injuries, scout, sets }) = (self.scenario, &self.census);
+        let (mut tapes, mut failures) = rig.crew.finish(clock, scenario.end_s())?;
+        let began = runtime::now();
+        let read_back = survey::read_back(scout, sets, &self.payloads, &self.space.scratch, clock.origin);
+        tapes.extend(self.tokio.block_on(read_back)?.into_iter().chain([own_tape]));
+        failures.extend(rig.exits().into_iter().chain(panics_in(&rig.logs())));
+        let evidence = Evidence {
+            chunk_size: ChunkSize::try_from((scenario.cluster.chunk_mib * MIB) as u32)
+                .map_err(anyhow::Error::msg)?,
+            racks: scenario.cluster.racks.min(2),
+            replicas: self.tokio.block_on(survey::from_disks(rig, injuries, scout, sets, &self.payloads)),
+            lacking_in_time: seen.lacking_in_time,
+        };
+        let mut violations = Violations::default();
+        failures.iter().for_each(|failure| violations.add(Breach::Exit, failure));
+        seen.skipped.iter().for_each(|why| violations.add(Breach::FaultSkipped, why));
+        let mut findings = check::check(&tapes, &evidence, 0.0);
+        findings.violations.merge(violations);
+        let surroundings = Surroundings {
+            marks: seen.marks,
+            repairs: seen.repairs,
+            usage: Some([&rig.servers, &rig.coordinators].map(|nodes| seen.vitals.usage(nodes))),
+            replicas: evidence.replicas.values().map(Vec::len).sum(),
+            checked_in: began.elapsed(),
+        };
+        Ok(Report::new(scenario, &tapes, &findings, surroundings))
+    }
+}
+
+struct Over<'a>(&'a AtomicBool);
+
+impl Drop for Over<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::SeqCst);
+    }
+}
+
+/// A process that panicked may have been killed by a fault before anyone saw it end.
+fn panics_in(logs: &Path) -> Vec<String> {
+    let logs = std::fs::read_dir(logs).into_iter().flatten().flatten().map(|entry| entry.path());
+    let panicked =
+        logs.filter(|log| std::fs::read_to_string(log).is_ok_and(|text| text.contains("panicked at")));
+    let name = |log: &Path| log.file_stem().unwrap_or_default().display().to_string();
+    panicked.map(|log| format!("{}: {}", name(&log), rig::last_words(&log))).collect()
+}

@@ -1,0 +1,90 @@
+//! What a scenario asks of a run, beyond safety.
+
+use std::fmt;
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{ReaderKind, Scenario, one_or_many, only_with};
+
+/// Connections and leases are still being made before this.
+const WARM_UP_S: f64 = 3.0;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expect {
+    pub metric: Metric,
+    #[serde(default, deserialize_with = "one_or_many")]
+    pub of: Vec<String>,
+    pub window: Option<(f64, f64)>,
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+    #[serde(default)]
+    pub score: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Metric {
+    P50Ms,
+    P99Ms,
+    MaxStallMs,
+    WorstFileP99Ms,
+    AckedMbS,
+    BestStepMbS,
+    TailLagP99Ms,
+    ReadMbS,
+    DupPct,
+    PadPct,
+    RepairMb,
+    RepairS,
+}
+
+impl fmt::Display for Metric {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl Expect {
+    /// The metric over all groups and the default window, with no bounds.
+    pub fn plain(metric: Metric) -> Self {
+        Self { metric, of: Vec::new(), window: None, min: None, max: None, score: true }
+    }
+
+    pub fn window_s(&self, scenario: &Scenario) -> Range<f64> {
+        let warm_s = if scenario.duration_s > WARM_UP_S { WARM_UP_S } else { 0.0 };
+        let (from_s, to_s) = self.window.unwrap_or((warm_s, scenario.duration_s));
+        from_s..to_s
+    }
+
+    pub fn covers(&self, group: &str) -> bool {
+        self.of.is_empty() || self.of.iter().any(|name| name == group)
+    }
+
+    /// A metric with nothing to measure is not a number, and meets no bound.
+    pub fn is_met_by(&self, value: f64) -> bool {
+        self.min.is_none_or(|min| value >= min) && self.max.is_none_or(|max| value <= max)
+    }
+
+    pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
+        let window_s = self.window_s(scenario);
+        ensure!(window_s.start >= 0.0 && !window_s.is_empty(), "`window` must be [from_s, to_s], from 0 on");
+        let of_repair = matches!(self.metric, Metric::RepairMb | Metric::RepairS);
+        only_with("a metric of producers or readers", !of_repair, &[("of", !self.of.is_empty())])?;
+        let readers = scenario.readers.iter();
+        let groups: Vec<_> = match self.metric {
+            Metric::ReadMbS => readers.map(|group| &group.name).collect(),
+            Metric::TailLagP99Ms => {
+                readers.filter(|group| group.kind == ReaderKind::Tail).map(|group| &group.name).collect()
+            }
+            _ => scenario.producers.iter().map(|group| &group.name).collect(),
+        };
+        ensure!(of_repair || !groups.is_empty(), "there is no group that it measures");
+        for name in &self.of {
+            ensure!(groups.contains(&name), "{name:?} isn't a group that it measures");
+        }
+        Ok(())
+    }
+}

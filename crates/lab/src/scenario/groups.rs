@@ -1,0 +1,208 @@
+//! The load: sets of files, and the groups that write and read them.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use load::{Arrival, Rate, Sizes};
+use serde::Deserialize;
+
+use super::{Scenario, not_negative, one, only_with, positive};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FileSet {
+    pub name: String,
+    #[serde(default = "one")]
+    pub count: usize,
+    #[serde(default)]
+    pub zipf_s: f64,
+    #[serde(default)]
+    pub preload_mb: f64,
+    #[serde(default)]
+    pub reshuffle_at_s: Vec<f64>,
+    pub rotate_every_s: Option<f64>,
+    pub keep_generations: Option<u32>,
+}
+
+impl FileSet {
+    pub(super) fn validate(&self) -> Result<()> {
+        ensure!(!self.name.is_empty() && !self.name.contains([':', '/']), "a name can't hold ':' or '/'");
+        ensure!(self.count > 0, "`count` must be at least 1");
+        ensure!(self.reshuffle_at_s.is_sorted(), "`reshuffle_at_s` must be in order");
+        ensure!(self.keep_generations != Some(0), "`keep_generations` counts the one being written");
+        not_negative("zipf_s", Some(self.zipf_s))?;
+        not_negative("preload_mb", Some(self.preload_mb))?;
+        positive("rotate_every_s", self.rotate_every_s)?;
+        let keeps = ("keep_generations", self.keep_generations.is_some());
+        only_with("`rotate_every_s`", self.rotate_every_s.is_some(), &[keeps])
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProducerGroup {
+    pub name: String,
+    #[serde(default = "one")]
+    pub count: usize,
+    pub files: String,
+    #[serde(default)]
+    pub start_s: f64,
+    stop_s: Option<f64>,
+    #[serde(default = "one")]
+    pub in_flight: usize,
+    clients: Option<usize>,
+    #[serde(default)]
+    pub pick: Pick,
+    pub mode: Mode,
+    pub mb_s: Option<f64>,
+    #[serde(default)]
+    pub steps: Vec<(f64, f64)>,
+    #[serde(default)]
+    pub rate_sigma: f64,
+    arrival: Option<ArrivalKind>,
+    on_ms: Option<f64>,
+    off_ms: Option<f64>,
+    tick_ms: Option<f64>,
+    jitter_ms: Option<f64>,
+    pub max_mb: Option<f64>,
+    pub sizes: Sizes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pick {
+    #[default]
+    Fixed,
+    PerRecord,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Mode {
+    Open,
+    Closed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum ArrivalKind {
+    Poisson,
+    OnOff,
+    Tick,
+}
+
+impl ProducerGroup {
+    /// Producer `i` uses client `i % clients`.
+    pub fn clients(&self) -> usize {
+        self.clients.unwrap_or(self.count).min(self.count)
+    }
+
+    pub fn span_s(&self, scenario: &Scenario) -> Range<f64> {
+        self.start_s..self.stop_s.unwrap_or(f64::INFINITY).min(scenario.duration_s)
+    }
+
+    pub fn arrival(&self) -> Arrival {
+        let [on_ms, off_ms, tick_ms, jitter_ms] =
+            [self.on_ms, self.off_ms, self.tick_ms, self.jitter_ms].map(Option::unwrap_or_default);
+        match self.arrival {
+            None | Some(ArrivalKind::Poisson) => Arrival::Poisson,
+            Some(ArrivalKind::OnOff) => Arrival::OnOff { on_ms, off_ms },
+            Some(ArrivalKind::Tick) => Arrival::Tick { tick_ms, jitter_ms },
+        }
+    }
+
+    pub fn rate(&self, records_s: f64) -> Rate {
+        Rate { records_s, steps: self.steps.clone() }
+    }
+
+    /// What the group means to send at a moment. A closed loop offers no rate of its own.
+    pub fn offered_mb_s(&self, at_s: f64, scenario: &Scenario) -> f64 {
+        let multiplier = self.steps.iter().rfind(|step| step.0 <= at_s).map_or(1.0, |step| step.1);
+        self.mb_s.filter(|_| self.span_s(scenario).contains(&at_s)).unwrap_or(0.0) * multiplier
+    }
+
+    pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
+        scenario.set_named(&self.files)?;
+        ensure!(self.count > 0 && self.in_flight > 0, "`count` and `in_flight` must be at least 1");
+        ensure!(self.clients != Some(0), "`clients` must be at least 1");
+        not_negative("start_s", Some(self.start_s))?;
+        ensure!(!self.span_s(scenario).is_empty(), "`start_s` must come before `stop_s` and `duration_s`");
+        positive("max_mb", self.max_mb)?;
+        let open_keys = [
+            ("mb_s", self.mb_s.is_some()),
+            ("steps", !self.steps.is_empty()),
+            ("rate_sigma", self.rate_sigma != 0.0),
+            ("arrival", self.arrival.is_some()),
+        ];
+        only_with("mode = \"open\"", self.mode == Mode::Open, &open_keys)?;
+        ensure!(self.mode == Mode::Closed || self.mb_s.is_some(), "mode = \"open\" needs `mb_s`");
+        positive("mb_s", self.mb_s)?;
+        not_negative("rate_sigma", Some(self.rate_sigma))?;
+        ensure!(self.steps.is_sorted_by(|a, b| a.0 < b.0), "`steps` must be in order of time");
+        self.steps.iter().try_for_each(|step| not_negative("steps", Some(step.1)))?;
+        self.validate_arrival()
+    }
+
+    fn validate_arrival(&self) -> Result<()> {
+        let (bursts, ticks) =
+            (self.arrival == Some(ArrivalKind::OnOff), self.arrival == Some(ArrivalKind::Tick));
+        let burst_keys = [("on_ms", self.on_ms.is_some()), ("off_ms", self.off_ms.is_some())];
+        only_with("arrival = \"onoff\"", bursts, &burst_keys)?;
+        ensure!(!bursts || burst_keys.iter().all(|key| key.1), "\"onoff\" needs `on_ms` and `off_ms`");
+        let tick_keys = [("tick_ms", self.tick_ms.is_some()), ("jitter_ms", self.jitter_ms.is_some())];
+        only_with("arrival = \"tick\"", ticks, &tick_keys)?;
+        ensure!(!ticks || self.tick_ms.is_some(), "\"tick\" needs `tick_ms`");
+        positive("on_ms", self.on_ms)?;
+        not_negative("off_ms", self.off_ms)?;
+        positive("tick_ms", self.tick_ms)?;
+        not_negative("jitter_ms", self.jitter_ms)
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReaderGroup {
+    pub name: String,
+    #[serde(default = "one")]
+    pub count: usize,
+    pub files: String,
+    ranks: Option<(usize, usize)>,
+    #[serde(default)]
+    pub start_s: f64,
+    pub mb_s: Option<f64>,
+    pub kind: ReaderKind,
+    #[serde(default, rename = "loop")]
+    pub loops: bool,
+    pub per_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ReaderKind {
+    Tail,
+    Batch,
+    Spot,
+}
+
+impl ReaderGroup {
+    /// The ranks, from 0, that fall to one reader. Dealing goes on until every rank has a reader, and every
+    /// reader a rank.
+    pub fn ranks_of(&self, reader: usize, scenario: &Scenario) -> Vec<usize> {
+        let (first, last) = self.ranks.unwrap_or((1, scenario.files[scenario.set(&self.files)].count));
+        let ranks = last - first + 1;
+        (reader..ranks.max(self.count)).step_by(self.count).map(|card| first - 1 + card % ranks).collect()
+    }
+
+    pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
+        let files = scenario.files[scenario.set_named(&self.files)?].count;
+        ensure!(self.count > 0, "`count` must be at least 1");
+        let within = |(first, last)| 1 <= first && first <= last && last <= files;
+        ensure!(self.ranks.is_none_or(within), "`ranks` must be [first, last], from 1 to {files}");
+        ensure!((0.0..scenario.duration_s).contains(&self.start_s), "`start_s` must be within `duration_s`");
+        positive("mb_s", self.mb_s)?;
+        positive("per_s", self.per_s)?;
+        only_with("kind = \"batch\"", self.kind == ReaderKind::Batch, &[("loop", self.loops)])?;
+        ensure!(self.kind != ReaderKind::Spot || self.per_s.is_some(), "kind = \"spot\" needs `per_s`");
+        only_with("kind = \"spot\"", self.kind == ReaderKind::Spot, &[("per_s", self.per_s.is_some())])
+    }
+}

@@ -1,0 +1,56 @@
+//! Which chunks lack a replica, going by the files that are really on the disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::Result;
+use protocol::{Chunk, ChunkIndex, FileId};
+
+use super::Scout;
+use crate::clients::Names;
+use crate::faults::Injuries;
+use crate::rig::{NodeId, Rig};
+
+/// Long enough for an election.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Census<'a> {
+    pub rig: &'a Rig,
+    pub injuries: &'a Injuries<'a>,
+    pub scout: &'a Scout,
+    pub sets: &'a [Names],
+}
+
+impl Census<'_> {
+    /// A replica counts if the table lists it, its server is within reach, and its file has the chunk's version,
+    /// the chunk's length and no bit that the lab flipped.
+    pub async fn lacking(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
+        let deadline = runtime::now() + PATIENCE;
+        let placements = loop {
+            match self.scout.placements(self.sets, Duration::from_secs(1)).await {
+                Err(_) if runtime::now() < deadline => runtime::sleep(Duration::from_millis(50)).await,
+                outcome => break outcome?,
+            }
+        };
+        let present = self.rig.servers.clone().filter(|&server| !self.injuries.is_away(server));
+        let present: BTreeMap<_, _> =
+            present.map(|server| (self.rig.nodes[server].addr.as_ref(), server)).collect();
+        let mut lacking = BTreeSet::new();
+        for (&file, placement) in &placements {
+            for (&index, chunk) in &placement.chunks {
+                let servers = chunk.holders.iter().filter_map(|holder| present.get(&Some(&holder.addr)));
+                if servers.filter(|&&server| self.holds(server, chunk)).collect::<BTreeSet<_>>().len() < 3 {
+                    lacking.insert((file, index));
+                }
+            }
+            lacking.extend(placement.unsealed.map(|index| (file, index)));
+        }
+        Ok(lacking)
+    }
+
+    fn holds(&self, server: NodeId, chunk: &Chunk) -> bool {
+        let path = store::replica_path(&self.rig.nodes[server].dir, chunk.handle, chunk.version);
+        let long_enough = path.metadata().is_ok_and(|file| file.len() >= chunk.summary.length.into());
+        long_enough && !self.injuries.is_flipped(server, chunk.handle, &path)
+    }
+}

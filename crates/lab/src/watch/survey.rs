@@ -1,0 +1,162 @@
+//! Gathering the evidence for the final check: every file through a reader, and every replica by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use client::Client;
+use futures::StreamExt;
+use load::Payloads;
+use local::process::Signal;
+use parking_lot::Mutex;
+use protocol::messages::data::{MAX_READ_BYTES, Read};
+use protocol::messages::upkeep::ListServers;
+use protocol::{ChunkIndex, FileId, Handle, Holder, Version};
+use rayon::prelude::*;
+use runtime::Instant;
+use tokio::task::JoinSet;
+
+use super::{Placement, Scout, shelf};
+use crate::check::Replica;
+use crate::clients::{self, Names};
+use crate::faults::Injuries;
+use crate::history::{Recorder, Tape};
+use crate::rig::Rig;
+
+const PATIENCE: Duration = Duration::from_secs(20);
+const LANES: usize = 16;
+
+pub type Replicas = BTreeMap<(FileId, ChunkIndex), Vec<Replica>>;
+
+/// Reads every file back. What can't be read is simply missing from the tapes, and the checker says so.
+pub async fn read_back(
+    scout: &Scout,
+    sets: &[Names],
+    payloads: &Payloads,
+    scratch: &Path,
+    origin: Instant,
+) -> Result<Vec<Tape>> {
+    let files = Arc::new(Mutex::new(scout.files(sets, PATIENCE).await.unwrap_or_default().into_iter()));
+    let mut lanes = JoinSet::new();
+    for lane in 0..LANES {
+        let path = scratch.join(format!("read-back{lane}.tape"));
+        let (recorder, client) = (Recorder::create(&path)?, scout.client.clone());
+        let (files, payloads) = (files.clone(), payloads.clone());
+        lanes.spawn(async move {
+            while let Some((file, _)) = { files.lock().next() } {
+                if let Err(error) = clients::read_back(&client, &file, &recorder, &payloads).await {
+                    // Each failure takes a reader's whole patience, so a lane stops at its first.
+                    recorder.record_failure(format_args!("reading {file} back: {error}"));
+                    break;
+                }
+            }
+            Tape::read(&path, origin)
+        });
+    }
+    lanes.join_all().await.into_iter().collect()
+}
+
+/// Stops the cluster for good, and reads the servers' disks. They freeze before the table is asked for, so that
+/// the two describe the same moment.
+pub async fn from_disks(
+    rig: &Rig,
+    injuries: &Injuries<'_>,
+    scout: &Scout,
+    sets: &[Names],
+    payloads: &Payloads,
+) -> Replicas {
+    let servers = Vec::from_iter(rig.servers.clone());
+    rig.signal(&servers, Signal::STOP);
+    let placements = scout.placements(sets, PATIENCE).await.unwrap_or_default();
+    rig.kill(&Vec::from_iter(0..rig.servers.end));
+    let shelved = servers.iter().flat_map(|&server| {
+        let dir = &rig.nodes[server].dir;
+        let in_place = shelf::list(dir).into_iter().map(move |file| (server, file, true));
+        in_place.chain(shelf::list_quarantined(dir).into_iter().map(move |file| (server, file, false)))
+    });
+    let ours: Vec<_> =
+        shelved.filter(|(_, file, _)| placements.contains_key(&file.handle.lease.file)).collect();
+    let examine = |(server, file, in_place): (usize, shelf::Shelved, bool)| {
+        let (node, placement) = (&rig.nodes[server], &placements[&file.handle.lease.file]);
+        let addr = node.addr.as_ref().expect("a server listens");
+        Replica {
+            server: node.name.clone(),
+            rack: node.rack.clone().unwrap_or_default(),
+            handle: file.handle,
+            current: in_place && placement.is_current(addr, file.handle, file.version),
+            tampered: injuries.was_tampered_with(server),
+            frames: shelf::intact_frames(
+                &std::fs::read(&file.path).unwrap_or_default(),
+                file.handle,
+                payloads,
+            ),
+        }
+    };
+    by_chunk(ours.into_par_iter().map(examine).collect())
+}
+
+fn by_chunk(replicas: Vec<Replica>) -> Replicas {
+    let mut chunks = Replicas::new();
+    for replica in replicas {
+        chunks.entry((replica.handle.lease.file, replica.handle.index)).or_default().push(replica);
+    }
+    chunks
+}
+
+/// Where the disks are on other machines, has each listed holder send its raw bytes. Also gives the number of
+/// racks.
+pub async fn from_servers(scout: &Scout, sets: &[Names], payloads: &Payloads) -> Result<(Replicas, usize)> {
+    let servers = scout.client.call(&ListServers).await?;
+    let racks: &BTreeMap<_, _> = &servers.into_iter().map(|server| (server.addr, server.rack)).collect();
+    let pool = &rpc::Pool::new(rpc::Identity::client());
+    let fetch = |(holder, handle, version): (Holder, Handle, Version)| async move {
+        let bytes = fetch(pool, &holder, handle, version).await?;
+        Some(Replica {
+            server: holder.addr.to_string(),
+            rack: racks.get(&holder.addr).cloned().unwrap_or_default(),
+            handle,
+            current: true,
+            tampered: false,
+            frames: shelf::intact_frames(&bytes, handle, payloads),
+        })
+    };
+    let mut wanted = Vec::new();
+    for placement in scout.placements(sets, PATIENCE).await?.values() {
+        wanted.extend(listed(placement, &scout.client).await);
+    }
+    let replicas: Vec<_> =
+        futures::stream::iter(wanted).map(fetch).buffer_unordered(2 * LANES).collect().await;
+    Ok((by_chunk(replicas.into_iter().flatten().collect()), racks.values().collect::<BTreeSet<_>>().len()))
+}
+
+async fn listed(placement: &Placement, client: &Client) -> Vec<(Holder, Handle, Version)> {
+    let mut listed = Vec::new();
+    for chunk in placement.chunks.values() {
+        listed.extend(chunk.holders.iter().map(|holder| (holder.clone(), chunk.handle, chunk.version)));
+    }
+    let Some(lease) = &placement.open else { return listed };
+    for handle in (lease.unrecorded.0..lease.limit.0).map(|index| lease.id.handle(ChunkIndex(index))) {
+        let (primary, version) = (lease.primary(), lease.id.version);
+        let peek = Read { disk: primary.disk, handle, version, position: 0, length: 1 };
+        if client.call_server(&primary.addr, &peek, PATIENCE).await.is_err() {
+            break;
+        }
+        listed.extend(lease.seats.iter().map(|seat| (seat.holder(), handle, version)));
+    }
+    listed
+}
+
+async fn fetch(pool: &rpc::Pool, holder: &Holder, handle: Handle, version: Version) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    loop {
+        let read =
+            Read { disk: holder.disk, handle, version, position: bytes.len() as u32, length: MAX_READ_BYTES };
+        let ((), piece) = pool.get(&holder.addr).transfer(&read, &[], PATIENCE).await.ok()?;
+        bytes.extend_from_slice(&piece);
+        if piece.len() < MAX_READ_BYTES as usize {
+            return Some(bytes);
+        }
+    }
+}
