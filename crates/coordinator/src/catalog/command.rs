@@ -8,10 +8,11 @@ use std::time::{Duration, SystemTime};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::namespace::{Remove, Rename};
-use protocol::{FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Seat};
+use protocol::messages::orders::Discard;
+use protocol::{Addr, FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Seat};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, ServerNumber, Settings};
+use super::{Catalog, ServerNumber, Settings, Upkeep};
 use crate::seal::Verdict;
 
 /// A command, and its proposer's time of day, which is for people and for retention.
@@ -72,6 +73,8 @@ pub enum Command {
     },
     /// Lets the file go on past the limit of an ending lease that has run out (S12).
     Skip(LeaseId),
+
+    Upkeep(Upkeep),
 }
 
 /// Where a new lease is to be, and how many chunks it covers at first.
@@ -93,6 +96,8 @@ pub enum Answer {
     File(FileId),
     /// It is done once these leases are sealed or have run out (S3).
     Outlast(Vec<LeaseId>),
+    /// Orders for the leader to send (S20).
+    Discard(Vec<(Addr, Discard)>),
 }
 
 /// What the leader has to look at again.
@@ -133,6 +138,8 @@ impl Catalog {
             Command::End { lease, reason, accused } => self.end(lease, reason, accused)?,
             Command::Seal { lease, verdict, next } => self.seal(lease, &verdict, next)?,
             Command::Skip(lease) => self.skip(lease)?,
+
+            Command::Upkeep(command) => return self.keep_up(command),
         }
         Ok(Answer::Done)
     }

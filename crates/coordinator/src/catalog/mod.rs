@@ -10,6 +10,7 @@ mod namespace;
 mod servers;
 mod snapshot;
 mod table;
+mod upkeep;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use imbl::{OrdMap, OrdSet};
 use protocol::messages::admin::Failover;
+use protocol::messages::upkeep::{Limits, Retention};
 use protocol::{ChunkSize, DiskId, FileId, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign};
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +26,10 @@ pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, Outcome, Proposal, Terms};
 pub use leases::{Grant, Stage};
 pub use namespace::{File, Node, Place, ROOT, Totals};
-pub use servers::{Disk, DiskNumber, DiskState, Mode, Server, ServerNumber};
+pub use protocol::messages::upkeep::Mode;
+pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use table::{Holders, Holding, Row, Table};
+pub use upkeep::{Proof, Replica, Reseal, Revision, Upkeep};
 
 /// What all members must agree on. Given to `init`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +67,9 @@ pub struct Catalog {
     /// Every lease that isn't sealed.
     leases: OrdMap<LeaseId, Arc<Grant>>,
     provisional: OrdMap<LeaseId, Provisional>,
+    /// The last decision that each disk could discard a replica of a chunk that is in the table (S20).
+    evictions: OrdMap<DiskNumber, LogIndex>,
+    retentions: OrdMap<FileId, Retention>,
     table: Table,
     indices: Indices,
     /// What the command being applied has done so far.
@@ -80,6 +87,9 @@ struct Head {
     file_count: u64,
     last_server: ServerNumber,
     last_disk: DiskNumber,
+    /// Later disks have yet to be given their share.
+    balanced_to: Option<DiskNumber>,
+    limits: Limits,
     failover_count: u64,
     /// Newest first.
     failovers: VecDeque<Failover>,

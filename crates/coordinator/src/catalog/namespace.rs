@@ -171,7 +171,7 @@ impl Catalog {
         FileFacts { id, start: file.start, end, chunks, records, payload_bytes, open }
     }
 
-    fn child(&self, directory: FileId, name: &str) -> Option<FileId> {
+    pub(super) fn child(&self, directory: FileId, name: &str) -> Option<FileId> {
         self.indices.children.get(&(directory, Arc::from(name))).copied()
     }
 }

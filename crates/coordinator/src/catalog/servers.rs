@@ -2,10 +2,10 @@
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Register;
+use protocol::messages::upkeep::Mode;
 use protocol::{Addr, DiskId, Holder, Incarnation, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -43,17 +43,6 @@ pub struct Server {
     /// Those that are present or absent.
     pub disks: Vec<DiskNumber>,
     pub mode: Mode,
-}
-
-/// A server that isn't in service gets no new leases or copies, and hands over the leases that it has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Mode {
-    #[default]
-    InService,
-    Draining,
-    Maintenance {
-        until: SystemTime,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +156,9 @@ impl Catalog {
         let number = self.disk_number(id).unwrap_or_else(|| {
             self.head.last_disk = DiskNumber(self.head.last_disk.0.saturating_add(1));
             self.indices.disk_ids.insert(id, self.head.last_disk);
+            if self.table.total().chunks == 0 {
+                self.head.balanced_to = Some(self.head.last_disk);
+            }
             self.head.last_disk
         });
         let before = self.disks.insert(number, Disk { id, server, state: DiskState::Present });

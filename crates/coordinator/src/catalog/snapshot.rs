@@ -19,6 +19,8 @@ const ANSWER: u8 = 5;
 const LEASE: u8 = 6;
 const PROVISIONAL: u8 = 7;
 const PAGE: u8 = 8;
+const EVICTION: u8 = 9;
+const RETENTION: u8 = 10;
 
 impl Machine for Catalog {
     type Command = Proposal;
@@ -47,24 +49,27 @@ impl Machine for Catalog {
                 |it| &it.table.pages,
                 |(file, nth)| PartId(PAGE, file.0, (*nth).into()),
             ))
+            .chain(changed(self, earlier, |it| &it.evictions, |disk| PartId(EVICTION, disk.slot() as u64, 0)))
+            .chain(changed(self, earlier, |it| &it.retentions, |id| PartId(RETENTION, id.0, 0)))
     }
 
     fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
         let lease = LeaseId { file: FileId(major), version: Version(minor as u32) };
+        let disk = || {
+            (major as u32).try_into().map(DiskNumber).map_err(|_| BadPart("a disk is numbered 0".to_owned()))
+        };
         match kind {
             HEAD => self.head = decode(bytes)?,
             REIGN => _ = self.reigns.insert(LogIndex(major), decode(bytes)?),
             SERVER => _ = self.servers.insert(ServerNumber(major as u32), decode(bytes)?),
-            DISK => {
-                let number =
-                    (major as u32).try_into().map_err(|_| BadPart("a disk is numbered 0".to_owned()))?;
-                self.disks.insert(DiskNumber(number), decode(bytes)?);
-            }
+            DISK => _ = self.disks.insert(disk()?, decode(bytes)?),
             NODE => _ = self.nodes.insert(FileId(major), decode(bytes)?),
             ANSWER => _ = self.answers.insert(LogIndex(major), decode(bytes)?),
             LEASE => _ = self.leases.insert(lease, decode(bytes)?),
             PROVISIONAL => _ = self.provisional.insert(lease, decode(bytes)?),
             PAGE => self.table.restore_page((FileId(major), minor as u32), decode(bytes)?),
+            EVICTION => _ = self.evictions.insert(disk()?, decode(bytes)?),
+            RETENTION => _ = self.retentions.insert(FileId(major), decode(bytes)?),
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())

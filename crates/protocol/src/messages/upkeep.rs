@@ -9,7 +9,7 @@ use crate::{Addr, DiskId, FilePath, Nonce, Offset};
 
 requests! {
     720: ListServers => Vec<ServerFacts>;
-    721: SetService => ();
+    721: SetMode => ();
     722: Forget => ();
     723: AskRepair => RepairFacts;
     724: SetLimits => ();
@@ -29,7 +29,7 @@ pub struct ListServers;
 pub struct ServerFacts {
     pub addr: Addr,
     pub rack: String,
-    pub service: Service,
+    pub mode: Mode,
     /// `None` while it is up.
     pub silent_for: Option<Duration>,
     /// The unsealed leases in which it has a seat.
@@ -49,22 +49,22 @@ pub struct DiskFacts {
     pub replica_bytes: u64,
 }
 
-/// What an operator has asked of a server.
+/// A server that isn't in service gets no new leases or copies, and hands over the leases that it has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Service {
+pub enum Mode {
     #[default]
-    Normal,
-    /// It gets nothing new, and its replicas move elsewhere.
+    InService,
+    /// Its replicas move elsewhere.
     Draining,
-    /// It gets nothing new, and may be away until then without its replicas being copied.
+    /// It may be away until then without its replicas being copied.
     Maintenance { until: SystemTime },
 }
 
-/// Refused if it would leave too few servers in normal service to hold three replicas.
+/// Refused if it would leave too few servers in service to hold three replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SetService {
+pub struct SetMode {
     pub addr: Addr,
-    pub service: Service,
+    pub mode: Mode,
 }
 
 /// Declares one of a server's disks destroyed, or all of them (S10). Refused for a disk that is working.

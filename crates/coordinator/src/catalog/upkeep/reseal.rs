@@ -1,0 +1,85 @@
+//! The two ways out of a provisional seal: three holders confirm it, or it is made again (S13).
+
+use protocol::{Handle, LeaseId, Refusal, Summary, Version};
+use serde::{Deserialize, Serialize};
+
+use super::overtaken;
+use crate::catalog::{Catalog, Change, DiskState, Row};
+
+/// Seals a chunk again, after all its holders were lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reseal {
+    pub handle: Handle,
+    pub version: Version,
+    /// What each of the lease's three disks has verified. `None` only for one that is destroyed.
+    pub verified: [Option<Summary>; 3],
+}
+
+impl Catalog {
+    /// The lease's chunks that are provisional.
+    pub fn provisional_rows(&self, lease: LeaseId) -> Vec<Row> {
+        let Some(seal) = self.provisional(lease) else { return Vec::new() };
+        self.table
+            .rows(lease.file, seal.first)
+            .take_while(|row| row.lease == lease.version)
+            .copied()
+            .collect()
+    }
+
+    /// What the chunk would be cut to, by the rule for a seal with no live witness (S10).
+    pub fn choose_new_end(&self, reseal: &Reseal) -> Result<Summary, Refusal> {
+        let Reseal { handle, version, verified } = reseal;
+        let row = self.row_at(*handle, *version)?;
+        let seal = self.provisional(handle.lease).filter(|_| self.is_provisional(*handle));
+        let seal = seal.ok_or_else(|| overtaken("the seal is no longer provisional"))?;
+        if self.surviving(&row).next().is_some() {
+            return Err(overtaken("a holder may still have the whole chunk"));
+        }
+        let mut witnesses = seal.disks.iter().zip(verified);
+        if witnesses.any(|(disk, it)| it.is_none() && self.disk(*disk).state != DiskState::Destroyed) {
+            return Err(overtaken(
+                "a disk that had the chunk is silent; bring it back, or `server forget` it",
+            ));
+        }
+        let longest = verified.iter().flatten().max_by_key(|summary| summary.length);
+        let longest = *longest.ok_or_else(|| overtaken("all three of the chunk's disks are destroyed"))?;
+        let is_shorter = longest.length < row.summary().length;
+        if is_shorter && self.chunk_size().end_of(handle.index, &longest) < seal.commit {
+            return Err(overtaken("no disk that is left has all of the chunk's acknowledged records"));
+        }
+        if !is_shorter && longest != row.summary() {
+            return Err(overtaken("a disk has other bytes than were sealed"));
+        }
+        Ok(longest)
+    }
+
+    pub(super) fn reseal(&mut self, reseal: &Reseal) -> Result<(), Refusal> {
+        let (handle, lease) = (reseal.handle, reseal.handle.lease);
+        let summary = self.choose_new_end(reseal)?;
+        let before = self.row_at(handle, reseal.version)?;
+        if summary != before.summary() {
+            // The later chunks would leave a hole in their writers' order.
+            for later in self.provisional_rows(lease).iter().filter(|row| row.index > handle.index) {
+                self.set_row(lease.file, later.index, None);
+            }
+        }
+        let version = self.raise_version(lease.file);
+        let seal = &mut self.provisional[&lease];
+        seal.version = version;
+        let holders = seal.disks.into_iter().zip(reseal.verified).filter(|(_, it)| *it == Some(summary));
+        let row =
+            Row::new(handle, version, summary, holders.map(|(disk, _)| disk).collect(), before.finished());
+        self.set_row(lease.file, handle.index, Some(row).filter(|_| summary.length > 0));
+        self.changes.push(Change::Sealed(lease));
+        Ok(())
+    }
+
+    pub(super) fn settle(&mut self, lease: LeaseId, confirmed: &[Row]) -> Result<(), Refusal> {
+        let is_confirmed = |row: &Row| confirmed.contains(row) && self.surviving(row).count() == 3;
+        if !self.provisional_rows(lease).iter().all(is_confirmed) {
+            return Err(overtaken("a chunk's holders changed after they confirmed it"));
+        }
+        self.provisional.remove(&lease);
+        Ok(())
+    }
+}

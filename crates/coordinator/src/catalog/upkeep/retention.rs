@@ -1,0 +1,109 @@
+//! Dropping a file's oldest chunks, on request or by a standing rule.
+
+use std::time::{Duration, SystemTime};
+
+use protocol::messages::orders::Fate;
+use protocol::messages::upkeep::{Keep, Retention};
+use protocol::{ChunkIndex, FileId, FilePath, Handle, Refusal};
+
+use crate::catalog::{Answer, Catalog, DiskNumber, ROOT, Row};
+
+/// A row's time is rounded down to this.
+const TIME_GRAIN: Duration = Duration::from_secs(1);
+
+/// Chunks that one command has taken out of the table.
+pub(super) struct Dropped {
+    /// How many more it may take.
+    pub room: u32,
+    pub replicas: Vec<(DiskNumber, Handle, Fate)>,
+}
+
+impl Dropped {
+    pub fn at_most(room: u32) -> Self {
+        Self { room, replicas: Vec::new() }
+    }
+}
+
+impl Catalog {
+    /// The rule that governs a file, and the node on which it was set.
+    pub fn retention_of(&self, id: FileId) -> Option<(FileId, Retention)> {
+        self.lineage(id).find_map(|above| Some((above, *self.retentions.get(&above)?)))
+    }
+
+    /// The files that have chunks past their retention. This walks the namespace, so it belongs on a clone.
+    pub fn overgrown_files(&self, now: SystemTime) -> Vec<FileId> {
+        let mut overgrown = Vec::new();
+        for (top, retention) in self.retentions.iter().filter(|(top, _)| self.is_within(**top, ROOT)) {
+            let mut unvisited = vec![*top];
+            while let Some(id) = unvisited.pop() {
+                if self.file(id).is_none() {
+                    unvisited.extend(self.children(id, None).filter(|id| !self.retentions.contains_key(id)));
+                } else if self.can_trim(id, Keep::Within(*retention), now) {
+                    overgrown.push(id);
+                }
+            }
+        }
+        overgrown
+    }
+
+    pub fn can_trim(&self, file: FileId, keep: Keep, now: SystemTime) -> bool {
+        self.oldest_unkept(file, keep, now).is_some()
+    }
+
+    fn oldest_unkept(&self, file: FileId, keep: Keep, now: SystemTime) -> Option<Row> {
+        let row = *self.table.rows(file, ChunkIndex(0)).next()?;
+        // A lease that was skipped may yet put chunks before this one, and the start mustn't pass them (S12).
+        let is_first = self.leases_of(file).all(|grant| row.index < grant.lease.unrecorded);
+        let is_unkept = match keep {
+            Keep::From(offset) => self.chunk_size().end_of(row.index, &row.summary()) <= offset,
+            Keep::Within(Retention { age, bytes }) => {
+                let least_age = now.duration_since(row.finished() + TIME_GRAIN).ok();
+                let rest = self.file(file)?.totals.payload_bytes - row.summary().payload_bytes();
+                age.is_some_and(|age| least_age >= Some(age)) || bytes.is_some_and(|bytes| rest >= bytes)
+            }
+        };
+        (is_first && is_unkept).then_some(row)
+    }
+
+    pub(super) fn trim(&mut self, file: FileId, keep: Keep, at_most: u32) -> Result<Answer, Refusal> {
+        self.live_file(file)?;
+        let mut dropped = Dropped::at_most(at_most);
+        self.drop_oldest(file, keep, &mut dropped);
+        Ok(self.order_discards(dropped.replicas))
+    }
+
+    pub(super) fn expire(&mut self, files: &[FileId], at_most: u32) -> Answer {
+        let mut dropped = Dropped::at_most(at_most);
+        for &file in files {
+            if let (Ok(_), Some((_, retention))) = (self.live_file(file), self.retention_of(file)) {
+                self.drop_oldest(file, Keep::Within(retention), &mut dropped);
+            }
+        }
+        self.order_discards(dropped.replicas)
+    }
+
+    pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut Dropped) {
+        while dropped.room > 0
+            && let Some(row) = self.oldest_unkept(file, keep, self.now())
+        {
+            self.set_row(file, row.index, None);
+            // Not the start of the next chunk: a reader that had got to the end of this one has missed nothing.
+            self.file_mut(file).start = self.chunk_size().end_of(row.index, &row.summary());
+            dropped.replicas.extend(row.holders.iter().map(|disk| (disk, row.handle(file), Fate::Delete)));
+            dropped.room -= 1;
+        }
+    }
+
+    pub(super) fn set_retention(
+        &mut self,
+        path: &FilePath,
+        retention: Option<Retention>,
+    ) -> Result<(), Refusal> {
+        let id = self.resolve(path)?;
+        match retention {
+            Some(retention) => self.retentions.insert(id, retention),
+            None => self.retentions.remove(&id),
+        };
+        Ok(())
+    }
+}

@@ -1,0 +1,47 @@
+//! Taking servers out of service, for a while or for good.
+
+use protocol::messages::admin::Reason;
+use protocol::messages::upkeep::Mode;
+use protocol::{Addr, DiskId, Refusal};
+
+use crate::catalog::{Catalog, DiskState, ServerNumber};
+
+impl Catalog {
+    pub fn find_server(&self, addr: &Addr) -> Result<ServerNumber, Refusal> {
+        let unknown = || Refusal::Invalid(format!("no server has the address {addr}; see `server list`"));
+        self.server_at(addr).ok_or_else(unknown)
+    }
+
+    pub(super) fn set_mode(&mut self, addr: &Addr, mode: Mode) -> Result<(), Refusal> {
+        let number = self.find_server(addr)?;
+        let others =
+            self.servers().filter(|(other, server)| *other != number && server.mode == Mode::InService);
+        if mode != Mode::InService && others.take(3).count() < 3 {
+            return Err(Refusal::Invalid(format!(
+                "without {addr}, fewer than three servers would be in service; add one first"
+            )));
+        }
+        let mut server = self.take_server(number).expect("it was just found");
+        server.mode = mode;
+        self.put_server(number, server);
+        Ok(())
+    }
+
+    /// Rows go on naming the disk, and count for nothing until they are repaired or it turns up again.
+    pub(super) fn forget(&mut self, id: DiskId) {
+        let known = self.disk_number(id).filter(|disk| self.disk(*disk).state != DiskState::Destroyed);
+        let Some(disk) = known else { return };
+        self.disks[&disk].state = DiskState::Destroyed;
+        let number = self.disk(disk).server;
+        let Some(mut server) = self.take_server(number) else { return };
+        let on_disk = self.leases_naming(server.incarnation).filter(|grant| grant.disks.contains(&disk));
+        for lease in on_disk.map(|grant| grant.lease.id).collect::<Vec<_>>() {
+            // One that is ending already needs no more than the news.
+            let _ = self.end(lease, Reason::Forgotten, Some(server.incarnation));
+        }
+        server.disks.retain(|other| *other != disk);
+        if !server.disks.is_empty() {
+            self.put_server(number, server);
+        }
+    }
+}
