@@ -7,6 +7,7 @@ mod backoff;
 pub mod catalog;
 mod leader;
 mod office;
+mod repair;
 pub mod roster;
 pub mod seal;
 mod tuning;
@@ -24,6 +25,7 @@ use runtime::Task;
 pub use crate::catalog::Settings;
 use crate::catalog::{Catalog, Command, Proposal};
 use crate::office::Office;
+pub use crate::repair::Tuning as RepairTuning;
 pub use crate::tuning::Tuning;
 
 #[derive(Clone, Debug)]

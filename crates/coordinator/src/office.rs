@@ -10,6 +10,7 @@ use rpc::{Identity, Router};
 use crate::Tuning;
 use crate::catalog::Catalog;
 use crate::leader::Leader;
+use crate::repair::operator;
 
 pub(crate) struct Office {
     /// `None` once the coordinator is dropped. Connections outlive it, and mustn't keep the member running.
@@ -41,6 +42,19 @@ impl Office {
         self.route(router, Leader::release);
 
         self.route(router, Leader::status);
+
+        self.route(router, operator::list_servers);
+        self.route(router, operator::set_mode);
+        self.route(router, operator::forget);
+        self.route(router, operator::ask_repair);
+        self.route(router, operator::set_limits);
+        self.route(router, operator::rebalance);
+        self.route(router, operator::trim);
+        self.route(router, operator::set_retention);
+        self.route(router, operator::ask_retention);
+        self.route(router, operator::list_trash);
+        self.route(router, operator::undelete);
+        self.route(router, operator::empty_trash);
     }
 
     /// Has the leader answer `R`, if this member has one, and for as long as it does.

@@ -32,6 +32,7 @@ pub struct Tuning {
     pub entries_per_page: usize,
     pub chunks_per_layout: u32,
 
+    pub repair: crate::RepairTuning,
     pub consensus: consensus::Tuning,
 }
 
@@ -51,6 +52,7 @@ impl Default for Tuning {
             reserve_bytes: 2 << 30,
             entries_per_page: 1000,
             chunks_per_layout: 1024,
+            repair: crate::RepairTuning::default(),
             consensus: consensus::Tuning::default(),
         }
     }

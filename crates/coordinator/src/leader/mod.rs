@@ -31,6 +31,7 @@ use self::complaints::Complaints;
 use self::news::News;
 use crate::Tuning;
 use crate::catalog::{Answer, Catalog, Change, Command, Proposal};
+use crate::repair::{self, Repair};
 use crate::roster::Roster;
 
 /// A listener that falls this far behind looks through the catalog's provisional seals instead.
@@ -41,6 +42,7 @@ pub(crate) struct Leader {
     pub roster: RwLock<Roster>,
     /// Each lease that gets provisional chunks, as soon as its seal has committed.
     pub seals: broadcast::Sender<LeaseId>,
+    pub repair: Repair,
     pub identity: Identity,
     pub began: Instant,
     addr: Addr,
@@ -61,7 +63,6 @@ pub(crate) struct Leader {
     /// A nudge that runs out of time closes its connection, so fences have their own.
     nudges: Pool,
     fences: Pool,
-    census_turn: tokio::sync::Mutex<()>,
 }
 
 /// What a lease's steward has found out.
@@ -90,6 +91,7 @@ impl Leader {
             roster: RwLock::new(Roster::new(&catalog, tuning.clone(), began)),
             seals: broadcast::Sender::new(SEALS_QUEUED),
             identity: identity.clone(),
+            repair: Repair::new(identity.clone(), catalog.limits(), &tuning.repair),
             began,
             addr: addr.clone(),
             consensus,
@@ -104,7 +106,6 @@ impl Leader {
             progress_arrived: Notify::new(),
             nudges: Pool::new(identity.clone()),
             fences: Pool::new(identity.clone()),
-            census_turn: tokio::sync::Mutex::default(),
         });
         // An earlier leader may have told clients of any of these.
         catalog.leases().for_each(|grant| leader.appoint_steward(grant.lease.id, true));
@@ -116,6 +117,7 @@ impl Leader {
         tracing::info!("leading the cluster");
         self.spawn(self.clone().keep_watch());
         self.spawn(self.clone().record_progress());
+        repair::start(self);
         self.during_reign(self.leadership.lost()).await;
         self.abdicate();
     }

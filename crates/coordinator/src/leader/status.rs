@@ -5,17 +5,19 @@ use std::sync::Arc;
 
 use protocol::Refusal;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
+use protocol::messages::upkeep::Census;
 
 use super::Leader;
 use crate::catalog::{Catalog, Stage};
+use crate::repair;
 use crate::roster::Roster;
 
 impl Leader {
     /// Answers even when the leader has stopped for lost history, since this is where an operator learns of it.
     pub async fn status(self: Arc<Self>, Status: Status) -> Result<ClusterStatus, Refusal> {
         self.leadership.confirm().await?;
+        let Census { under_replicated, unavailable, .. } = repair::census(&self).await;
         let catalog = self.read(Catalog::clone);
-        let (under_replicated, unavailable) = self.census(&catalog).await;
         let roster = self.roster.read();
 
         let refusals = [self.check_history(), roster.can_place()].into_iter().filter_map(Result::err);
@@ -64,27 +66,6 @@ impl Leader {
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
         })
-    }
-
-    /// Counts the chunks with fewer than three holders up, and with none. While all is well that takes no scan,
-    /// and otherwise one at a time runs, off the threads that serve leases.
-    async fn census(&self, catalog: &Catalog) -> (u64, u64) {
-        let table = catalog.table().clone();
-        let mut down = Vec::new();
-        for (disk, _) in catalog.disks().filter(|(disk, _)| table.holding(*disk).chunks > 0) {
-            down.resize(disk.slot() + 1, false);
-            down[disk.slot()] = !self.roster.read().is_up(disk);
-        }
-        if table.short().is_empty() && !down.contains(&true) {
-            return (0, 0);
-        }
-        let _turn = self.census_turn.lock().await;
-        let counting = runtime::on_disk_thread(async move {
-            let rows = table.pages().flat_map(|(_, rows)| rows);
-            let copies = rows.map(|row| row.holders.iter().filter(|disk| !down[disk.slot()]).count());
-            copies.fold((0, 0), |(few, none), up| (few + u64::from(up < 3), none + u64::from(up == 0)))
-        });
-        counting.await
     }
 }
 

@@ -231,7 +231,7 @@ impl Roster {
     }
 
     /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a nudge soon shows that.
-    fn has_room(&self, disk: DiskNumber) -> bool {
+    pub fn has_room(&self, disk: DiskNumber) -> bool {
         let roomy = |it: &DiskReport| it.health == DiskHealth::Healthy && it.free_bytes >= self.reserve(it);
         self.shelves.get(&disk).is_some_and(|shelf| shelf.report.as_ref().is_none_or(roomy))
     }

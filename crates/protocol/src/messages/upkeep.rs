@@ -7,14 +7,16 @@ use serde::{Deserialize, Serialize};
 use super::heartbeat::DiskHealth;
 use crate::{Addr, DiskId, FilePath, Nonce, Offset};
 
+const WAIT_FOR_HEARTBEATS: Duration = Duration::from_secs(5);
+
 requests! {
     720: ListServers => Vec<ServerFacts>;
     721: SetMode => ();
-    722: Forget => ();
+    722: Forget => (), held WAIT_FOR_HEARTBEATS;
     723: AskRepair => RepairFacts;
     724: SetLimits => ();
     725: Rebalance => ();
-    726: Trim => Offset;
+    726: Trim => Offset, held WAIT_FOR_HEARTBEATS;
     727: SetRetention => ();
     728: AskRetention => Option<RetentionFacts>;
     729: ListTrash => Vec<Trashed>;

@@ -130,7 +130,7 @@ proptest! {
             heartbeat: Register Heartbeat Suspect Release;
             orders: Nudge Fence Adopt MakeCopy Examine Discard Audit Scrub;
             admin: Status;
-            upkeep: ListServers SetService Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete;
+            upkeep: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete;
         } {
             decode(&bytes);
         }

@@ -46,6 +46,11 @@ impl Catalog {
         overgrown
     }
 
+    pub fn is_overgrown(&self, file: FileId, now: SystemTime) -> bool {
+        let retention = self.retention_of(file).filter(|_| self.live_file(file).is_ok());
+        retention.is_some_and(|(_, retention)| self.can_trim(file, Keep::Within(retention), now))
+    }
+
     pub fn can_trim(&self, file: FileId, keep: Keep, now: SystemTime) -> bool {
         self.oldest_unkept(file, keep, now).is_some()
     }

@@ -16,7 +16,8 @@ impl Catalog {
         let number = self.find_server(addr)?;
         let others =
             self.servers().filter(|(other, server)| *other != number && server.mode == Mode::InService);
-        if mode != Mode::InService && others.take(3).count() < 3 {
+        let others = others.count();
+        if mode != Mode::InService && others < 3 {
             return Err(Refusal::Invalid(format!(
                 "without {addr}, fewer than three servers would be in service; add one first"
             )));

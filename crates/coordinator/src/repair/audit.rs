@@ -1,0 +1,239 @@
+//! Comparing disks with the table by digests: after each election, start and absence, and now and then.
+//!
+//! One scan of a clone makes the digests for many disks. Each disk lists only the buckets in which it differs,
+//! and a second scan is needed only if something that the table counts on isn't in the list.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::inventory::{Bucket, Digests, Item, Listing};
+use protocol::messages::orders::Audit;
+use protocol::{FileId, Handle, Incarnation};
+use runtime::Instant;
+
+use super::fleet::Fleet;
+use super::reconcile::{self, Differences};
+use super::{REST_FACTOR, Tuning, errands};
+use crate::catalog::{Catalog, DiskNumber, Replica, Row};
+use crate::leader::Leader;
+
+/// Routine audits get further apart by this much for each chunk in the table: about 80 minutes at 47 million.
+const INTERVAL_PER_CHUNK: Duration = Duration::from_micros(100);
+/// One round notes this many missing replicas. The next finds the rest.
+const MOST_MISSING: usize = 1 << 20;
+
+/// How far each disk that is up has been reconciled.
+#[derive(Default)]
+pub struct Audits(BTreeMap<DiskNumber, Progress>);
+
+struct Progress {
+    incarnation: Incarnation,
+    /// The table counts on nothing that this process was seen to lack.
+    is_trusted: bool,
+    /// It has been gone through once since it came up, so it has no replica that the table could still use.
+    is_known: bool,
+    is_busy: bool,
+    is_wanted: bool,
+    /// How many audits in a row have left something to come back to.
+    unclean: u32,
+    last: Instant,
+}
+
+impl Audits {
+    /// Has a disk audited soon. One that is down will be when it returns.
+    pub fn recheck(&mut self, disk: DiskNumber) {
+        self.0.entry(disk).and_modify(|progress| progress.is_wanted = true);
+    }
+
+    pub fn is_trusted(&self, disk: DiskNumber, incarnation: Option<Incarnation>) -> bool {
+        self.0.get(&disk).is_some_and(|it| it.is_trusted && Some(it.incarnation) == incarnation)
+    }
+
+    pub fn is_finding_replicas(&self) -> bool {
+        self.0.values().any(|progress| !progress.is_known)
+    }
+
+    pub fn outstanding(&self) -> usize {
+        self.0.values().filter(|it| !it.is_known || it.is_wanted || it.unclean > 0).count()
+    }
+
+    /// Follows the disks that are up. One that leaves, or restarts, starts from nothing.
+    pub fn follow(&mut self, catalog: &Catalog, fleet: &Fleet) {
+        let is_up = |disk| fleet.site(disk).standing.is_up();
+        let is_same = |disk, incarnation| is_up(disk) && catalog.incarnation_of(disk) == Some(incarnation);
+        self.0.retain(|disk, progress| progress.is_busy || is_same(*disk, progress.incarnation));
+        for (disk, _) in catalog.disks().filter(|(disk, _)| is_up(*disk)) {
+            let Some(incarnation) = catalog.incarnation_of(disk) else { continue };
+            self.0.entry(disk).or_insert(Progress {
+                incarnation,
+                is_trusted: false,
+                is_known: false,
+                is_busy: false,
+                is_wanted: true,
+                unclean: 0,
+                last: Instant::BOOT,
+            });
+        }
+    }
+
+    /// Marks as busy those that have waited longest.
+    fn take_due(&mut self, routine: Duration, tuning: &Tuning, now: Instant) -> Vec<DiskNumber> {
+        let is_due = |it: &Progress| {
+            let hurried = (tuning.tick * (1 << it.unclean.min(16))).min(tuning.retry_time * 2);
+            let wait = if it.is_wanted || it.unclean > 0 { hurried } else { routine };
+            !it.is_busy && (it.last == Instant::BOOT || now - it.last >= wait)
+        };
+        let mut due: Vec<_> = self.0.iter_mut().filter(|(_, progress)| is_due(progress)).collect();
+        due.sort_by_key(|(_, progress)| progress.last);
+        due.truncate(tuning.audits_at_once);
+        for (_, progress) in &mut due {
+            (progress.is_busy, progress.is_wanted, progress.last) = (true, false, now);
+        }
+        due.into_iter().map(|(disk, _)| *disk).collect()
+    }
+
+    fn busy(&mut self, disk: DiskNumber) -> &mut Progress {
+        self.0.get_mut(&disk).expect("a busy disk is kept")
+    }
+}
+
+pub async fn keep_auditing(leader: Arc<Leader>) {
+    let tuning = &leader.tuning.repair;
+    loop {
+        let (catalog, _) = leader.repair.glance(&leader);
+        let routine =
+            INTERVAL_PER_CHUNK.mul_f64(catalog.table().total().chunks as f64).max(tuning.audit_interval);
+        let due = leader.repair.audits.lock().take_due(routine, tuning, runtime::now());
+        drop(catalog);
+        let scan_time = if due.is_empty() { Duration::ZERO } else { audit(&leader, due).await };
+        runtime::sleep(tuning.tick.max(scan_time * REST_FACTOR)).await;
+    }
+}
+
+/// Starts a task for each disk, and returns how long the scans took.
+async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
+    // The clone is older than the listings, so whatever it counts on had been written before they were made.
+    let (catalog, began) = (Arc::new(leader.read(Catalog::clone)), runtime::now());
+    let (scanned, chosen) = (catalog.clone(), disks.clone());
+    let expected = runtime::on_disk_thread(async move { digests(&scanned, &chosen) }).await;
+    let mut scan_time = began.elapsed();
+
+    let asking = disks.iter().zip(expected).map(|(disk, expected)| ask(leader, &catalog, *disk, expected));
+    let mut findings = join_all(asking).await;
+    if findings.iter().flatten().any(|finding| !finding.short_buckets.is_empty()) {
+        let (scanned, began) = (catalog.clone(), runtime::now());
+        findings = runtime::on_disk_thread(async move {
+            find_missing(&scanned, &mut findings);
+            findings
+        })
+        .await;
+        scan_time += began.elapsed();
+    }
+
+    // Such a lease may yet put chunks in the table, or leave replicas out of it, unseen by this audit.
+    let failed_leases = catalog.leases().filter(|grant| !grant.stage.is_open()).map(|grant| grant.disks);
+    let provisional = catalog.provisional_seals().map(|(_, seal)| seal.disks);
+    let undecided: BTreeSet<_> = failed_leases.chain(provisional).flatten().collect();
+    for (disk, finding) in disks.into_iter().zip(findings) {
+        leader.spawn(act(leader.clone(), disk, finding, undecided.contains(&disk)));
+    }
+    scan_time
+}
+
+async fn act(leader: Arc<Leader>, disk: DiskNumber, finding: Option<Finding>, is_undecided: bool) {
+    let (mut is_clean, mut is_complete) = (false, false);
+    if let Some(Finding { differences: Differences { missing, strays }, is_partial, .. }) = finding
+        && let Ok(lacked_nothing) = reconcile::strike_missing(&leader, disk, &missing).await
+    {
+        is_complete = !is_partial;
+        leader.repair.audits.lock().busy(disk).is_trusted |= is_complete;
+        let has_no_strays = reconcile::settle_strays(&leader, disk, &strays).await;
+        is_clean = is_complete && lacked_nothing && has_no_strays && !is_undecided;
+    }
+    let mut audits = leader.repair.audits.lock();
+    let progress = audits.busy(disk);
+    progress.unclean = if is_clean { 0 } else { progress.unclean.saturating_add(1) };
+    // One that never answers mustn't hold up the work that waits for all disks to be known.
+    progress.is_known |= is_complete || progress.unclean > 3;
+    progress.is_busy = false;
+}
+
+async fn ask(
+    leader: &Leader,
+    catalog: &Arc<Catalog>,
+    disk: DiskNumber,
+    expected: Digests,
+) -> Option<Finding> {
+    let holder = catalog.holder(disk)?;
+    let order = Audit { disk: holder.disk, expected };
+    let asking = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO);
+    // The whole round waits for this, and listing takes no disk access.
+    let listing = runtime::timeout(leader.tuning.missing_time, asking).await.ok()?.ok()?;
+    let catalog = catalog.clone();
+    Some(runtime::on_disk_thread(async move { Finding::new(&catalog, disk, &order.expected, listing) }).await)
+}
+
+struct Finding {
+    disk: DiskNumber,
+    differences: Differences,
+    /// The buckets that lack something, and the handles that the disk has in them.
+    short_buckets: BTreeMap<Bucket, BTreeSet<Handle>>,
+    is_partial: bool,
+}
+
+impl Finding {
+    fn new(catalog: &Catalog, disk: DiskNumber, expected: &Digests, listing: Listing) -> Self {
+        let is_as_counted = |held: &Item| matches!(catalog.judge(disk, held.handle), Replica::Counted(row) if item(held.handle.lease.file, &row) == *held);
+        let (counted, strays): (Vec<_>, Vec<_>) = listing.items.iter().copied().partition(is_as_counted);
+        let found: Digests = counted.iter().collect();
+        let short = listing.buckets.iter().filter(|bucket| found.differ_in(expected, **bucket));
+        let mut short_buckets: BTreeMap<_, _> = short.map(|bucket| (*bucket, BTreeSet::new())).collect();
+        for held in &listing.items {
+            short_buckets.entry(held.bucket()).and_modify(|handles| _ = handles.insert(held.handle));
+        }
+        let differences = Differences { missing: Vec::new(), strays };
+        Self { disk, differences, short_buckets, is_partial: listing.more }
+    }
+}
+
+fn item(file: FileId, row: &Row) -> Item {
+    Item { handle: row.handle(file), version: row.version, length: row.summary().length }
+}
+
+/// Shows `visit` each replica that the table counts on one of `disks` for, and which of them that is.
+fn for_each_replica(catalog: &Catalog, disks: &[DiskNumber], mut visit: impl FnMut(usize, Item)) {
+    let mut places = vec![None; disks.iter().map(|disk| disk.slot() + 1).max().unwrap_or(0)];
+    disks.iter().enumerate().for_each(|(nth, disk)| places[disk.slot()] = Some(nth));
+    for (file, rows) in catalog.table().pages() {
+        for row in rows {
+            for nth in row.holders.iter().filter_map(|disk| *places.get(disk.slot())?) {
+                visit(nth, item(file, row));
+            }
+        }
+    }
+}
+
+fn digests(catalog: &Catalog, disks: &[DiskNumber]) -> Vec<Digests> {
+    let mut digests = vec![Digests::default(); disks.len()];
+    for_each_replica(catalog, disks, |nth, item| digests[nth].add(&item));
+    digests
+}
+
+fn find_missing(catalog: &Catalog, findings: &mut [Option<Finding>]) {
+    let mut short: Vec<_> = findings.iter_mut().flatten().filter(|it| !it.short_buckets.is_empty()).collect();
+    let disks: Vec<_> = short.iter().map(|finding| finding.disk).collect();
+    let mut room = MOST_MISSING;
+    for_each_replica(catalog, &disks, |nth, item| {
+        let finding = &mut *short[nth];
+        if finding.short_buckets.get(&item.bucket()).is_some_and(|held| !held.contains(&item.handle)) {
+            if room == 0 {
+                finding.is_partial = true;
+            } else {
+                room -= 1;
+                finding.differences.missing.push(item);
+            }
+        }
+    });
+}

@@ -1,0 +1,201 @@
+//! Byte budgets for each server, each rack and the cluster, and how they yield to appends.
+//!
+//! Each budget is a token bucket that may go into debt, since a chunk can be larger than a second's worth.
+//! Its rate is the operator's limit, or less while appends are slower than they were before repair began.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::messages::upkeep::Limits;
+use runtime::Instant;
+use rustc_hash::FxHashMap;
+
+use super::Tuning;
+use super::fleet::Place;
+use crate::catalog::ServerNumber;
+
+/// How much unused budget is carried forward.
+const BURST: Duration = Duration::from_millis(200);
+/// Latency counts as raised at this multiple of the usual. Half again leaves room under "twice as slow".
+const RAISED: f64 = 1.5;
+/// The cluster yields when one in this many of the servers that are taking appends has slowed.
+const SLOWED_ONE_IN: usize = 5;
+/// Work that ended this recently may still be what a latency report reflects.
+const AFTERMATH: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Scope {
+    IntoServer(ServerNumber),
+    OutOfServer(ServerNumber),
+    IntoRack(u64),
+    OutOfRack(u64),
+    Cluster,
+}
+
+/// Where bytes go. A scrub reads, and sends them nowhere.
+#[derive(Clone, Copy, Debug)]
+pub struct Flow {
+    pub from: Place,
+    pub to: Option<Place>,
+    /// It saves a chunk's last copy, so it trickles on even when a limit is zero.
+    pub vital: bool,
+}
+
+impl Flow {
+    fn scopes(&self) -> impl Iterator<Item = Scope> + use<> {
+        let into = self.to.map(|to| [Scope::IntoServer(to.server), Scope::IntoRack(to.rack)]);
+        let out_of = [Scope::OutOfServer(self.from.server), Scope::OutOfRack(self.from.rack), Scope::Cluster];
+        out_of.into_iter().chain(into.into_iter().flatten())
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Bucket {
+    credit_bytes: f64,
+    as_of: Instant,
+}
+
+/// What is known of one server's appends.
+struct Pulse {
+    usual_latency: Duration,
+    yielded_to: Option<f64>,
+}
+
+pub struct Budget {
+    pub limits: Limits,
+    least_rate: f64,
+    harmless_latency: Duration,
+    buckets: FxHashMap<Scope, Bucket>,
+    /// For each server that has been seen taking appends.
+    pulses: BTreeMap<ServerNumber, Pulse>,
+    yielded_to: Option<f64>,
+    spent_bytes: u64,
+    last_copy: Option<Instant>,
+    last_adjusted: Instant,
+}
+
+impl Budget {
+    pub fn new(limits: Limits, tuning: &Tuning, now: Instant) -> Self {
+        Self {
+            limits,
+            least_rate: tuning.least_bytes_per_second as f64,
+            harmless_latency: tuning.harmless_latency,
+            buckets: FxHashMap::default(),
+            pulses: BTreeMap::new(),
+            yielded_to: None,
+            spent_bytes: 0,
+            last_copy: None,
+            last_adjusted: now,
+        }
+    }
+
+    pub fn allows(&self, flow: &Flow, now: Instant) -> bool {
+        flow.scopes().all(|scope| self.has_credit(scope, flow.vital, now))
+    }
+
+    pub fn allows_anything(&self, vital: bool, now: Instant) -> bool {
+        self.has_credit(Scope::Cluster, vital, now)
+    }
+
+    pub fn spend(&mut self, flow: &Flow, bytes: u64, now: Instant) {
+        for scope in flow.scopes() {
+            if let Some(rate) = self.rate(scope, flow.vital) {
+                let credit_bytes = self.credit(scope, rate, now) - bytes as f64;
+                self.buckets.insert(scope, Bucket { credit_bytes, as_of: now });
+            }
+        }
+        self.spent_bytes += bytes;
+        if flow.to.is_some() {
+            self.last_copy = Some(now);
+        }
+    }
+
+    /// How long `bytes` take at the tightest of the flow's budgets.
+    pub fn time_for(&self, flow: &Flow, bytes: u64) -> Duration {
+        let tightest = flow.scopes().filter_map(|scope| self.rate(scope, flow.vital)).reduce(f64::min);
+        tightest.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate.max(1.0)))
+    }
+
+    /// What the cluster's budget is cut to, if it is.
+    pub fn yielded_to(&self) -> Option<u64> {
+        let limit = self.limits.cluster.unwrap_or(u64::MAX);
+        self.yielded_to.map(|rate| rate as u64).filter(|rate| self.limits.yield_to_appends && *rate < limit)
+    }
+
+    /// Takes in the append latency of each server that is taking appends: halves the budgets where it is
+    /// raised, and lets them grow where it isn't.
+    pub fn adjust(&mut self, latencies: &BTreeMap<ServerNumber, Duration>, now: Instant) {
+        let spent_rate = self.spent_bytes as f64 / (now - self.last_adjusted).as_secs_f64().max(0.001);
+        (self.spent_bytes, self.last_adjusted) = (0, now);
+        let copying = self.last_copy.is_some_and(|last| now - last < AFTERMATH);
+        // If appends stay slow with the budget at its least, the cause is elsewhere, and that is the new usual.
+        let blameless = !copying || self.yielded_to.is_some_and(|rate| rate <= self.least_rate);
+        let server_limit = self.limits.server.map_or(16.0 * self.least_rate, |limit| limit as f64);
+        let mut slowed = 0;
+        for (server, latency) in latencies {
+            let pulse = Pulse { usual_latency: *latency, yielded_to: None };
+            let pulse = self.pulses.entry(*server).or_insert(pulse);
+            if *latency > pulse.usual_latency.mul_f64(RAISED).max(self.harmless_latency) {
+                slowed += 1;
+                pulse.yielded_to =
+                    Some((pulse.yielded_to.unwrap_or(server_limit) / 2.0).max(self.least_rate));
+            } else {
+                pulse.yielded_to =
+                    pulse.yielded_to.map(|rate| rate * 1.25).filter(|rate| *rate < server_limit);
+            }
+            if blameless {
+                pulse.usual_latency = (pulse.usual_latency * 7 + *latency) / 8;
+            }
+        }
+        for (_, pulse) in self.pulses.iter_mut().filter(|(server, _)| !latencies.contains_key(server)) {
+            pulse.yielded_to = None;
+        }
+        self.yielded_to = self.next_cluster_rate(latencies.len(), slowed, copying, spent_rate);
+    }
+
+    fn next_cluster_rate(
+        &self,
+        appending: usize,
+        slowed: usize,
+        copying: bool,
+        spent_rate: f64,
+    ) -> Option<f64> {
+        if appending == 0 {
+            return None;
+        }
+        // Repair opens gently, since nothing is known yet of what the disks can spare.
+        let opening = self.least_rate * (appending as f64).sqrt().max(4.0);
+        let rate = self.yielded_to.unwrap_or(opening);
+        Some(if slowed * SLOWED_ONE_IN >= appending {
+            (rate / 2.0).max(self.least_rate)
+        } else if !copying {
+            opening
+        } else if spent_rate >= rate / 2.0 {
+            rate * 1.25
+        } else {
+            rate
+        })
+    }
+
+    fn has_credit(&self, scope: Scope, vital: bool, now: Instant) -> bool {
+        self.rate(scope, vital).is_none_or(|rate| self.credit(scope, rate, now) > 0.0)
+    }
+
+    fn credit(&self, scope: Scope, rate: f64, now: Instant) -> f64 {
+        let full = rate * BURST.as_secs_f64();
+        let refilled = |bucket: &Bucket| bucket.credit_bytes + rate * (now - bucket.as_of).as_secs_f64();
+        self.buckets.get(&scope).map_or(full, refilled).min(full)
+    }
+
+    fn rate(&self, scope: Scope, vital: bool) -> Option<f64> {
+        let (limit, yielded_to) = match scope {
+            Scope::IntoServer(server) | Scope::OutOfServer(server) => {
+                (self.limits.server, self.pulses.get(&server).and_then(|pulse| pulse.yielded_to))
+            }
+            Scope::IntoRack(_) | Scope::OutOfRack(_) => (self.limits.rack, None),
+            Scope::Cluster => (self.limits.cluster, self.yielded_to),
+        };
+        let limit = limit.map(|limit| if limit == 0 && vital { self.least_rate } else { limit as f64 });
+        limit.into_iter().chain(yielded_to.filter(|_| self.limits.yield_to_appends)).reduce(f64::min)
+    }
+}

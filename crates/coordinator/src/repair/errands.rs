@@ -1,0 +1,137 @@
+//! Sending orders to disks, and committing what comes of them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use protocol::messages::orders::{Adopt, Discard, MakeCopy};
+use protocol::{Addr, Handle, Refusal, Request, Version};
+use rpc::CallError;
+
+use super::plan::Move;
+use super::propose;
+use crate::catalog::{Answer, Catalog, DiskNumber, Proof, Revision, Upkeep};
+use crate::leader::Leader;
+
+const DISCARDS_AT_ONCE: usize = 64;
+/// A copy that is made, but overtaken by a discard on its disk, is vouched for again this many times.
+const VOUCHES: usize = 3;
+
+/// A request that a disk hold a chunk, and what its success would prove.
+pub struct Plea {
+    addr: Addr,
+    adopt: Adopt,
+    pub proof: Proof,
+}
+
+impl Plea {
+    /// All of it comes from one state of the catalog.
+    pub fn new(catalog: &Catalog, handle: Handle, version: Version, disk: DiskNumber) -> Option<Self> {
+        let summary = catalog.row_of(handle).filter(|row| row.version == version)?.summary();
+        let (holder, decision) = (catalog.holder(disk)?, catalog.decision());
+        Some(Self {
+            addr: holder.addr,
+            adopt: Adopt { decision, disk: holder.disk, handle, version, summary },
+            proof: Proof { disk, incarnation: catalog.incarnation_of(disk)?, asked_at: decision.index },
+        })
+    }
+
+    pub fn enlisting(&self, instead_of: Option<DiskNumber>) -> Revision {
+        let Adopt { handle, version, .. } = self.adopt;
+        Revision::Enlist { handle, version, proof: self.proof, instead_of }
+    }
+
+    /// Whether the disk has the chunk, or `None` if it didn't say.
+    pub async fn adopt(&self, leader: &Leader) -> Option<bool> {
+        call(leader, &self.addr, self.proof.disk, &self.adopt, Duration::ZERO).await.ok()
+    }
+}
+
+/// Gives up early if the disk goes missing meanwhile. Nothing is sent by a leader that has lost history (S19).
+pub async fn call<R: Request>(
+    leader: &Leader,
+    addr: &Addr,
+    disk: DiskNumber,
+    order: &R,
+    extra_time: Duration,
+) -> Result<R::Reply, CallError> {
+    leader.check_history()?;
+    let tuning = &leader.tuning.repair;
+    let missing = async {
+        loop {
+            runtime::sleep(tuning.tick).await;
+            if !leader.roster.read().is_up(disk) {
+                return CallError::Lost { addr: addr.clone(), reason: "it has gone missing".to_owned() };
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = leader.repair.orders.call(addr, order, tuning.order_time + extra_time) => reply,
+        error = missing => Err(error),
+    }
+}
+
+/// Makes `to.target` a holder, or says why it couldn't. The copy counts once it is committed (S21).
+pub async fn copy(
+    leader: &Arc<Leader>,
+    handle: Handle,
+    version: Version,
+    to: Move,
+    sources: &[DiskNumber],
+    spread_over: Duration,
+) -> Result<(), String> {
+    let mut outcome = Ok(());
+    for attempt in 0..VOUCHES {
+        let (plea, sources) = leader.read(|catalog| {
+            let sources = sources.iter().filter_map(|disk| catalog.holder(*disk)).collect();
+            (Plea::new(catalog, handle, version, to.target), sources)
+        });
+        let plea = plea.ok_or("the chunk, or the disk that it was to be copied to, is gone")?;
+        let order = MakeCopy { adopt: plea.adopt.clone(), sources, spread_over };
+        if let Err(error) = call(leader, &plea.addr, to.target, &order, spread_over).await {
+            runtime::probe("a copy failed");
+            tracing::debug!(%handle, to = %plea.addr, %error, "a copy failed");
+            leader.repair.totals.lock().failed_copies += 1;
+            return Err(match error {
+                CallError::Refused(Refusal::NoReplica) => {
+                    "the servers within reach don't have the whole chunk between them".to_owned()
+                }
+                error => format!("copying to {} fails: {error}", plea.addr),
+            });
+        }
+        if attempt == 0 {
+            let mut totals = leader.repair.totals.lock();
+            totals.copies += 1;
+            totals.copied_bytes += u64::from(order.adopt.summary.length);
+        }
+        outcome = propose(leader, Upkeep::Revise(vec![plea.enlisting(to.instead_of)])).await.map(drop);
+        if outcome.is_ok() {
+            return Ok(());
+        }
+        runtime::probe("a copy was overtaken before it was committed");
+    }
+    leader.repair.audits.lock().recheck(to.target);
+    outcome.map_err(|refusal| refusal.to_string())
+}
+
+/// Commits a command that lets replicas go, and sends the orders that the catalog makes for it (S20).
+pub async fn discard(leader: &Arc<Leader>, command: Upkeep) -> Result<(), Refusal> {
+    let Answer::Discard(orders) = propose(leader, command).await? else {
+        unreachable!("every such command is answered with orders")
+    };
+    stream::iter(orders)
+        .for_each_concurrent(DISCARDS_AT_ONCE, |(addr, order)| deliver(leader, addr, order))
+        .await;
+    Ok(())
+}
+
+async fn deliver(leader: &Leader, addr: Addr, order: Discard) {
+    let disk = leader.read(|catalog| catalog.disk_number(order.disk)).expect("a disk is never forgotten");
+    let is_answering = leader.roster.read().is_answering(disk);
+    if is_answering && call(leader, &addr, disk, &order, Duration::ZERO).await.is_ok() {
+        leader.repair.totals.lock().discarded += order.replicas.len() as u64;
+    } else {
+        leader.repair.audits.lock().recheck(disk);
+    }
+}

@@ -1,0 +1,68 @@
+//! What runs out with time: chunks past their retention, the trash, and spells of maintenance.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use protocol::messages::upkeep::Mode;
+use protocol::{FileId, Refusal};
+
+use super::{REST_FACTOR, errands, propose};
+use crate::catalog::{Catalog, Upkeep};
+use crate::leader::Leader;
+
+const TICKS_PER_ROUND: u32 = 4;
+/// So that one huge file doesn't keep all the others waiting.
+const ENTRIES_PER_ROUND: usize = 32;
+
+pub async fn keep_expiring(leader: Arc<Leader>) {
+    loop {
+        let (catalog, now, began) = (leader.read(Catalog::clone), runtime::wall_time(), runtime::now());
+        let is_over = |mode| matches!(mode, Mode::Maintenance { until } if until <= now);
+        let back: Vec<_> =
+            catalog.servers().filter(|(_, it)| is_over(it.mode)).map(|(_, it)| it.addr.clone()).collect();
+        let (overgrown, expired) = runtime::on_disk_thread(async move {
+            let expired = catalog.recoverable().take_while(|(_, trashed)| trashed.expires <= now);
+            (catalog.overgrown_files(now), expired.map(|(id, trashed)| (trashed.removed, id)).collect())
+        })
+        .await;
+        let rest = began.elapsed() * REST_FACTOR;
+
+        // Whatever is refused now is found again in the next round.
+        for addr in back {
+            let _ = propose(&leader, Upkeep::SetMode { addr, mode: Mode::InService }).await;
+        }
+        let _ = tokio::join!(trim(&leader, overgrown), purge(&leader, expired));
+        runtime::sleep(rest.max(leader.tuning.repair.tick * TICKS_PER_ROUND)).await;
+    }
+}
+
+async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusal> {
+    let at_most = leader.tuning.repair.chunks_per_entry;
+    let now = runtime::wall_time();
+    for batch in overgrown.chunks(at_most as usize) {
+        let mut files = batch.to_vec();
+        for _ in 0..ENTRIES_PER_ROUND {
+            errands::discard(leader, Upkeep::Expire { files: files.clone(), at_most }).await?;
+            leader.read(|catalog| files.retain(|file| catalog.is_overgrown(*file, now)));
+            if files.is_empty() {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Dooms what went to the trash at these times, and frees some of what is doomed. The next round goes on with it.
+pub async fn purge(leader: &Arc<Leader>, trash: Vec<(SystemTime, FileId)>) -> Result<(), Refusal> {
+    let at_most = leader.tuning.repair.chunks_per_entry;
+    for batch in trash.chunks(at_most as usize) {
+        errands::discard(leader, Upkeep::Purge { trash: batch.to_vec(), at_most }).await?;
+    }
+    for _ in 0..ENTRIES_PER_ROUND {
+        if !leader.read(Catalog::can_purge) {
+            break;
+        }
+        errands::discard(leader, Upkeep::Purge { trash: Vec::new(), at_most }).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,270 @@
+//! Bringing a sealed lease's chunks to three holders at the seal's version (S11, S13).
+//!
+//! Nobody can read such a chunk until a holder has adopted it, and readers can't trust it against duplicates
+//! until three have. So this starts the moment that the seal commits, and waits for no grace period or budget.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use protocol::messages::orders::Examine;
+use protocol::{ChunkIndex, Handle, Incarnation, LeaseId, Summary, Version};
+
+use super::errands::{self, Plea};
+use super::plan::Move;
+use super::propose;
+use crate::catalog::{Catalog, DiskNumber, Reseal, Revision, Row, Upkeep};
+use crate::leader::Leader;
+
+const COPIES_PER_LEASE: usize = 4;
+
+pub async fn keep_mending(leader: Arc<Leader>) {
+    let start = |lease| {
+        if leader.repair.mending.lock().begin(lease) {
+            leader.spawn(mend_lease(leader.clone(), lease));
+        }
+    };
+    let mut seals = leader.seals.subscribe();
+    loop {
+        let provisional: Vec<_> = leader.read(|it| it.provisional_seals().map(|(lease, _)| lease).collect());
+        provisional.into_iter().for_each(start);
+        while let Ok(lease) = seals.recv().await {
+            start(lease);
+        }
+    }
+}
+
+/// The leases that are being mended, and what last held each up.
+#[derive(Default)]
+pub struct Mending(BTreeMap<LeaseId, Option<String>>);
+
+impl Mending {
+    fn begin(&mut self, lease: LeaseId) -> bool {
+        let is_new = !self.0.contains_key(&lease);
+        self.0.entry(lease).or_default();
+        is_new
+    }
+
+    pub fn hold_ups(&self) -> impl Iterator<Item = &String> {
+        self.0.values().flatten()
+    }
+}
+
+async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
+    let tuning = &leader.tuning.repair;
+    let mut chunks = BTreeMap::<ChunkIndex, Chunk>::new();
+    let (mut patience, mut pause) = (tuning.adopt_patience, tuning.tick / 8);
+    while let Some((originals, rows)) =
+        leader.read(|catalog| Some((catalog.provisional(lease)?.disks, catalog.provisional_rows(lease))))
+    {
+        chunks.retain(|index, chunk| {
+            rows.iter().any(|row| (row.index, row.version) == (*index, chunk.version))
+        });
+        for row in &rows {
+            chunks
+                .entry(row.index)
+                .or_insert_with(|| Chunk::new(lease.handle(row.index), row.version, originals));
+        }
+        join_all(chunks.values_mut().map(|chunk| chunk.ask_around(&leader, patience))).await;
+        let replenishing: Vec<_> = chunks.values_mut().map(|chunk| chunk.replenish(&leader)).collect();
+        let outcomes: Vec<_> = stream::iter(replenishing).buffer_unordered(COPIES_PER_LEASE).collect().await;
+        let hold_up = match outcomes.into_iter().collect() {
+            Ok(rows) => propose(&leader, Upkeep::Settle { lease, rows }).await.err().map(|it| it.to_string()),
+            Err(hold_up) => Some(hold_up),
+        };
+        if hold_up.is_none() {
+            // They may have stale replicas, which are no longer needed.
+            originals.into_iter().for_each(|disk| leader.repair.audits.lock().recheck(disk));
+            break;
+        }
+        leader.repair.mending.lock().0.insert(lease, hold_up);
+        runtime::sleep(runtime::jitter(pause)).await;
+        (patience, pause) = ((patience * 2).min(tuning.order_time), (pause * 2).min(tuning.retry_time / 2));
+    }
+    leader.repair.mending.lock().0.remove(&lease);
+}
+
+/// What has been found out about one provisional chunk, at one version. A new leader just asks again.
+struct Chunk {
+    handle: Handle,
+    version: Version,
+    /// The lease's seats.
+    originals: [DiskNumber; 3],
+    /// Holders that have the chunk at this version.
+    confirmed: Vec<DiskNumber>,
+    /// The processes that have said that their disk doesn't.
+    lacking: BTreeMap<DiskNumber, Incarnation>,
+    /// Something has been learned since its pieces were last tried for a whole.
+    may_be_salvaged: bool,
+    failed_target: Option<DiskNumber>,
+}
+
+impl Chunk {
+    fn new(handle: Handle, version: Version, originals: [DiskNumber; 3]) -> Self {
+        let (confirmed, lacking) = Default::default();
+        Self { handle, version, originals, confirmed, lacking, may_be_salvaged: false, failed_target: None }
+    }
+
+    fn row(&mut self, leader: &Leader) -> Result<Row, String> {
+        leader.read(|catalog| {
+            let row = catalog.row_of(self.handle).filter(|row| row.version == self.version);
+            let row = *row.ok_or("a chunk changed while it was being mended")?;
+            self.confirmed.retain(|disk| catalog.surviving(&row).any(|holder| holder == *disk));
+            Ok(row)
+        })
+    }
+
+    /// The disks that may have some of the chunk, likeliest first.
+    fn candidates(&self, row: &Row) -> Vec<DiskNumber> {
+        let mut disks = self.confirmed.clone();
+        for disk in row.holders.iter().chain(self.originals) {
+            if !disks.contains(&disk) {
+                disks.push(disk);
+            }
+        }
+        disks
+    }
+
+    fn pleas(&self, catalog: &Catalog, row: &Row) -> Vec<Plea> {
+        let unconfirmed = self.candidates(row).into_iter().skip(self.confirmed.len());
+        let pleas = unconfirmed.filter_map(|disk| Plea::new(catalog, self.handle, self.version, disk));
+        let is_open = |Plea { proof, .. }: &Plea| {
+            row.holders.contains(proof.disk) || self.lacking.get(&proof.disk) != Some(&proof.incarnation)
+        };
+        pleas.filter(is_open).collect()
+    }
+
+    /// Asks every disk that may have the chunk to adopt it. A late one that matches becomes a holder, and a holder
+    /// that doesn't match stops being one.
+    async fn ask_around(&mut self, leader: &Arc<Leader>, patience: Duration) {
+        let Ok(row) = self.row(leader) else { return };
+        if self.confirmed.len() == 3 {
+            return;
+        }
+        let pleas = leader.read(|catalog| self.pleas(catalog, &row));
+        let mut answers = gather(leader, &pleas, !self.confirmed.is_empty(), patience).await;
+        // Holders first, so that a late disk never displaces one that has answered.
+        answers.sort_by_key(|(plea, _)| !row.holders.contains(plea.proof.disk));
+        for (plea, has_it) in answers {
+            let (disk, handle, version) = (plea.proof.disk, self.handle, self.version);
+            let Ok(row) = self.row(leader) else { return };
+            let revision = match (has_it, row.holders.contains(disk)) {
+                (true, true) => None,
+                (true, false) => {
+                    runtime::probe("a late replica matched its seal");
+                    Some(plea.enlisting(self.displaced_by(leader, disk, &row)))
+                }
+                (false, true) => {
+                    runtime::probe("a holder lost a chunk between its report and the seal");
+                    Some(Revision::Strike { handle, version, disk })
+                }
+                (false, false) => None,
+            };
+            if let Some(revision) = revision
+                && propose(leader, Upkeep::Revise(vec![revision])).await.is_err()
+            {
+                continue;
+            }
+            if has_it {
+                self.confirmed.push(disk);
+            } else {
+                self.lacking.insert(disk, plea.proof.incarnation);
+                self.may_be_salvaged = true;
+            }
+        }
+    }
+
+    /// A holder that hasn't confirmed, and that `disk` could take the place of.
+    fn displaced_by(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<DiskNumber> {
+        leader.read(|catalog| {
+            let silent = catalog.surviving(row).filter(|holder| !self.confirmed.contains(holder));
+            silent.max_by_key(|holder| catalog.disk(*holder).server == catalog.disk(disk).server)
+        })
+    }
+
+    /// Copies the chunk until three holders have confirmed it, and gives its row as it then is.
+    async fn replenish(&mut self, leader: &Arc<Leader>) -> Result<Row, String> {
+        loop {
+            let row = self.row(leader)?;
+            match self.confirmed.len() {
+                3 => return Ok(row),
+                0 if !std::mem::take(&mut self.may_be_salvaged) => {
+                    return Err(self.reseal(leader, &row).await);
+                }
+                _ => self.copy(leader, &row).await?,
+            }
+        }
+    }
+
+    async fn copy(&mut self, leader: &Arc<Leader>, row: &Row) -> Result<(), String> {
+        let (target, sources) = leader.read(|catalog| {
+            let roster = leader.roster.read();
+            let place = |shunned| roster.place_copy(catalog, &self.confirmed, |disk| Some(disk) != shunned);
+            let mut sources = self.candidates(row);
+            sources.sort_by_key(|disk| !roster.is_answering(*disk));
+            (place(self.failed_target).or_else(|| place(None)), sources)
+        });
+        let target =
+            target.ok_or("no other server is up, in service and has room; add one, or free some space")?;
+        let to = Move { target, instead_of: self.displaced_by(leader, target, row) };
+        self.failed_target = Some(target);
+        errands::copy(leader, self.handle, self.version, to, &sources, Duration::ZERO).await?;
+        self.failed_target = None;
+        self.confirmed.push(target);
+        Ok(())
+    }
+
+    /// Seals the chunk again from its stale replicas, if all its holders are destroyed. Either way the mending
+    /// has to start over, and this says why.
+    async fn reseal(&self, leader: &Arc<Leader>, row: &Row) -> String {
+        if leader.read(|catalog| catalog.surviving(row).next().is_some()) {
+            return "no holder of a sealed chunk answers; bring one back, or `server forget` them".to_owned();
+        }
+        let [a, b, c] = self.originals.map(|disk| self.examine(leader, disk, row));
+        let reseal =
+            Reseal { handle: self.handle, version: self.version, verified: tokio::join!(a, b, c).into() };
+        if let Err(refusal) = leader.read(|catalog| catalog.choose_new_end(&reseal)) {
+            return refusal.to_string();
+        }
+        runtime::probe("a chunk is sealed again");
+        tracing::warn!(handle = %self.handle, "a chunk lost all its holders, and is sealed again");
+        let outcome = propose(leader, Upkeep::Reseal(reseal)).await;
+        outcome
+            .map_or_else(|refusal| refusal.to_string(), |_| "a chunk has just been sealed again".to_owned())
+    }
+
+    async fn examine(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<Summary> {
+        let (holder, decision) = leader.read(|catalog| Some((catalog.holder(disk)?, catalog.decision())))?;
+        let order =
+            Examine { decision, disk: holder.disk, handle: self.handle, at_most: row.summary().length };
+        errands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await.ok()
+    }
+}
+
+/// Waits for every answer, but once there is a replica to copy from, not for much longer than that one took.
+async fn gather<'a>(
+    leader: &Leader,
+    pleas: &'a [Plea],
+    has_source: bool,
+    patience: Duration,
+) -> Vec<(&'a Plea, bool)> {
+    let began = runtime::now();
+    let mut deadline = has_source.then_some(began + patience);
+    let mut asking = FuturesUnordered::new();
+    for plea in pleas {
+        asking.push(async move { (plea, plea.adopt(leader).await) });
+    }
+    let mut answers = Vec::new();
+    let longest = began + leader.tuning.repair.order_time;
+    while let Ok(Some((plea, answer))) = runtime::timeout_at(deadline.unwrap_or(longest), asking.next()).await
+    {
+        answers.extend(answer.map(|has_it| (plea, has_it)));
+        if answer == Some(true) {
+            deadline.get_or_insert(runtime::now() + began.elapsed() + patience);
+        }
+    }
+    answers
+}

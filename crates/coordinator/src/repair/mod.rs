@@ -1,0 +1,136 @@
+//! The leader's work of keeping three good replicas of every chunk, and no others. `docs/repair.md` is the guide.
+//!
+//! | Task | Does |
+//! |---|---|
+//! | [`mend`] | Brings a chunk that was just sealed to three holders, at once |
+//! | [`survey`], [`dispatch`] | Find the chunks in [`need`], and copy them within the [`budget`] |
+//! | [`audit`], [`reconcile`] | Compare each disk with the table, and adopt, strike off or collect what differs |
+//! | [`scrub`] | Has every replica read now and then |
+//! | [`expiry`] | Applies retention, and empties the trash |
+//!
+//! None of this is trusted with a promise. It only proposes, and the catalog's `upkeep` checks the rules.
+//!
+//! Locks are taken in this order: the catalog, `work`, `budget`, the roster, then any other.
+
+mod audit;
+mod budget;
+mod dispatch;
+mod errands;
+mod expiry;
+mod fleet;
+mod mend;
+mod need;
+pub(crate) mod operator;
+mod plan;
+mod reconcile;
+mod scrub;
+mod survey;
+mod tuning;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use protocol::Refusal;
+use protocol::messages::upkeep::{Census, Limits, Totals};
+use rpc::{Identity, Pool};
+use runtime::Instant;
+use tokio::sync::{Notify, watch};
+
+use self::audit::Audits;
+use self::budget::{Budget, Flow};
+use self::dispatch::Work;
+use self::fleet::{Clocks, Fleet};
+use self::mend::Mending;
+pub(crate) use self::survey::census;
+pub use self::tuning::Tuning;
+use crate::catalog::{Answer, Catalog, Command, Upkeep};
+use crate::leader::Leader;
+
+/// A task that scans the table rests this many times as long afterwards.
+const REST_FACTOR: u32 = 4;
+
+/// What repair keeps in memory for one reign.
+pub(crate) struct Repair {
+    orders: Pool,
+    fleet: Mutex<Option<(Instant, Arc<Fleet>)>>,
+    mending: Mutex<Mending>,
+    work: Mutex<Work>,
+    work_changed: Notify,
+    budget: Mutex<Budget>,
+    audits: Mutex<Audits>,
+    totals: Mutex<Totals>,
+    censuses_asked: watch::Sender<u64>,
+    /// The latest, and how many had been asked for when it began.
+    census: watch::Sender<Option<(u64, Census)>>,
+}
+
+impl Repair {
+    pub fn new(identity: Identity, limits: Limits, tuning: &Tuning) -> Self {
+        Self {
+            orders: Pool::new(identity),
+            fleet: Mutex::default(),
+            mending: Mutex::default(),
+            work: Mutex::default(),
+            work_changed: Notify::new(),
+            budget: Mutex::new(Budget::new(limits, tuning, runtime::now())),
+            audits: Mutex::default(),
+            totals: Mutex::default(),
+            censuses_asked: watch::Sender::new(0),
+            census: watch::Sender::new(None),
+        }
+    }
+
+    /// The catalog and the fleet as they are now.
+    fn look(&self, leader: &Leader) -> (Catalog, Arc<Fleet>) {
+        let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
+        let roll_call_time = leader.tuning.repair.roll_call_time;
+        let clocks = Clocks { now, wall: runtime::wall_time(), elected: leader.began, roll_call_time };
+        let fleet = Arc::new(Fleet::new(&catalog, &leader.roster.read(), &clocks));
+        *self.fleet.lock() = Some((now, fleet.clone()));
+        self.audits.lock().follow(&catalog, &fleet);
+        (catalog, fleet)
+    }
+
+    /// Like [`look`](Self::look), but the fleet may be a tick old.
+    fn glance(&self, leader: &Leader) -> (Catalog, Arc<Fleet>) {
+        let recent = self.fleet.lock().clone().filter(|(made, _)| made.elapsed() < leader.tuning.repair.tick);
+        recent.map_or_else(|| self.look(leader), |(_, fleet)| (leader.read(Catalog::clone), fleet))
+    }
+
+    fn try_spend(&self, flow: &Flow, bytes: u64) -> bool {
+        let (mut budget, now) = (self.budget.lock(), runtime::now());
+        let is_allowed = budget.allows(flow, now);
+        if is_allowed {
+            budget.spend(flow, bytes, now);
+        }
+        is_allowed
+    }
+
+    /// `false` if the budget doesn't allow it for a long while.
+    async fn wait_for_budget(&self, leader: &Leader, flow: &Flow, bytes: u64) -> bool {
+        let tuning = &leader.tuning.repair;
+        let deadline = runtime::now() + tuning.order_time;
+        while !self.try_spend(flow, bytes) {
+            if runtime::now() >= deadline {
+                return false;
+            }
+            runtime::sleep(runtime::jitter(tuning.tick / 4)).await;
+        }
+        true
+    }
+}
+
+/// Starts the tasks, which end with the leader's reign.
+pub(crate) fn start(leader: &Arc<Leader>) {
+    leader.spawn(mend::keep_mending(leader.clone()));
+    leader.spawn(survey::keep_surveying(leader.clone()));
+    leader.spawn(dispatch::keep_dispatching(leader.clone()));
+    leader.spawn(dispatch::keep_yielding(leader.clone()));
+    leader.spawn(audit::keep_auditing(leader.clone()));
+    leader.spawn(scrub::keep_scrubbing(leader.clone()));
+    leader.spawn(expiry::keep_expiring(leader.clone()));
+}
+
+async fn propose(leader: &Arc<Leader>, command: Upkeep) -> Result<Answer, Refusal> {
+    leader.propose(Command::Upkeep(command)).await
+}

@@ -1,0 +1,196 @@
+//! Answering an operator's requests about servers, repair, retention and the trash.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use protocol::messages::upkeep::{
+    AskRepair, AskRetention, DiskFacts, EmptyTrash, Forget, Keep, ListServers, ListTrash, Mode, Rebalance,
+    RepairFacts, RetentionFacts, ServerFacts, SetLimits, SetMode, SetRetention, Trashed, Trim, Undelete,
+};
+use protocol::{FilePath, Offset, Refusal};
+
+use super::{census, errands, expiry, propose};
+use crate::catalog::{Catalog, DiskNumber, Upkeep};
+use crate::leader::Leader;
+
+type Answer<T> = Result<T, Refusal>;
+
+async fn current_catalog(leader: &Leader) -> Answer<Catalog> {
+    leader.confirm().await?;
+    Ok(leader.read(Catalog::clone))
+}
+
+pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Answer<Vec<ServerFacts>> {
+    let catalog = current_catalog(&leader).await?;
+    let roster = leader.roster.read();
+    let disk_facts = |disk: &DiskNumber| {
+        let (report, holding) = (roster.report(*disk), catalog.table().holding(*disk));
+        DiskFacts {
+            disk: catalog.disk(*disk).id,
+            health: report.map(|report| report.health),
+            total_bytes: report.map_or(0, |report| report.total_bytes),
+            free_bytes: report.map_or(0, |report| report.free_bytes),
+            replicas: holding.chunks,
+            replica_bytes: holding.bytes,
+        }
+    };
+    let facts = catalog.servers().map(|(number, server)| {
+        let down = roster.member(number).filter(|member| !member.is_up());
+        ServerFacts {
+            addr: server.addr.clone(),
+            rack: server.rack.to_string(),
+            mode: server.mode,
+            silent_for: down.map(|member| member.last_heard.unwrap_or(leader.began).elapsed()),
+            leases: catalog.leases_naming(server.incarnation).count() as u64,
+            disks: server.disks.iter().map(disk_facts).collect(),
+        }
+    });
+    Ok(facts.collect())
+}
+
+pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> Answer<()> {
+    let catalog = current_catalog(&leader).await?;
+    let number = catalog.find_server(&addr)?;
+    let is_working = |disk: &DiskNumber| leader.roster.read().is_up(*disk);
+    let others = catalog.servers().filter(|(other, it)| *other != number && it.mode == Mode::InService);
+    let working = others.filter(|(_, server)| server.disks.iter().any(is_working)).count();
+    if mode != Mode::InService && working < 3 {
+        return Err(Refusal::Invalid(format!(
+            "without {addr}, only {working} servers would be up and in service, and three are needed; add one first"
+        )));
+    }
+    propose(&leader, Upkeep::SetMode { addr, mode }).await.map(drop)
+}
+
+pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Answer<()> {
+    let catalog = current_catalog(&leader).await?;
+    let server = catalog.server(catalog.find_server(&addr)?).expect("it was just found");
+    let is_named = |number: &DiskNumber| disk.is_none_or(|id| catalog.disk(*number).id == id);
+    let disks: Vec<_> = server.disks.iter().copied().filter(is_named).collect();
+    if disks.is_empty() {
+        return Err(Refusal::Invalid(format!("{addr} has no such disk; see `server list --json`")));
+    }
+    // One that was stopped a moment ago has yet to be missed.
+    let is_working = || disks.iter().any(|disk| leader.roster.read().is_up(*disk));
+    let (asked, tuning) = (runtime::now(), &leader.tuning);
+    while is_working() {
+        let number = catalog.disk(disks[0]).server;
+        let last_heard = leader.roster.read().member(number).and_then(|member| member.last_heard);
+        if last_heard > Some(asked + tuning.repair.tick) {
+            return Err(Refusal::Invalid(format!(
+                "{addr} is running; drain it, stop it, and then forget it"
+            )));
+        }
+        runtime::sleep(tuning.repair.tick).await;
+    }
+    propose(&leader, Upkeep::Forget(disks.iter().map(|disk| catalog.disk(*disk).id).collect()))
+        .await
+        .map(drop)
+}
+
+pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Answer<RepairFacts> {
+    leader.confirm().await?;
+    let (repair, census) = (&leader.repair, census(&leader).await);
+    let (catalog, fleet) = repair.glance(&leader);
+    let limits = catalog.limits();
+
+    let mut stuck: BTreeMap<String, u64> = repair.work.lock().stuck().collect();
+    repair.mending.lock().hold_ups().for_each(|reason| *stuck.entry(reason.clone()).or_default() += 1);
+    if census.unavailable > 0 {
+        stuck.insert("no good copy is within reach; bring their servers back".to_owned(), census.unavailable);
+    }
+    let waiting = census.under_replicated - census.in_grace + census.to_drain + census.to_spread;
+    if waiting > 0 && [limits.server, limits.rack, limits.cluster].contains(&Some(0)) {
+        stuck.insert("a limit is zero; raise it with `repair limit`".to_owned(), waiting);
+    }
+    let copies_under_way = repair.work.lock().copies_under_way() as u64;
+    let disks_to_reconcile = repair.audits.lock().outstanding() as u64;
+    let yielded_to = repair.budget.lock().yielded_to();
+    Ok(RepairFacts {
+        census,
+        provisional_seals: catalog.provisional_seals().count() as u64,
+        copies_under_way,
+        disks_to_reconcile,
+        rebalancing: catalog.disks().any(|(disk, _)| catalog.is_newcomer(disk))
+            || (!fleet.takers.is_empty() && copies_under_way > 0),
+        limits,
+        yielded_to,
+        totals: *repair.totals.lock(),
+        stuck: stuck.into_iter().collect(),
+    })
+}
+
+pub async fn set_limits(leader: Arc<Leader>, SetLimits(limits): SetLimits) -> Answer<()> {
+    propose(&leader, Upkeep::SetLimits(limits)).await.map(drop)
+}
+
+pub async fn rebalance(leader: Arc<Leader>, Rebalance: Rebalance) -> Answer<()> {
+    propose(&leader, Upkeep::BalancedTo(None)).await.map(drop)
+}
+
+pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Answer<Offset> {
+    let file = current_catalog(&leader).await?.resolve_file(&path)?;
+    // Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
+    let is_behind = |catalog: &Catalog| {
+        catalog.current_lease(file).is_some_and(|grant| match keep {
+            Keep::From(offset) => catalog.chunk_size().index_of(offset) > grant.lease.unrecorded,
+            Keep::Within(_) => true,
+        })
+    };
+    let deadline = runtime::now() + leader.tuning.heartbeat_interval * 3 / 2;
+    while leader.read(is_behind) && runtime::now() < deadline {
+        runtime::sleep(leader.tuning.progress_interval).await;
+    }
+    let at_most = leader.tuning.repair.chunks_per_entry;
+    let entries =
+        leader.read(|catalog| catalog.live_file(file).map(|it| it.totals.chunks))?.div_ceil(at_most.into());
+    for _ in 0..entries {
+        if leader.read(|catalog| catalog.can_trim(file, keep, runtime::wall_time())) {
+            errands::discard(&leader, Upkeep::Trim { file, keep, at_most }).await?;
+        }
+    }
+    leader.read(|catalog| Ok(catalog.live_file(file)?.start))
+}
+
+pub async fn set_retention(
+    leader: Arc<Leader>,
+    SetRetention { path, retention }: SetRetention,
+) -> Answer<()> {
+    propose(&leader, Upkeep::SetRetention { path, retention }).await.map(drop)
+}
+
+pub async fn ask_retention(leader: Arc<Leader>, ask: AskRetention) -> Answer<Option<RetentionFacts>> {
+    let catalog = current_catalog(&leader).await?;
+    Ok(catalog.retention_of(catalog.resolve(&ask.path)?).map(|(node, retention)| RetentionFacts {
+        retention,
+        set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
+    }))
+}
+
+pub async fn list_trash(leader: Arc<Leader>, ListTrash { within }: ListTrash) -> Answer<Vec<Trashed>> {
+    let (catalog, limit) = (current_catalog(&leader).await?, leader.tuning.entries_per_page);
+    let listing = runtime::on_disk_thread(async move {
+        let trash = catalog.recoverable().rev().map(|(_, trashed)| trashed);
+        trash.filter(|trashed| trashed.path.is_within(&within)).take(limit).collect()
+    });
+    Ok(listing.await)
+}
+
+pub async fn undelete(leader: Arc<Leader>, Undelete { nonce, path, to }: Undelete) -> Answer<()> {
+    let catalog = current_catalog(&leader).await?;
+    if let Some(answer) = catalog.answer_to(nonce) {
+        return answer.clone().map(drop);
+    }
+    let missing = Refusal::Invalid(format!("{path} isn't in the trash; see `trash list`"));
+    let node = runtime::on_disk_thread(async move { catalog.find_in_trash(&path) }).await.ok_or(missing)?;
+    propose(&leader, Upkeep::Undelete { nonce, node, to }).await.map(drop)
+}
+
+pub async fn empty_trash(leader: Arc<Leader>, EmptyTrash { within }: EmptyTrash) -> Answer<()> {
+    let catalog = current_catalog(&leader).await?;
+    let listing = runtime::on_disk_thread(async move {
+        let named = catalog.recoverable().filter(|(_, trashed)| trashed.path.is_within(&within));
+        named.map(|(id, trashed)| (trashed.removed, id)).collect()
+    });
+    expiry::purge(&leader, listing.await).await
+}

@@ -1,0 +1,92 @@
+//! Having every replica read now and then, so that rot is found while there are good copies to mend it from.
+//!
+//! Damage comes in bursts, so the rest between a disk's passes starts short, grows for as long as nothing is
+//! found anywhere, and is short again as soon as something is.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::messages::orders::Scrub;
+use runtime::Instant;
+
+use super::budget::Flow;
+use super::errands;
+use crate::catalog::DiskNumber;
+use crate::leader::Leader;
+
+/// A disk rests for this part of the time since damage was last found.
+const REST_PART: u32 = 16;
+
+#[derive(Clone, Copy)]
+enum Turn {
+    Working,
+    After(Instant),
+    RestingSince(Instant),
+}
+
+pub async fn keep_scrubbing(leader: Arc<Leader>) {
+    let tuning = &leader.tuning.repair;
+    let turns = Arc::new(Mutex::new(BTreeMap::<DiskNumber, Turn>::new()));
+    let (mut last_damage, mut damaged) = (runtime::now(), 0);
+    loop {
+        runtime::sleep(tuning.tick).await;
+        let ((catalog, fleet), now) = (leader.repair.glance(&leader), runtime::now());
+        if std::mem::replace(&mut damaged, fleet.damaged.len()) < damaged {
+            last_damage = now;
+        }
+        if leader.repair.work.lock().is_pressing() {
+            continue;
+        }
+        let rest = ((now - last_damage) / REST_PART).max(tuning.retry_time / 2).min(tuning.scrub_period / 8);
+        let all_bytes = 3 * catalog.table().total().bytes;
+        let overall = (all_bytes as f64 / (tuning.scrub_period * 7 / 8).as_secs_f64())
+            .max(tuning.scrub_bytes_per_second as f64);
+        let mut due = Vec::new();
+        for (disk, _) in catalog.disks().filter(|(disk, _)| fleet.site(*disk).standing.is_up()) {
+            let held = catalog.table().holding(disk);
+            if held.bytes == 0 {
+                continue;
+            }
+            let rate = (overall * held.bytes as f64 / all_bytes as f64).max(1.0);
+            let one_replica = Duration::from_secs_f64((held.bytes / held.chunks) as f64 / rate);
+            let first =
+                Turn::After(now + Duration::from_nanos(runtime::random_below(one_replica.as_nanos() as u64)));
+            match *turns.lock().entry(disk).or_insert(first) {
+                Turn::After(since) if now >= since => due.push((since, disk, rate)),
+                Turn::RestingSince(since) if now >= since + rest => due.push((since, disk, rate)),
+                _ => {}
+            }
+        }
+        // When the budget is short, it goes to those that have waited longest.
+        due.sort_by_key(|(since, ..)| *since);
+        for (_, disk, rate) in due {
+            let flow = Flow { from: fleet.site(disk).place, to: None, vital: false };
+            let bytes = (rate * tuning.tick.as_secs_f64() * 2.0) as u64;
+            if leader.repair.try_spend(&flow, bytes) {
+                turns.lock().insert(disk, Turn::Working);
+                let (task_leader, turns) = (leader.clone(), turns.clone());
+                leader.spawn(async move {
+                    let next = scrub(&task_leader, disk, flow, bytes, rate).await;
+                    turns.lock().insert(disk, next);
+                });
+            }
+        }
+    }
+}
+
+/// `bytes` have been paid for. The server reads whole replicas, so it may well read more.
+async fn scrub(leader: &Leader, disk: DiskNumber, flow: Flow, bytes: u64, rate: f64) -> Turn {
+    let began = runtime::now();
+    let Some(holder) = leader.read(|catalog| catalog.holder(disk)) else { return Turn::RestingSince(began) };
+    let order = Scrub { disk: holder.disk, bytes };
+    let Ok(scrubbed) = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await else {
+        return Turn::After(runtime::now() + leader.tuning.repair.retry_time);
+    };
+    leader.repair.budget.lock().spend(&flow, scrubbed.bytes.saturating_sub(bytes), runtime::now());
+    leader.repair.totals.lock().scrubbed_bytes += scrubbed.bytes;
+    let paced =
+        began + Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.tuning.repair.scrub_period);
+    if scrubbed.finished_pass { Turn::RestingSince(paced) } else { Turn::After(paced) }
+}

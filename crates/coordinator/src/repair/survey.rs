@@ -1,0 +1,157 @@
+//! Going through the whole table for chunks that need work: on a clone, and off the threads that serve leases.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::Handle;
+use protocol::messages::upkeep::Census;
+
+use super::fleet::{Fleet, Standing};
+use super::need::{Condition, Need};
+use super::{REST_FACTOR, plan, propose};
+use crate::catalog::{Catalog, Upkeep};
+use crate::leader::Leader;
+
+/// With nothing known to be wrong, the table is scanned only once in this many rounds.
+const CALM_ROUNDS: u32 = 60;
+const TICKS_PER_ROUND: u32 = 2;
+/// About this many chunks are considered for a move to a newcomer, however many there are.
+const BALANCE_SAMPLE: u64 = 1 << 14;
+/// An operator gets the last census if a new one takes longer than this.
+const CENSUS_PATIENCE: Duration = Duration::from_millis(500);
+
+/// By [`Need`].
+pub type Queues = [VecDeque<Handle>; Need::ALL.len()];
+
+#[derive(Default)]
+pub struct Survey {
+    pub census: Census,
+    pub queues: Queues,
+}
+
+impl Survey {
+    pub fn of(catalog: &Catalog, fleet: &Fleet, most_queued: usize) -> Self {
+        let mut survey = Self::default();
+        let mut offered = [0; Need::ALL.len()];
+        let stride = catalog.table().total().chunks.div_ceil(BALANCE_SAMPLE).max(1);
+        let phase = runtime::random_below(stride);
+        for (file, rows) in catalog.table().pages() {
+            for row in rows {
+                let condition = Condition { fleet, handle: row.handle(file), holders: row.holders };
+                let mut need = condition.need();
+                survey.count(&condition, need);
+                if need.is_none() && !fleet.takers.is_empty() && survey.census.chunks % stride == phase {
+                    need = plan::find_move(catalog, &condition, row, |_| true).map(|_| Need::Balance);
+                }
+                if let Some(need) = need.filter(|_| !catalog.is_provisional(condition.handle)) {
+                    offered[need as usize] += 1;
+                    offer(
+                        &mut survey.queues[need as usize],
+                        condition.handle,
+                        offered[need as usize],
+                        most_queued,
+                    );
+                }
+            }
+        }
+        survey
+    }
+
+    fn count(&mut self, condition: &Condition, need: Option<Need>) {
+        let (census, standings) = (&mut self.census, condition.standings());
+        let up = standings.iter().filter(|standing| standing.is_up()).count();
+        census.chunks += 1;
+        census.under_replicated += u64::from(up < 3);
+        census.one_copy += u64::from(up == 1);
+        census.unavailable += u64::from(up == 0);
+        census.in_grace += u64::from(up < 3 && up > 0 && need.is_none());
+        census.to_drain += u64::from(standings.contains(&Standing::Draining));
+        census.to_spread += u64::from(need == Some(Need::Spread));
+    }
+}
+
+/// Keeps a random sample, in random order. In the table's order, long runs of chunks share their three disks.
+fn offer(queue: &mut VecDeque<Handle>, handle: Handle, offered: u64, most_queued: usize) {
+    let nth = runtime::random_below(offered) as usize;
+    if queue.len() < most_queued {
+        queue.push_back(handle);
+        let last = queue.len() - 1;
+        queue.swap(nth, last);
+    } else if let Some(place) = queue.get_mut(nth) {
+        *place = handle;
+    }
+}
+
+pub async fn keep_surveying(leader: Arc<Leader>) {
+    let (repair, tuning) = (&leader.repair, &leader.tuning.repair);
+    // The racks that there were at the last scan, if it found nothing to do.
+    let mut calm_with_racks = None;
+    for round in 0.. {
+        let (began, asked) = (runtime::now(), *repair.censuses_asked.borrow());
+        let (catalog, fleet) = repair.look(&leader);
+        let is_calm = is_calm(&catalog, &fleet);
+        let survey = if is_calm && calm_with_racks == Some(fleet.racks) && round % CALM_ROUNDS != 0 {
+            let census = Census { chunks: catalog.table().total().chunks, ..Census::default() };
+            Survey { census, ..Survey::default() }
+        } else {
+            if is_calm {
+                // That is all that most who ask want to know, and they needn't wait for a scan to hear it.
+                let census = Census { chunks: catalog.table().total().chunks, ..Census::default() };
+                repair.census.send_if_modified(|last| last.is_none() && last.replace((0, census)).is_none());
+            }
+            let (catalog, fleet, most_queued) = (catalog.clone(), fleet.clone(), tuning.queued_chunks);
+            runtime::on_disk_thread(async move { Survey::of(&catalog, &fleet, most_queued) }).await
+        };
+        let rest = began.elapsed() * REST_FACTOR;
+        calm_with_racks = (is_calm && survey.census.to_spread == 0).then_some(fleet.racks);
+        let is_balanced = survey.census.under_replicated == 0 && survey.queues.iter().all(VecDeque::is_empty);
+        repair.work.lock().begin_again(survey.queues);
+        repair.work_changed.notify_one();
+        repair.census.send_replace(Some((asked, survey.census)));
+        if is_balanced {
+            finish_balancing(&leader, &catalog, &fleet).await;
+        }
+        drop((catalog, fleet));
+
+        runtime::sleep(rest).await;
+        let mut asking = repair.censuses_asked.subscribe();
+        let _ = runtime::timeout(tuning.tick * TICKS_PER_ROUND, asking.wait_for(|now| *now > asked)).await;
+    }
+}
+
+/// Whether every chunk can be seen to have three good holders, without looking at any.
+fn is_calm(catalog: &Catalog, fleet: &Fleet) -> bool {
+    let is_fine =
+        |disk| fleet.site(disk).standing == Standing::Up || catalog.table().holding(disk).chunks == 0;
+    catalog.table().short().is_empty()
+        && fleet.damaged.is_empty()
+        && fleet.takers.is_empty()
+        && catalog.disks().all(|(disk, _)| is_fine(disk))
+}
+
+async fn finish_balancing(leader: &Arc<Leader>, catalog: &Catalog, fleet: &Fleet) {
+    let newcomers: Vec<_> =
+        catalog.disks().map(|(disk, _)| disk).filter(|it| catalog.is_newcomer(*it)).collect();
+    let was_considered = |disk: &_| {
+        let site = fleet.site(*disk);
+        site.total_bytes > 0 || site.standing >= Standing::Away
+    };
+    if let Some(last) = newcomers.last().filter(|_| newcomers.iter().all(was_considered)) {
+        let _ = propose(leader, Upkeep::BalancedTo(Some(*last))).await;
+    }
+}
+
+/// A census begun after this call, or the last one if the table is so large that a new one takes long.
+pub async fn census(leader: &Leader) -> Census {
+    let mut ours = 0;
+    leader.repair.censuses_asked.send_modify(|asked| {
+        *asked += 1;
+        ours = *asked;
+    });
+    let mut latest = leader.repair.census.subscribe();
+    let is_fresh = |latest: &Option<(u64, Census)>| latest.is_some_and(|(asked, _)| asked >= ours);
+    let _ = runtime::timeout(CENSUS_PATIENCE, latest.wait_for(is_fresh)).await;
+    let latest = *latest.wait_for(Option::is_some).await.expect("the leader keeps the sender");
+    latest.expect("it was waited for").1
+}

@@ -1,0 +1,60 @@
+//! Repair's limits and times. Its budgets are the operator's, and are in the catalog.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often the servers are looked over for anything to do.
+    pub tick: Duration,
+    /// How long a server has to carry out an order, beyond any time that it is told to take.
+    pub order_time: Duration,
+    /// How long the other disks are waited for once one has adopted a sealed chunk, before it is copied instead.
+    pub adopt_patience: Duration,
+    /// What keeps failing is tried again sooner than this at first, and later on no more often.
+    pub retry_time: Duration,
+    /// A server that a new leader hasn't heard from may just be finding it, for this long.
+    pub roll_call_time: Duration,
+
+    /// Into and out of one disk, together.
+    pub copies_per_disk: u32,
+    pub copies_at_once: usize,
+    /// A survey lists this many chunks for each kind of need. The next one finds the rest.
+    pub queued_chunks: usize,
+    /// Yielding to appends never takes a budget below this.
+    pub least_bytes_per_second: u64,
+    /// Appends that sync this quickly don't count as slowed, however much quicker they were.
+    pub harmless_latency: Duration,
+
+    /// How often each disk is compared with the table for no reason, or less often if the table is large.
+    pub audit_interval: Duration,
+    pub audits_at_once: usize,
+    /// The most chunks that one entry of the log drops or changes.
+    pub chunks_per_entry: u32,
+
+    /// Every replica is verified at least this often, if the budgets allow.
+    pub scrub_period: Duration,
+    /// A cluster scrubs this fast even if its period doesn't call for it, so a small one gets round in seconds.
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(250),
+            order_time: Duration::from_secs(20),
+            adopt_patience: Duration::from_millis(200),
+            retry_time: Duration::from_secs(2),
+            roll_call_time: Duration::from_secs(15),
+            copies_per_disk: 4,
+            copies_at_once: 4096,
+            queued_chunks: 1 << 18,
+            least_bytes_per_second: 8_000_000,
+            harmless_latency: Duration::from_millis(15),
+            audit_interval: Duration::from_secs(30),
+            audits_at_once: 256,
+            chunks_per_entry: 512,
+            scrub_period: Duration::from_secs(14 * 24 * 60 * 60),
+            scrub_bytes_per_second: 250_000_000,
+        }
+    }
+}
