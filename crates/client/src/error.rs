@@ -32,7 +32,7 @@ pub enum Error {
     #[error("no record starts at offset {offset}")]
     NoRecord { offset: Offset },
 
-    #[error("the cluster is out of space; remove or trim files, or add servers")]
+    #[error("the cluster is out of space; trim files, remove some and empty the trash, or add servers")]
     Full,
     /// Something that passes with time or repair, such as too few healthy servers.
     #[error("{0}")]

@@ -36,7 +36,7 @@ pub enum Refusal {
     Removed,
     #[error("that part of the file has been trimmed; it now starts at offset {start}")]
     Trimmed { start: Offset },
-    #[error("the cluster is out of space; remove or trim files, or add servers")]
+    #[error("the cluster is out of space; trim files, remove some and empty the trash, or add servers")]
     Full,
 
     #[error("this server doesn't hold that lease, or no longer")]

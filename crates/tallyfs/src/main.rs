@@ -7,6 +7,7 @@ mod commands;
 mod exit;
 mod node;
 mod output;
+mod progress;
 mod records;
 mod signals;
 mod units;

@@ -7,16 +7,23 @@ mod chunkserver;
 mod coordinator;
 mod demo;
 mod dev;
+mod fsck;
 mod init;
 mod inspect;
 mod locate;
 mod ls;
 mod mkdir;
 mod mv;
+mod repair;
+mod retention;
 mod rm;
+mod server;
 mod stat;
 mod status;
 mod tail;
+mod trash;
+mod trim;
+mod undelete;
 
 use std::num::NonZero;
 
@@ -41,9 +48,19 @@ pub enum Command {
     Mkdir(mkdir::Mkdir),
     Mv(mv::Mv),
     Rm(rm::Rm),
+    Undelete(undelete::Undelete),
+    #[command(subcommand)]
+    Trash(trash::Trash),
+    Trim(trim::Trim),
+    Retention(retention::Retention),
     Status(status::Status),
     Locate(locate::Locate),
+    Fsck(fsck::Fsck),
     Inspect(inspect::Inspect),
+    #[command(subcommand)]
+    Server(server::Server),
+    #[command(subcommand)]
+    Repair(repair::Repair),
     Bench(bench::Bench),
 }
 
@@ -71,6 +88,13 @@ impl Command {
             Self::Mkdir(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Mv(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Rm(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Undelete(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Trash(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Trim(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Retention(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Fsck(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Server(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Repair(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Status(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Locate(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Inspect(command) => block_on(FEW_THREADS, command.run(global)),

@@ -1,9 +1,12 @@
 use anyhow::Result;
 use protocol::FilePath;
+use protocol::messages::upkeep::EmptyTrash;
 
 use crate::Global;
 
 /// Remove files or directories. Once this returns, nothing more can be appended to them
+///
+/// They stay in the trash for a while, and take up space there. `undelete` brings them back.
 #[derive(clap::Args)]
 pub struct Rm {
     #[arg(required = true, value_name = "PATH")]
@@ -14,6 +17,9 @@ pub struct Rm {
     /// Don't mind a path that isn't there
     #[arg(short, long)]
     force: bool,
+    /// Free the space now: skip the trash, and give up all that was removed from these paths before
+    #[arg(long, alias = "skip-trash")]
+    purge: bool,
 }
 
 impl Rm {
@@ -23,6 +29,9 @@ impl Rm {
             match client.remove(path.as_str(), self.recursive).await {
                 Err(client::Error::NotFound(_)) if self.force => {}
                 removed => removed?,
+            }
+            if self.purge {
+                client.change(&EmptyTrash { within: path.clone() }).await?;
             }
         }
         Ok(())

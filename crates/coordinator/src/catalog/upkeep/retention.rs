@@ -92,8 +92,7 @@ impl Catalog {
             && let Some(row) = self.oldest_unkept(file, keep, self.now())
         {
             self.set_row(file, row.index, None);
-            // Not the start of the next chunk: a reader that had got to the end of this one has missed nothing.
-            self.file_mut(file).start = self.chunk_size().end_of(row.index, &row.summary());
+            self.file_mut(file).start = self.chunk_size().start_of(row.index + 1);
             dropped.replicas.extend(row.holders.iter().map(|disk| (disk, row.handle(file), Fate::Delete)));
             dropped.room -= 1;
         }

@@ -1,0 +1,194 @@
+use anyhow::Result;
+use client::Client;
+use protocol::messages::upkeep::{AskRepair, Limits, Rebalance, RepairFacts, SetLimits};
+use serde_json::{Value, json};
+
+use crate::progress::{Progress, describe_stuck};
+use crate::units::{self, show_bytes, show_count};
+use crate::{Global, output};
+
+/// Watch and tune how the cluster heals itself
+#[derive(clap::Subcommand)]
+pub enum Repair {
+    /// Show what is left to repair, and why any of it is stuck
+    Status {
+        /// First wait until nothing is left, and show progress meanwhile
+        #[arg(long)]
+        wait: bool,
+    },
+    Limit(Limit),
+    /// Even out what the disks hold. New servers are filled without being asked
+    Rebalance {
+        /// Return at once, and let it go on by itself
+        #[arg(long)]
+        no_wait: bool,
+    },
+}
+
+/// Show or change the budgets for repair, rebalancing and scrubbing. A change takes effect at once, and lasts
+///
+/// A RATE is bytes a second, such as 50MB, or `off` for no limit. A limit of 0 stops everything but the copying
+/// of chunks that are down to one replica.
+#[derive(clap::Args)]
+pub struct Limit {
+    /// The limit for the whole cluster
+    #[arg(value_name = "RATE", value_parser = rate)]
+    total: Option<Rate>,
+    /// The limit into each server, and again out of it
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    server: Option<Rate>,
+    /// The limit into each rack, and again out of it
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    rack: Option<Rate>,
+    /// Whether to use less than the limits when appends slow down
+    #[arg(long = "yield", value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new())]
+    yield_to_appends: Option<bool>,
+    /// Start from no limits and no yielding: as fast as the disks go
+    #[arg(long, conflicts_with = "reset")]
+    off: bool,
+    /// Start from the defaults
+    #[arg(long)]
+    reset: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Rate(Option<u64>);
+
+fn rate(text: &str) -> Result<Rate, String> {
+    match text {
+        "off" | "none" | "unlimited" => Ok(Rate(None)),
+        _ => units::bytes(text.trim_end_matches("/s")).map(|bytes| Rate(Some(bytes))),
+    }
+}
+
+impl Repair {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let client = global.cluster.connect().await?;
+        match self {
+            Self::Status { wait } => {
+                let facts = follow(&client, |facts| !wait || is_done(facts)).await?;
+                if global.json { output::json(&to_json(&facts)) } else { print(&facts) }
+            }
+            Self::Limit(limit) => limit.run(&client, global.json).await,
+            Self::Rebalance { no_wait } => {
+                client.change(&Rebalance).await?;
+                follow(&client, |facts| no_wait || !facts.rebalancing).await.map(drop)
+            }
+        }
+    }
+}
+
+impl Limit {
+    async fn run(self, client: &Client, as_json: bool) -> Result<()> {
+        let before = client.call(&AskRepair).await?.limits;
+        let base = match (self.off, self.reset) {
+            (true, _) => Limits::NONE,
+            (_, true) => Limits::default(),
+            _ => before,
+        };
+        let limits = Limits {
+            server: self.server.map_or(base.server, |rate| rate.0),
+            rack: self.rack.map_or(base.rack, |rate| rate.0),
+            cluster: self.total.map_or(base.cluster, |rate| rate.0),
+            yield_to_appends: self.yield_to_appends.unwrap_or(base.yield_to_appends),
+        };
+        if limits != before {
+            client.change(&SetLimits(limits)).await?;
+        }
+        if as_json { output::json(&limits) } else { output::line(&show_limits(&limits)) }
+    }
+}
+
+fn is_done(facts: &RepairFacts) -> bool {
+    let census = facts.census;
+    let chunks = census.under_replicated + census.to_drain + census.to_spread;
+    chunks + facts.provisional_seals + facts.copies_under_way + facts.disks_to_reconcile == 0
+        && !facts.rebalancing
+}
+
+async fn follow(client: &Client, is_over: impl Fn(&RepairFacts) -> bool) -> Result<RepairFacts> {
+    let mut progress = Progress::new();
+    loop {
+        let facts = client.call(&AskRepair).await?;
+        if is_over(&facts) {
+            return Ok(facts);
+        }
+        let left = format!(
+            "{} chunks under-replicated ({} in their grace period), {} disks to reconcile; {} copied",
+            show_count(facts.census.under_replicated),
+            show_count(facts.census.in_grace),
+            show_count(facts.disks_to_reconcile),
+            show_bytes(facts.totals.copied_bytes),
+        );
+        progress.show(&left, &facts.stuck).await;
+    }
+}
+
+fn show_limits(limits: &Limits) -> String {
+    let [server, rack, cluster] = [limits.server, limits.rack, limits.cluster]
+        .map(|limit| limit.map_or("no limit".to_owned(), |bytes| format!("{}/s", show_bytes(bytes))));
+    let yielding = if limits.yield_to_appends { "yielding" } else { "not yielding" };
+    format!("{server} a server, {rack} a rack, {cluster} in all; {yielding} to appends")
+}
+
+fn print(facts: &RepairFacts) -> Result<()> {
+    let RepairFacts { census, totals, .. } = facts;
+    let [under, unavailable, one_copy, in_grace] =
+        [census.under_replicated, census.unavailable, census.one_copy, census.in_grace].map(show_count);
+    let yielded = facts.yielded_to.map(|rate| format!(", for now to {}/s", show_bytes(rate)));
+    let rebalancing = if facts.rebalancing { "; rebalancing" } else { "" };
+    let lines = [
+        ("state", if is_done(facts) { "nothing to do" } else { "work to do" }.to_owned()),
+        ("chunks", show_count(census.chunks)),
+        (
+            "under-replicated",
+            format!(
+                "{under}: {unavailable} with no copy, {one_copy} with one, {in_grace} in their grace period"
+            ),
+        ),
+        (
+            "to move",
+            format!(
+                "{} off draining servers, {} to another rack{rebalancing}",
+                census.to_drain, census.to_spread
+            ),
+        ),
+        (
+            "under way",
+            format!(
+                "{} copies, {} seals to confirm, {} disks to reconcile",
+                facts.copies_under_way, facts.provisional_seals, facts.disks_to_reconcile
+            ),
+        ),
+        ("limits", show_limits(&facts.limits) + &yielded.unwrap_or_default()),
+        (
+            "since the election",
+            format!(
+                "{} copies ({}), {} failed; {} replicas taken back, {} discarded; {} scrubbed",
+                show_count(totals.copies),
+                show_bytes(totals.copied_bytes),
+                show_count(totals.failed_copies),
+                show_count(totals.adopted),
+                show_count(totals.discarded),
+                show_bytes(totals.scrubbed_bytes)
+            ),
+        ),
+    ];
+    let stuck = facts.stuck.iter().map(|(reason, chunks)| ("STUCK", describe_stuck(reason, *chunks)));
+    output::facts(lines.into_iter().chain(stuck))
+}
+
+/// The census and the totals are at the top level, beside the rest.
+fn to_json(facts: &RepairFacts) -> Value {
+    let mut described = json!(facts);
+    let fields = described.as_object_mut().expect("it is a struct");
+    for nested in ["census", "totals"] {
+        if let Some(Value::Object(nested)) = fields.remove(nested) {
+            fields.extend(nested);
+        }
+    }
+    described["done"] = json!(is_done(facts));
+    described["stuck"] =
+        facts.stuck.iter().map(|(why, chunks)| json!({ "reason": why, "chunks": chunks })).collect();
+    described
+}

@@ -1,0 +1,58 @@
+use std::time::Duration;
+
+use anyhow::Result;
+use protocol::FilePath;
+use protocol::messages::upkeep::{self, AskRetention, RetentionFacts, SetRetention};
+use serde_json::json;
+
+use crate::output::{self, show};
+use crate::units::show_bytes;
+use crate::{Global, units};
+
+/// Show or set how much of a file is kept. A directory's rule applies to each file beneath it that has none nearer
+///
+/// A chunk is dropped for good as soon as either limit lets it go. Setting a rule replaces the one before.
+#[derive(clap::Args)]
+pub struct Retention {
+    path: FilePath,
+    /// Keep records for this long
+    #[arg(long, alias = "max-age", value_name = "TIME", value_parser = units::duration)]
+    age: Option<Duration>,
+    /// Keep the newest this many bytes
+    #[arg(long, alias = "max-size", value_name = "SIZE", value_parser = units::bytes)]
+    size: Option<u64>,
+    /// Keep everything, whatever the directories above say
+    #[arg(long, conflicts_with_all = ["age", "size", "clear"])]
+    forever: bool,
+    /// Remove the rule, and go by the directories above
+    #[arg(long, conflicts_with_all = ["age", "size"])]
+    clear: bool,
+}
+
+impl Retention {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let client = global.cluster.connect().await?;
+        if self.age.is_some() || self.size.is_some() || self.forever || self.clear {
+            let retention = (!self.clear).then_some(upkeep::Retention { age: self.age, bytes: self.size });
+            client.change(&SetRetention { path: self.path.clone(), retention }).await?;
+        }
+        let facts = client.call(&AskRetention { path: self.path.clone() }).await?;
+        let upkeep::Retention { age, bytes } = facts.as_ref().map(|it| it.retention).unwrap_or_default();
+        let set_on = facts.map(|RetentionFacts { set_on, .. }| set_on);
+        if global.json {
+            let age_s = age.map(|age| age.as_secs_f64());
+            return output::json(
+                &json!({ "path": self.path, "age_s": age_s, "bytes": bytes, "set_on": set_on }),
+            );
+        }
+        let rule = match (age.map(humantime::format_duration), bytes.map(show_bytes)) {
+            (None, None) => "everything".to_owned(),
+            (Some(age), None) => format!("the last {age}"),
+            (None, Some(size)) => format!("the newest {size}"),
+            (Some(age), Some(size)) => format!("the last {age} or the newest {size}, whichever is less"),
+        };
+        let inherited =
+            set_on.filter(|set_on| *set_on != self.path).map(|set_on| format!(", as set on {set_on}"));
+        show!("{} keeps {rule}{}", self.path, inherited.unwrap_or_default())
+    }
+}

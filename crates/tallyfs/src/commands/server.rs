@@ -1,0 +1,218 @@
+use std::io::IsTerminal;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, bail};
+use client::Client;
+use protocol::messages::heartbeat::DiskHealth;
+use protocol::messages::upkeep::{AskRepair, DiskFacts, Forget, ListServers, Mode, ServerFacts, SetMode};
+use protocol::{Addr, DiskId};
+use serde_json::{Value, json};
+
+use crate::Global;
+use crate::exit::Exit;
+use crate::output::{self, say};
+use crate::progress::Progress;
+use crate::units::{self, show_bytes, show_count, show_time};
+
+/// List chunkservers, and take them out of service
+#[derive(clap::Subcommand)]
+pub enum Server {
+    /// Show every chunkserver, and what it holds
+    List,
+    /// Move all of a server's replicas elsewhere, and wait until it can be stopped for good
+    Drain {
+        #[arg(value_parser = units::addr)]
+        addr: Addr,
+        /// Return at once, and let the drain go on by itself
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Let a server be away for a while without its replicas being copied, and wait until it can be stopped
+    Maintain {
+        #[arg(value_parser = units::addr)]
+        addr: Addr,
+        /// How long. After that it is back in service, or counts as lost
+        #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = units::duration)]
+        time: Duration,
+    },
+    /// Put a server back in service, which ends its drain or its maintenance
+    Resume {
+        #[arg(value_parser = units::addr)]
+        addr: Addr,
+    },
+    /// Declare a stopped server's disks destroyed, so that nothing waits for them any longer
+    Forget {
+        #[arg(value_parser = units::addr)]
+        addr: Addr,
+        /// Only this disk, by the id that `server list --json` gives
+        #[arg(long, value_name = "ID", value_parser = disk_id)]
+        disk: Option<DiskId>,
+        /// Don't ask first
+        #[arg(short, long)]
+        yes: bool,
+    },
+}
+
+fn disk_id(text: &str) -> Result<DiskId, String> {
+    u64::from_str_radix(text, 16).map(DiskId).map_err(|_| "expected 16 hexadecimal digits".to_owned())
+}
+
+impl Server {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let client = global.cluster.connect().await?;
+        match self {
+            Self::List => list(&client.call(&ListServers).await?, global.json),
+            Self::Drain { addr, no_wait } => {
+                client.change(&SetMode { addr: addr.clone(), mode: Mode::Draining }).await?;
+                if no_wait { Ok(()) } else { follow_drain(&client, &addr).await }
+            }
+            Self::Maintain { addr, time } => maintain(&client, &addr, SystemTime::now() + time).await,
+            Self::Resume { addr } => Ok(client.change(&SetMode { addr, mode: Mode::InService }).await?),
+            Self::Forget { addr, disk, yes } => {
+                if !yes {
+                    confirm(&find(&client, &addr).await?, disk)?;
+                }
+                Ok(client.change(&Forget { addr, disk }).await?)
+            }
+        }
+    }
+}
+
+async fn find(client: &Client, addr: &Addr) -> Result<ServerFacts> {
+    let found = client.call(&ListServers).await?.into_iter().find(|server| server.addr == *addr);
+    found.ok_or_else(|| Exit::Failed.because(format!("no server has the address {addr}; see `server list`")))
+}
+
+async fn follow_drain(client: &Client, addr: &Addr) -> Result<()> {
+    let mut progress = Progress::new();
+    loop {
+        let server = find(client, addr).await?;
+        let (replicas, bytes) = (sum(&server, |it| it.replicas), sum(&server, |it| it.replica_bytes));
+        if server.mode != Mode::Draining {
+            bail!("the drain of {addr} was called off");
+        }
+        if replicas == 0 && server.leases == 0 {
+            drop(progress);
+            say!("{addr} is drained. Stop it, and then run `tallyfs server forget {addr}`.");
+            return Ok(());
+        }
+        let (replicas, bytes, leases) = (show_count(replicas), show_bytes(bytes), server.leases);
+        let left = format!("{addr} has {replicas} replicas ({bytes}) and {leases} leases left");
+        progress.show(&left, &client.call(&AskRepair).await?.stuck).await;
+    }
+}
+
+async fn maintain(client: &Client, addr: &Addr, until: SystemTime) -> Result<()> {
+    client.change(&SetMode { addr: addr.clone(), mode: Mode::Maintenance { until } }).await?;
+    let mut progress = Progress::new();
+    loop {
+        let server = find(client, addr).await?;
+        if !matches!(server.mode, Mode::Maintenance { .. }) {
+            bail!("the maintenance of {addr} ended before it had handed over its leases");
+        }
+        if server.leases == 0 || server.silent_for.is_some() {
+            drop(progress);
+            let until = show_time(until);
+            say!("{addr} can be stopped until {until}. When it is back, run `tallyfs server resume {addr}`.");
+            return Ok(());
+        }
+        progress.show(&format!("{addr} has {} leases left to hand over", server.leases), &[]).await;
+    }
+}
+
+fn confirm(server: &ServerFacts, disk: Option<DiskId>) -> Result<()> {
+    if !std::io::stdin().is_terminal() {
+        return Err(
+            Exit::Usage.because("this can't be undone, and there is no terminal to ask on; add --yes")
+        );
+    }
+    let replicas = sum(server, |it| if disk.is_none_or(|disk| disk == it.disk) { it.replicas } else { 0 });
+    say!(
+        "{} has {} replicas there. Any record that is on no other disk will be given up for good.\n\
+         Declare them destroyed? [y/N]",
+        server.addr,
+        show_count(replicas)
+    );
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    if !matches!(answer.trim(), "y" | "Y" | "yes") {
+        bail!("nothing was changed");
+    }
+    Ok(())
+}
+
+fn list(servers: &[ServerFacts], as_json: bool) -> Result<()> {
+    if as_json {
+        return output::json(&Value::from_iter(servers.iter().map(to_json)));
+    }
+    let rows = servers.iter().map(|server| {
+        let mut state = state(server).to_owned();
+        if let Mode::Maintenance { until } = server.mode {
+            state += &format!(" until {}", show_time(until));
+        }
+        if let Some(silence) = server.silent_for {
+            state += &format!(
+                ", silent for {}",
+                humantime::format_duration(Duration::from_secs(silence.as_secs()))
+            );
+        }
+        let unwell =
+            server.disks.iter().filter(|disk| server.silent_for.is_none() && health(disk) != "healthy");
+        state.extend(unwell.map(|disk| format!(", disk {} {}", disk.disk, health(disk))));
+        [
+            server.addr.to_string(),
+            server.rack.clone(),
+            server.disks.len().to_string(),
+            show_count(sum(server, |it| it.replicas)),
+            show_bytes(sum(server, |it| it.replica_bytes)),
+            show_bytes(sum(server, |it| it.free_bytes)),
+            server.leases.to_string(),
+            state,
+        ]
+    });
+    output::listing(["ADDR", "RACK", "DISKS", "REPLICAS", "HOLDS", "FREE", "LEASES", "STATE"], rows)
+}
+
+fn sum(server: &ServerFacts, figure: impl Fn(&DiskFacts) -> u64) -> u64 {
+    server.disks.iter().map(figure).fold(0, u64::saturating_add)
+}
+
+fn state(server: &ServerFacts) -> &'static str {
+    match server.mode {
+        Mode::InService if server.silent_for.is_some() => "down",
+        Mode::InService => "up",
+        Mode::Draining if sum(server, |it| it.replicas) + server.leases == 0 => "drained",
+        Mode::Draining => "draining",
+        Mode::Maintenance { .. } => "maintenance",
+    }
+}
+
+fn health(disk: &DiskFacts) -> &'static str {
+    match disk.health {
+        Some(DiskHealth::Healthy) => "healthy",
+        Some(DiskHealth::Full) => "full",
+        Some(DiskHealth::Failed) => "failed",
+        None => "unreported",
+    }
+}
+
+fn to_json(server: &ServerFacts) -> Value {
+    let disk = |disk: &DiskFacts| {
+        json!({
+            "id": disk.disk.to_string(), "health": health(disk), "replicas": disk.replicas,
+            "replica_bytes": disk.replica_bytes, "free_bytes": disk.free_bytes, "total_bytes": disk.total_bytes,
+        })
+    };
+    json!({
+        "addr": server.addr,
+        "rack": server.rack,
+        "state": state(server),
+        "up": server.silent_for.is_none(),
+        "silent_for_s": server.silent_for.map(|time| time.as_secs_f64()),
+        "leases": server.leases,
+        "replicas": sum(server, |it| it.replicas),
+        "replica_bytes": sum(server, |it| it.replica_bytes),
+        "free_bytes": sum(server, |it| it.free_bytes),
+        "disks": Value::from_iter(server.disks.iter().map(disk)),
+    })
+}

@@ -1,0 +1,46 @@
+use anyhow::Result;
+use protocol::FilePath;
+use protocol::messages::upkeep::{EmptyTrash, ListTrash, Trashed};
+use serde_json::{Value, json};
+
+use crate::units::show_time;
+use crate::{Global, output};
+
+/// See what has been removed, or give it up to free its space
+#[derive(clap::Subcommand)]
+pub enum Trash {
+    /// Show what `undelete` can bring back, newest first, up to a thousand entries
+    List {
+        /// Only what was removed from here or beneath
+        #[arg(default_value = "/")]
+        path: FilePath,
+    },
+    /// Free the space of removed files now. They can't be brought back after this
+    Empty {
+        /// Only what was removed from here or beneath
+        #[arg(default_value = "/")]
+        path: FilePath,
+    },
+}
+
+impl Trash {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let client = global.cluster.connect().await?;
+        match self {
+            Self::List { path } => list(&client.call(&ListTrash { within: path }).await?, global.json),
+            Self::Empty { path } => Ok(client.change(&EmptyTrash { within: path }).await?),
+        }
+    }
+}
+
+fn list(trash: &[Trashed], as_json: bool) -> Result<()> {
+    let rows = trash.iter().map(|it| {
+        let kind = if it.directory { "directory" } else { "file" };
+        [it.path.to_string(), kind.to_owned(), show_time(it.removed), show_time(it.expires)]
+    });
+    if as_json {
+        let to_json = |[path, kind, removed, expires]: [String; 4]| json!({ "path": path, "kind": kind, "removed": removed, "expires": expires });
+        return output::json(&Value::from_iter(rows.map(to_json)));
+    }
+    output::listing(["PATH", "KIND", "REMOVED", "KEPT UNTIL"], rows)
+}

@@ -1,0 +1,57 @@
+//! Following work that the cluster does by itself: how much is left, and why it is stuck.
+
+use std::time::{Duration, Instant};
+
+use indicatif::ProgressBar;
+
+use crate::output::say;
+use crate::units::show_count;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// Without a terminal, each report is a line of its own, so there are fewer.
+const LINE_INTERVAL: Duration = Duration::from_secs(2);
+
+pub struct Progress {
+    bar: ProgressBar,
+    pause: Duration,
+    last_line: Option<(Instant, String)>,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self { bar: ProgressBar::new_spinner(), pause: FIRST_PAUSE, last_line: None }
+    }
+
+    /// Shows where things stand, and returns when it is time to look again.
+    pub async fn show(&mut self, left: &str, stuck: &[(String, u64)]) {
+        let reasons =
+            stuck.iter().map(|(reason, count)| format!("\n  stuck: {}", describe_stuck(reason, *count)));
+        self.update(left.to_owned() + &reasons.collect::<String>());
+        tokio::time::sleep(self.pause).await;
+        self.pause = LONGEST_PAUSE.min(self.pause * 2);
+    }
+
+    pub fn update(&mut self, text: String) {
+        if !self.bar.is_hidden() {
+            self.bar.set_message(text);
+        } else if self
+            .last_line
+            .as_ref()
+            .is_none_or(|(at, last)| *last != text && at.elapsed() >= LINE_INTERVAL)
+        {
+            say!("{text}");
+            self.last_line = Some((Instant::now(), text));
+        }
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}
+
+pub fn describe_stuck(reason: &str, chunks: u64) -> String {
+    format!("{reason} (chunks: {})", show_count(chunks))
+}
