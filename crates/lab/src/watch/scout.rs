@@ -73,7 +73,7 @@ impl Scout {
     /// A file's lease. While no coordinator leads, leases stay where they were last seen.
     pub async fn lease(&self, path: &str) -> Option<Lease> {
         let fresh = async {
-            let (_, opened) = self.ask(&Open { path: path.parse()?, create: false }, QUICK).await?;
+            let (_, opened) = self.ask(&Open { path: path.parse()?, create: None }, QUICK).await?;
             let locate = Locate { file: opened.file, from: ChunkIndex(u32::MAX), limit: 1 };
             anyhow::Ok(self.ask(&locate, QUICK).await?.1.beyond)
         };
