@@ -291,6 +291,7 @@ impl State {
         self.outstanding_records -= count(slot);
         self.wire_bytes -= slot.writer.wire_bytes();
         let result = change(slot);
+        slot.receipts.give_back_room();
         if slot.detached && count(slot) == 0 {
             self.slots.remove(&id);
         } else {

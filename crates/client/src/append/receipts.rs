@@ -46,6 +46,7 @@ pub struct Receipt {
 /// Settles one writer's receipts, in order.
 pub struct Receipts {
     room: Arc<Semaphore>,
+    freed: usize,
     settled: u64,
     /// Each waits until that many records are settled.
     flushes: VecDeque<(u64, oneshot::Sender<Result<(), AppendError>>)>,
@@ -55,7 +56,7 @@ pub struct Receipts {
 
 impl Receipts {
     pub fn new(room: Arc<Semaphore>) -> Self {
-        Self { room, settled: 0, flushes: VecDeque::new(), failure: None }
+        Self { room, freed: 0, settled: 0, flushes: VecDeque::new(), failure: None }
     }
 
     /// Anything but an acknowledgement needs a `cause`.
@@ -73,9 +74,14 @@ impl Receipts {
             self.failure = Some(error.clone());
         }
         self.settled += 1;
-        self.room.add_permits(receipt.room as usize);
+        self.freed += receipt.room as usize;
         let _ = receipt.outcome.send(outcome);
         self.finish_flushes();
+    }
+
+    /// Done once for a whole answer, or a full appender would be woken for every record.
+    pub fn give_back_room(&mut self) {
+        self.room.add_permits(std::mem::take(&mut self.freed));
     }
 
     pub fn flush(&mut self, records: u64) -> oneshot::Receiver<Result<(), AppendError>> {

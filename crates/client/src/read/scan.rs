@@ -51,6 +51,10 @@ impl Scan {
         self.at
     }
 
+    pub fn follows(&self) -> bool {
+        self.survey.purpose == Purpose::Follow
+    }
+
     /// Moves on to a later frame boundary.
     pub fn skip_to(&mut self, offset: Offset) {
         self.at = self.at.max(offset);

@@ -91,7 +91,7 @@ impl Sieve {
                     Verdict::LookBack(range) => {
                         let mut found =
                             self.duplicates.begin_look_back(range.clone(), frame.offset, &frame.header);
-                        Box::pin(look_back(&self.source, range, &mut found)).await?;
+                        Box::pin(look_back(&self.source, range, &mut found, self.scan.follows())).await?;
                         self.duplicates.handle_look_back(found);
                         continue;
                     }
@@ -106,8 +106,13 @@ impl Sieve {
     }
 }
 
-/// A copy that can't be read is no reason to hold a record back, so what is gone or broken is passed over.
-async fn look_back(source: &Source, range: Range<Offset>, found: &mut LookBack) -> Result<(), Error> {
+/// A copy that is gone for good is no reason to hold a record back. One that is only out of reach is.
+async fn look_back(
+    source: &Source,
+    range: Range<Offset>,
+    found: &mut LookBack,
+    follows: bool,
+) -> Result<(), Error> {
     runtime::probe("a reader looks back");
     let mut scan = Scan::new(source, Purpose::LookBack, range.start, Some(range.end));
     loop {
@@ -118,12 +123,13 @@ async fn look_back(source: &Source, range: Range<Offset>, found: &mut LookBack) 
                 runtime::probe("a look-back meets a trim");
                 scan.skip_to(start);
             }
-            Err(error @ (Error::Unavailable(_) | Error::Damaged { .. })) => {
-                // If it is the coordinator that is down, nothing has been learned about the chunk.
-                source.locate(source.chunk_size.index_of(scan.at()), 1).await?;
-                runtime::probe("a look-back passes over an unreadable chunk");
+            Err(error @ Error::Damaged { .. }) => {
+                runtime::probe("a look-back passes over a damaged chunk");
                 tracing::warn!(%error, "can't look for a record's earlier copy; it may be delivered twice");
                 scan.skip_to(source.chunk_start(scan.at()) + u64::from(source.chunk_size.bytes()));
+            }
+            Err(error) if follows && error.is_transient() => {
+                runtime::sleep(source.client.tuning().longest_backoff).await
             }
             Err(error) => return Err(error),
         }

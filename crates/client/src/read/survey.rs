@@ -115,11 +115,12 @@ impl Survey {
         for chunk in layout.chunks {
             stretch.is_last = is_too_new(chunk.handle.lease);
             stretch.skip_to(chunk.handle.index);
-            match purpose == Purpose::LookBack && chunk.provisional {
+            let is_out_of_reach = chunk.holders.is_empty() || (chunk.provisional && self.skips_provisional);
+            match purpose {
                 _ if stretch.is_last || stretch.end >= until => return Ok(()),
-                false => stretch.add_recorded(chunk),
-                true if self.skips_provisional => stretch.skip_to(chunk.handle.index + 1),
-                true => return blocked(stretch),
+                Purpose::LookBack if is_out_of_reach => stretch.skip_to(chunk.handle.index + 1),
+                Purpose::LookBack if chunk.provisional => return blocked(stretch),
+                _ => stretch.add_recorded(chunk),
             }
         }
         match layout.beyond {

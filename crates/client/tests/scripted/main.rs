@@ -160,11 +160,30 @@ fn a_provisional_copy_is_trusted_only_once_it_is_confirmed() {
 }
 
 #[test]
-fn a_copy_that_is_unreadable_or_trimmed_does_not_hide_its_record() {
+fn a_copy_that_is_only_out_of_reach_is_waited_for() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        stage.script().layout.chunks[0].version.0 += 1;
+        let from = Start::Offset(place(1, 0));
+        let mut reader = stage.reader(from).await;
+        assert!(matches!(reader.next().await, Err(Error::Unavailable(_))));
+
+        let options = ReadOptions { from, follow: true, ..Default::default() };
+        let mut follower = stage.client.reader("/file", options).await.unwrap();
+        stage.later(100 * SECOND, |script| script.layout.chunks[0].version.0 -= 1);
+        assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, 4);
+        assert_eq!(drain(&mut reader).await, (vec![4, 5], Ok(())));
+    });
+}
+
+#[test]
+fn a_copy_that_is_damaged_or_lost_or_trimmed_does_not_hide_its_record() {
     on_stage(async |stage| {
         add_failover(&stage);
         let cursor = stage.reader(Start::Beginning).await.cursor();
-        stage.script().replicas.retain(|(_, chunk), _| *chunk != 0);
+        (0..3).for_each(|server| stage.spoil(server, 0, |_, bytes| bytes.fill(0)));
+        assert_eq!(stage.read(Start::Offset(place(1, 0))).await, [2, 3, 4, 5]);
+        stage.script().layout.chunks[0].holders.clear();
         assert_eq!(stage.read(Start::Offset(place(1, 0))).await, [2, 3, 4, 5]);
 
         let mut opened_before = stage.reader(Start::Beginning).await;
