@@ -1,0 +1,113 @@
+//! Real coordinators and chunkservers, at their default settings, in a simulated world.
+
+use std::future::pending;
+use std::time::Duration;
+
+use chunkserver::Chunkserver;
+use coordinator::Coordinator;
+use tallyfs_client::*;
+use world::{Machine, World};
+
+pub const FILE: &str = "/queues/clicks";
+pub const SECOND: Duration = Duration::from_secs(1);
+const CHUNK_BYTES: u32 = 16 << 10;
+
+pub struct Cluster {
+    pub world: World,
+    pub coordinators: Vec<Machine>,
+    pub servers: Vec<Machine>,
+    /// Where the test runs.
+    pub here: Machine,
+    pub client: Client,
+}
+
+pub fn on_cluster(test: impl AsyncFn(Cluster) + Copy + 'static) {
+    for seed in 0..4 {
+        world::run(seed, move |world| async move {
+            let running = world.machine("here").spawn(async move { test(Cluster::start(world).await).await });
+            runtime::timeout(600 * SECOND, running).await.expect("the test is stuck").unwrap();
+        });
+    }
+}
+
+fn addr(machine: &Machine) -> Addr {
+    format!("{}:1", machine.name()).into()
+}
+
+impl Cluster {
+    async fn start(world: World) -> Self {
+        let machines =
+            |prefix, count| Vec::from_iter((0..count).map(|n| world.machine(&format!("{prefix}{n}"))));
+        let (coordinators, servers) = (machines("c", 3), machines("s", 6));
+        let members: Vec<_> = coordinators.iter().map(addr).collect();
+        for machine in &coordinators {
+            let (listen, peers, tuning) = (addr(machine), members.clone(), coordinator::Tuning::default());
+            let config = coordinator::Config { listen, advertise: None, dir: "/data".into(), peers, tuning };
+            machine.spawn(async move {
+                let _running = Coordinator::start(config).await.unwrap();
+                pending::<()>().await;
+            });
+        }
+        runtime::sleep(SECOND).await;
+        let settings =
+            coordinator::Settings { chunk_size: CHUNK_BYTES.try_into().unwrap(), ..Default::default() };
+        coordinator::init(&members, settings).await.unwrap();
+
+        let client = Client::connect(members).await.unwrap();
+        let cluster = Self { here: world.machine("here"), world, coordinators, servers, client };
+        cluster.servers.iter().for_each(|server| cluster.start_server(server));
+        runtime::sleep(3 * SECOND).await;
+        cluster
+    }
+
+    pub fn start_server(&self, machine: &Machine) {
+        let config = chunkserver::Config {
+            listen: addr(machine),
+            advertise: None,
+            rack: machine.name().to_owned(),
+            disks: vec!["/data".into()],
+            coordinators: self.coordinators.iter().map(addr).collect(),
+            tuning: chunkserver::Tuning::default(),
+        };
+        machine.spawn(async move {
+            let _running = Chunkserver::start(config).await.unwrap();
+            pending::<()>().await;
+        });
+    }
+
+    /// The seats of the file's lease, the primary first.
+    pub async fn seats(&self) -> Vec<Machine> {
+        let open = self.client.locate(FILE).await.unwrap().pop().unwrap();
+        assert_eq!(open.primary(), Some(&open.holders[0].addr));
+        let machine = |at: &Addr| self.servers.iter().find(|server| addr(server) == *at).unwrap().clone();
+        open.holders.iter().map(|holder| machine(&holder.addr)).collect()
+    }
+
+    pub async fn appender(&self, give_up_after: Duration) -> Appender {
+        self.client.appender_with(FILE, AppendOptions { give_up_after, ..Default::default() }).await.unwrap()
+    }
+
+    pub async fn reader(&self, from: Start, follow: bool) -> Reader {
+        self.client.reader(FILE, ReadOptions { from, follow, ..Default::default() }).await.unwrap()
+    }
+
+    /// The sequence numbers of the records from there to the end.
+    pub async fn read(&self, from: Start) -> Vec<u64> {
+        let (mut reader, mut sequences) = (self.reader(from, false).await, Vec::new());
+        while let Some(record) = reader.next().await.unwrap() {
+            sequences.push(record.sequence.0);
+        }
+        sequences
+    }
+}
+
+pub async fn queue(appender: &Appender) -> Ack {
+    appender.append(vec![7; 1000]).await.unwrap()
+}
+
+pub async fn append(appender: &Appender, count: usize) {
+    for _ in 0..count {
+        queue(appender).await;
+    }
+    appender.flush().await.unwrap();
+}
