@@ -125,6 +125,11 @@ impl Store {
         self.shared.read(handle, version, position, length).await
     }
 
+    /// Closes a replica, and waits for the appends that were queued for it.
+    pub async fn drain(&self, handle: Handle) {
+        self.shared.drain(handle).await;
+    }
+
     /// The longest run of good frames, within `at_most` bytes, that the disk itself holds, whatever the page cache
     /// says. It is empty if there is no such replica. Nothing is cut.
     pub async fn examine(&self, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {

@@ -79,7 +79,10 @@ async fn adopt_in_turn(server: &Server, order: &Adopt, turn: &Turn<'_>) -> Resul
 async fn examine(server: Arc<Server>, order: Examine) -> Result<Summary, Refusal> {
     let store = server.disk(order.disk)?;
     server.note(order.decision);
-    server.settle(order.handle).await;
+    // The first seal may have been made without us. A batch that we took after this answer could then be
+    // acknowledged, beyond the new end (S13).
+    let _ = server.leases.fence(order.handle.lease, order.decision.index);
+    store.drain(order.handle).await;
     Ok(store.examine(order.handle, order.at_most).await?)
 }
 
