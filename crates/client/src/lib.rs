@@ -72,5 +72,8 @@ pub use error::{AppendError, Error, ErrorKind};
 pub use locate::{ChunkState, Location};
 pub use protocol::messages::namespace::{Entry, FileFacts, Opened};
 pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, WriterId};
+// For the model checker, which runs the real filter.
+#[doc(hidden)]
+pub use read::duplicates;
 pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, Split, Start};
 pub use tuning::Tuning;

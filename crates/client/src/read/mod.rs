@@ -3,7 +3,7 @@
 
 mod cursor;
 mod cutter;
-mod duplicates;
+pub mod duplicates;
 mod fetch;
 mod scan;
 mod seek;

@@ -1,0 +1,154 @@
+//! What must hold in every state, and what must be seen in some for that to mean anything.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use client::duplicates::{Duplicates, Verdict};
+use protocol::frame::{Header, Kind};
+use protocol::{Offset, Sequence, WriterId};
+use stateright::Property;
+
+use crate::log::{Lengths, Log, MOST_CHUNKS};
+use crate::state::{Read, Stage, State};
+use crate::{Focus, Scope, Shortcut};
+
+pub fn promises() -> Vec<Property<Scope>> {
+    vec![
+        Property::always("an acknowledged record is still on some disk", is_on_some_disk),
+        Property::always("no seal cuts off an acknowledged record", is_within_the_seal),
+        Property::always("a replica at the current version has the sealed bytes", current_replicas_are_whole),
+        Property::always("no chunk has two primaries acknowledging", leases_do_not_overlap),
+        Property::always("a deposed primary gives no end of file", |_, state: &State| {
+            state.read != Read::Answered
+        }),
+        Property::always("splits give each record once and in order", splits_give_each_record_once),
+        Property::always("a record dropped as a duplicate has a copy that stays", dropped_records_stay),
+    ]
+}
+
+pub fn sights(scope: Scope) -> Vec<Property<Scope>> {
+    let mut sights = vec![Property::sometimes(
+        "a seal of two chunks keeps records that weren't acknowledged",
+        |_, state: &State| state.committed == 0 && state.table[1].frames > 0,
+    )];
+    sights.extend(match scope.focus {
+        Focus::Freshness => [
+            Property::sometimes("a lease is skipped, and sealed later", |_, state: &State| {
+                state.stage == Stage::Sealed && state.next_lease == Some(MOST_CHUNKS as u8)
+            }),
+            Property::sometimes("all three confirm a read after the next lease began", |_, state: &State| {
+                state.read == Read::Waiting { confirmed: [true; 3] }
+            }),
+        ],
+        Focus::Mending => [
+            Property::sometimes("a chunk is sealed again", |_, state: &State| {
+                state.table.iter().any(|row| row.resealed)
+            }),
+            Property::sometimes("a look-back finds an earlier copy", |_, state: &State| state.dropped != 0),
+        ],
+    });
+    sights
+}
+
+fn covers(longer: Lengths, shorter: Lengths) -> bool {
+    longer.iter().zip(shorter).all(|(longer, shorter)| *longer >= shorter)
+}
+
+fn is_on_some_disk(scope: &Scope, state: &State) -> bool {
+    let longest =
+        std::array::from_fn(|chunk| state.seats.iter().map(|seat| seat.disk[chunk]).fold(0, u8::max));
+    covers(longest, scope.log.prefix(state.committed))
+}
+
+fn is_within_the_seal(scope: &Scope, state: &State) -> bool {
+    state.stage != Stage::Sealed || covers(state.sealed_lengths(), scope.log.prefix(state.committed))
+}
+
+fn current_replicas_are_whole(_: &Scope, state: &State) -> bool {
+    let is_whole = |chunk: usize| {
+        state.seats.iter().all(|it| !it.current[chunk] || it.disk[chunk] == state.table[chunk].frames)
+    };
+    (0..MOST_CHUNKS).all(is_whole)
+}
+
+fn leases_do_not_overlap(scope: &Scope, state: &State) -> bool {
+    state.next_lease.is_none_or(|first| state.committed <= first * scope.log.whole())
+}
+
+thread_local! {
+    /// Millions of states share a few dozen files.
+    static JUDGED: RefCell<BTreeMap<(Log, Lengths, u8), bool>> = RefCell::default();
+}
+
+/// Whichever answers reached the writer, and wherever the file is split.
+fn splits_give_each_record_once(scope: &Scope, state: &State) -> bool {
+    let check = |oldest_outstanding| {
+        let file = file(scope, state, oldest_outstanding);
+        (0..file.len()).all(|split| {
+            let delivered = [read(&file[..split], &[]), read(&file[split..], &file[..split])].concat();
+            delivered.into_iter().eq(0..scope.log.records)
+        })
+    };
+    let judge = || (0..=scope.log.records_in(state.committed)).all(check);
+    let case = (scope.log, state.sealed_lengths(), state.committed);
+    state.stage != Stage::Sealed || JUDGED.with_borrow_mut(|judged| *judged.entry(case).or_insert_with(judge))
+}
+
+fn dropped_records_stay(scope: &Scope, state: &State) -> bool {
+    let kept = scope.log.records(state.sealed_lengths()).fold(0, |kept, (_, sequence)| kept | 1 << sequence);
+    state.dropped & !kept == 0
+}
+
+/// Reads the second lease alone, while the first may still be provisional (S16).
+pub fn dropped_by_second_split(scope: &Scope, state: &State) -> u8 {
+    let file = file(scope, state, 0);
+    let (first_lease, second_lease) = file.split_at(file.len() - usize::from(scope.log.records));
+    let sealed = &state.table[state.finished.into()..];
+    let settled = sealed.iter().all(|row| row.mended || row.frames == 0)
+        || scope.takes(Shortcut::TrustAProvisionalCopy);
+    let firm =
+        if settled { first_lease.len() } else { (state.finished * scope.log.records_per_chunk).into() };
+    let all = (1 << scope.log.records) - 1;
+    read(second_lease, &first_lease[..firm])
+        .into_iter()
+        .fold(all, |dropped, sequence| dropped & !(1 << sequence))
+}
+
+type Frame = (Offset, Header);
+
+/// The sealed lease, and after it the writer's outstanding records, each resent with the tightest bound (S9).
+fn file(scope: &Scope, state: &State, oldest_outstanding: u8) -> Vec<Frame> {
+    let header = |sequence: u8| Header::record(WriterId(1), Sequence(sequence.into()), &[0]);
+    let first_sends = scope.log.records(scope.log.prefix(scope.log.frames()));
+    let resent = first_sends.skip(oldest_outstanding.into()).map(|(look_back_to, sequence)| {
+        (
+            Log::place(MOST_CHUNKS, sequence),
+            Header { kind: Kind::Resent { look_back_to }, ..header(sequence) },
+        )
+    });
+    scope
+        .log
+        .records(state.sealed_lengths())
+        .map(|(offset, sequence)| (offset, header(sequence)))
+        .chain(resent)
+        .collect()
+}
+
+/// The sequence numbers that a reader of `frames` delivers, if a look-back would show it `earlier`.
+fn read(frames: &[Frame], earlier: &[Frame]) -> Vec<u8> {
+    let Some((start, _)) = frames.first() else { return Vec::new() };
+    let mut duplicates = Duplicates::new(*start, 16);
+    let mut is_first = |(offset, header): &&Frame| loop {
+        let range = match duplicates.judge(*offset, header) {
+            Verdict::LookBack(range) => range,
+            verdict => return verdict == Verdict::First,
+        };
+        let mut found = duplicates.begin_look_back(range.clone(), *offset, header);
+        earlier
+            .iter()
+            .filter(|(at, _)| range.contains(at))
+            .for_each(|(at, header)| found.observe(*at, header));
+        duplicates.handle_look_back(found);
+    };
+    frames.iter().filter(&mut is_first).map(|(_, header)| header.sequence.0 as u8).collect()
+}

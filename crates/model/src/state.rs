@@ -1,0 +1,100 @@
+//! Everything that can differ between two moments of the model.
+
+use crate::log::{Lengths, MOST_CHUNKS};
+
+pub const PRIMARY: usize = 0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    pub seats: [Seat; 3],
+    /// The most frames that the primary can have acknowledged. An answer may be on its way for any length of time.
+    pub committed: u8,
+    /// The lease has run out, by the primary's clock and so perhaps by the coordinator's.
+    pub expired: bool,
+
+    pub stage: Stage,
+    /// The commit mark that the coordinator knows, in frames.
+    pub known_commit: u8,
+    /// How many chunks are finished, and outside any seal.
+    pub finished: u8,
+    pub heard: [Heard; 3],
+    pub table: [Row; MOST_CHUNKS],
+
+    /// The chunk that the second lease starts at, once it has been granted.
+    pub next_lease: Option<u8>,
+    pub read: Read,
+    /// A bit for each record that a reader of the second lease could have dropped as a duplicate, before
+    /// the last time that a chunk was sealed again.
+    pub dropped: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Seat {
+    pub process: Process,
+    pub fenced: bool,
+    /// How many frames it has taken.
+    pub taken: u8,
+    /// Whose syncs have returned, as the process remembers. Chunks sync independently.
+    pub synced: Lengths,
+    /// What would verify on the disk.
+    pub disk: Lengths,
+    /// Whether each chunk's replica has the version in the table.
+    pub current: [bool; MOST_CHUNKS],
+    pub has_lost_data: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Process {
+    /// The incarnation that the lease names. Being paused or cut off is just taking no step.
+    #[default]
+    Named,
+    Restarted,
+    OnNewDisk,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Stage {
+    #[default]
+    Active,
+    Ending,
+    Sealed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Heard {
+    #[default]
+    Nothing,
+    NewDisk,
+    Live {
+        synced: u8,
+        commit: u8,
+    },
+    Restarted(Lengths),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Row {
+    pub frames: u8,
+    pub holders: [bool; 3],
+    /// It has three good copies, beyond the reach of this model's losses.
+    pub mended: bool,
+    pub resealed: bool,
+}
+
+/// A reader that asks the first lease's primary where the file ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Read {
+    #[default]
+    NotSent,
+    /// It was sent after the second lease acknowledged a record, so any answer would be a false end of file.
+    Waiting {
+        confirmed: [bool; 3],
+    },
+    Answered,
+}
+
+impl State {
+    pub fn sealed_lengths(&self) -> Lengths {
+        self.table.map(|row| row.frames)
+    }
+}
