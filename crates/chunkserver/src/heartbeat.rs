@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, Register, Registered};
 use protocol::messages::orders::Nudge;
-use protocol::{ChunkSize, Refusal};
+use protocol::{ChunkSize, Refusal, Reign};
 use rpc::{CallError, Connection, Identity};
 use store::Store;
 use tokio::sync::Notify;
@@ -23,6 +24,8 @@ pub(crate) struct Pulse {
     beat_now: Notify,
     view_followed: Notify,
     leaving: AtomicBool,
+    /// The reign of the last view. Its leader found our newest decision in its history (S19).
+    trusted: Mutex<Option<Reign>>,
 }
 
 impl Pulse {
@@ -31,6 +34,23 @@ impl Pulse {
         let followed = self.view_followed.notified();
         self.beat_now.notify_one();
         followed.await;
+    }
+
+    pub fn trusts(&self, reign: Reign) -> bool {
+        *self.trusted.lock() == Some(reign)
+    }
+
+    /// A new leader's first order can come before our first heartbeat to it.
+    pub async fn until_trusted(&self, reign: Reign) -> Result<(), Refusal> {
+        for _ in 0..2 {
+            if !self.trusts(reign) {
+                let _ = runtime::timeout(PATIENCE, self.next_view()).await;
+            }
+        }
+        let untrusted = || {
+            Refusal::Unavailable("this server isn't in touch with the leader that sent the order".to_owned())
+        };
+        self.trusts(reign).then_some(()).ok_or_else(untrusted)
     }
 }
 
@@ -91,6 +111,7 @@ async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize) {
         let asked = runtime::now();
         let wait = match server.coordinators.call(&heartbeat(server), PATIENCE).await {
             Ok(view) => {
+                *server.pulse.trusted.lock() = Some(view.decision.reign);
                 server.leases.follow(server, &view, asked, chunk_size);
                 server.pulse.view_followed.notify_waiters();
                 in_touch = true;

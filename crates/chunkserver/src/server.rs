@@ -101,18 +101,25 @@ impl Server {
         *self.newest_decision.lock()
     }
 
-    /// Remembers a decision now, and on disk soon.
+    /// Remembers a decision now, and on disk soon. One from a leader that has yet to check ours doesn't count,
+    /// or a leader that had lost history could overwrite the evidence of that.
     pub fn note(&self, decision: Decision) {
         let mut newest = self.newest_decision.lock();
-        if Some(decision) > *newest {
+        if self.pulse.trusts(decision.reign) && Some(decision) > *newest {
             *newest = Some(decision);
             self.decision_unsaved.notify_one();
         }
     }
 
-    /// Remembers a decision on disk, before something is done that can't be undone.
-    pub async fn act_on(&self, decision: Decision) {
+    /// Checks a decision and remembers it on disk, before something is done that can't be undone.
+    pub async fn act_on(&self, decision: Decision) -> Result<(), Refusal> {
+        self.pulse.until_trusted(decision.reign).await?;
         self.note(decision);
+        self.save(decision).await;
+        Ok(())
+    }
+
+    async fn save(&self, decision: Decision) {
         for store in &self.disks {
             // A broken disk mustn't stop work on the others, and reports its own trouble.
             let _ = store.remember(decision).await;
@@ -122,7 +129,7 @@ impl Server {
     pub async fn remember_decisions(self: Arc<Self>) {
         loop {
             self.decision_unsaved.notified().await;
-            self.act_on(self.newest_decision().expect("one was noted")).await;
+            self.save(self.newest_decision().expect("one was noted")).await;
             runtime::sleep(REMEMBER_INTERVAL).await;
         }
     }

@@ -5,7 +5,7 @@
 use consensus::Machine;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::Locate;
-use protocol::{ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Summary};
+use protocol::{ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce, Summary};
 use tallyfs_coordinator::catalog::{Catalog, Command, Proposal, Terms};
 use tallyfs_coordinator::roster::Roster;
 use tallyfs_coordinator::{Settings, Tuning};
@@ -25,7 +25,7 @@ fn main() {
             Register { addr, rack, incarnation: Incarnation(n), disks: vec![DiskId(n)], decision: None };
         apply(&mut catalog, Command::Register(register));
     }
-    (0..FILES).for_each(|n| apply(&mut catalog, Command::Create(format!("/{n}").parse().unwrap())));
+    (0..FILES).for_each(|n| apply(&mut catalog, Command::Create(Nonce(n), format!("/{n}").parse().unwrap())));
 
     let mut roster = Roster::new(&catalog, Tuning::default(), runtime::now());
     timed("placing, granting and recording 470,100 leases", || {

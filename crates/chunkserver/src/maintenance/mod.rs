@@ -72,7 +72,7 @@ async fn adopt_in_turn(server: &Server, order: &Adopt, turn: &Turn<'_>) -> Resul
         server.note(order.decision);
         return Ok(false);
     }
-    server.act_on(order.decision).await;
+    server.act_on(order.decision).await?;
     Ok(store.adopt(order.handle, order.version, order.summary).await?)
 }
 
@@ -92,7 +92,7 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
         return Err(Refusal::Unavailable("the order is for another process at this address".to_owned()));
     }
     let (server, store) = (&server, server.disk(order.disk)?);
-    server.act_on(order.decision).await;
+    server.act_on(order.decision).await?;
     let discard_one = |(handle, fate)| async move {
         let turn = server.maintenance.claims.turn(order.disk, handle).await;
         if !turn.may_discard(order.decision.index) {

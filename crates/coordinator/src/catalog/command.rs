@@ -112,16 +112,16 @@ pub enum Change {
 
 impl Catalog {
     pub fn apply(&mut self, index: LogIndex, proposal: Proposal) -> Outcome {
-        self.head.applied = index;
+        let previous = std::mem::replace(&mut self.head.applied, index);
         self.head.clock = proposal.since_epoch;
-        let answer = self.obey(proposal.command);
+        let answer = self.obey(proposal.command, previous);
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
     }
 
-    fn obey(&mut self, command: Command) -> Result<Answer, Refusal> {
+    fn obey(&mut self, command: Command, previous: LogIndex) -> Result<Answer, Refusal> {
         match command {
             Command::Found(settings) => self.found(settings)?,
-            Command::BeginReign(reign) => self.begin_reign(reign),
+            Command::BeginReign(reign) => self.begin_reign(reign, previous),
             Command::Register(register) => self.register(register)?,
 
             Command::Create(nonce, path) => return self.once(nonce, |it| it.create(&path).map(Answer::File)),

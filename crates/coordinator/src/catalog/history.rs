@@ -1,7 +1,7 @@
 //! What the catalog remembers of its own past: reigns, answers and failovers.
 
 use protocol::messages::admin::{Failover, Reason};
-use protocol::{Addr, Decision, LeaseId, Nonce, Refusal, Reign};
+use protocol::{Addr, Decision, LeaseId, LogIndex, Nonce, Refusal, Reign};
 
 use super::{Answer, Catalog};
 
@@ -12,14 +12,14 @@ const FAILOVERS_KEPT: usize = 32;
 impl Catalog {
     /// The newest, for a leader to cite.
     pub fn decision(&self) -> Decision {
-        let (_, reign) = self.reigns.get_max().expect("a leader begins its reign before it decides anything");
-        Decision { index: self.head.applied, reign: *reign }
+        let reign = self.head.reign.expect("a leader begins its reign before it decides anything");
+        Decision { index: self.head.applied, reign }
     }
 
     /// Whether `decision` is in this history (S19).
     pub fn has_made(&self, decision: Decision) -> bool {
-        decision.index <= self.head.applied
-            && self.reigns.get_prev(&decision.index).is_some_and(|(_, reign)| *reign == decision.reign)
+        let past = self.reigns.get_next(&decision.index).map(|(_, reign)| *reign);
+        decision.index <= self.head.applied && past.or(self.head.reign) == Some(decision.reign)
     }
 
     pub fn failover_count(&self) -> u64 {
@@ -35,8 +35,12 @@ impl Catalog {
         Some(&self.answers[self.indices.nonces.get(&nonce)?].1)
     }
 
-    pub(super) fn begin_reign(&mut self, reign: Reign) {
-        self.reigns.insert(self.head.applied, reign);
+    /// The last reign ends at its last command. Raft's own entries follow that, at indices where a history
+    /// that was lost may have had more commands.
+    pub(super) fn begin_reign(&mut self, reign: Reign, last_command: LogIndex) {
+        if let Some(last) = self.head.reign.replace(reign) {
+            self.reigns.insert(last_command, last);
+        }
     }
 
     /// Makes a change unless it has been tried before, and gives the first try's answer.

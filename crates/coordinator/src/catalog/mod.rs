@@ -57,7 +57,7 @@ impl Default for Settings {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Catalog {
     head: Head,
-    /// By the index at which each began.
+    /// Those that are over, by the index of each one's last command.
     reigns: OrdMap<LogIndex, Reign>,
     servers: OrdMap<ServerNumber, Arc<Server>>,
     disks: OrdMap<DiskNumber, Disk>,
@@ -81,6 +81,7 @@ pub struct Catalog {
 struct Head {
     settings: Settings,
     applied: LogIndex,
+    reign: Option<Reign>,
     /// The proposer's time of day at the last command, since the Unix epoch.
     clock: Duration,
     last_file: FileId,

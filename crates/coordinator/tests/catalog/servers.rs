@@ -55,6 +55,8 @@ fn a_catalog_restored_from_a_backup_does_not_own_the_decisions_that_it_lost() {
     log.create("/lost");
     let lost = log.decision();
 
+    // An election takes an entry of Raft's own, at the very index of the lost decision.
+    restored.entries += 1;
     restored.apply(Command::BeginReign(Reign(2))).unwrap();
     restored.create("/new");
     assert!(restored.has_made(kept) && restored.has_made(restored.decision()));
