@@ -1,0 +1,203 @@
+//! Real coordinators, chunkservers and a client, on simulated machines.
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use chunkserver::Chunkserver;
+use client::{Appender, Client, ReadOptions};
+use protocol::messages::admin::{ClusterStatus, Status};
+use protocol::{Addr, Lease, Offset};
+use tallyfs_coordinator::catalog::{Catalog, Grant};
+use tallyfs_coordinator::{Coordinator, Settings, Tuning};
+use world::{Machine, World};
+
+pub const FILE: &str = "/queue";
+const SEEDS: u64 = 8;
+/// In simulated time.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// Each member that has been started. A crash drops it.
+type Running = Rc<RefCell<Vec<(Machine, Weak<Coordinator>)>>>;
+
+pub struct Cluster {
+    pub world: World,
+    pub members: Vec<Machine>,
+    pub servers: Vec<Machine>,
+    pub client_machine: Machine,
+    pub client: Client,
+    appender: Rc<Appender>,
+    acknowledged: RefCell<Vec<Offset>>,
+    running: Running,
+}
+
+/// Runs `script` on a few seeds, each with a fresh cluster whose file has had some appends.
+pub fn scripted<F: Future<Output = ()> + 'static>(servers: usize, script: fn(Rc<Cluster>) -> F) {
+    for seed in 0..SEEDS {
+        world::run(seed, move |world| async move {
+            let cluster = Rc::new(Cluster::start(world, servers).await);
+            cluster.append(20).await;
+            runtime::timeout(PATIENCE, script(cluster)).await.expect("the script is stuck");
+        });
+    }
+}
+
+pub fn addr(machine: &Machine) -> Addr {
+    format!("{}:1", machine.name()).into()
+}
+
+fn record(nth: usize) -> Vec<u8> {
+    format!("{nth:01000}").into_bytes()
+}
+
+impl Cluster {
+    async fn start(world: World, servers: usize) -> Self {
+        let machines =
+            |role, count| (0..count).map(|nth| world.machine(&format!("{role}{nth}"))).collect::<Vec<_>>();
+        let (members, servers, client_machine) =
+            (machines("member", 3), machines("server", servers), world.machine("client"));
+        let (addrs, running): (Vec<_>, _) = (members.iter().map(addr).collect(), Rc::default());
+        members.iter().for_each(|member| start_member(member, &addrs, &running));
+        servers.iter().for_each(|server| start_server(server, &addrs));
+        let expected = servers.len();
+        let connecting = client_machine.run(async move {
+            let settings = Settings { chunk_size: (8 << 10).try_into().unwrap(), ..Settings::default() };
+            while tallyfs_coordinator::init(&addrs, settings.clone()).await.is_err() {
+                runtime::sleep(Duration::from_millis(100)).await;
+            }
+            let client = Client::connect(addrs).await.unwrap();
+            while client.call(&Status).await.unwrap().servers_up < expected {
+                runtime::sleep(Duration::from_millis(100)).await;
+            }
+            (Rc::new(client.appender(FILE).await.unwrap()), client)
+        });
+        let (appender, client) = connecting.await;
+        Self {
+            world,
+            members,
+            servers,
+            client_machine,
+            client,
+            appender,
+            acknowledged: RefCell::default(),
+            running,
+        }
+    }
+
+    pub fn restart(&self, machine: &Machine) {
+        machine.crash();
+        let addrs: Vec<_> = self.members.iter().map(addr).collect();
+        if addrs.contains(&addr(machine)) {
+            start_member(machine, &addrs, &self.running);
+        } else {
+            start_server(machine, &addrs);
+        }
+    }
+
+    pub async fn with_client<T: 'static, F: Future<Output = T> + 'static>(
+        &self,
+        work: impl FnOnce(Client) -> F,
+    ) -> T {
+        self.client_machine.run(work(self.client.clone())).await
+    }
+
+    pub async fn try_append(&self) -> Result<(), client::AppendError> {
+        let (appender, record) = (self.appender.clone(), record(self.acknowledged.borrow().len()));
+        let appending =
+            async move { appender.append(record).await.map_err(client::AppendError::Refused)?.await };
+        let offset = self.client_machine.run(appending).await?;
+        self.acknowledged.borrow_mut().push(offset);
+        Ok(())
+    }
+
+    pub async fn append(&self, records: usize) {
+        for _ in 0..records {
+            self.try_append().await.unwrap();
+        }
+    }
+
+    pub async fn assert_nothing_is_lost(&self) {
+        let reading = self.with_client(|client| async move {
+            let (mut reader, mut records) =
+                (client.reader(FILE, ReadOptions::default()).await.unwrap(), Vec::new());
+            while let Some(record) = reader.next().await.unwrap() {
+                records.push(record.data);
+            }
+            records
+        });
+        let (read, acknowledged) = (reading.await, self.acknowledged.borrow().len());
+        assert!(
+            read == (0..acknowledged).map(record).collect::<Vec<_>>(),
+            "read {} of {acknowledged}",
+            read.len()
+        );
+    }
+
+    pub async fn status(&self) -> ClusterStatus {
+        self.with_client(|client| async move { client.call(&Status).await.unwrap() }).await
+    }
+
+    /// The leader's machine, and its catalog.
+    pub async fn leader(&self) -> (Machine, Catalog) {
+        self.until(|| {
+            let running = self.running.borrow();
+            let mut members =
+                running.iter().filter_map(|(machine, member)| Some((machine, member.upgrade()?)));
+            let (machine, leader) =
+                members.find(|(machine, member)| member.is_leader() && !machine.is_paused())?;
+            Some((machine.clone(), leader.catalog()))
+        })
+        .await
+    }
+
+    pub async fn leases(&self) -> Vec<Grant> {
+        self.leader().await.1.leases().cloned().collect()
+    }
+
+    /// The file's newest lease, and the machines of its seats.
+    pub async fn lease(&self) -> (Lease, [Machine; 3]) {
+        let lease = self.leases().await.pop().expect("the file has no lease").lease;
+        let seats = lease.seats.each_ref().map(|seat| self.world.machine(seat.addr.trim_end_matches(":1")));
+        (lease, seats)
+    }
+
+    pub async fn until_catalog(&self, holds: impl Fn(&Catalog) -> bool) {
+        while !holds(&self.leader().await.1) {
+            runtime::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    async fn until<T>(&self, look: impl Fn() -> Option<T>) -> T {
+        loop {
+            match look() {
+                Some(found) => return found,
+                None => runtime::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    }
+}
+
+fn start_member(machine: &Machine, peers: &[Addr], running: &Running) {
+    let (listen, dir, peers) = (addr(machine), "/data".into(), peers.to_vec());
+    let config =
+        tallyfs_coordinator::Config { listen, advertise: None, dir, peers, tuning: Tuning::default() };
+    let (running, here) = (running.clone(), machine.clone());
+    machine.spawn(async move {
+        let member = Rc::new(Coordinator::start(config).await.unwrap());
+        running.borrow_mut().push((here, Rc::downgrade(&member)));
+        panic!("{}", member.failed().await);
+    });
+}
+
+fn start_server(machine: &Machine, coordinators: &[Addr]) {
+    let number: usize = machine.name().trim_start_matches("server").parse().unwrap();
+    let config = chunkserver::Config {
+        listen: addr(machine),
+        advertise: None,
+        rack: format!("rack{}", number % 3),
+        disks: vec!["/data".into()],
+        coordinators: coordinators.to_vec(),
+        tuning: chunkserver::Tuning::default(),
+    };
+    machine.spawn(async move { panic!("{}", Chunkserver::start(config).await.unwrap().failed().await) });
+}

@@ -1,0 +1,184 @@
+//! What the leader does about each kind of trouble, as a script.
+
+mod cluster;
+
+use std::time::Duration;
+
+use cluster::{FILE, addr, scripted};
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::Cause;
+use tallyfs_coordinator::catalog::Stage;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_killed_primary_costs_one_failover_and_no_records() {
+    scripted(6, |cluster| async move {
+        let (_, [primary, ..]) = cluster.lease().await;
+        primary.crash();
+        cluster.append(20).await;
+        let failovers = cluster.status().await.failovers;
+        let causes: Vec<_> =
+            failovers.into_iter().map(|failover| (failover.reason, failover.accused)).collect();
+        assert_eq!(causes, [(Reason::Suspected(Cause::Gone), Some(addr(&primary)))]);
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_paused_primary_is_sealed_without_being_waited_for() {
+    scripted(6, |cluster| async move {
+        let (_, [primary, ..]) = cluster.lease().await;
+        primary.pause();
+        cluster.append(20).await;
+        primary.resume();
+        cluster.append(20).await;
+        runtime::sleep(5 * SECOND).await;
+        assert_eq!(cluster.status().await.failover_count, 1, "its accusations on waking were believed");
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_lease_outlives_an_election() {
+    scripted(6, |cluster| async move {
+        let (before, _) = cluster.lease().await;
+        cluster.leader().await.0.crash();
+        for _ in 0..20 {
+            cluster.append(5).await;
+            runtime::sleep(SECOND).await;
+        }
+        let (after, _) = cluster.lease().await;
+        assert!(after.id == before.id && after.limit > before.limit);
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_new_leader_finishes_the_failover_that_the_old_one_began() {
+    scripted(6, |cluster| async move {
+        let (lease, seats) = cluster.lease().await;
+        let (leader, _) = cluster.leader().await;
+        seats.iter().for_each(|seat| cluster.world.network().raise_firewall(&leader, seat));
+        seats[0].crash();
+        cluster.until_catalog(|catalog| catalog.lease(lease.id).is_some_and(|it| !it.stage.is_open())).await;
+        leader.crash();
+        cluster.append(20).await;
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn appends_go_on_past_a_lease_with_no_witness_but_only_once_it_has_run_out() {
+    scripted(6, |cluster| async move {
+        let (lease, seats) = cluster.lease().await;
+        let cut = cluster.world.now();
+        seats.iter().for_each(|seat| seat.crash());
+        cluster.append(20).await;
+        assert!(
+            cluster.world.now() - cut >= 10 * SECOND - 2 * SECOND,
+            "renewed a second or so before the crash"
+        );
+        assert!(cluster.lease().await.0.first >= lease.limit);
+        assert!(cluster.status().await.alarms.iter().any(|alarm| alarm.contains("can't be sealed")));
+
+        // Two restarted witnesses can't speak for the third, however long it is silent.
+        seats[..2].iter().for_each(|seat| cluster.restart(seat));
+        runtime::sleep(30 * SECOND).await;
+        assert_eq!(cluster.leases().await[0].stage, Stage::Skipped);
+
+        seats[2].disk().wipe();
+        cluster.restart(&seats[2]);
+        cluster.until_catalog(|catalog| catalog.lease(lease.id).is_none()).await;
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn no_append_succeeds_after_a_removal_even_at_servers_that_never_heard_of_it() {
+    scripted(6, |cluster| async move {
+        let (_, seats) = cluster.lease().await;
+        cluster.world.network().partition(&seats, &cluster.members);
+        cluster.append(1).await;
+        cluster.with_client(|client| async move { client.remove(FILE, false).await.unwrap() }).await;
+        assert!(cluster.try_append().await.is_err());
+    });
+}
+
+#[test]
+fn a_busy_file_is_handed_from_lease_to_lease_with_no_failover() {
+    scripted(6, |cluster| async move {
+        let (first, _) = cluster.lease().await;
+        while cluster.lease().await.0.id == first.id {
+            cluster.append(1).await;
+            runtime::sleep(SECOND).await;
+        }
+        cluster.append(5).await;
+        let status = cluster.status().await;
+        assert!(status.healthy && status.failover_count == 0, "{status:?}");
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_file_finds_the_one_primary_that_its_client_can_reach() {
+    scripted(6, |cluster| async move {
+        let (_, seats) = cluster.lease().await;
+        let reachable =
+            cluster.servers.iter().find(|it| seats.iter().all(|seat| seat.name() != it.name())).unwrap();
+        for server in cluster.servers.iter().filter(|server| server.name() != reachable.name()) {
+            cluster.world.network().cut(&cluster.client_machine, server);
+        }
+        cluster.append(20).await;
+        assert_eq!(cluster.lease().await.0.primary().addr, addr(reachable));
+    });
+}
+
+#[test]
+fn a_file_finds_a_trio_without_the_server_that_accuses_everyone() {
+    scripted(4, |cluster| async move {
+        let (_, [deaf, ..]) = cluster.lease().await;
+        cluster.servers.iter().for_each(|other| cluster.world.network().cut(other, &deaf));
+        for _ in 0..60 {
+            cluster.append(1).await;
+            runtime::sleep(SECOND).await;
+        }
+        assert!(cluster.lease().await.1.iter().all(|seat| seat.name() != deaf.name()));
+        assert!(cluster.status().await.failover_count < 10);
+    });
+}
+
+#[test]
+fn appends_wait_for_a_third_server_and_status_says_why() {
+    scripted(3, |cluster| async move {
+        cluster.servers[1].crash();
+        cluster.until_catalog(|catalog| catalog.leases().next().is_none()).await;
+        assert!(cluster.status().await.alarms.iter().any(|alarm| alarm.contains("three healthy servers")));
+        cluster.restart(&cluster.servers[1]);
+        cluster.append(20).await;
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn coordinators_restored_from_a_backup_stop_and_raise_an_alarm() {
+    scripted(6, |cluster| async move {
+        let backups: Vec<_> = cluster.members.iter().map(|member| member.disk().image()).collect();
+        cluster.lease().await.1[0].crash();
+        cluster.append(20).await;
+        for (member, backup) in cluster.members.iter().zip(&backups) {
+            member.crash();
+            member.disk().restore(backup);
+        }
+        cluster.members.iter().for_each(|member| cluster.restart(member));
+        while !cluster.status().await.alarms.iter().any(|alarm| alarm.contains("lost history")) {
+            runtime::sleep(SECOND / 10).await;
+        }
+        let stopped_at = cluster.leader().await.1.decision();
+        assert!(
+            cluster.with_client(|client| async move { client.make_directory("/new").await }).await.is_err()
+        );
+        runtime::sleep(100 * SECOND).await;
+        assert_eq!(cluster.leader().await.1.decision(), stopped_at);
+    });
+}
