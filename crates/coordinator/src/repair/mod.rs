@@ -25,6 +25,8 @@ mod plan;
 mod reconcile;
 mod scrub;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod tuning;
 
 use std::sync::Arc;

@@ -1,8 +1,10 @@
 //! The catalog and the roster, a command at a time.
 
+mod holders;
 mod leases;
 mod namespace;
 mod placement;
+mod retention;
 mod servers;
 mod snapshots;
 

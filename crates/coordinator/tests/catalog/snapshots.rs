@@ -2,6 +2,8 @@ use std::collections::BTreeMap;
 
 use consensus::{Machine, PartId};
 use proptest::prelude::*;
+use protocol::messages::upkeep::{Keep, Retention};
+use tallyfs_coordinator::catalog::Upkeep;
 
 use super::leases::seal;
 use super::*;
@@ -53,6 +55,15 @@ fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         13 => log.end(lease),
         14 => log.apply(Command::Skip(lease)),
         15 => log.apply(seal(lease, from, end / 2, end, Some(terms([2, 0, 1])))),
+        16 => log.keep_up(Upkeep::Trim { file, keep: Keep::From(Offset(end)), at_most: 50 }),
+        17 => log.keep_up(Upkeep::Purge { trash: log.trash().take(1).collect(), at_most: 50 }),
+        18 => {
+            log.keep_up(Upkeep::SetRetention { path: path(&name(a)), retention: Some(Retention::default()) })
+        }
+        19 => {
+            let handles = log.table().rows(file, ChunkIndex(0)).map(|row| row.handle(file)).collect();
+            log.keep_up(Upkeep::Condemn { disk: log.disks().last().unwrap().0, handles })
+        }
         _ => log.apply(Command::Register(registration(3 + a % 3, 100 + log.entries, &[3 + b % 5]))),
     };
 }
@@ -62,7 +73,7 @@ proptest! {
 
     #[test]
     fn snapshots_taken_one_on_top_of_another_restore_the_catalog(
-        spells in prop::collection::vec(prop::collection::vec((0..17_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
+        spells in prop::collection::vec(prop::collection::vec((0..21_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
     ) {
         let (mut log, mut snapshot) = (Log::new(3, 3), Snapshot::default());
         for spell in spells {

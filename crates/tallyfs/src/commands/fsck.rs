@@ -80,7 +80,9 @@ impl Fsck {
         report: &mut Report,
         progress: &mut Progress,
     ) -> Result<()> {
-        let chunks = unless_removed(client.locate(path.as_str()).await)?;
+        let mut chunks = unless_removed(client.locate(path.as_str()).await)?;
+        // An open chunk has no replicas until something is appended to it.
+        chunks.retain(|chunk| chunk.length > 0);
         let checks = chunks.iter().map(|chunk| async move { (chunk, check_chunk(client, chunk).await) });
         let (mut checks, mut faulty) = (stream::iter(checks).buffered(self.jobs), Vec::new());
         while let Some((chunk, faults)) = checks.next().await {
@@ -118,9 +120,6 @@ fn unless_removed<T>(listing: Result<Vec<T>, client::Error>) -> Result<Vec<T>, c
 }
 
 async fn check_chunk(client: &Client, chunk: &Location) -> Vec<Fault> {
-    if chunk.length == 0 {
-        return Vec::new();
-    }
     let checks = chunk.holders.iter().map(|holder| async move {
         client.call_server(&holder.addr, &Check { disk: holder.disk, handle: chunk.handle }, CHECK_TIME).await
     });

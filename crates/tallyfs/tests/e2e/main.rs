@@ -8,4 +8,5 @@ mod crowds;
 mod dev;
 mod faults;
 mod harness;
+mod repair;
 mod trial;
