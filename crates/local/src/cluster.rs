@@ -1,6 +1,7 @@
 //! The running processes of a local cluster.
 
 use std::fs::{self, File};
+use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
@@ -30,6 +31,7 @@ impl LocalCluster {
             cluster.plan.note_initialised()?;
         }
         cluster.start_all(Role::Chunkserver)?;
+        cluster.start_all(Role::Gateway)?;
         cluster.await_ready(START_TIME)?;
         crate::write_json(&Manifest::path_in(&cluster.plan.dir), &cluster.manifest())?;
         Ok(cluster)
@@ -55,7 +57,7 @@ impl LocalCluster {
             dir: node.dir.clone(),
             argv: self.plan.argv(node),
         });
-        Manifest { cluster: self.addrs(), nodes: nodes.collect() }
+        Manifest { cluster: self.addrs(), gateway: self.plan.gateway(), nodes: nodes.collect() }
     }
 
     pub fn index_of(&self, addr: &str) -> Option<usize> {
@@ -98,6 +100,10 @@ impl LocalCluster {
         self.kill(index);
         let node = &self.plan.nodes[index];
         let (argv, log_path) = (self.plan.argv(node), self.plan.log(node));
+        if node.role == Role::Gateway {
+            // It keeps nothing there, but tools that walk `cluster.json` expect every "dir" to exist.
+            fs::create_dir_all(&node.dir).map_err(about(&node.dir))?;
+        }
         let log = || File::options().create(true).append(true).open(&log_path).map_err(about(&log_path));
         let mut command = command(&argv);
         command.envs(node.env.iter().cloned()).stdout(log()?).stderr(log()?);
@@ -115,21 +121,25 @@ impl LocalCluster {
         self.children.iter_mut().enumerate().filter_map(collect).collect()
     }
 
-    /// Waits until there is a leader, and it has heard from every server that is running.
+    /// Waits until there is a leader, and it has heard from every server that is running, and until a
+    /// running gateway takes connections.
     pub fn await_ready(&mut self, limit: Duration) -> Result<(), Error> {
         let running = self.indices(Role::Chunkserver).into_iter().filter_map(|index| self.pid(index)).count();
+        let gateways = self.indices(Role::Gateway).into_iter().filter(|&index| self.pid(index).is_some());
+        let gateways: Vec<_> = gateways.map(|index| self.plan.nodes[index].addr.clone()).collect();
         let status = self.plan.command_line(&self.plan.tool_wrapper, &["status", "--json"]);
         self.run_until(&status, limit, |output| {
             serde_json::from_slice::<serde_json::Value>(&output.stdout)
                 .is_ok_and(|status| status["servers_up"].as_u64() >= Some(running as u64))
+                && gateways.iter().all(|addr| TcpStream::connect(addr).is_ok())
         })
     }
 
     /// Asks every node to leave, and kills those that take too long. That includes any that someone else has
-    /// restarted. The chunkservers go first, since they need a coordinator to hand their leases back to.
+    /// restarted. Each role goes before those that it needs in order to finish its work.
     pub fn stop(self) {
         let restarted = self.manifest().live_pids();
-        for role in [Role::Chunkserver, Role::Coordinator] {
+        for role in [Role::Gateway, Role::Chunkserver, Role::Coordinator] {
             let indices = self.indices(role).into_iter();
             let mut pids: Vec<u32> =
                 indices.filter_map(|index| self.pid(index).or(restarted[index])).collect();

@@ -11,6 +11,7 @@ use crate::{Error, process};
 pub enum Role {
     Coordinator,
     Chunkserver,
+    Gateway,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub struct Node {
 pub struct Manifest {
     /// The coordinators, as `--cluster` takes them.
     pub cluster: String,
+    /// The HTTP gateway's URL.
+    pub gateway: Option<String>,
     pub nodes: Vec<Node>,
 }
 

@@ -17,11 +17,20 @@ pub struct Shape {
     pub chunk_bytes: u32,
     /// `None` leaves the grace period at its default.
     pub repair_delay: Option<Duration>,
+    #[serde(default)]
+    pub gateway: bool,
 }
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { servers: 6, racks: 3, coordinators: 5, chunk_bytes: 64 << 20, repair_delay: None }
+        Self {
+            servers: 6,
+            racks: 3,
+            coordinators: 5,
+            chunk_bytes: 64 << 20,
+            repair_delay: None,
+            gateway: false,
+        }
     }
 }
 
@@ -32,7 +41,7 @@ impl Shape {
     }
 
     fn nodes(&self) -> usize {
-        self.coordinators + self.servers
+        self.coordinators + self.servers + usize::from(self.gateway)
     }
 
     fn check(&self, earlier: Option<&Self>) -> Result<(), String> {
@@ -42,7 +51,7 @@ impl Shape {
             );
         }
         match earlier {
-            Some(earlier) if earlier != self => Err(format!(
+            Some(earlier) if (Self { gateway: self.gateway, ..*earlier }) != *self => Err(format!(
                 "that directory holds a cluster of {} servers in {} racks and {} coordinators, with chunks of \
                  {} bytes and {} repair delay; leave those settings out, or choose another directory",
                 earlier.servers,
@@ -91,7 +100,7 @@ pub struct PlannedNode {
 }
 
 pub struct Plan {
-    /// The coordinators, then the chunkservers.
+    /// The coordinators, then the chunkservers, then the gateway.
     pub nodes: Vec<PlannedNode>,
     /// Goes before the command lines of `init` and `status`.
     pub tool_wrapper: Vec<String>,
@@ -135,7 +144,8 @@ impl Plan {
             Some(earlier) => Ports::again(earlier.first_port, shape.nodes())?,
             None => preferred(&dir).map_or_else(|| Ports::anywhere(shape.nodes()), Ok)?,
         };
-        let saved = earlier.unwrap_or(Saved { shape, first_port: ports.first, initialised: false });
+        let initialised = earlier.is_some_and(|earlier| earlier.initialised);
+        let saved = Saved { shape, first_port: ports.first, initialised };
         crate::write_json(&Saved::path_in(&dir), &saved)?;
         let nodes = lay_out(&dir, &shape, ports.first);
         let binary = binary.to_owned();
@@ -152,6 +162,11 @@ impl Plan {
         coordinators.map(|node| node.addr.as_str()).collect::<Vec<_>>().join(",")
     }
 
+    /// The gateway's URL, if there is one.
+    pub fn gateway(&self) -> Option<String> {
+        self.nodes.iter().find(|node| node.role == Role::Gateway).map(|node| format!("http://{}", node.addr))
+    }
+
     pub fn log(&self, node: &PlannedNode) -> PathBuf {
         self.dir.join("logs").join(format!("{}.log", node.name))
     }
@@ -160,9 +175,13 @@ impl Plan {
         let role = match node.role {
             Role::Coordinator => "coordinator",
             Role::Chunkserver => "chunkserver",
+            Role::Gateway => "gateway",
         };
         let (dir, threads) = (node.dir.to_string_lossy(), self.threads_per_node().to_string());
-        let mut words = vec![role, "--listen", &node.addr, "--dir", &dir, "--threads", &threads];
+        let mut words = vec![role, "--listen", &node.addr, "--threads", &threads];
+        if node.role != Role::Gateway {
+            words.extend(["--dir", &dir]);
+        }
         words.extend(node.rack.iter().flat_map(|rack| ["--rack", rack]));
         words.extend(node.flags.iter().map(String::as_str));
         self.command_line(&node.wrapper, &words)
@@ -202,6 +221,7 @@ fn lay_out(dir: &Path, shape: &Shape, first_port: u16) -> Vec<PlannedNode> {
     let coordinators = (0..shape.coordinators).map(|i| (format!("coordinator{i}"), Role::Coordinator, None));
     let servers = (0..shape.servers)
         .map(|i| (format!("server{i}"), Role::Chunkserver, Some(format!("rack{}", i % shape.racks))));
+    let gateway = shape.gateway.then(|| ("gateway".to_owned(), Role::Gateway, None));
     let plan = |((name, role, rack), port)| PlannedNode {
         dir: dir.join(&name),
         name,
@@ -212,7 +232,7 @@ fn lay_out(dir: &Path, shape: &Shape, first_port: u16) -> Vec<PlannedNode> {
         flags: Vec::new(),
         env: Vec::new(),
     };
-    coordinators.chain(servers).zip(first_port..).map(plan).collect()
+    coordinators.chain(servers).chain(gateway).zip(first_port..).map(plan).collect()
 }
 
 fn lock(dir: &Path) -> Result<File, Error> {

@@ -1,4 +1,4 @@
-//! What running a coordinator and running a chunkserver have in common.
+//! What running any kind of node involves.
 
 use std::num::NonZero;
 use std::path::Path;
@@ -39,6 +39,15 @@ pub fn one_or_many<'de, D: Deserializer<'de>, T: Deserialize<'de>>(value: D) -> 
 pub fn addrs<'de, D: Deserializer<'de>>(value: D) -> Result<Vec<Addr>, D::Error> {
     let texts: Vec<String> = one_or_many(value)?;
     texts.join(",").split(',').map(units::addr).collect::<Result<_, _>>().map_err(D::Error::custom)
+}
+
+/// A number of bytes, or a string with a unit as on the command line.
+pub fn size<'de, D: Deserializer<'de>>(value: D) -> Result<Option<u64>, D::Error> {
+    let text = match toml::Value::deserialize(value)? {
+        toml::Value::String(text) => text,
+        other => other.to_string(),
+    };
+    units::bytes(&text).map(Some).map_err(D::Error::custom)
 }
 
 /// Others could make nothing of a wildcard address, so a node that listens on one has to be given a name.

@@ -105,6 +105,7 @@ impl Rig {
     ) -> Result<Self> {
         let given = &scenario.cluster;
         let shape = Shape {
+            gateway: false,
             servers: given.servers,
             racks: given.racks,
             coordinators: given.coordinators,

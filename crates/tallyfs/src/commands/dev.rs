@@ -50,6 +50,9 @@ impl Dev {
             () = &mut stop => return Ok(()),
         };
         say!("Ready at {}", cluster.addrs());
+        if let Some(gateway) = cluster.plan().gateway() {
+            say!("The HTTP gateway is at {gateway}/v1/files/");
+        }
         say!("Try:  echo hello | tallyfs append /greetings && tallyfs cat /greetings");
         say!(
             "The nodes are listed in {}. Ctrl-C stops them.",
@@ -80,6 +83,7 @@ impl Dev {
             coordinators: self.coordinators.unwrap_or(usual.coordinators),
             chunk_bytes: self.chunk_size.map_or(usual.chunk_bytes, ChunkSize::bytes),
             repair_delay: self.repair_delay.or(usual.repair_delay),
+            gateway: true,
         })
     }
 }

@@ -8,6 +8,7 @@ mod coordinator;
 mod demo;
 mod dev;
 mod fsck;
+mod gateway;
 mod init;
 mod inspect;
 mod locate;
@@ -39,6 +40,7 @@ pub enum Command {
     Dev(dev::Dev),
     Coordinator(coordinator::Coordinator),
     Chunkserver(chunkserver::Chunkserver),
+    Gateway(gateway::Gateway),
     Init(init::Init),
     Append(append::Append),
     Cat(cat::Cat),
@@ -69,13 +71,14 @@ const FEW_THREADS: Option<NonZero<usize>> = NonZero::new(2);
 
 impl Command {
     pub fn is_node(&self) -> bool {
-        matches!(self, Self::Coordinator(_) | Self::Chunkserver(_))
+        matches!(self, Self::Coordinator(_) | Self::Chunkserver(_) | Self::Gateway(_))
     }
 
     pub fn run(self, global: &Global) -> Result<()> {
         match self {
             Self::Coordinator(command) => command.run(global),
             Self::Chunkserver(command) => command.run(global),
+            Self::Gateway(command) => command.run(global),
             Self::Demo(command) => block_on(None, command.run(global)),
             Self::Bench(command) => block_on(None, unless_stopped(command.run(global))),
             Self::Dev(command) => block_on(FEW_THREADS, command.run()),

@@ -1,0 +1,138 @@
+//! From a request's body to its records. Nothing is appended until all of it has arrived and made sense.
+
+use std::fmt;
+use std::io::Read;
+
+use axum::body::BodyDataStream;
+use axum::http::{HeaderMap, StatusCode, header};
+use bytes::Bytes;
+use flate2::bufread::MultiGzDecoder;
+use futures::StreamExt;
+use serde::de::{Deserializer, SeqAccess, Visitor};
+use serde_json::value::RawValue;
+
+use crate::Shared;
+use crate::budget::Claim;
+use crate::failure::Failure;
+
+/// A record's place in the list, its offset, and that offset as text.
+const RECORD_OVERHEAD_BYTES: usize = 64;
+/// A larger or compressed body is taken apart on a thread of its own.
+const QUICK_BYTES: usize = 256 << 10;
+
+pub struct Batch {
+    pub records: Vec<Bytes>,
+    pub claim: Claim,
+}
+
+#[derive(Clone, Copy)]
+enum Framing {
+    Lines,
+    /// An array is a record an element, and any other value is one record.
+    Json,
+    Whole,
+}
+
+impl Batch {
+    pub async fn receive(
+        shared: &Shared,
+        headers: &HeaderMap,
+        body: &mut BodyDataStream,
+    ) -> Result<Self, Failure> {
+        let (framing, gzipped, limit) = (framing(headers), is_gzipped(headers)?, shared.tuning.body_bytes);
+        let (mut claim, mut sent) = (shared.budget.claim(), Vec::new());
+        while let Some(piece) = body.next().await {
+            let piece =
+                piece.map_err(|error| Failure::unavailable(format!("the body broke off: {error}")))?;
+            claim.extend(&mut sent, &piece, limit)?;
+        }
+        let is_quick = !gzipped && sent.len() <= QUICK_BYTES;
+        let unpack = move || {
+            let body = if gzipped { decompress(&sent, &mut claim, limit)? } else { sent };
+            Self { records: Vec::new(), claim }.split(&body.into(), framing)
+        };
+        if is_quick { unpack() } else { runtime::on_disk_thread(async { unpack() }).await }
+    }
+
+    fn split(mut self, body: &Bytes, framing: Framing) -> Result<Self, Failure> {
+        match framing {
+            Framing::Lines => {
+                let mut start = 0;
+                for end in memchr::memchr_iter(b'\n', body).chain([body.len()]) {
+                    if end > start {
+                        self.push(body.slice(start..end))?;
+                    }
+                    start = end + 1;
+                }
+            }
+            Framing::Json if body.trim_ascii_start().starts_with(b"[") => {
+                let (mut json, mut failure) = (serde_json::Deserializer::from_slice(body), None);
+                let push = |element: &str| {
+                    failure = self.push(body.slice_ref(element.as_bytes())).err();
+                    failure.is_none()
+                };
+                let parsed = json.deserialize_seq(Elements(push)).and_then(|()| json.end());
+                failure.map_or(Ok(()), Err)?;
+                parsed.map_err(|error| Failure::bad(format!("the body isn't a JSON array: {error}")))?;
+            }
+            _ if body.is_empty() => return Err(client::Error::EmptyRecord.into()),
+            Framing::Json | Framing::Whole => self.push(body.clone())?,
+        }
+        Ok(self)
+    }
+
+    fn push(&mut self, record: Bytes) -> Result<(), Failure> {
+        if self.records.len() == self.records.capacity() {
+            let more = self.records.len().max(16) / 2;
+            self.claim.grow(more * RECORD_OVERHEAD_BYTES)?;
+            self.records.reserve_exact(more);
+        }
+        self.records.push(record);
+        Ok(())
+    }
+}
+
+fn framing(headers: &HeaderMap) -> Framing {
+    let given = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    match given.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
+        "text/plain" | "application/x-ndjson" | "application/ndjson" | "application/jsonl" => Framing::Lines,
+        "application/json" => Framing::Json,
+        _ => Framing::Whole,
+    }
+}
+
+fn is_gzipped(headers: &HeaderMap) -> Result<bool, Failure> {
+    match headers.get(header::CONTENT_ENCODING).map(|value| value.as_bytes().to_ascii_lowercase()).as_deref()
+    {
+        None | Some(b"" | b"identity") => Ok(false),
+        Some(b"gzip" | b"x-gzip") => Ok(true),
+        Some(_) => Err(Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "the only Content-Encoding is gzip")),
+    }
+}
+
+fn decompress(sent: &[u8], claim: &mut Claim, limit: usize) -> Result<Vec<u8>, Failure> {
+    let (mut decoder, mut body, mut piece) = (MultiGzDecoder::new(sent), Vec::new(), [0; 32 << 10]);
+    loop {
+        match decoder.read(&mut piece) {
+            Ok(0) => return Ok(body),
+            Ok(length) => claim.extend(&mut body, &piece[..length], limit)?,
+            Err(error) => return Err(Failure::bad(format!("the body isn't whole gzip: {error}"))),
+        }
+    }
+}
+
+/// Hands each element's text to a function, for as long as that returns true.
+struct Elements<F>(F);
+
+impl<'body, F: FnMut(&'body str) -> bool> Visitor<'body> for Elements<F> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'body>>(mut self, mut array: A) -> Result<(), A::Error> {
+        while array.next_element::<&RawValue>()?.is_some_and(|element| self.0(element.get())) {}
+        Ok(())
+    }
+}

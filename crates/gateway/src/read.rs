@@ -1,0 +1,149 @@
+//! `GET /v1/files/PATH`.
+//!
+//! The reply is chunked, and gets its closing chunk only at the true end of what was asked for. After any
+//! failure the connection is cut instead, which every HTTP client reports as an error.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::{StatusCode, Version, header};
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use client::{Offset, ReadOptions, Reader, Record, Start};
+use futures::{StreamExt, stream};
+use serde::Deserialize;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::failure::Failure;
+use crate::session::Session;
+use crate::{Shared, Target};
+
+const PIECE_BYTES: usize = 128 << 10;
+/// How long a tail's headers wait for its first record, in case there is a failure to give a status for instead.
+const FIRST_LOOK_TIME: Duration = Duration::from_millis(100);
+
+#[derive(Deserialize)]
+pub struct Options {
+    from: Option<Offset>,
+    to: Option<Offset>,
+    last: Option<u64>,
+    #[serde(default)]
+    follow: bool,
+    #[serde(default)]
+    format: Format,
+}
+
+/// As `tallyfs cat` prints them.
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Format {
+    #[default]
+    Lines,
+    Raw,
+    Json,
+}
+
+pub async fn handle(
+    State(shared): State<Arc<Shared>>,
+    session: Session,
+    Target(path): Target,
+    options: Result<Query<Options>, QueryRejection>,
+    version: Version,
+) -> Result<Response, Failure> {
+    let Query(Options { from, to, last, follow, format }) = options.map_err(Failure::bad)?;
+    if version < Version::HTTP_11 {
+        let reason = "HTTP/1.0 can't tell a whole reply from a broken one; use HTTP/1.1";
+        return Err(Failure::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, reason));
+    }
+    let from = match (from, last) {
+        (Some(_), Some(_)) => return Err(Failure::bad("give 'from' or 'last', not both")),
+        (None, None) => Start::Beginning,
+        (Some(offset), None) => Start::Offset(offset),
+        (None, Some(count)) => Start::Last(count),
+    };
+    let turn = shared.reads.clone().try_acquire_owned();
+    let turn = turn.map_err(|_| Failure::busy("the gateway is serving all the reads it can; try again"))?;
+    let options = ReadOptions { from, to, follow, frames: false, give_up_after: shared.tuning.patience };
+    let reader = session.client.reader(path.as_str(), options).await?;
+
+    let mut pieces = Pieces { shared, reader, format, _turn: turn };
+    let first = if follow {
+        runtime::timeout(FIRST_LOOK_TIME, pieces.next()).await.unwrap_or(Ok(None))?
+    } else {
+        pieces.next().await?
+    };
+    let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next().await {
+        Ok(piece) => Ok(piece.map(|piece| (piece, pieces))),
+        Err(Failure { message, .. }) => {
+            tracing::info!(reason = message, "cut a read short");
+            Err(io::Error::other(message))
+        }
+    });
+    let headers = [
+        (header::CONTENT_TYPE, format.content_type()),
+        (header::CACHE_CONTROL, "no-store"),
+        // Records hold anything, crawled pages included, and a browser must not run them.
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    Ok((headers, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))).into_response())
+}
+
+struct Pieces {
+    shared: Arc<Shared>,
+    reader: Reader,
+    format: Format,
+    _turn: OwnedSemaphorePermit,
+}
+
+impl Pieces {
+    /// Waits for one record, and adds those that have already arrived. Cancelling this loses nothing.
+    async fn next(&mut self) -> Result<Option<Vec<u8>>, Failure> {
+        let first = match self.reader.next_ready() {
+            Some(record) => Some(record),
+            None => tokio::select! {
+                record = self.reader.next() => record?,
+                () = self.shared.until_leaving() => return Err(Failure::unavailable("the gateway is stopping")),
+            },
+        };
+        let Some(first) = first else { return Ok(None) };
+        let mut piece = Vec::new();
+        self.format.write(&first, &mut piece);
+        while piece.len() < PIECE_BYTES
+            && let Some(record) = self.reader.next_ready()
+        {
+            self.format.write(&record, &mut piece);
+        }
+        Ok(Some(piece))
+    }
+}
+
+impl Format {
+    fn content_type(self) -> &'static str {
+        match self {
+            Self::Lines => "text/plain; charset=utf-8",
+            Self::Raw => "application/octet-stream",
+            Self::Json => "application/x-ndjson",
+        }
+    }
+
+    fn write(self, Record { offset, writer, sequence, data, .. }: &Record, out: &mut Vec<u8>) {
+        match self {
+            Self::Raw => out.extend_from_slice(data),
+            Self::Lines => {
+                out.extend_from_slice(data);
+                out.push(b'\n');
+            }
+            Self::Json => {
+                let data = BASE64_STANDARD.encode(data);
+                _ = writeln!(
+                    out,
+                    r#"{{"offset":{offset},"writer":"{writer}","seq":{sequence},"data":"{data}"}}"#
+                );
+            }
+        }
+    }
+}

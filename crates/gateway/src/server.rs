@@ -1,0 +1,95 @@
+//! Connections: how many, for how long, and ending them cleanly.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use runtime::Task;
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::{Config, Shared};
+
+/// The most that a connection buffers each way, and so the limit on a request's headers.
+const BUFFER_BYTES: usize = 64 << 10;
+const BACKLOG: i32 = 4096;
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// A running gateway. Dropping it stops it taking connections.
+pub struct Gateway {
+    addr: SocketAddr,
+    shared: Arc<Shared>,
+    connections: Arc<Semaphore>,
+    accepting: Task,
+}
+
+impl Gateway {
+    /// Returns once the port is bound. The cluster needn't be up: until it is, requests get 503.
+    pub async fn start(config: Config) -> io::Result<Self> {
+        let listener = TcpListener::bind(&*config.listen).await?;
+        rustix::net::listen(&listener, BACKLOG)?;
+        let addr = listener.local_addr()?;
+        let connections = Arc::new(Semaphore::new(config.tuning.connections as usize));
+        let shared = Arc::new(Shared::new(config));
+        let accepting = Task::spawn(accept(listener, shared.clone(), connections.clone()));
+        Ok(Self { addr, shared, connections, accepting })
+    }
+
+    pub fn addr(&self) -> SocketAddr {
+        self.addr
+    }
+
+    /// Answers the appends that are under way, and cuts reads short so that their clients go elsewhere.
+    pub async fn leave(self) {
+        drop(self.accepting);
+        self.shared.leaving.send_replace(true);
+        _ = self.connections.acquire_many(self.shared.tuning.connections).await;
+    }
+}
+
+async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<Semaphore>) {
+    let routes = crate::routes(shared.clone());
+    loop {
+        let place = connections.clone().acquire_owned().await.expect("it is never closed");
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let serving = serve(socket, routes.clone(), shared.clone());
+                runtime::spawn(async {
+                    serving.await;
+                    drop(place);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a connection");
+                runtime::sleep(ACCEPT_BACKOFF).await;
+            }
+        }
+    }
+}
+
+async fn serve(socket: TcpStream, routes: Router, shared: Arc<Shared>) {
+    _ = socket.set_nodelay(true);
+    _ = notice_silence(&socket, shared.tuning.stall_time);
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(shared.tuning.header_time).max_buf_size(BUFFER_BYTES);
+    let mut connection = pin!(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)));
+    tokio::select! {
+        _ = &mut connection => return,
+        () = shared.until_leaving() => connection.as_mut().graceful_shutdown(),
+    }
+    _ = connection.await;
+}
+
+/// Without this, a tail whose client has vanished, or has stopped reading, would keep its turn for ever.
+fn notice_silence(socket: &TcpStream, limit: Duration) -> rustix::io::Result<()> {
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, limit / 4)?;
+    sockopt::set_tcp_user_timeout(socket, limit.as_millis() as u32)
+}

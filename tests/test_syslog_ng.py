@@ -1,0 +1,52 @@
+"""A real shipper, configured as docs/gateway.md says."""
+
+import os
+import re
+import shutil
+import signal
+
+import pytest
+from harness import ROOT, eventually, missing, running
+
+LINES = 100_000
+
+
+@pytest.fixture
+def ship(tmp_path):
+    """Starts syslog-ng on a log file, which it follows."""
+    program = shutil.which("syslog-ng", path=f"{os.environ['PATH']}:/usr/sbin")
+    if not program:
+        missing("shipping needs Debian's syslog-ng-core and syslog-ng-mod-http")
+
+    def start(gateway, log):
+        config = re.search(r"```syslog-ng\n(.*?)```", (ROOT / "docs/gateway.md").read_text(), re.S)[1]
+        config = config.replace("/var/log/crawler.log", str(log)).replace("127.0.0.1:7480", gateway.addr)
+        (tmp_path / "config").write_text(config)
+        files = [f"--{option}={tmp_path}/{option}" for option in ["persist-file", "pidfile", "control"]]
+        return running([program, "--foreground", "--stderr", "--no-caps", f"--cfgfile={tmp_path}/config", *files])
+
+    return start
+
+
+def test_no_line_is_lost_when_the_primary_is_killed(doomed, ship, tmp_path):
+    lines = [b"crawled https://example.com/%d" % number for number in range(LINES)]
+    shipped = lambda: doomed.lines("/logs/crawler")
+    with open(tmp_path / "log", "wb", buffering=0) as log, ship(doomed.gateway, log.name):
+        log.write(b"\n".join(lines[: LINES // 2]) + b"\n")
+        eventually("shipping has begun", shipped)
+        primary = doomed.seats("/logs/crawler")[0]
+        # Half the lines are written only once the primary has stopped, so its death can't come too late.
+        doomed.signal(signal.SIGSTOP, primary)
+        log.write(b"\n".join(lines[LINES // 2 :]) + b"\n")
+        doomed.signal(signal.SIGKILL, primary)
+        eventually("the last line has arrived", lambda: lines[-1] in shipped())
+    assert primary not in doomed.seats("/logs/crawler")
+    assert list(dict.fromkeys(shipped())) == lines
+
+
+def test_an_oversized_line_neither_blocks_the_shipper_nor_takes_others_with_it(doomed, ship, tmp_path):
+    lines = [b"line %d" % number for number in range(3000)]
+    (tmp_path / "log").write_bytes(b"\n".join([*lines[:500], b"x" * 300_000, *lines[500:], b""]))
+    with ship(doomed.gateway, tmp_path / "log"):
+        eventually("the last line has arrived", lambda: lines[-1] in doomed.lines("/logs/crawler"))
+    assert doomed.lines("/logs/crawler") == lines
