@@ -4,6 +4,7 @@
 
 mod cluster;
 mod commands;
+mod consent;
 mod exit;
 mod node;
 mod output;

@@ -13,6 +13,7 @@ mod init;
 mod inspect;
 mod locate;
 mod ls;
+mod member;
 mod mkdir;
 mod mv;
 mod repair;
@@ -56,6 +57,7 @@ pub enum Command {
     Trim(trim::Trim),
     Retention(retention::Retention),
     Status(status::Status),
+    Member(member::Member),
     Locate(locate::Locate),
     Fsck(fsck::Fsck),
     Inspect(inspect::Inspect),
@@ -99,6 +101,7 @@ impl Command {
             Self::Server(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Repair(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Status(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Member(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Locate(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Inspect(command) => block_on(FEW_THREADS, command.run(global)),
         }

@@ -1,0 +1,149 @@
+use std::time::Duration;
+
+use anyhow::Result;
+use client::{Client, Tuning};
+use protocol::Addr;
+use protocol::messages::members::{
+    self, AddMember, Condition, ForgetMember, ListMembers, RemoveMember, Role,
+};
+use serde_json::json;
+
+use crate::exit::Exit;
+use crate::output::{self, say};
+use crate::{Global, consent, units};
+
+/// Long enough for an election.
+const PATIENCE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(200);
+/// A newcomer may have gigabytes to copy.
+const CATCH_UP_TIME: Duration = Duration::from_secs(300);
+
+/// List and change the coordinators. A wiped one rejoins by itself, and needs none of these
+#[derive(clap::Args)]
+pub struct Member {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show each coordinator's role and condition. Works without a leader
+    List,
+    /// Add a running coordinator, and wait until it has caught up and votes
+    Add {
+        #[arg(value_name = "HOST:PORT", value_parser = units::addr)]
+        addr: Addr,
+    },
+    /// Take a coordinator out of the cluster for good
+    Remove {
+        #[arg(value_name = "HOST:PORT", value_parser = units::addr)]
+        addr: Addr,
+    },
+    /// Declare a coordinator's disk destroyed, so that the others stop waiting for it. Works without a leader
+    Forget {
+        #[arg(value_name = "HOST:PORT", value_parser = units::addr)]
+        addr: Addr,
+        /// Don't ask first
+        #[arg(short, long)]
+        yes: bool,
+    },
+}
+
+impl Member {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let patience = global.cluster.timeout().unwrap_or(PATIENCE);
+        let client = Client::new(global.cluster.addrs(), Tuning { patience, ..Tuning::default() });
+        match self.action {
+            Action::List => list(&client.call(&ListMembers).await?, global.json)?,
+            Action::Add { addr } => {
+                client.change(&AddMember { addr: addr.clone() }).await?;
+                await_vote(&client, &addr, global.cluster.timeout().unwrap_or(CATCH_UP_TIME)).await?;
+            }
+            Action::Remove { addr } => {
+                let listed = client.call(&ListMembers).await?;
+                if !listed.iter().any(|member| member.addr == addr) {
+                    return Err(Exit::Failed
+                        .because(format!("{addr} is not a coordinator; see `tallyfs member list`")));
+                }
+                client.change(&RemoveMember { addr: addr.clone() }).await?;
+                say!("{addr} is no longer a member, and can be stopped");
+            }
+            Action::Forget { addr, yes } => {
+                let warning = format!(
+                    "The others will go on without hearing from {addr}. If one of them was restored from an old \
+                     image, what only {addr} knew is lost."
+                );
+                consent::ask(&warning, yes)?;
+                client.change(&ForgetMember { addr: addr.clone() }).await?;
+                say!(
+                    "{addr} is no longer waited for; start a coordinator there, or use `tallyfs member remove`"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn list(listed: &[members::Member], as_json: bool) -> Result<()> {
+    if as_json {
+        let describe = |member: &members::Member| {
+            json!({
+                "addr": member.addr, "role": role(member), "condition": condition(member),
+                "last_index": member.last_index,
+            })
+        };
+        return output::json(&listed.iter().map(describe).collect::<Vec<_>>());
+    }
+    let rows = listed.iter().map(|member| {
+        let last_index = member.last_index.map_or("-".to_owned(), |index| index.to_string());
+        [member.addr.to_string(), role(member).to_owned(), condition(member).to_owned(), last_index]
+    });
+    output::listing(["ADDR", "ROLE", "CONDITION", "LOG"], rows)?;
+    if listed.iter().any(|member| member.condition == Condition::Waiting) {
+        say!(
+            "A waiting coordinator has restarted, and must hear from more of the others first. Start those that \
+             are unreachable, or use `tallyfs member forget` on one whose disk is destroyed."
+        );
+    }
+    Ok(())
+}
+
+async fn await_vote(client: &Client, addr: &Addr, patience: Duration) -> Result<()> {
+    let began = runtime::now();
+    let mut said = None;
+    loop {
+        let listed = client.call(&ListMembers).await?;
+        let progress = match listed.iter().find(|member| member.addr == *addr) {
+            Some(member) if member.role != Role::Learner => break,
+            Some(member) if member.condition == Condition::Unreachable => "unreachable",
+            _ => "catching up",
+        };
+        if began.elapsed() > patience {
+            return Err(Exit::Unhealthy
+                .because(format!("{addr} was added, but is still {progress}; it will vote once it can")));
+        }
+        if said.replace(progress) != Some(progress) {
+            say!("{addr} is a learner, and is {progress}");
+        }
+        runtime::sleep(POLL).await;
+    }
+    say!("{addr} has caught up, and votes");
+    Ok(())
+}
+
+fn role(member: &members::Member) -> &'static str {
+    match member.role {
+        Role::Leader => "leader",
+        Role::Voter => "voter",
+        Role::Learner => "learner",
+    }
+}
+
+fn condition(member: &members::Member) -> &'static str {
+    match member.condition {
+        Condition::Up => "up",
+        Condition::Waiting => "waiting",
+        Condition::DiskGone => "disk-gone",
+        Condition::Unreachable => "unreachable",
+    }
+}
