@@ -38,6 +38,8 @@ pub struct Tuning {
     /// When a snapshot has more layers than this, those above the first are merged.
     pub snapshot_layers: usize,
     pub segment_bytes: u64,
+    /// The directory is read back at the start, and this often from then on.
+    pub scrub_interval: Duration,
     /// Entries and snapshots travel in pieces of about this size.
     pub piece_bytes: usize,
 }
@@ -55,6 +57,7 @@ impl Default for Tuning {
             snapshot_after_bytes: 16 << 20,
             snapshot_layers: 8,
             segment_bytes: 16 << 20,
+            scrub_interval: Duration::from_secs(60 * 60),
             piece_bytes: 1 << 20,
         }
     }

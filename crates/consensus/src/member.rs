@@ -1,7 +1,9 @@
 //! A member's life: blank, waiting to be vouched for, taking part, stopped.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::fmt::Display;
+use std::io;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
@@ -15,7 +17,7 @@ use crate::history::Entry;
 use crate::messages::Standing;
 use crate::peers::Peers;
 use crate::raft::{self, Applier, LogStore, Network, Raft, Receiver, State};
-use crate::storage::{Badge, Directory, Snapshots, Storage};
+use crate::storage::{self, Badge, Directory, Snapshots, Storage};
 use crate::survey::{Findings, Surveyor};
 use crate::{Config, Leadership, Machine, StartError, Tuning};
 
@@ -39,8 +41,9 @@ pub struct Member<M: Machine> {
 }
 
 pub struct Disk<M> {
+    directory: Arc<Directory>,
     /// Locked while a blank member joins a cluster.
-    directory: tokio::sync::Mutex<Arc<Directory>>,
+    badge: tokio::sync::Mutex<Option<Badge>>,
     snapshots: Arc<Snapshots<M>>,
     pub receiver: Receiver<M>,
     _log_writer: Task,
@@ -59,7 +62,8 @@ impl<M: Machine> Member<M> {
         }
         let state = Arc::new(State::new(snapshots.current().unwrap_or_default()));
         let receiver = Receiver::new(snapshots.clone());
-        let disk = Disk { directory: directory.into(), snapshots, receiver, _log_writer: log_writer };
+        let disk =
+            Disk { directory, badge: badge.clone().into(), snapshots, receiver, _log_writer: log_writer };
         let member = Arc::new(Self {
             started,
             incarnation: Incarnation(runtime::random()),
@@ -89,6 +93,7 @@ impl<M: Machine> Member<M> {
             _ = stopped => {}
             _ = self.failure.wait() => {}
             Err(failure) = self.take_part(restarted, config) => drop(self.failure.set(failure)),
+            Err(error) = self.keep_scrubbing() => drop(self.failure.set(self.stopped_by(error))),
         }
         self.leadership.send_replace(None);
         if let Some(raft) = self.raft.get() {
@@ -118,8 +123,18 @@ impl<M: Machine> Member<M> {
         }
     }
 
+    async fn keep_scrubbing(&self) -> io::Result<Infallible> {
+        self.cluster.wait().await;
+        let disk = self.disk().map_err(io::Error::other)?;
+        let badge = disk.badge.lock().await.clone().expect("a member of a cluster has a badge");
+        loop {
+            storage::scrub(&disk.directory, &badge, &self.peers.log, &disk.snapshots).await?;
+            runtime::sleep(runtime::jitter(self.tuning().scrub_interval)).await;
+        }
+    }
+
     /// Keeps the log short, by taking snapshots and dropping what they cover.
-    async fn compact(&self, raft: &Raft<M>) -> std::convert::Infallible {
+    async fn compact(&self, raft: &Raft<M>) -> Infallible {
         let (log, limit_bytes) = (&self.peers.log, self.tuning().snapshot_after_bytes);
         let mut purged_for = None;
         loop {
@@ -167,7 +182,7 @@ impl<M: Machine> Member<M> {
         entries: Vec<Entry>,
     ) -> Result<(), Refusal> {
         let disk = self.disk()?;
-        let directory = disk.directory.lock().await;
+        let mut worn = disk.badge.lock().await;
         if let Some(ours) = self.cluster.get().copied().or(self.config.identity.cluster()) {
             let taken = || Refusal::Invalid(format!("{} is already in cluster {ours}", self.config.addr));
             return if ours == cluster && self.cluster.initialized() { Ok(()) } else { Err(taken()) };
@@ -176,14 +191,15 @@ impl<M: Machine> Member<M> {
         let joining = async {
             self.peers.log.append(entries, drop).await;
             self.peers.log.sync().await?;
-            directory.write_badge(&badge).await?;
+            disk.directory.write_badge(&badge).await?;
             self.config.identity.join(cluster)
         };
         if let Err(error) = joining.await {
             drop(self.failure.set(self.stopped_by(&error)));
             return Err(Refusal::DiskFailed(error.to_string()));
         }
-        *self.hearsay.lock() = badge.peers;
+        *self.hearsay.lock() = badge.peers.clone();
+        *worn = Some(badge);
         self.cluster.set(cluster).expect("it is set only under the lock");
         Ok(())
     }

@@ -17,7 +17,7 @@ use crate::roster::Ids;
 
 pub fn add<M: Machine>(member: &Arc<Member<M>>, router: &mut Router) {
     router
-        .call(member, async |member, _: Survey| Ok(member.standing()))
+        .call(member, async |member, _: Survey| member.disk().map(|_| member.standing()))
         .call(member, found)
         .call(member, enlist)
         .call(member, destroyed);

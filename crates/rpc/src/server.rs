@@ -16,16 +16,21 @@ use crate::{Identity, Router};
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
-/// Answers everyone who connects, for good. Bad bytes cost their sender its connection, and nothing more.
+/// Answers everyone who connects, until this is dropped. Bad bytes cost their sender its connection, and
+/// nothing more.
 pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: Router) {
     let router = Arc::new(router);
+    let serving = tokio::sync::watch::Sender::new(());
     loop {
         match listener.accept().await {
             Ok(stream) => {
-                let (identity, router) = (identity.clone(), router.clone());
+                let (identity, router, mut stopped) = (identity.clone(), router.clone(), serving.subscribe());
                 runtime::spawn(async move {
-                    let Err(error) = answer(stream, &identity, &router).await;
-                    tracing::debug!(%error, "a connection ended");
+                    tokio::select! {
+                        biased;
+                        Err(error) = answer(stream, &identity, &router) => tracing::debug!(%error, "a connection ended"),
+                        _ = stopped.changed() => {}
+                    }
                 });
             }
             Err(error) => {

@@ -19,7 +19,7 @@ pub const FORMAT_VERSION: u16 = 1;
 const MAGIC: [u8; 8] = *b"TLFSRAFT";
 
 const LOCK: &str = "lock";
-const BADGE: &str = "member";
+pub(super) const BADGE: &str = "member";
 pub(super) const MANIFEST: &str = "snapshot";
 pub(super) const SEGMENT: &str = "log-";
 pub(super) const LAYER: &str = "layer-";
@@ -120,6 +120,13 @@ impl Directory {
 
     pub(super) fn numbered(&self, kind: &str, number: u64) -> PathBuf {
         self.path.join(format!("{kind}{number:012}"))
+    }
+
+    pub(super) async fn remove(&self, kind: &str, number: u64) -> io::Result<()> {
+        match disk::remove(&self.numbered(kind, number)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            other => other,
+        }
     }
 
     /// The numbers of the files of one kind, in order.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use runtime::Task;
 use tokio::sync::{mpsc, oneshot};
 
-use super::segments::{Change, Segments};
+use super::segments::{Change, Extents, Segments};
 use super::{Directory, Fault};
 use crate::history::{Content, DatedRoster, Entry, EntryId, Mark, RaftId, Vote};
 
@@ -21,10 +21,13 @@ const GROUP_BYTES: u64 = 8 << 20;
 pub struct Log {
     contents: Arc<Mutex<Contents>>,
     writes: mpsc::Sender<Write>,
+    extents: Arc<Mutex<Extents>>,
 }
 
 struct Write {
     changes: Vec<Change>,
+    /// The changes restate the whole log.
+    starts_over: bool,
     when_synced: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -82,8 +85,9 @@ impl Log {
             return Err(Fault::Damaged("entries are missing from the log".to_owned()));
         }
         let (writes, queue) = mpsc::channel(QUEUED_WRITES);
+        let extents = segments.extents.clone();
         let writer = runtime::on_disk_thread(write_behind(segments, queue));
-        Ok((Self { contents: Arc::new(Mutex::new(contents)), writes }, writer))
+        Ok((Self { contents: Arc::new(Mutex::new(contents)), writes, extents }, writer))
     }
 
     /// Makes the log continue from the snapshot, which a crash may have left ahead of it.
@@ -192,16 +196,37 @@ impl Log {
     pub async fn sync(&self) -> io::Result<()> {
         let (tell, synced) = oneshot::channel();
         self.write(Vec::new(), |outcome| drop(tell.send(outcome))).await;
-        synced.await.unwrap_or_else(|_| Err(io::Error::other("the log is closed")))
+        synced.await.map_err(closed)?
+    }
+
+    pub(super) fn extents(&self) -> Extents {
+        self.extents.lock().clone()
+    }
+
+    /// Replaces all the segments with one, written from memory as a single block.
+    pub(super) async fn rewrite(&self) -> io::Result<()> {
+        let (tell, synced) = oneshot::channel();
+        let room = self.writes.reserve().await.map_err(closed)?;
+        {
+            let contents = self.contents.lock();
+            let entries = contents.entries.values().cloned().map(Change::Append);
+            let changes = std::iter::once(Change::Truncate(0)).chain(entries).collect();
+            room.send(Write {
+                changes,
+                starts_over: true,
+                when_synced: Box::new(|outcome| drop(tell.send(outcome))),
+            });
+        }
+        synced.await.map_err(closed)?
     }
 
     async fn write(&self, changes: Vec<Change>, when_synced: impl FnOnce(io::Result<()>) + Send + 'static) {
         let Ok(room) = self.writes.reserve().await else {
-            return when_synced(Err(io::Error::other("the log is closed")));
+            return when_synced(Err(closed(())));
         };
         let mut contents = self.contents.lock();
         changes.iter().for_each(|change| contents.apply(change.clone()));
-        room.send(Write { changes, when_synced: Box::new(when_synced) });
+        room.send(Write { changes, starts_over: false, when_synced: Box::new(when_synced) });
     }
 }
 
@@ -210,16 +235,18 @@ async fn write_behind(mut segments: Segments, mut queue: mpsc::Receiver<Write>) 
     let mut health = Ok(());
     while let Some(first) = queue.recv().await {
         let (mut changes, mut waiting, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let mut next = Some(first);
+        let (mut next, mut starts_over) = (Some(first), false);
         while let Some(write) = next {
             bytes += write.changes.iter().map(appended_bytes).sum::<u64>();
             changes.extend(write.changes);
+            starts_over |= write.starts_over;
             waiting.push(write.when_synced);
             next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
         }
         let writing = health.is_ok() && !changes.is_empty();
         if writing {
-            health = segments.write(changes).await;
+            health =
+                if starts_over { segments.start_over(changes).await } else { segments.write(changes).await };
         }
         for when_synced in waiting {
             when_synced(
@@ -230,6 +257,10 @@ async fn write_behind(mut segments: Segments, mut queue: mpsc::Receiver<Write>) 
             health = segments.remove_purged().await;
         }
     }
+}
+
+fn closed<T>(_: T) -> io::Error {
+    io::Error::other("the log is closed")
 }
 
 fn appended_bytes(change: &Change) -> u64 {

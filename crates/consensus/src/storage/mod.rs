@@ -4,6 +4,7 @@ mod block;
 mod directory;
 mod layer;
 mod log;
+mod scrub;
 mod segments;
 mod snapshots;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use runtime::Task;
 pub use self::directory::{Badge, Directory, FORMAT_VERSION};
 pub use self::layer::{Draft, Layer, Part, pieces};
 pub use self::log::Log;
+pub use self::scrub::scrub;
 pub use self::snapshots::{Image, Snapshots};
 use crate::history::RaftId;
 use crate::{Machine, StartError, Tuning};

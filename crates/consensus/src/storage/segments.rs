@@ -1,9 +1,10 @@
 //! The log on disk: a run of files, in which each group commit is one block.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use runtime::disk::{self, File, Mode};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +29,11 @@ struct Segment {
     highest_index: Option<u64>,
 }
 
+/// How much of each segment is synced.
+pub type Extents = BTreeMap<u64, u64>;
+
 pub struct Segments {
+    pub extents: Arc<Mutex<Extents>>,
     directory: Arc<Directory>,
     member: RaftId,
     segment_bytes: u64,
@@ -50,6 +55,7 @@ impl Segments {
     ) -> Result<Self, Fault> {
         let numbers = directory.numbers(SEGMENT).await?;
         let mut this = Self {
+            extents: Arc::default(),
             directory,
             member,
             segment_bytes,
@@ -95,6 +101,7 @@ impl Segments {
             file.set_length(end as u64).await?;
             file.sync().await?;
         }
+        self.extents.lock().insert(number, end as u64);
         Ok(changes)
     }
 
@@ -114,9 +121,20 @@ impl Segments {
         let next = place.after(block.len());
         file.write_at(place.position, vec![block]).await?;
         file.sync().await?;
+        self.extents.lock().insert(next.file, next.position);
         self.open = Some((file, next));
         changes.iter().for_each(|change| self.note(change));
         Ok(())
+    }
+
+    /// Begins a segment with `changes`, which restate the whole log, and removes all the others.
+    pub async fn start_over(&mut self, changes: Vec<Change>) -> io::Result<()> {
+        self.open = None;
+        self.write(changes).await?;
+        while self.segments.len() > 1 {
+            self.remove_first().await?;
+        }
+        disk::sync_dir(self.directory.path()).await
     }
 
     async fn begin_segment(&mut self) -> io::Result<(Arc<dyn File>, Place)> {
@@ -140,9 +158,14 @@ impl Segments {
     /// Call only after a [`write`](Self::write), since that is what restates the vote.
     pub async fn remove_purged(&mut self) -> io::Result<()> {
         while self.segments.len() > 1 && self.segments[0].highest_index <= self.purged.map(|id| id.index) {
-            disk::remove(&self.directory.numbered(SEGMENT, self.segments[0].number)).await?;
-            self.segments.pop_front();
+            self.remove_first().await?;
         }
         Ok(())
+    }
+
+    async fn remove_first(&mut self) -> io::Result<()> {
+        let Segment { number, .. } = self.segments.pop_front().expect("there are several");
+        self.extents.lock().remove(&number);
+        self.directory.remove(SEGMENT, number).await
     }
 }

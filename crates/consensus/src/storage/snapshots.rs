@@ -107,6 +107,18 @@ impl<M: Machine> Snapshots<M> {
         Ok(image)
     }
 
+    pub(super) async fn layers(&self) -> Vec<Layer> {
+        self.layers.lock().await.clone()
+    }
+
+    /// Writes the same snapshot again, from memory.
+    pub(super) async fn rewrite(&self) -> io::Result<()> {
+        let mut layers = self.layers.lock().await;
+        let Some(image) = self.current() else { return Ok(()) };
+        let new = vec![self.write_layer(&image.machine, None).await?];
+        self.publish(&mut layers, new, image).await
+    }
+
     /// `layers` with the changes on top, or `None` if it is time to write the whole machine afresh.
     async fn stack_on(&self, layers: &[Layer], earlier: &M, machine: &M) -> io::Result<Option<Vec<Layer>>> {
         let (base, upper) = layers.split_first().expect("a snapshot has a layer");
@@ -206,10 +218,7 @@ impl<M: Machine> Snapshots<M> {
         let unused: Vec<_> =
             self.files.lock().users.extract_if(.., |_, users| users.strong_count() == 0).collect();
         for (number, _) in unused {
-            match disk::remove(&self.directory.numbered(LAYER, number)).await {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                other => other?,
-            }
+            self.directory.remove(LAYER, number).await?;
         }
         Ok(())
     }

@@ -43,6 +43,25 @@ fn a_damaged_member_sets_its_data_aside_and_rejoins() {
 }
 
 #[test]
+fn rot_does_not_gather_on_running_members() {
+    world::run(1, |world| async move {
+        let tuning = Tuning { snapshot_after_bytes: 4000, scrub_interval: seconds(10), ..Tuning::default() };
+        let cluster = Cluster::blank(&world, "m", 3, tuning);
+        cluster.init().await;
+        cluster.commit(100).await;
+        runtime::sleep(seconds(1)).await;
+        for disk in cluster.nodes.iter().map(|node| node.machine.disk()) {
+            disk.files().into_iter().for_each(|(path, length)| _ = disk.rot(path, length / 2));
+        }
+        runtime::sleep(seconds(15)).await;
+        cluster.nodes.iter().for_each(|node| node.machine.cut_power());
+        cluster.start_all();
+        cluster.settle().await;
+        assert!(!world.probes().contains_key("a coordinator's damaged data is set aside"));
+    });
+}
+
+#[test]
 fn a_wiped_minority_rejoins_though_all_the_others_restart() {
     for size in [3, 5] {
         world::run(1, move |world| async move {

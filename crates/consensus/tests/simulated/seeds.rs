@@ -13,8 +13,9 @@ use crate::cluster::{Cluster, Node, millis, seconds};
 const ERAS: usize = 3;
 const MAX_THREADS: usize = 8;
 
-const PROBES: [&str; 10] = [
+const PROBES: [&str; 11] = [
     "a coordinator receives a snapshot",
+    "a coordinator rewrites a rotten file from memory",
     "a coordinator whose disk is gone loses its vote",
     "a coordinator's damaged data is set aside",
     "a coordinator's log has a torn tail",
@@ -112,7 +113,9 @@ async fn disturb(cluster: &Cluster) {
     let node =
         cluster.leaders().next().filter(|_| random.one_in(2)).unwrap_or(random.pick(&cluster.nodes)).clone();
     let (machine, other) = (&node.machine, &random.pick(&cluster.nodes).machine);
-    match random.below(16) {
+    let fault = random.below(16);
+    tracing::info!(fault, node = machine.name());
+    match fault {
         0 => stop(cluster, &node).await,
         1 | 2 => {
             stop(cluster, &node).await;
@@ -152,7 +155,9 @@ async fn forget(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
     runtime::sleep(random.time(millis(1)..=seconds(1))).await;
     node.machine.cut_power();
     let files: Vec<_> = disk.files().into_iter().filter(|(_, length)| *length > 0).collect();
-    match random.below(5) {
+    let way = random.below(5);
+    tracing::info!(way, node = node.machine.name(), "a disk forgets");
+    match way {
         0 => disk.wipe(),
         1 if !files.is_empty() => {
             let (path, length) = random.pick(&files);
@@ -165,6 +170,7 @@ async fn forget(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
 }
 
 fn calm(cluster: &Cluster) {
+    tracing::info!("calm");
     cluster.world.network().heal();
     for node in &cluster.nodes {
         let disk = node.machine.disk();

@@ -1,0 +1,85 @@
+//! Reading the directory back, and rewriting from memory whatever has rotted.
+//!
+//! A running member never needs its files. Without this, rot could gather unseen on one member after another, and
+//! show only when a power cut restarted them all.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use runtime::disk::{self, Mode};
+
+use super::block::{self, HEADER_BYTES, Place};
+use super::directory::{BADGE, LAYER, MANIFEST, SEGMENT};
+use super::{Badge, Directory, Log, Snapshots};
+use crate::Machine;
+
+/// About 100 MB/s.
+const BYTES_PER_PAUSE: usize = 1 << 20;
+const PAUSE: Duration = Duration::from_millis(10);
+
+/// Fails only if a repair does.
+pub async fn scrub<M: Machine>(
+    directory: &Directory,
+    badge: &Badge,
+    log: &Log,
+    snapshots: &Arc<Snapshots<M>>,
+) -> io::Result<()> {
+    let start_of = |file| Place::start_of(badge.id, file);
+    if !is_sound(&directory.path().join(BADGE), Place::default(), None).await {
+        report(BADGE);
+        directory.write_badge(badge).await?;
+    }
+    for (number, length) in log.extents() {
+        let sound = is_sound(&directory.numbered(SEGMENT, number), start_of(number), Some(length)).await;
+        // One that has been purged meanwhile is merely missing.
+        if !sound && log.extents().contains_key(&number) {
+            report("log");
+            log.rewrite().await?;
+            break;
+        }
+    }
+    let layers = snapshots.layers().await;
+    let mut sound = layers.is_empty() || is_sound(&directory.path().join(MANIFEST), start_of(0), None).await;
+    for layer in layers {
+        let number = *layer.number;
+        sound =
+            sound && is_sound(&directory.numbered(LAYER, number), start_of(number), Some(layer.length)).await;
+    }
+    if sound {
+        return Ok(());
+    }
+    report(MANIFEST);
+    let snapshots = snapshots.clone();
+    runtime::on_disk_thread(async move { snapshots.rewrite().await }).await
+}
+
+fn report(what: &str) {
+    runtime::probe("a coordinator rewrites a rotten file from memory");
+    tracing::warn!(
+        what,
+        "the coordinator's disk has damaged a file, which is being rewritten; check the disk"
+    );
+}
+
+/// Whether the disk itself holds sound blocks up to `length`, or just one if that is `None`.
+async fn is_sound(path: &Path, mut place: Place, length: Option<u64>) -> bool {
+    let checking = async {
+        let file = disk::open(path, Mode::Read).await.ok()?;
+        file.evict().await.ok()?;
+        let mut since_pause = 0;
+        while place.position < length.unwrap_or(1) {
+            let size = block::size(place, &file.read_at(place.position, HEADER_BYTES).await.ok()?)?;
+            block::body(place, &file.read_at(place.position, size).await.ok()?)?;
+            place = place.after(size);
+            since_pause += size;
+            if since_pause >= BYTES_PER_PAUSE {
+                since_pause = 0;
+                runtime::sleep(PAUSE).await;
+            }
+        }
+        Some(())
+    };
+    checking.await.is_some()
+}
