@@ -96,7 +96,10 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
         let [leader, forgetful, behind] = cluster.roles().await;
         let image = forgetful.machine.disk().image();
         cluster.isolate(&behind);
+        // A partition only holds bytes back, so the command mustn't be on its way when it heals.
+        world.network().reset_connections(&behind.machine, 1);
         cluster.commit_at(&leader).await.unwrap();
+        let command = *leader.consensus().unwrap().applied().borrow();
 
         // Only the leader now has that command. The other two are a majority.
         leader.machine.cut_power();
@@ -105,6 +108,9 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
         world.network().heal();
         cluster.start(&forgetful);
         cluster.stays_leaderless().await;
+        for node in [&forgetful, &behind] {
+            assert!(cluster.member(node).await.unwrap().last_index < Some(command));
+        }
         assert_eq!(cluster.member(&forgetful).await.unwrap().condition, Condition::Waiting);
 
         // Nor is it enough to have heard from the leader, if that goes before passing the command on.
