@@ -5,7 +5,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod ballast;
+pub mod ballast;
 pub mod check;
 pub mod clients;
 pub mod faults;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use protocol::Addr;
+use tallyfs_lab::ballast::stand_in;
 use tallyfs_lab::clients::{Share, worker};
 use tallyfs_lab::report::Report;
 use tallyfs_lab::rig::workspace;
@@ -35,8 +36,12 @@ enum Cli {
     Load(LoadArgs),
     /// Merges the histories that `load` wrote, reads the cluster back, and judges both
     Check(CheckArgs),
+    /// Brings the binary under test up to date, and prints its path
+    Build(Machine),
     #[command(hide = true)]
     Work { orders: PathBuf },
+    #[command(hide = true)]
+    StandIn { orders: String },
     #[command(hide = true)]
     Sweep { dirs: Vec<PathBuf> },
 }
@@ -145,7 +150,9 @@ fn main() -> ExitCode {
                 remote::check(&args.histories, addrs(&args.cluster), Duration::from_millis(args.skew_ms));
             args.output.show(&args.histories[0], report)
         }
+        Cli::Build(machine) => machine.binary().map(|path| println!("{}", path.display())).map(|()| true),
         Cli::Work { orders } => worker::work(&orders).map(|()| true),
+        Cli::StandIn { orders } => stand_in::serve(&orders).map(|()| true),
         Cli::Sweep { dirs } => {
             workspace::sweep(&dirs);
             Ok(true)

@@ -10,6 +10,7 @@ use load::Payloads;
 use protocol::{ChunkIndex, ChunkSize, FileId};
 use tokio::runtime::Runtime;
 
+use crate::ballast::Ballast;
 use crate::check::{self, Breach, Evidence, Violations};
 use crate::clients::{self, Clock, Crew, Names, Share};
 use crate::faults::{Director, Injuries, Mark};
@@ -105,12 +106,13 @@ impl Run<'_> {
         std::thread::scope(|scope| {
             let _over = Over(&self.over);
             scope.spawn(|| self.guard_disk());
-            let _ballast = crate::ballast::load(scenario, rig, self.tokio)?;
+            let mut ballast =
+                Ballast::load(&scenario.cluster, rig, &scout.client, &self.space.scratch, self.tokio)?;
             self.tokio.block_on(clients::preload(scenario, sets, Share::WHOLE, &scout.client, &recorder))?;
             rig.crew.assemble(rig.addrs(rig.coordinators.clone()))?;
             let clock = rig.crew.start_clock(Duration::ZERO);
             let seen = self.play(clock, &recorder)?;
-            self.judge(clock, seen, Tape::read(&own_tape, clock.origin)?)
+            self.judge(clock, seen, ballast.exits(), Tape::read(&own_tape, clock.origin)?)
         })
     }
 
@@ -183,13 +185,13 @@ impl Run<'_> {
         lacking
     }
 
-    fn judge(&self, clock: Clock, seen: Seen, own_tape: Tape) -> Result<Report> {
+    fn judge(&self, clock: Clock, seen: Seen, exits: Vec<String>, own_tape: Tape) -> Result<Report> {
         let (scenario, &Census { rig, injuries, scout, sets }) = (self.scenario, &self.census);
         let (mut tapes, mut failures) = rig.crew.finish(clock, scenario.end_s())?;
         let began = runtime::now();
         let read_back = survey::read_back(scout, sets, &self.payloads, &self.space.scratch, clock.origin);
         tapes.extend(self.tokio.block_on(read_back)?.into_iter().chain([own_tape]));
-        failures.extend(rig.exits().into_iter().chain(panics_in(&rig.logs())));
+        failures.extend(exits.into_iter().chain(rig.exits()).chain(panics_in(&rig.logs())));
         let evidence = Evidence {
             chunk_size: ChunkSize::try_from((scenario.cluster.chunk_mib * MIB) as u32)
                 .map_err(anyhow::Error::msg)?,

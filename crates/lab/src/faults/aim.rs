@@ -125,8 +125,10 @@ impl Director<'_> {
         if let Some(side) =
             [fault.target(), fault.peer()].iter().position(|side| side.contains(&Target::Rest))
         {
+            // Stand-ins can be cut off, but have nothing else to break.
+            let reach = if fault.harm.is_on_network() { faulted.len() } else { self.rig.stand_ins.start };
             let rest: Vec<_> =
-                (0..faulted.len()).filter(|node| !picked.iter().any(|side| side.contains(node))).collect();
+                (0..reach).filter(|node| !picked.iter().any(|side| side.contains(node))).collect();
             picked[side].extend(rest);
         }
         let [mut target, peer] = picked;

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use protocol::Addr;
 use rayon::prelude::*;
 
+use crate::ballast;
 use crate::clients::Crew;
 use crate::scenario::{Harm, MIB, Scenario, Target};
 use network::Network;
@@ -44,7 +45,7 @@ impl Node {
         self.knobs.as_ref().expect("a scenario that turns knobs has the shim")
     }
 
-    fn env(&self) -> Vec<(String, String)> {
+    pub fn env(&self) -> Vec<(String, String)> {
         self.knobs.as_ref().map_or_else(Vec::new, |knobs| knobs.env.clone())
     }
 }
@@ -83,11 +84,12 @@ impl Needs {
 }
 
 pub struct Rig {
-    /// The coordinators, then the chunkservers, then the processes that hold clients.
+    /// The coordinators, then the chunkservers, then the processes that hold clients, and stand-ins.
     pub nodes: Vec<Node>,
     pub coordinators: Range<NodeId>,
     pub servers: Range<NodeId>,
     pub workers: Range<NodeId>,
+    pub stand_ins: Range<NodeId>,
     pub crew: Crew,
     cluster: Mutex<LocalCluster>,
     network: Option<Network>,
@@ -134,9 +136,13 @@ impl Rig {
             nodes.push(bare(servers.end + worker, Crew::name(worker))?);
             crew.set_env(worker, nodes[servers.end + worker].env());
         }
-        let cluster = Mutex::new(LocalCluster::start(plan)?);
         let (coordinators, workers) = (0..servers.start, servers.end..nodes.len());
-        let rig = Self { nodes, coordinators, servers, workers, crew, cluster, network, needs };
+        for process in 0..ballast::processes(given) {
+            nodes.push(bare(workers.end + process, format!("ballast{process}"))?);
+        }
+        let stand_ins = workers.end..nodes.len();
+        let cluster = Mutex::new(LocalCluster::start(plan)?);
+        let rig = Self { nodes, coordinators, servers, workers, stand_ins, crew, cluster, network, needs };
         rig.check_shim()?;
         Ok(rig)
     }
@@ -172,7 +178,7 @@ impl Rig {
 
     /// Which of the crew a node is.
     pub fn worker(&self, id: NodeId) -> Option<usize> {
-        id.checked_sub(self.workers.start)
+        self.workers.contains(&id).then(|| id - self.workers.start)
     }
 
     pub fn pid(&self, id: NodeId) -> Option<u32> {

@@ -1,0 +1,171 @@
+//! `ballast_chunks`: fills the coordinators' table with chunks that exist only there.
+//!
+//! They get there as any chunk does. While the real servers are down, stand-ins take the leases of some files, and
+//! each lease is released with as many finished chunks as it covers. Then the stand-ins are put in maintenance, so
+//! that they get nothing new, and go on answering for what they hold.
+
+mod manifest;
+pub mod stand_in;
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::frame::HEADER_BYTES;
+use protocol::messages::admin::Status;
+use protocol::messages::heartbeat::{Progress, Release};
+use protocol::messages::layout::AwaitLease;
+use protocol::messages::upkeep::{Mode, SetMode};
+use protocol::{Addr, ChunkIndex, ChunkSize, Summary, Version};
+use tokio::runtime::Runtime;
+
+use crate::rig::Rig;
+use crate::scenario::Cluster;
+use manifest::{Manifest, Run};
+use stand_in::Orders;
+
+/// Each takes a few file descriptors.
+const STAND_INS_PER_PROCESS: usize = 500;
+/// What a server holds at the brief's size.
+const REPLICAS_PER_STAND_IN: u64 = 35_000;
+const FILES_AT_ONCE: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The processes that run the stand-ins. They die with this.
+#[derive(Default)]
+pub struct Ballast {
+    processes: Vec<Child>,
+}
+
+fn stand_ins(cluster: &Cluster) -> usize {
+    let needed = (3 * cluster.ballast_chunks).div_ceil(REPLICAS_PER_STAND_IN) as usize;
+    cluster.ballast_servers.unwrap_or(if needed == 0 { 0 } else { needed.max(3) })
+}
+
+pub fn processes(cluster: &Cluster) -> usize {
+    stand_ins(cluster).div_ceil(STAND_INS_PER_PROCESS)
+}
+
+impl Ballast {
+    pub fn load(
+        cluster: &Cluster,
+        rig: &Rig,
+        client: &Client,
+        scratch: &Path,
+        tokio: &Runtime,
+    ) -> Result<Self> {
+        let (mut ballast, count, began) = (Self::default(), stand_ins(cluster), runtime::now());
+        if count == 0 {
+            return Ok(ballast);
+        }
+        rig.kill(&Vec::from_iter(rig.servers.clone()));
+        tokio.block_on(until_up(client, 0))?;
+        let manifest = Manifest::create(&scratch.join("ballast"), cluster.ballast_chunks)?;
+        let mut addrs = Vec::new();
+        for (process, node) in rig.nodes[rig.stand_ins.clone()].iter().enumerate() {
+            let orders = Orders {
+                numbers: process * STAND_INS_PER_PROCESS..count.min((process + 1) * STAND_INS_PER_PROCESS),
+                racks: (count / 40).max(3),
+                ip: node.ip,
+                cluster: rig.addrs(rig.coordinators.clone()),
+                manifest: scratch.join("ballast"),
+            };
+            addrs.extend(ballast.start(
+                &orders,
+                node.env(),
+                &rig.logs().join(format!("{}.log", node.name)),
+            )?);
+        }
+        tokio.block_on(until_up(client, count))?;
+        tokio.block_on(fill(client, &manifest, cluster.ballast_chunks, count))?;
+        rig.servers.clone().try_for_each(|server| rig.restart(server))?;
+        tokio.block_on(until_up(client, count + cluster.servers))?;
+        tokio.block_on(close(client, addrs))?;
+        let chunks = tokio.block_on(client.call(&Status))?.chunks;
+        ensure!(chunks == cluster.ballast_chunks, "the table has {chunks} chunks of ballast");
+        eprintln!("{chunks} chunks of ballast on {count} stand-ins in {:.1?}", began.elapsed());
+        Ok(ballast)
+    }
+
+    fn start(&mut self, orders: &Orders, env: Vec<(String, String)>, log: &Path) -> Result<Vec<Addr>> {
+        let mut command = Command::new("/proc/self/exe");
+        command.arg("stand-in").arg(serde_json::to_string(orders)?).envs(env);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(std::fs::File::create(log)?);
+        let process = self.processes.push_mut(local::process::launch(command)?);
+        let lines = BufReader::new(process.stdout.take().expect("it is piped")).lines();
+        let addrs: Vec<Addr> =
+            lines.take(orders.numbers.len()).map_while(Result::ok).map(Addr::from).collect();
+        ensure!(
+            addrs.len() == orders.numbers.len(),
+            "stand-ins didn't start: {}",
+            crate::rig::last_words(log)
+        );
+        Ok(addrs)
+    }
+
+    pub fn exits(&mut self) -> Vec<String> {
+        let ended = self.processes.iter_mut().filter_map(|process| process.try_wait().ok()?);
+        ended.map(|status| format!("a process of stand-ins ended ({status})")).collect()
+    }
+}
+
+impl Drop for Ballast {
+    fn drop(&mut self) {
+        self.processes.iter_mut().for_each(|process| _ = process.kill().and_then(|()| process.wait()));
+    }
+}
+
+async fn until_up(client: &Client, servers: usize) -> Result<()> {
+    let deadline = runtime::now() + PATIENCE;
+    loop {
+        let up = client.call(&Status).await?.servers_up;
+        if up == servers {
+            return Ok(());
+        }
+        ensure!(runtime::now() < deadline, "{up} servers are up, and the ballast needs {servers}");
+        runtime::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// There is a file for each stand-in, so that even a little ballast is spread over them.
+async fn fill(client: &Client, manifest: &Manifest, chunks: u64, files: usize) -> Result<()> {
+    let files = files as u64;
+    let fill = |file| fill_file(client, manifest, file, chunks / files + u64::from(file < chunks % files));
+    stream::iter(0..files).map(fill).buffer_unordered(FILES_AT_ONCE).try_collect().await
+}
+
+async fn fill_file(client: &Client, manifest: &Manifest, number: u64, chunks: u64) -> Result<()> {
+    let path = format!("/ballast/{number}");
+    let opened = client.open(&path, true).await?;
+    let (file, size, mut past) = (opened.file, opened.chunk_size, Version(0));
+    // A lease can be sealed empty before its release arrives, so only the table says how far the file has got.
+    while let left @ 1.. = chunks - client.stat(&path).await?.file.context("it is a file")?.chunks {
+        let Some(lease) = client.call(&AwaitLease { file, past }).await? else { continue };
+        let count = left.min((lease.limit.0 - lease.first.0).into()) as u32;
+        let holders = lease.seats.each_ref().map(|seat| stand_in::number_of(seat.disk));
+        manifest.add(Run { lease: lease.id, first: lease.first, count, holders })?;
+        let (commit, chunks) =
+            (size.start_of(ChunkIndex(lease.first.0 + count)), vec![summary(size); count as usize]);
+        let progress = Progress { lease: lease.id, commit, first: lease.first, chunks };
+        client.call(&Release { progress, idle: true }).await?;
+        past = lease.id.version;
+    }
+    Ok(())
+}
+
+/// Every chunk is nearly full of 64 KiB records.
+fn summary(size: ChunkSize) -> Summary {
+    let frame_bytes = (64 << 10) + HEADER_BYTES as u32;
+    let records = size.bytes() / frame_bytes;
+    Summary { length: records * frame_bytes + HEADER_BYTES as u32, checksum: 0, records, padded: true }
+}
+
+async fn close(client: &Client, stand_ins: Vec<Addr>) -> Result<()> {
+    let mode = Mode::Maintenance { until: SystemTime::now() + Duration::from_secs(100 * 365 * 24 * 3600) };
+    let close = |addr| async move { client.call(&SetMode { addr, mode }).await };
+    Ok(stream::iter(stand_ins).map(close).buffer_unordered(FILES_AT_ONCE).try_collect().await?)
+}

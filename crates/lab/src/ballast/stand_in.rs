@@ -1,0 +1,177 @@
+//! A chunkserver as the coordinator sees one, with its own address and connections, but no bytes.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use protocol::inventory::{Bucket, Item, Listing};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Register, View};
+use protocol::messages::orders::{Adopt, Audit, Discard, Fence, Nudge, Scrub, Scrubbed, Testimony};
+use protocol::{Addr, ChunkIndex, ChunkSize, Decision, DiskId, Handle, Incarnation, Offset, Refusal};
+use rpc::{CallError, Coordinators, Identity, Router};
+use serde::{Deserialize, Serialize};
+
+use super::manifest::Manifest;
+
+const FIRST_DISK: u64 = 0xba11_a570_0000_0000;
+const DISK_BYTES: u64 = 1 << 44;
+const PATIENCE: Duration = Duration::from_secs(2);
+const LISTING_ITEMS: usize = 10_000;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Orders {
+    pub numbers: Range<usize>,
+    pub racks: usize,
+    pub ip: Ipv4Addr,
+    pub cluster: Vec<Addr>,
+    pub manifest: PathBuf,
+}
+
+pub(super) fn number_of(disk: DiskId) -> u64 {
+    disk.0.wrapping_sub(FIRST_DISK)
+}
+
+/// Prints each stand-in's address, and runs until killed.
+pub fn serve(orders: &str) -> Result<()> {
+    local::process::die_with_launcher();
+    let orders: Orders = serde_json::from_str(orders)?;
+    let manifest = Arc::new(Manifest::open(&orders.manifest)?);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .max_blocking_threads(2)
+        .enable_all()
+        .build()?
+        .block_on(async {
+            for number in orders.numbers {
+                let (listener, identity) =
+                    (runtime::net::listen(&format!("{}:0", orders.ip)).await?, Identity::client());
+                println!("{}", listener.addr());
+                let stand_in = Arc::new(StandIn {
+                    addr: listener.addr().into(),
+                    rack: format!("ballast{}", number % orders.racks),
+                    disk: DiskId(FIRST_DISK + number as u64),
+                    incarnation: Incarnation(runtime::random()),
+                    coordinators: Coordinators::new(orders.cluster.clone(), identity.clone()),
+                    manifest: manifest.clone(),
+                    chunk_size: OnceLock::new(),
+                    decision: Mutex::default(),
+                    discarded: Mutex::default(),
+                });
+                runtime::spawn(rpc::serve(listener, identity, stand_in.router()));
+                runtime::spawn(stand_in.keep_in_touch());
+            }
+            std::future::pending().await
+        })
+}
+
+struct StandIn {
+    addr: Addr,
+    rack: String,
+    disk: DiskId,
+    incarnation: Incarnation,
+    coordinators: Coordinators,
+    manifest: Arc<Manifest>,
+    chunk_size: OnceLock<ChunkSize>,
+    decision: Mutex<Option<Decision>>,
+    discarded: Mutex<BTreeSet<Handle>>,
+}
+
+impl StandIn {
+    fn router(self: &Arc<Self>) -> Router {
+        let mut router = Router::default();
+        router
+            .call(self, Self::nudge)
+            .call(self, Self::audit)
+            .call(self, Self::discard)
+            .call(self, Self::adopt);
+        router.call(self, |_, _: Fence| async {
+            Ok(Testimony::Live { commit: Offset(0), chunks: Vec::new() })
+        });
+        router.call(self, |_, Scrub { bytes, .. }| async move {
+            Ok(Scrubbed { bytes: bytes.max(64 << 20), finished_pass: false })
+        });
+        router
+    }
+
+    async fn keep_in_touch(self: Arc<Self>) {
+        let mut interval = Duration::from_secs(1);
+        runtime::sleep(interval.mul_f64(runtime::random_below(1000) as f64 / 1e3)).await;
+        loop {
+            match self.beat().await {
+                Ok(view) => interval = view.interval,
+                Err(CallError::Refused(Refusal::NotRegistered)) if self.register().await.is_ok() => continue,
+                Err(_) => {}
+            }
+            runtime::sleep(interval).await;
+        }
+    }
+
+    async fn register(&self) -> Result<(), CallError> {
+        let (addr, rack, decision) = (self.addr.clone(), self.rack.clone(), *self.decision.lock());
+        let register =
+            Register { addr, rack, incarnation: self.incarnation, disks: vec![self.disk], decision };
+        let registered = self.coordinators.call(&register, PATIENCE).await?;
+        self.chunk_size.get_or_init(|| registered.chunk_size);
+        Ok(())
+    }
+
+    async fn beat(&self) -> Result<View, CallError> {
+        let report = DiskReport {
+            disk: self.disk,
+            health: DiskHealth::Healthy,
+            total_bytes: DISK_BYTES,
+            free_bytes: DISK_BYTES / 2,
+            append_bytes_per_second: 0,
+            append_latency: Duration::ZERO,
+            damaged: Vec::new(),
+        };
+        let (incarnation, decision) = (self.incarnation, *self.decision.lock());
+        let heartbeat =
+            Heartbeat { incarnation, decision, disks: vec![report], progress: Vec::new(), leaving: false };
+        let view = self.coordinators.call(&heartbeat, PATIENCE).await?;
+        let mut decision = self.decision.lock();
+        *decision = decision.max(Some(view.decision));
+        Ok(view)
+    }
+
+    async fn nudge(self: Arc<Self>, Nudge { lease }: Nudge) -> Result<(), Refusal> {
+        let view = self.beat().await.map_err(|_| Refusal::NoLease)?;
+        view.assignments
+            .iter()
+            .any(|assignment| assignment.lease.id == lease)
+            .then_some(())
+            .ok_or(Refusal::NoLease)
+    }
+
+    fn items(&self) -> Vec<Item> {
+        let length = self.chunk_size.get().map_or(0, |&size| super::summary(size).length);
+        let discarded = self.discarded.lock();
+        let runs = self.manifest.runs().filter(|run| run.holders.contains(&number_of(self.disk)));
+        let handles = runs
+            .flat_map(|run| (0..run.count).map(move |nth| run.lease.handle(ChunkIndex(run.first.0 + nth))));
+        let held = handles.filter(|handle| !discarded.contains(handle));
+        held.map(|handle| Item { handle, version: handle.lease.version, length }).collect()
+    }
+
+    async fn audit(self: Arc<Self>, order: Audit) -> Result<Listing, Refusal> {
+        let first = Bucket(runtime::random() as u8);
+        Ok(runtime::on_disk_thread(async move {
+            Listing::of_differences(&self.items(), &order.expected, first, LISTING_ITEMS)
+        })
+        .await)
+    }
+
+    async fn adopt(self: Arc<Self>, order: Adopt) -> Result<bool, Refusal> {
+        Ok(self.items().iter().any(|item| (item.handle, item.version) == (order.handle, order.version)))
+    }
+
+    async fn discard(self: Arc<Self>, order: Discard) -> Result<(), Refusal> {
+        self.discarded.lock().extend(order.replicas.iter().map(|replica| replica.0));
+        Ok(())
+    }
+}

@@ -1,0 +1,251 @@
+//! Each test takes a history that is right, spoils it in one way, and sees the checker say so.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use load::Label;
+use protocol::{ChunkIndex, ChunkSize, FileId, LeaseId, Offset, Version, WriterId};
+use tallyfs_lab::check::{self, Breach, Evidence, Replica, StoredFrame};
+use tallyfs_lab::history::{Event, Found, Manner, Seen, Tape};
+
+const FILE: FileId = FileId(7);
+const WRITER: WriterId = WriterId(1);
+const BYTES: u32 = 964;
+
+fn label(sequence: u32) -> Label {
+    Label { producer: 0, sequence }
+}
+
+fn seen(sequence: u32, offset: u64) -> Seen {
+    Seen { offset: Offset(offset), writer: WRITER, label: Some(label(sequence)), bytes: BYTES }
+}
+
+fn replica(server: usize, lease: u32, frames: &[(u32, u64)]) -> Replica {
+    let frame =
+        |&(sequence, offset): &(u32, u64)| StoredFrame { position: offset as u32, label: label(sequence) };
+    Replica {
+        server: format!("server{server}"),
+        rack: format!("rack{server}"),
+        handle: LeaseId { file: FILE, version: Version(lease) }.handle(ChunkIndex(0)),
+        current: true,
+        tampered: false,
+        frames: frames.iter().map(frame).collect(),
+    }
+}
+
+/// One writer, whose record `n` is sent at `n` seconds and acknowledged half a second later.
+struct Story {
+    appends: Vec<(f64, Event)>,
+    killed: bool,
+    reads: Vec<(f64, Event)>,
+    read_back: Vec<(Seen, bool)>,
+    replicas: Vec<Replica>,
+    skew_s: f64,
+}
+
+const IN_ORDER: [(u32, u64); 3] = [(0, 0), (1, 1000), (2, 2000)];
+
+impl Story {
+    fn new(acks: &[(u32, u64)]) -> Self {
+        let mut frames = acks.to_vec();
+        frames.sort_by_key(|frame| frame.1);
+        let mut story = Self {
+            appends: Vec::new(),
+            killed: false,
+            reads: Vec::new(),
+            read_back: frames.iter().map(|&(sequence, offset)| (seen(sequence, offset), false)).collect(),
+            replicas: (0..3).map(|server| replica(server, 1, &frames)).collect(),
+            skew_s: 0.0,
+        };
+        for &(sequence, offset) in acks {
+            story.send(sequence, Some(Event::Acked { label: label(sequence), offset: Offset(offset) }));
+        }
+        story
+    }
+
+    fn send(&mut self, sequence: u32, outcome: Option<Event>) {
+        let (at, label) = (f64::from(sequence), label(sequence));
+        self.appends.push((at, Event::Due { group: 0, label, bytes: BYTES, late_us: 0 }));
+        self.appends.push((at, Event::Sent { label, writer: WRITER, file: FILE }));
+        self.appends.extend(outcome.map(|outcome| (at + 0.5, outcome)));
+    }
+
+    fn read(mut self, at: f64, manner: Manner, records: &[Seen]) -> Self {
+        self.reads.push((at, Event::Opened { pass: 0, group: 0, file: FILE, manner, took_us: 0 }));
+        self.reads.extend(records.iter().map(|&seen| (at, Event::Got { pass: 0, seen, duplicate: false })));
+        self.reads.extend((manner == Manner::Batch).then_some((at, Event::Ended { pass: 0 })));
+        self
+    }
+
+    fn breaches(self) -> Vec<Breach> {
+        let opened = Event::Opened { pass: 0, group: 0, file: FILE, manner: Manner::ReadBack, took_us: 0 };
+        let frames = self.read_back.iter().map(|&(seen, duplicate)| Event::Got { pass: 0, seen, duplicate });
+        let read_back = [opened].into_iter().chain(frames).chain([Event::Ended { pass: 0 }]);
+        let mut tapes = [self.appends, self.reads, read_back.map(|event| (99.0, event)).collect()]
+            .map(|events| Tape::of(&events));
+        tapes[0].killed = self.killed;
+        let evidence = Evidence {
+            chunk_size: ChunkSize::DEFAULT,
+            racks: 2,
+            replicas: BTreeMap::from([((FILE, ChunkIndex(0)), self.replicas)]),
+            lacking_in_time: BTreeSet::new(),
+        };
+        check::check(&tapes, &evidence, self.skew_s).violations.kinds()
+    }
+}
+
+fn reading(records: &[Seen]) -> Vec<Breach> {
+    Story::new(&IN_ORDER).read(9.0, Manner::TailFromStart, records).breaches()
+}
+
+#[test]
+fn a_clean_history_passes() {
+    let all = IN_ORDER.map(|(sequence, offset)| seen(sequence, offset));
+    assert_eq!(Story::new(&IN_ORDER).read(9.0, Manner::Batch, &all).breaches(), []);
+}
+
+#[test]
+fn catches_a_lost_record_wherever_it_was() {
+    for lost in 0..3 {
+        let mut story = Story::new(&IN_ORDER);
+        story.read_back.remove(lost);
+        assert_eq!(story.breaches(), [Breach::Lost]);
+    }
+}
+
+#[test]
+fn catches_a_record_hidden_as_a_duplicate() {
+    let mut story = Story::new(&IN_ORDER);
+    story.read_back[1].1 = true;
+    assert_eq!(story.breaches(), [Breach::Lost]);
+}
+
+#[test]
+fn catches_overlapping_records() {
+    assert!(Story::new(&[(0, 0), (1, 999)]).breaches().contains(&Breach::Overlap));
+}
+
+#[test]
+fn catches_a_torn_record() {
+    assert_eq!(reading(&[seen(0, 0), Seen { label: None, ..seen(1, 1000) }]), [Breach::Torn]);
+}
+
+#[test]
+fn catches_a_record_that_was_never_sent() {
+    assert_eq!(reading(&[seen(0, 0), seen(1, 1000), seen(2, 2000), seen(3, 3000)]), [Breach::NeverSent]);
+}
+
+#[test]
+fn catches_a_refused_record_that_is_read() {
+    let mut story = Story { killed: true, ..Story::new(&IN_ORDER[..1]) };
+    story.send(1, Some(Event::Refused { label: label(1) }));
+    story.read_back.push((seen(1, 1000), false));
+    assert_eq!(story.breaches(), [Breach::RefusedButRead]);
+}
+
+#[test]
+fn catches_a_duplicated_record() {
+    assert_eq!(reading(&[seen(0, 0), seen(1, 1000), seen(2, 2000), seen(1, 3000)]), [Breach::Repeated]);
+}
+
+#[test]
+fn a_resent_record_may_be_read_from_its_first_copy_but_not_from_both() {
+    let resent = || {
+        let mut story = Story::new(&[(0, 1000), (1, 2000)]);
+        story.read_back = vec![(seen(0, 0), false), (seen(0, 1000), true), (seen(1, 2000), false)];
+        story
+    };
+    assert_eq!(resent().read(9.0, Manner::Batch, &[seen(0, 0), seen(1, 2000)]).breaches(), []);
+    let both = [seen(0, 0), seen(0, 1000), seen(1, 2000)];
+    assert_eq!(resent().read(9.0, Manner::Batch, &both).breaches(), [Breach::Repeated]);
+}
+
+#[test]
+fn catches_reordered_records() {
+    let mut story = Story::new(&[(0, 1000), (1, 0)]);
+    // Both were in flight together, so only their order is wrong.
+    story.appends[2].0 = 5.0;
+    assert_eq!(story.breaches(), [Breach::Reordered]);
+}
+
+#[test]
+fn catches_a_stale_read() {
+    for (found, breaches) in [
+        (Found::Record(seen(1, 1000)), &[][..]),
+        (Found::Nothing, &[Breach::Stale]),
+        (Found::Record(seen(0, 1000)), &[Breach::Stale]),
+    ] {
+        let mut story = Story::new(&IN_ORDER);
+        story.reads.push((1.6, Event::Spot { group: 0, file: FILE, offset: Offset(1000), found }));
+        assert_eq!(story.breaches(), breaches);
+    }
+}
+
+#[test]
+fn catches_a_false_end_of_file_but_not_one_that_raced_an_append() {
+    let ending_at = |at, skew_s| {
+        Story { skew_s, ..Story::new(&IN_ORDER) }
+            .read(at, Manner::Batch, &[seen(0, 0), seen(1, 1000)])
+            .breaches()
+    };
+    assert_eq!(ending_at(2.6, 0.0), [Breach::FalseEnd]);
+    assert_eq!(ending_at(2.4, 0.0), []);
+    assert_eq!(ending_at(2.6, 0.2), []);
+}
+
+#[test]
+fn catches_a_reader_passing_an_offset_that_is_acknowledged_later() {
+    let story = Story::new(&IN_ORDER).read(0.9, Manner::TailFromStart, &[seen(0, 0), seen(2, 2000)]);
+    assert_eq!(story.breaches(), [Breach::Passed]);
+}
+
+#[test]
+fn a_tail_from_the_end_is_owed_only_what_was_sent_after_it_began() {
+    let from = |at| Story::new(&IN_ORDER).read(at, Manner::TailFromEnd, &[seen(2, 2000)]).breaches();
+    assert_eq!(from(1.2), []);
+    assert_eq!(from(0.9), [Breach::Passed]);
+}
+
+#[test]
+fn catches_readers_disagreeing_on_acknowledged_bytes() {
+    assert_eq!(reading(&[seen(0, 0), seen(2, 1000)]), [Breach::Disagreement]);
+}
+
+#[test]
+fn catches_a_deposed_primary_acknowledging_after_its_successor() {
+    assert!(Story::new(&[(0, 0), (1, 5000), (2, 1000)]).breaches().contains(&Breach::TwoPrimaries));
+}
+
+#[test]
+fn catches_one_chunk_acknowledged_under_two_leases() {
+    let mut story = Story::new(&IN_ORDER);
+    story.replicas = (0..3).map(|server| replica(server, 2, &IN_ORDER[1..])).collect();
+    story.replicas.push(Replica { current: false, ..replica(3, 1, &IN_ORDER[..1]) });
+    assert!(story.breaches().contains(&Breach::TwoPrimaries));
+}
+
+#[test]
+fn an_unanswered_record_is_a_breach_only_if_its_producer_survived() {
+    for (killed, breaches) in [(false, &[Breach::Unacknowledged][..]), (true, &[])] {
+        let mut story = Story { killed, ..Story::new(&IN_ORDER) };
+        story.send(3, None);
+        assert_eq!(story.breaches(), breaches);
+    }
+}
+
+#[test]
+fn catches_a_missing_replica_a_short_one_and_a_single_rack() {
+    let spoiled = |spoil: fn(&mut Vec<Replica>)| {
+        let mut story = Story::new(&IN_ORDER);
+        spoil(&mut story.replicas);
+        story.breaches()
+    };
+    assert_eq!(spoiled(|replicas| replicas[0].current = false), [Breach::TooFewReplicas]);
+    assert_eq!(
+        spoiled(|replicas| _ = replicas[0].frames.pop()),
+        [Breach::Disagreement, Breach::TooFewReplicas]
+    );
+    assert_eq!(
+        spoiled(|replicas| replicas.iter_mut().for_each(|it| it.rack.clear())),
+        [Breach::TooFewReplicas]
+    );
+}
