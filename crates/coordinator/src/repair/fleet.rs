@@ -51,6 +51,8 @@ pub struct Site {
     pub place: Place,
     /// It is in service, has reported itself healthy, and has room.
     pub accepts: bool,
+    /// Its server may leave at any moment, so nothing is moved off it just for balance.
+    pub in_maintenance: bool,
     pub has_damage: bool,
     /// Zero until it has reported.
     pub total_bytes: u64,
@@ -91,6 +93,7 @@ impl Fleet {
                     && server.mode == Mode::InService
                     && report.is_some()
                     && roster.has_room(number),
+                in_maintenance: matches!(server.mode, Mode::Maintenance { .. }),
                 has_damage: report.is_some_and(|report| !report.damaged.is_empty()),
                 total_bytes: report.map_or(0, |report| report.total_bytes),
             };

@@ -119,6 +119,7 @@ impl Condition<'_> {
             |disk, change: f64| (held(disk) as f64 + change) / self.fleet.site(disk).total_bytes as f64;
         let can_give = |giver: &DiskNumber| {
             self.fleet.site(*giver).total_bytes > 0
+                && !self.fleet.site(*giver).in_maintenance
                 && fullness(*giver, -f64::from(bytes)) >= fullness(taker, bytes.into()) * WORTH_MOVING
                 && self.racks_after(Some(*giver), taker) >= Some(racks(self.fleet, self.holders.iter()))
         };

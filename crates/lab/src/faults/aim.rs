@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use super::Director;
 use crate::clients::Draw;
 use crate::rig::NodeId;
-use crate::scenario::{Harm, Target};
+use crate::scenario::{Fault, Harm, Target};
 
 const RETRY: Duration = Duration::from_millis(20);
 
@@ -91,6 +91,14 @@ impl Director<'_> {
         nodes.clone().with_context(|| format!("{label:?} was skipped"))
     }
 
+    /// How much a fault counts towards its nodes being faulted. One that leaves them running, and lasts as long
+    /// as the load, is part of the scenery: waiting for it to end would be waiting for ever.
+    pub(super) fn weight(&self, fault: &Fault) -> u32 {
+        let mild = matches!(fault.harm, Harm::Lossy | Harm::SlowDisk | Harm::ClockStep);
+        let lasting = fault.for_s.is_none_or(|for_s| fault.at_s + for_s >= self.scenario.duration_s);
+        u32::from(!(mild && lasting))
+    }
+
     /// `None` if some target has to be waited for.
     fn pick(&self, index: usize, sides: [Vec<Choice>; 2]) -> Option<(Vec<NodeId>, Vec<NodeId>)> {
         let fault = &self.scenario.faults[self.firings[index].fault];
@@ -133,7 +141,7 @@ impl Director<'_> {
         }
         let [mut target, peer] = picked;
         target.sort_unstable();
-        target.iter().for_each(|&node| faulted[node] += 1);
+        target.iter().for_each(|&node| faulted[node] += self.weight(fault));
         Some((target, peer))
     }
 }

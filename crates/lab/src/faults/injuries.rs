@@ -20,7 +20,7 @@ use crate::clients::{Clock, Draw};
 use crate::rig::network::Impairment;
 use crate::rig::shim::Knob;
 use crate::rig::{self, NodeId, Rig};
-use crate::scenario::{Direction, Fault, Harm, Scenario};
+use crate::scenario::{Direction, Fault, Harm, Scenario, Target};
 use crate::watch::shelf;
 
 /// One firing of a fault, aimed.
@@ -134,8 +134,7 @@ impl<'a> Injuries<'a> {
 
     /// Sets what follows from all the faults that a node is under.
     fn adjust(&self, id: NodeId, under: &BTreeMap<usize, Fault>) {
-        let cut_off =
-            |fault: &Fault| fault.harm == Harm::Partition && fault.peer() == [crate::scenario::Target::Rest];
+        let cut_off = |fault: &Fault| fault.harm == Harm::Partition && fault.peer() == [Target::Rest];
         let away = under.values().any(|fault| holds_down(fault) || freezes(fault) || cut_off(fault));
         self.nodes[id].away.store(away, Ordering::SeqCst);
         let node = &self.rig.nodes[id];

@@ -17,7 +17,7 @@ use injuries::Strike;
 use crate::clients::{Clock, Names};
 use crate::history::Time;
 use crate::rig::{NodeId, Rig};
-use crate::scenario::{Firing, Harm, Scenario};
+use crate::scenario::{Direction, Firing, Harm, Scenario, Target};
 use crate::watch::{Census, Scout};
 
 const LEASE_POLL: Duration = Duration::from_millis(200);
@@ -98,7 +98,7 @@ impl<'a> Director<'a> {
             self.clock.block_until((from + lasts_s).min(self.scenario.duration_s));
         }
         let healed = self.injuries.heal(&strike, self.clock);
-        target.iter().for_each(|&node| self.faulted.lock()[node] -= 1);
+        target.iter().for_each(|&node| self.faulted.lock()[node] -= self.weight(fault));
         inflicted.and(healed.context("can't undo it"))?;
         Ok(Mark { harm: fault.harm, nodes, from, to: self.clock.now() })
     }
@@ -127,14 +127,16 @@ impl<'a> Director<'a> {
                 format!("{} and {} more", names[0], names.len() - 1)
             }
         };
-        let (target, peer) = (list(strike.target), list(strike.peer));
+        let peer =
+            if strike.fault.peer() == [Target::Rest] { "the rest".to_owned() } else { list(strike.peer) };
+        let target = list(strike.target);
         if !strike.fault.harm.is_on_network() {
             return target;
         }
         match strike.fault.direction.unwrap_or_default() {
-            crate::scenario::Direction::Both => format!("{target} <-> {peer}"),
-            crate::scenario::Direction::Out => format!("{target} -> {peer}"),
-            crate::scenario::Direction::In => format!("{target} <- {peer}"),
+            Direction::Both => format!("{target} <-> {peer}"),
+            Direction::Out => format!("{target} -> {peer}"),
+            Direction::In => format!("{target} <- {peer}"),
         }
     }
 }
