@@ -29,6 +29,9 @@ pub struct Tuning {
     /// How long a vote or an acknowledgement counts toward a quorum, and so how long a restarted member waits
     /// when some voter doesn't answer it (S18). A call between members may take half of this.
     pub answer_life: Duration,
+    /// How many members may be on old images of their disks at once (S18). With 2, five members that all restart
+    /// wait for the fifth, or for an operator to forget it. With 1, four will do.
+    pub old_images_tolerated: usize,
     /// How long a member may take to say where it stands.
     pub survey_time: Duration,
     /// A voter that has been silent for this long becomes a learner until it returns (S18).
@@ -52,6 +55,7 @@ impl Default for Tuning {
             longest_election_wait: Duration::from_millis(450),
             cut_off_after: Duration::from_secs(1),
             answer_life: Duration::from_secs(4),
+            old_images_tolerated: 1,
             survey_time: Duration::from_millis(500),
             demote_after: Duration::from_secs(30),
             snapshot_after_bytes: 16 << 20,

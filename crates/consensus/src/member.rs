@@ -232,6 +232,7 @@ impl<M: Machine> Member<M> {
             addr: self.config.addr.clone(),
             cluster: self.cluster.get().copied(),
             active: self.raft.get().is_some(),
+            is_whole: self.raft.get().is_some() && *self.peers.floor.lock() <= log.last(),
             leads: self.leadership().is_some(),
             vote: log.vote(),
             last: log.last(),

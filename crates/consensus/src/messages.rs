@@ -78,6 +78,8 @@ pub struct Standing {
     pub cluster: Option<ClusterId>,
     /// It takes part in Raft, rather than waiting to be vouched for (S18).
     pub active: bool,
+    /// Its log is as new as any that it may have promised, so what it says can be relied on.
+    pub is_whole: bool,
     pub leads: bool,
     pub vote: Option<Vote>,
     pub last: Option<EntryId>,

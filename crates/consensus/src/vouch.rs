@@ -30,12 +30,22 @@ pub struct Floor {
 ///
 /// Every quorum that this member was in includes one of any n − quorum + 1 other voters. A gone one can't tell, so
 /// if fewer are left, all of those will do. A silent voter may be a leader that still counts on an answer from
-/// before the restart, so doing without one has to wait until such answers have `expired`.
-pub fn floor(me: RaftId, cluster: ClusterId, heard: &Findings, gone: &Ids, expired: bool) -> Option<Floor> {
+/// before the restart, so doing without one has to wait until such answers have `expired`. Others
+/// that have just restarted may be on old images too, so as many of them as could be don't count.
+pub fn floor(
+    me: RaftId,
+    cluster: ClusterId,
+    heard: &Findings,
+    gone: &Ids,
+    expired: bool,
+    old_images_tolerated: usize,
+) -> Option<Floor> {
     let roster = &heard.newest_roster(cluster)?.roster;
     let is_silent = |id: &RaftId| heard.of(*id).is_none() && !gone.contains(id);
     for voters in &roster.electorates {
-        let answered = voters.iter().filter(|id| **id != me && heard.of(**id).is_some()).count();
+        let others = || voters.iter().filter(|id| **id != me).filter_map(|id| heard.of(*id));
+        let doubtful = others().filter(|other| !other.is_whole).count();
+        let answered = others().count() - doubtful.min(old_images_tolerated.saturating_sub(1));
         if voters.iter().any(is_silent) && !(expired && answered >= overlap(voters)) {
             return None;
         }
@@ -86,17 +96,18 @@ impl<M: Machine> Member<M> {
     pub async fn find_floor(&self, cluster: ClusterId) -> Result<Option<Floor>, StartError> {
         let life = self.tuning().answer_life;
         let expired = self.started.elapsed() > life + life / 8;
+        let old_images = self.tuning().old_images_tolerated;
         let first = self.survey().await;
         self.check_peers(cluster, &first)?;
         let gone = self.peers.gone.lock().clone();
-        if floor(self.peers.me, cluster, &first, &gone, expired).is_none() {
+        if floor(self.peers.me, cluster, &first, &gone, expired, old_images).is_none() {
             return Ok(None);
         }
         let mut second = self.survey().await;
         second
             .0
             .retain(|addr, now| first.0.get(addr).is_some_and(|then| then.incarnation == now.incarnation));
-        Ok(floor(self.peers.me, cluster, &second, &gone, expired))
+        Ok(floor(self.peers.me, cluster, &second, &gone, expired, old_images))
     }
 
     /// Fails if most of the peers that this member was started with are in another cluster.

@@ -25,6 +25,7 @@ fn member(id: u64, last: u64, electorates: &[&[u64]]) -> Standing {
         addr: id.to_string().into(),
         cluster: Some(CLUSTER),
         active: false,
+        is_whole: false,
         leads: false,
         vote: None,
         last: Some(at(last)),
@@ -34,7 +35,7 @@ fn member(id: u64, last: u64, electorates: &[&[u64]]) -> Standing {
 
 fn floor_index(heard: &[Standing], gone: &[u64], expired: bool) -> Option<u64> {
     let heard = Findings(heard.iter().map(|member| (member.addr.clone(), member.clone())).collect());
-    Some(floor(ME, CLUSTER, &heard, &ids(gone), expired)?.last?.index)
+    Some(floor(ME, CLUSTER, &heard, &ids(gone), expired, 1)?.last?.index)
 }
 
 #[test]
@@ -52,6 +53,18 @@ fn one_of_five_needs_three_others_and_some_patience() {
     assert_eq!(floor_index(&heard[..4], &[], false), None);
     assert_eq!(floor_index(&heard[..4], &[], true), Some(10));
     assert_eq!(floor_index(&heard[..3], &[4], true), None);
+}
+
+#[test]
+fn where_two_may_be_on_old_images_another_restarted_member_is_no_witness() {
+    let has_floor = |whole: &[u64], answering| {
+        let standing = |id| Standing { is_whole: whole.contains(&id), ..member(id, 10, &[&[1, 2, 3, 4, 5]]) };
+        let heard = Findings((1..=answering).map(standing).map(|it| (it.addr.clone(), it)).collect());
+        floor(ME, CLUSTER, &heard, &Ids::new(), true, 2).is_some()
+    };
+    assert!(has_floor(&[2, 3, 4], 4));
+    assert!(!has_floor(&[2, 3], 4));
+    assert!(has_floor(&[], 5));
 }
 
 #[test]
