@@ -199,7 +199,9 @@ impl Primary {
         state.sequencer.raise_limit(lease.limit);
         state.flights.committed.forget_before(lease.unrecorded);
         if hand_over {
-            state.hand_over(false);
+            // A lease that took nothing needs no successor, or an idle file could be moved around for ever.
+            let idle = state.sequencer.end() == self.replica.chunk_size.start_of(lease.first);
+            state.hand_over(idle);
             self.work.notify_one();
         }
     }
