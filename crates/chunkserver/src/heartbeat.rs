@@ -59,10 +59,11 @@ pub(crate) async fn run(server: Arc<Server>) -> StartError {
     let mut has_registered = false;
     let mut complained = false;
     loop {
+        let disk_count = server.disks.iter().count();
         match register(&server).await {
             Ok(chunk_size) => {
                 (has_registered, complained) = (true, false);
-                beat_while_registered(&server, chunk_size).await;
+                beat_while_registered(&server, chunk_size, disk_count).await;
             }
             Err(error) => {
                 if !has_registered && let Err(error) = check_cluster(&server).await {
@@ -105,9 +106,9 @@ async fn register(server: &Server) -> Result<ChunkSize, CallError> {
     Ok(chunk_size)
 }
 
-async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize) {
+async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk_count: usize) {
     let mut in_touch = true;
-    loop {
+    while server.disks.iter().count() == disk_count {
         let asked = runtime::now();
         let wait = match server.coordinators.call(&heartbeat(server), PATIENCE).await {
             Ok(view) => {

@@ -5,6 +5,7 @@
 //! [`peers`] raise the suspicion, and each [`witness`] tells the coordinator how far its data goes.
 //! From then on a replica is in the care of [`maintenance`].
 
+mod disks;
 mod heartbeat;
 mod leases;
 mod maintenance;
@@ -26,9 +27,10 @@ use protocol::messages::replication::Replicate;
 use protocol::{Addr, ClusterId};
 use rpc::{Identity, Router};
 use runtime::Task;
-use store::{OpenError, Store};
+use store::OpenError;
 use tokio::sync::Mutex;
 
+use crate::disks::Disks;
 use crate::server::Server;
 pub use crate::tuning::Tuning;
 
@@ -75,7 +77,7 @@ impl Chunkserver {
             return Err(StartError::Incomplete);
         }
         let identity = Identity::default();
-        let disks = open_disks(&config, &identity).await?;
+        let disks = Disks::open(&config, &identity).await?;
         let listening = runtime::net::listen(&config.listen).await;
         let listener =
             listening.map_err(|error| StartError::Listen { addr: config.listen.clone(), error })?;
@@ -85,6 +87,7 @@ impl Chunkserver {
         let background = vec![
             Task::spawn(rpc::serve(listener, identity, routes(&server))),
             Task::spawn(server.clone().remember_decisions()),
+            Task::spawn(disks::reopen_broken(server.clone())),
         ];
         let heartbeats = Mutex::new(Task::spawn(heartbeat::run(server.clone())));
         Ok(Self { server, heartbeats, _background: background })
@@ -126,34 +129,4 @@ fn routes(server: &Arc<Server>) -> Router {
         .call(server, witness::fence);
     maintenance::add_routes(&mut router, server);
     router
-}
-
-/// A server outlives a broken disk, as long as it has another.
-async fn open_disks(config: &Config, identity: &Identity) -> Result<Vec<Store>, StartError> {
-    let (mut disks, mut broken) = (Vec::<Store>::new(), None);
-    for dir in &config.disks {
-        match Store::open(dir, config.tuning.store.clone()).await {
-            Ok(store) if disks.iter().any(|other| other.disk() == store.disk()) => {
-                return Err(StartError::SameDisk(dir.clone()));
-            }
-            Ok(store) => disks.push(store),
-            Err(error @ (OpenError::Io { .. } | OpenError::DamagedIdentity(_))) => {
-                tracing::error!(%error, "carrying on without this disk");
-                broken = Some(error);
-            }
-            Err(error) => return Err(error.into()),
-        }
-    }
-    for ours in disks.iter().filter_map(Store::cluster) {
-        if identity.join(ours).is_err() {
-            return Err(StartError::OtherCluster {
-                ours,
-                theirs: identity.cluster().expect("it has joined one"),
-            });
-        }
-    }
-    match broken {
-        Some(error) if disks.is_empty() => Err(error.into()),
-        _ => Ok(disks),
-    }
 }

@@ -12,6 +12,7 @@ use rpc::{CallError, Coordinators, Identity};
 use store::Store;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::disks::Disks;
 use crate::heartbeat::Pulse;
 use crate::leases::Leases;
 use crate::maintenance::Maintenance;
@@ -30,7 +31,7 @@ pub(crate) struct Server {
     pub incarnation: Incarnation,
     pub identity: Identity,
     pub tuning: Tuning,
-    pub disks: Vec<Store>,
+    pub disks: Disks,
     pub coordinators: Coordinators,
     pub leases: Leases,
     pub peers: Peers,
@@ -43,7 +44,7 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn new(config: Config, addr: Addr, identity: Identity, disks: Vec<Store>) -> Self {
+    pub fn new(config: Config, addr: Addr, identity: Identity, disks: Disks) -> Self {
         Self {
             addr,
             rack: config.rack,
@@ -120,7 +121,7 @@ impl Server {
     }
 
     async fn save(&self, decision: Decision) {
-        for store in &self.disks {
+        for store in self.disks.iter() {
             // A broken disk mustn't stop work on the others, and reports its own trouble.
             let _ = store.remember(decision).await;
         }
