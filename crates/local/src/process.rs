@@ -11,6 +11,7 @@ use rustix::process::{Pid, Resource, Rlimit};
 
 /// Set for a node that must not outlive the process with this id.
 const LAUNCHER: &str = "TALLYFS_LAUNCHER";
+const FILES_EXPECTED: u64 = 16_384;
 
 /// Starts a process that dies with this one, provided that it calls [`die_with_launcher`].
 ///
@@ -44,6 +45,10 @@ pub fn die_with_launcher() {
 pub fn raise_file_limit() {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    // The kernel doubles a process's table of files as it fills, and once there are threads each doubling stalls
+    // every `accept` and `open` for tens of milliseconds. A failover's rush of connections would meet several.
+    let highest = maximum.map_or(FILES_EXPECTED, |maximum| maximum.min(FILES_EXPECTED)).saturating_sub(1);
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
 
 pub fn signal(pid: u32, signal: Signal) -> io::Result<()> {
