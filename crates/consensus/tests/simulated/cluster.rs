@@ -162,13 +162,14 @@ impl Cluster {
         let random = self.world.random();
         let bytes = (!random.one_in(4)).then(|| random.spread(1..=2000));
         let put = Put { nonce: random.number(), slot: random.below(20) as u64, bytes };
+        let Some(consensus) = node.consensus() else { return Err(Refusal::InDoubt) };
         let revealed_before = self.referee.borrow().revealed;
         let outcome = leadership.propose(put).await;
         let referee = &mut *self.referee.borrow_mut();
         match outcome {
             Ok(position) => {
                 assert!(position >= revealed_before, "a committed command was lost");
-                referee.see(&node.tally().unwrap_or_default(), position);
+                consensus.read(|tally| referee.see(tally, position));
                 assert_eq!(referee.history[position as usize], put.nonce);
                 referee.revealed = referee.revealed.max(position + 1);
             }
@@ -180,9 +181,10 @@ impl Cluster {
 
     /// Reads after a `confirm`, and checks the answer. Runs in `node`'s process.
     pub async fn read(&self, node: &Node, leadership: Leadership<Tally>) -> Result<(), Refusal> {
+        let Some(consensus) = node.consensus() else { return Err(Refusal::InDoubt) };
         let revealed_before = self.referee.borrow().revealed;
         leadership.confirm().await?;
-        let (tally, referee) = (node.tally().unwrap_or_default(), &mut *self.referee.borrow_mut());
+        let (tally, referee) = (consensus.read(Tally::clone), &mut *self.referee.borrow_mut());
         assert!(tally.count >= revealed_before, "a confirmed read was stale");
         referee.see(&tally, tally.count.saturating_sub(1));
         referee.revealed = referee.revealed.max(tally.count);
