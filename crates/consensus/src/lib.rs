@@ -57,6 +57,9 @@ impl<M: Machine> Consensus<M> {
     }
 
     /// Looks at this member's copy, which may be behind. Nothing is applied meanwhile, so be brief.
+    ///
+    /// The copy never goes back while any [`Leadership`] is held, even a lost one. Otherwise it is empty while
+    /// a snapshot from the leader is being loaded.
     pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
         look(&self.member.state.image.read().machine)
     }

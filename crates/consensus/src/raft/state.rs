@@ -23,11 +23,18 @@ pub struct State<M> {
     pub applied: watch::Sender<LogIndex>,
     /// The size of the entries that no snapshot has begun to cover.
     pub unsaved_bytes: AtomicU64,
+    /// Each term holds a clone, for as long as anything that began in it could still read the machine.
+    pub relied_on: Arc<()>,
 }
 
 impl<M: Machine> State<M> {
     pub fn new(image: Image<M>) -> Self {
-        let state = Self { image: RwLock::new(image), applied: Default::default(), unsaved_bytes: 0.into() };
+        let state = Self {
+            image: RwLock::new(image),
+            applied: Default::default(),
+            unsaved_bytes: 0.into(),
+            relied_on: Arc::default(),
+        };
         state.announce();
         state
     }
@@ -108,7 +115,9 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, source: Source<M>) -> io::Result<()> {
         let (mark, snapshots) = (Mark::from(meta.clone()), self.snapshots.clone());
-        let outdated = mem::take(&mut *self.state.image.write());
+        // Letting go first keeps two machines from being in memory, but shows readers an empty one meanwhile.
+        let may_empty = Arc::strong_count(&self.state.relied_on) == 1;
+        let outdated = may_empty.then(|| mem::take(&mut *self.state.image.write()));
         let installing = runtime::on_disk_thread(async move {
             drop(outdated);
             let layer = match source {
@@ -118,7 +127,8 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
             snapshots.install(mark, layer).await
         });
         let image = installing.await?;
-        *self.state.image.write() = image;
+        let outdated = mem::replace(&mut *self.state.image.write(), image);
+        drop(outdated);
         self.state.unsaved_bytes.store(0, Ordering::Relaxed);
         self.state.announce();
         Ok(())

@@ -1,8 +1,9 @@
 //! Members whose disks forget: wiped and damaged ones (S17), and old images (S18).
 
+use protocol::Refusal;
 use protocol::messages::members::{Condition, ForgetMember, Role};
 use tallyfs_consensus::{StartError, Tuning};
-use world::Pace;
+use world::{Job, Pace, World};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
 
@@ -23,6 +24,26 @@ fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
         cluster.start(&wiped);
         cluster.settle().await;
         assert_eq!(cluster.referee.borrow().terms, 1);
+        assert!(world.probes().contains_key("a coordinator receives a snapshot"));
+    });
+}
+
+#[test]
+fn a_deposed_leaders_work_never_sees_the_machine_go_back() {
+    world::run(1, |world| async move {
+        let cluster =
+            Cluster::blank(&world, "m", 3, Tuning { snapshot_after_bytes: 4000, ..Tuning::default() });
+        cluster.init().await;
+        let deposed = cluster.leader().await;
+        let _still_held = deposed.leadership().unwrap();
+        cluster.isolate(&deposed);
+        cluster.commit(300).await;
+        world.network().heal();
+        let count = || deposed.tally().unwrap().count;
+        while count() < 300 {
+            assert!(count() > 0);
+            deposed.machine.steps(1).await;
+        }
         assert!(world.probes().contains_key("a coordinator receives a snapshot"));
     });
 }
@@ -158,33 +179,56 @@ fn an_old_image_does_not_revive_a_deposed_leader() {
     });
 }
 
+/// A leader of five has a command on its own disk, and was told that it is on a second, which then forgot it.
+/// That member can't ask the leader. Gives the leader, a third member that it has yet to reach, and the proposal.
+async fn with_a_forgotten_answer(world: &World) -> (Cluster, Node, Node, Job<Result<(), Refusal>>) {
+    // Without the cut-off, and with no elections, only the answer's expiry stands in the way.
+    let (shortest_election_wait, longest_election_wait) = (seconds(12), seconds(13));
+    let tuning = Tuning {
+        cut_off_after: seconds(50),
+        shortest_election_wait,
+        longest_election_wait,
+        ..Tuning::default()
+    };
+    let cluster = Cluster::blank(world, "m", 5, tuning);
+    cluster.init().await;
+    let [leader, forgetful, late, fourth, fifth] = cluster.roles().await;
+    let (network, image) = (world.network(), forgetful.machine.disk().image());
+    [&late, &fourth, &fifth]
+        .into_iter()
+        .for_each(|node| network.raise_firewall(&leader.machine, &node.machine));
+    let (this, node) = (cluster.clone(), leader.clone());
+    let proposal = world.spawn(async move { this.commit_at(&node).await });
+    runtime::sleep(millis(100)).await;
+
+    forgetful.machine.cut_power();
+    forgetful.machine.disk().restore(&image);
+    network.partition(std::slice::from_ref(&leader.machine), std::slice::from_ref(&forgetful.machine));
+    cluster.start(&forgetful);
+    (cluster, leader, late, proposal)
+}
+
+#[test]
+fn a_restarted_member_waits_while_a_silent_leader_could_count_its_answer() {
+    world::run(1, |world| async move {
+        let (cluster, leader, late, proposal) = with_a_forgotten_answer(&world).await;
+        runtime::sleep(millis(1500)).await;
+        world.network().lower_firewall(&leader.machine, &late.machine);
+        proposal.await.unwrap().unwrap();
+
+        // The three that are left are a majority, and none of them has the command.
+        leader.machine.cut_power();
+        late.machine.cut_power();
+        runtime::sleep(seconds(60)).await;
+        assert_eq!(cluster.referee.borrow().terms, 1);
+    });
+}
+
 #[test]
 fn a_leader_does_not_count_an_answer_that_its_giver_may_have_forgotten() {
     world::run(1, |world| async move {
-        // Without the cut-off, and with no elections, only the answer's expiry stands in the way.
-        let (shortest_election_wait, longest_election_wait) = (seconds(12), seconds(13));
-        let tuning = Tuning {
-            cut_off_after: seconds(50),
-            shortest_election_wait,
-            longest_election_wait,
-            ..Tuning::default()
-        };
-        let cluster = Cluster::blank(&world, "m", 5, tuning);
-        cluster.init().await;
-        let [leader, forgetful, late, fourth, fifth] = cluster.roles().await;
-        let (network, image) = (world.network(), forgetful.machine.disk().image());
-        [&late, &fourth, &fifth]
-            .into_iter()
-            .for_each(|node| network.raise_firewall(&leader.machine, &node.machine));
-        let (this, node) = (cluster.clone(), leader.clone());
-        let proposal = world.spawn(async move { this.commit_at(&node).await });
-        runtime::sleep(millis(100)).await;
-
-        // The command is on two disks of five, until one forgets it. That one can't ask the leader.
-        forgetful.machine.cut_power();
-        forgetful.machine.disk().restore(&image);
-        network.partition(std::slice::from_ref(&leader.machine), std::slice::from_ref(&forgetful.machine));
-        cluster.start(&forgetful);
+        let (cluster, leader, late, proposal) = with_a_forgotten_answer(&world).await;
+        let network = world.network();
         runtime::sleep(seconds(6)).await;
 
         network.lower_firewall(&leader.machine, &late.machine);
