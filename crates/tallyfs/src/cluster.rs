@@ -16,8 +16,8 @@ use crate::units;
 pub struct Cluster {
     /// One or more of the coordinators [default: the `dev` cluster on this machine]
     #[arg(long, global = true, env = "TALLYFS_CLUSTER", value_name = "HOST:PORT,...")]
-    #[arg(value_delimiter = ',', value_parser = units::addr)]
-    cluster: Vec<Addr>,
+    #[arg(value_parser = units::addrs)]
+    cluster: Option<Box<[Addr]>>,
     /// How long to keep trying a cluster that doesn't answer, or can't serve
     #[arg(long, global = true, value_name = "TIME", value_parser = units::duration)]
     timeout: Option<Duration>,
@@ -28,11 +28,14 @@ pub struct Cluster {
 impl Cluster {
     /// The coordinators that the user named, if any.
     pub fn given(&self) -> &[Addr] {
-        &self.cluster
+        self.cluster.as_deref().unwrap_or_default()
     }
 
     pub fn addrs(&self) -> Vec<Addr> {
-        if self.cluster.is_empty() { self.found.get_or_init(find_dev_cluster) } else { &self.cluster }.clone()
+        match self.given() {
+            [] => self.found.get_or_init(find_dev_cluster).clone(),
+            given => given.to_vec(),
+        }
     }
 
     /// Stands in for the `dev` cluster.

@@ -38,7 +38,7 @@ pub fn one_or_many<'de, D: Deserializer<'de>, T: Deserialize<'de>>(value: D) -> 
 /// A list, or one string with commas as on the command line.
 pub fn addrs<'de, D: Deserializer<'de>>(value: D) -> Result<Vec<Addr>, D::Error> {
     let texts: Vec<String> = one_or_many(value)?;
-    texts.join(",").split(',').map(units::addr).collect::<Result<_, _>>().map_err(D::Error::custom)
+    units::addrs(&texts.join(",")).map(Vec::from).map_err(D::Error::custom)
 }
 
 /// A number of bytes, or a string with a unit as on the command line.

@@ -37,6 +37,11 @@ pub fn addr(text: &str) -> Result<Addr, String> {
     }
 }
 
+/// Separated by commas. There may be none, as in a variable that is set to nothing.
+pub fn addrs(text: &str) -> Result<Box<[Addr]>, String> {
+    text.split_terminator(',').map(addr).collect()
+}
+
 /// A whole number above 0.
 pub fn count(text: &str) -> Result<usize, String> {
     text.parse().ok().filter(|count| *count > 0).ok_or_else(|| "expected a whole number above 0".to_owned())

@@ -41,8 +41,14 @@ fn lines(file: usize) -> String {
 
 impl Stocked {
     fn new(servers: usize, coordinators: usize, grace: Duration) -> Self {
-        let shape =
-            Shape { servers, racks: 3, coordinators, chunk_bytes: 1 << 20, repair_delay: Some(grace) };
+        let shape = Shape {
+            servers,
+            racks: 3,
+            coordinators,
+            chunk_bytes: 1 << 20,
+            repair_delay: Some(grace),
+            ..Shape::default()
+        };
         let cluster = Self(Cluster::new(shape));
         (0..FILES).for_each(|file| _ = cluster.tallyfs(&format!("append /q/{file}")).feed(lines(file)).ok());
         cluster.await_repair("the finished chunks are recorded", |it| it["chunks"] == 4 * FILES);
