@@ -1,0 +1,109 @@
+//! What the nodes have said to each other, as the wiretap heard it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::{ChunkIndex, ChunkSize, FileId, Handle, Lease, LeaseId, LogIndex, Offset, Reign, Version};
+
+use crate::history::RecordId;
+
+pub(crate) struct Ledger {
+    pub chunk_size: ChunkSize,
+    /// The name of the coordinator that last answered a heartbeat.
+    pub leader: Arc<str>,
+    /// When a coordinator first said that it had lost history (S19).
+    pub alarm: Option<Duration>,
+    pub reigns: BTreeMap<LogIndex, Reign>,
+    pub leases: BTreeMap<LeaseId, Lease>,
+    pub chunks: BTreeMap<Handle, Written>,
+    pub files: BTreeMap<FileId, FileLedger>,
+}
+
+/// A chunk as its secondaries took it.
+#[derive(Default)]
+pub(crate) struct Written {
+    pub bytes: Vec<u8>,
+    /// Batches that were answered before one ahead of them, by position.
+    pub early: Vec<(usize, Bytes)>,
+    /// Up to the end of the last record that was acknowledged.
+    pub acknowledged_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct FileLedger {
+    /// Every acknowledgement that a primary has sent, whether or not it arrived.
+    pub acknowledged: BTreeMap<Offset, RecordId>,
+    /// For a record that was acknowledged as resent, how far back an earlier copy may be (S9).
+    pub look_backs: BTreeMap<RecordId, Offset>,
+    /// How far acknowledgements had got, and when.
+    frontiers: Vec<(Duration, Frontier)>,
+    /// The lease under which each chunk has acknowledged appends.
+    pub owners: BTreeMap<ChunkIndex, Version>,
+    /// The newest that the coordinator has given for each chunk, and when it first did.
+    pub versions: BTreeMap<ChunkIndex, (Version, Duration)>,
+    /// When a reader was last told of records that might still drop out (S13).
+    pub last_doubt: Option<Duration>,
+    /// An operator has asked for what is below this to be dropped.
+    pub released_below: Offset,
+    pub removed_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Frontier {
+    pub lease: Version,
+    pub end: Offset,
+}
+
+impl FileLedger {
+    pub const ALL: Offset = Offset(u64::MAX);
+
+    pub fn advance(&mut self, now: Duration, lease: Version, end: Offset) {
+        let before = self.frontier_before(Duration::MAX);
+        self.frontiers.push((now, Frontier { lease: lease.max(before.lease), end: end.max(before.end) }));
+    }
+
+    /// The newest lease and the furthest offset that had been acknowledged by `time`.
+    pub fn frontier_before(&self, time: Duration) -> Frontier {
+        let earlier = &self.frontiers[..self.frontiers.partition_point(|(at, _)| *at < time)];
+        earlier.last().map(|(_, frontier)| *frontier).unwrap_or_default()
+    }
+}
+
+impl Written {
+    pub fn acknowledged(&self) -> &[u8] {
+        &self.bytes[..self.acknowledged_bytes]
+    }
+}
+
+impl Ledger {
+    pub fn new(chunk_size: ChunkSize) -> Self {
+        Self {
+            chunk_size,
+            leader: Arc::default(),
+            alarm: None,
+            reigns: BTreeMap::new(),
+            leases: BTreeMap::new(),
+            chunks: BTreeMap::new(),
+            files: BTreeMap::new(),
+        }
+    }
+
+    pub fn file(&mut self, file: FileId) -> &mut FileLedger {
+        self.files.entry(file).or_default()
+    }
+
+    /// Oldest first.
+    pub fn leases_of(&self, file: FileId) -> impl DoubleEndedIterator<Item = &Lease> {
+        let id = |version| LeaseId { file, version: Version(version) };
+        self.leases.range(id(0)..=id(u32::MAX)).map(|(_, lease)| lease)
+    }
+
+    /// Whether the cluster owes anyone this chunk: it holds an acknowledged record, and nobody asked to drop it.
+    pub fn is_owed(&self, handle: Handle) -> bool {
+        let released = |file: &FileLedger| self.chunk_size.start_of(handle.index) < file.released_below;
+        self.chunks.get(&handle).is_some_and(|chunk| chunk.acknowledged_bytes > 0)
+            && !self.files.get(&handle.lease.file).is_some_and(released)
+    }
+}

@@ -1,0 +1,60 @@
+//! The whole cluster in one thread, under faults drawn from a seed. `docs/simulator.md` is the guide.
+//!
+//! A run starts the real coordinators, chunkservers and clients in a simulated `world`. In the *storm*, a
+//! [`workload`] appends and reads while a [`nemesis`] does its worst. In the [`calm`] that follows, everything
+//! must finish and mend. The [`promises`] are judged throughout, from what clients were told, from what a
+//! [`wiretap`] overhears, and from the disks.
+
+mod calm;
+mod cluster;
+mod history;
+mod ledger;
+mod losses;
+mod nemesis;
+mod node;
+mod promises;
+mod settings;
+pub mod sweep;
+mod wiretap;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use crate::cluster::{Cluster, QueueFile};
+pub use crate::node::{Node, Stop};
+pub use crate::settings::Settings;
+
+/// What a run that kept every promise did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Differs if any task ran at another time, or sent or wrote another byte.
+    pub trace: u64,
+    pub time: Duration,
+    pub steps: u64,
+    pub acknowledged: u64,
+    pub probes: BTreeMap<&'static str, u64>,
+}
+
+/// Runs one seed, and panics if a promise or an invariant is broken. `logs` is a filter such as `debug`.
+pub fn run(seed: u64, logs: Option<&str>) -> Report {
+    let logs = logs.map(str::to_owned);
+    world::run(seed, |world| async move {
+        if let Some(filter) = logs {
+            world.show_logs(&filter);
+        }
+        let cluster = Cluster::start(&world, Settings::draw(world.random())).await;
+        workload::start(&cluster);
+        nemesis::storm(&cluster).await;
+        cluster.calm_down().await;
+        promises::one_history::no_alarm(&cluster);
+        let acknowledged = cluster.history.borrow().acknowledged() as u64;
+        Report {
+            trace: world.trace(),
+            time: world.now(),
+            steps: world.steps(),
+            acknowledged,
+            probes: world.probes(),
+        }
+    })
+}

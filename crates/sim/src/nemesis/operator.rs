@@ -1,0 +1,63 @@
+//! An operator who carries on with routine work in the middle of the storm.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::Client;
+use protocol::messages::upkeep::{EmptyTrash, Keep, Mode, Rebalance, SetMode, Trim};
+use protocol::{FilePath, Offset};
+
+use super::Nemesis;
+use crate::ledger::FileLedger;
+use crate::{Cluster, QueueFile};
+
+impl Nemesis {
+    pub(super) async fn operate(&self) {
+        let (cluster, time) = (self.cluster.clone(), self.any_time());
+        self.cluster.operator.run(chore(cluster, time)).await;
+    }
+}
+
+/// Any of these may fail, or be left in doubt.
+async fn chore(cluster: Rc<Cluster>, time: Duration) {
+    let (client, random, files) = (cluster.client(), cluster.random(), cluster.files());
+    // The first file is always left whole.
+    match (random.below(5), files[1..].last()) {
+        (0, Some(file)) => remove(&cluster, &client, file).await,
+        (1 | 2, Some(file)) => trim(&cluster, &client, file).await,
+        (3, _) => drop(client.change(&Rebalance).await),
+        _ => {
+            let addr = &random.pick(&cluster.servers).addr;
+            let away =
+                *random.pick(&[Mode::Draining, Mode::Maintenance { until: runtime::wall_time() + time }]);
+            tracing::info!("{addr} is set to {away:?}");
+            let _ = client.change(&SetMode { addr: addr.clone(), mode: away }).await;
+            runtime::sleep(time).await;
+            let _ = client.change(&SetMode { addr: addr.clone(), mode: Mode::InService }).await;
+        }
+    }
+}
+
+async fn remove(cluster: &Cluster, client: &Client, file: &QueueFile) {
+    tracing::info!("removing file {}", file.id);
+    cluster.ledger.borrow_mut().file(file.id).released_below = FileLedger::ALL;
+    if client.remove(&file.path, false).await.is_ok() {
+        runtime::probe("a file is removed under its writers");
+        cluster.ledger.borrow_mut().file(file.id).removed_at.get_or_insert(cluster.world.now());
+        let _ = client.change(&EmptyTrash { within: FilePath::root() }).await;
+    }
+}
+
+async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
+    let from = {
+        let mut ledger = cluster.ledger.borrow_mut();
+        let ledger = ledger.file(file.id);
+        let end = ledger.frontier_before(cluster.world.now()).end;
+        let from = Offset(cluster.random().below(end.0 as usize) as u64);
+        ledger.released_below = ledger.released_below.max(from);
+        from
+    };
+    tracing::info!("trimming file {} to {from}", file.id);
+    let path = file.path.parse().expect("it is a path");
+    let _ = client.change(&Trim { path, keep: Keep::From(from) }).await;
+}

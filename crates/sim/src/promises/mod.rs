@@ -1,0 +1,75 @@
+//! The checkers: one for each of the five promises, and one for the coordinator's history.
+//!
+//! | Checker | Promise |
+//! |---|---|
+//! | [`saved_on_three`] | An acknowledged append is stored whole on every current replica, and survives the loss of any two |
+//! | [`read_once`] | It appears at least once and is never torn; readers skip duplicates and padding |
+//! | [`same_bytes`] | Every reader sees the same bytes, and a stale replica is never served |
+//! | [`one_primary`] | A chunk has at most one primary accepting appends |
+//! | [`never_false`] | Appends may be delayed or refused, but never falsely acknowledged |
+//! | [`one_history`] | What the coordinator has decided stays decided |
+
+/// Ends the run unless `holds`, naming the checker that it is used in.
+macro_rules! require {
+    ($holds:expr, $($complaint:tt)+) => {
+        assert!($holds, "{}: {}", module_path!().rsplit("::").next().unwrap_or_default(), format_args!($($complaint)+))
+    };
+}
+
+pub(crate) mod never_false;
+pub(crate) mod one_history;
+mod one_primary;
+pub(crate) mod read_once;
+pub(crate) mod same_bytes;
+pub(crate) mod saved_on_three;
+
+use std::collections::BTreeMap;
+
+use protocol::Offset;
+use protocol::frame::Header;
+use protocol::messages::data::{Append, Read, Tail};
+use protocol::messages::heartbeat::{Heartbeat, Register};
+use protocol::messages::layout::Locate;
+use protocol::messages::orders::Discard;
+use protocol::messages::replication::Replicate;
+
+use crate::Cluster;
+use crate::history::RecordId;
+use crate::wiretap::Exchange;
+
+/// A file's records as its replicas hold them once all is calm, duplicates included.
+pub(crate) type Contents = BTreeMap<Offset, RecordId>;
+
+/// Judges a reply at the moment that it is sent, and enters it in the ledger.
+pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
+    if let Some((_, view)) = exchange.granted::<Heartbeat>() {
+        one_history::on_view(cluster, exchange, &view);
+    } else if let Some((batch, ())) = exchange.granted::<Replicate>() {
+        one_primary::on_batch(cluster, exchange, &batch);
+    } else if let Some((append, reply)) = exchange.granted::<Append>() {
+        for (frame, &offset) in frames(&exchange.request.payload).zip(&reply.offsets) {
+            one_primary::on_acknowledgement(cluster, exchange, append.lease, offset);
+            never_false::on_acknowledgement(cluster, exchange, append.lease, offset, frame);
+        }
+        saved_on_three::on_acknowledgement(cluster, append.lease, &reply.offsets);
+    } else if let Some((tail, mark)) = exchange.granted::<Tail>() {
+        same_bytes::on_commit_mark(cluster, exchange, tail.lease, mark.0);
+    } else if let Some((read, ())) = exchange.granted::<Read>() {
+        same_bytes::on_read(cluster, exchange, &read);
+    } else if let Some((locate, layout)) = exchange.granted::<Locate>() {
+        same_bytes::on_layout(cluster, exchange, &locate, &layout);
+    } else if let Some((discard, ())) = exchange.granted::<Discard>() {
+        saved_on_three::copies_are_kept(cluster, discard.replicas.iter().map(|(handle, _)| *handle));
+    } else if let Some(refusal) = exchange.refusal::<Heartbeat>().or(exchange.refusal::<Register>()) {
+        one_history::on_refusal(cluster, &refusal);
+    }
+}
+
+/// Each header with its payload, as far as `bytes` make sense.
+fn frames(mut bytes: &[u8]) -> impl Iterator<Item = (Header, &[u8])> {
+    std::iter::from_fn(move || {
+        let header = Header::decode(bytes).ok()?;
+        let frame = bytes.split_off(..header.frame_bytes())?;
+        Some((header, &frame[protocol::frame::HEADER_BYTES..]))
+    })
+}

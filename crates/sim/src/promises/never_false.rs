@@ -1,0 +1,60 @@
+//! "During a partition, appends may be delayed or refused, but never falsely acknowledged."
+//!
+//! Nor falsely refused: a record that its writer was told isn't in the file never turns up there.
+
+use protocol::frame::{Header, Kind};
+use protocol::{FileId, LeaseId, Offset};
+
+use super::{Contents, frames};
+use crate::Cluster;
+use crate::history::RecordId;
+use crate::wiretap::Exchange;
+
+/// A primary names the offset at which its secondaries took that very record.
+pub(crate) fn on_acknowledgement(
+    cluster: &Cluster,
+    exchange: &Exchange,
+    lease: LeaseId,
+    offset: Offset,
+    (header, payload): (Header, &[u8]),
+) {
+    let (record, position) = (RecordId::from(&header), cluster.chunk_size().position_of(offset) as usize);
+    let mut ledger = cluster.ledger.borrow_mut();
+    let chunk = ledger.chunks.entry(lease.handle(cluster.chunk_size().index_of(offset))).or_default();
+    let taken = frames(chunk.bytes.get(position..).unwrap_or_default()).next();
+    require!(
+        taken.is_some_and(|(taken, bytes)| (RecordId::from(&taken), bytes) == (record, payload)),
+        "{record} is acknowledged at {offset} of lease {lease}, where no secondary has synced it",
+    );
+    chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
+
+    let file = ledger.file(lease.file);
+    let was_removed = file.removed_at.is_some_and(|removed_at| removed_at < exchange.asked_at);
+    require!(
+        !was_removed,
+        "{record} is acknowledged, though it was sent after file {} was removed",
+        lease.file
+    );
+    file.acknowledged.insert(offset, record);
+    if let Kind::Resent { look_back_to } = header.kind {
+        file.look_backs.insert(record, look_back_to);
+    }
+    file.advance(cluster.world.now(), lease.version, offset + header.frame_bytes() as u64);
+}
+
+/// A client passes on only what a primary said.
+pub(crate) fn on_outcome(cluster: &Cluster, file: FileId, record: RecordId, offset: Offset) {
+    let said = cluster.ledger.borrow_mut().file(file).acknowledged.get(&offset) == Some(&record);
+    require!(said, "the writer was told that {record} is at {offset} of file {file}, but no primary said so");
+}
+
+pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
+    let history = cluster.history.borrow();
+    let seen = history.seen.iter().filter(|((seen_in, _), _)| *seen_in == file);
+    for (offset, record) in seen.map(|((_, offset), record)| (offset, record)).chain(contents) {
+        require!(
+            !history.was_refused(*record),
+            "{record} was refused, and yet appeared at {offset} of file {file}"
+        );
+    }
+}

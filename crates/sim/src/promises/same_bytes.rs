@@ -1,0 +1,75 @@
+//! "Every reader of a chunk sees the same bytes for acknowledged regions, and replicas with a stale version are
+//! never served."
+
+use protocol::messages::data::Read;
+use protocol::messages::layout::{Beyond, Layout, Locate};
+use protocol::{FileId, LeaseId, Offset};
+
+use crate::Cluster;
+use crate::history::RecordId;
+use crate::wiretap::Exchange;
+
+/// An offset means one record, to every reader and for ever.
+pub(crate) fn on_delivery(cluster: &Cluster, file: FileId, offset: Offset, record: RecordId) {
+    let seen = *cluster.history.borrow_mut().seen.entry((file, offset)).or_insert(record);
+    let acknowledged = cluster.ledger.borrow_mut().file(file).acknowledged.get(&offset).copied();
+    for other in acknowledged.into_iter().chain([seen]) {
+        require!(other == record, "offset {offset} of file {file} holds both {record} and {other}");
+    }
+}
+
+/// A primary's "the file ends here" takes in all that had been acknowledged when it was asked (S15).
+pub(crate) fn on_commit_mark(cluster: &Cluster, exchange: &Exchange, lease: LeaseId, mark: Offset) {
+    let end = cluster.ledger.borrow_mut().file(lease.file).frontier_before(exchange.asked_at).end;
+    require!(
+        mark >= end,
+        "the primary of {lease} says that the file ends at {mark}, but it had reached {end}"
+    );
+}
+
+/// A server whose only replica is older than the version asked for serves nothing (S14).
+pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { handle, version, .. }: &Read) {
+    let server = cluster.node(&exchange.callee).expect("a read goes to a server");
+    if server.with_replica(handle, version, |_| ()).is_some() {
+        return;
+    }
+    let mut newest = None;
+    server.durable_replicas(|held, version, _| newest = newest.max((held == handle).then_some(version)));
+    require!(
+        newest.is_none_or(|newest| newest >= version),
+        "{} served version {version} of chunk {handle} from a replica at {newest:?}",
+        server.name(),
+    );
+}
+
+/// The coordinator never gives an old version of a chunk, nor an old end of a file.
+pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate, layout: &Layout) {
+    let mut ledger = cluster.ledger.borrow_mut();
+    let (file, now) = (ledger.file(locate.file), cluster.world.now());
+    for chunk in &layout.chunks {
+        let newest = file.versions.entry(chunk.handle.index).or_insert((chunk.version, now));
+        let is_stale = chunk.version < newest.0 && newest.1 < exchange.asked_at;
+        require!(
+            !is_stale,
+            "chunk {} went from version {} back to {}",
+            chunk.handle,
+            newest.0,
+            chunk.version
+        );
+        if chunk.version > newest.0 {
+            *newest = (chunk.version, now);
+        }
+    }
+    if let Beyond::End { next } = layout.beyond {
+        let (said, end) = (cluster.chunk_size().start_of(next), file.frontier_before(exchange.asked_at).end);
+        require!(
+            said >= end,
+            "the coordinator says that file {} ends by {said}, but it had reached {end}",
+            locate.file
+        );
+    }
+    if matches!(layout.beyond, Beyond::Unsealed { .. }) || layout.chunks.iter().any(|chunk| chunk.provisional)
+    {
+        file.last_doubt = Some(now);
+    }
+}

@@ -1,0 +1,101 @@
+//! "An append is saved only once it is acknowledged. It is then stored whole, at one offset, on every current
+//! replica, and it survives the loss of any 2 of the 3."
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::frame::{self, Kind};
+use protocol::{Chunk, FileId, Handle, LeaseId, Offset, Summary};
+
+use super::{Contents, frames};
+use crate::Cluster;
+
+/// Were the power cut everywhere as the acknowledgement leaves, three servers would still have the records.
+pub(crate) fn on_acknowledgement(cluster: &Cluster, lease: LeaseId, offsets: &[Offset]) {
+    let ledger = cluster.ledger.borrow();
+    let seats = cluster.seats(&ledger.leases[&lease]);
+    let handles: BTreeSet<_> =
+        offsets.iter().map(|&offset| lease.handle(ledger.chunk_size.index_of(offset))).collect();
+    let is_on_its_seats = |handle: &Handle| {
+        let is_good = |bytes: &[u8]| bytes.starts_with(ledger.chunks[handle].acknowledged());
+        seats.iter().all(|seat| seat.with_replica(*handle, lease.version, is_good) == Some(true))
+    };
+    copies_are_kept(cluster, handles.into_iter().filter(|handle| !is_on_its_seats(handle)));
+}
+
+/// Only the nemesis takes a chunk below three good copies. So its last one is never deleted, nor its last but one.
+pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = Handle>) {
+    let ledger = cluster.ledger.borrow();
+    let owed = handles.filter(|&handle| ledger.is_owed(handle));
+    let mut holders: BTreeMap<_, _> = owed.map(|handle| (handle, BTreeSet::new())).collect();
+    if holders.is_empty() {
+        return;
+    }
+    for server in &cluster.servers {
+        server.durable_replicas(|handle, _, bytes| {
+            if let Some(holders) = holders.get_mut(&handle)
+                && bytes.starts_with(ledger.chunks[&handle].acknowledged())
+            {
+                holders.insert(server.name());
+            }
+        });
+    }
+    for (handle, holders) in holders {
+        let lost = cluster.losses.borrow().of(handle);
+        require!(
+            holders.len() + lost >= 3,
+            "the {} acknowledged bytes of chunk {handle} are durable only on {holders:?}, and at most {lost} copies were lost",
+            ledger.chunks[&handle].acknowledged_bytes,
+        );
+    }
+}
+
+/// Reads a file off its holders' disks, or says why it isn't yet on three current replicas that agree.
+pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Contents, String> {
+    let mut contents = Contents::new();
+    for chunk in chunks {
+        let mut offset = cluster.chunk_size().start_of(chunk.handle.index);
+        for (header, _) in frames(&read_replicas(cluster, chunk).map_err(|why| format!("{why}: {chunk:?}"))?)
+        {
+            if header.kind != Kind::Pad {
+                contents.insert(offset, (&header).into());
+            }
+            offset = offset + header.frame_bytes() as u64;
+        }
+    }
+    Ok(contents)
+}
+
+fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
+    let destroyed = &cluster.losses.borrow().destroyed;
+    let servers = chunk.holders.iter().map(|holder| &holder.addr).filter(|addr| !destroyed.contains(addr));
+    let servers: BTreeSet<_> = servers.collect();
+    if chunk.provisional || servers.len() != 3 || chunk.holders.len() != 3 {
+        return Err("a chunk isn't confirmed on three servers".to_owned());
+    }
+    let mut replicas = BTreeSet::new();
+    for addr in servers {
+        let server = cluster.node(addr).expect("a holder is a server");
+        let bytes = server.with_replica(chunk.handle, chunk.version, <[u8]>::to_vec);
+        let bytes = bytes.ok_or_else(|| format!("{addr} lacks a replica"))?;
+        let mut summary = Summary::default();
+        if frame::verify_all(&bytes, chunk.handle, &mut summary).is_err() || summary != chunk.summary {
+            return Err(format!("the replica on {addr} doesn't match the table"));
+        }
+        replicas.insert(bytes);
+    }
+    require!(replicas.len() == 1, "the current replicas of chunk {} differ", chunk.handle);
+    Ok(replicas.pop_first().expect("there is one"))
+}
+
+/// Every acknowledgement that was ever sent still names the place of its record.
+pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
+    let mut ledger = cluster.ledger.borrow_mut();
+    let ledger = ledger.file(file);
+    for (offset, record) in ledger.acknowledged.range(ledger.released_below..) {
+        let found = contents.get(offset);
+        require!(
+            found == Some(record),
+            "{record} was acknowledged at {offset} of file {file}, which holds {found:?}"
+        );
+    }
+}

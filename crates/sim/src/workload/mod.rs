@@ -1,0 +1,68 @@
+//! What the clients do during the storm. All of it goes into the history.
+
+mod namespace;
+pub(crate) mod readers;
+mod straggler;
+pub(crate) mod writers;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+
+use crate::node::Node;
+use crate::{Cluster, QueueFile};
+
+pub(crate) fn start(cluster: &Rc<Cluster>) {
+    for node in &cluster.clients {
+        let weak = Rc::downgrade(cluster);
+        node.install(Box::new(move |node| {
+            let cluster = weak.upgrade().expect("the cluster outlasts its processes");
+            async move {
+                start_actors(&cluster, &node);
+                std::future::pending().await
+            }
+            .boxed_local()
+        }));
+    }
+    cluster.operator.spawn(straggler::run(cluster.clone()));
+}
+
+fn start_actors(cluster: &Rc<Cluster>, node: &Node) {
+    let shared = cluster.client();
+    let client = || if cluster.random().one_in(4) { cluster.client() } else { shared.clone() };
+    for _ in 0..cluster.settings.writers_per_client {
+        act(cluster, node, "writer", writers::run(cluster.clone(), client()));
+    }
+    for _ in 0..cluster.settings.readers_per_client {
+        act(cluster, node, "reader", readers::run(cluster.clone(), client()));
+    }
+    if cluster.random().one_in(2) {
+        act(cluster, node, "namespace user", namespace::run(cluster.clone(), client()));
+    }
+}
+
+/// Runs an actor, which counts as busy until it ends or its process dies.
+fn act(cluster: &Rc<Cluster>, node: &Node, name: &'static str, work: impl Future<Output = ()> + 'static) {
+    cluster.history.borrow_mut().busy.push(name);
+    let (job, cluster) = (node.machine.spawn(work), cluster.clone());
+    cluster.world.clone().spawn(async move {
+        job.await;
+        let busy = &mut cluster.history.borrow_mut().busy;
+        busy.swap_remove(busy.iter().position(|busy| *busy == name).expect("it was busy"));
+    });
+}
+
+impl Cluster {
+    pub(crate) fn any_file(&self) -> QueueFile {
+        self.random().pick(&self.files.borrow()).clone()
+    }
+
+    /// Sleeps for a time in `shortest_ms..=longest_ms`, short ones being likelier.
+    pub(crate) async fn dawdle(&self, shortest_ms: u64, longest_ms: u64) {
+        runtime::sleep(
+            self.random().time(Duration::from_millis(shortest_ms)..=Duration::from_millis(longest_ms)),
+        )
+        .await;
+    }
+}

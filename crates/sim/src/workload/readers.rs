@@ -1,0 +1,202 @@
+//! Readers of every kind.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, Error, ReadOptions, Reader, Record, Start};
+use protocol::{FileId, Offset};
+
+use crate::history::{Reading, RecordId};
+use crate::promises::{read_once, same_bytes};
+use crate::{Cluster, QueueFile};
+
+pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
+    while !cluster.is_calm.get() {
+        let visit = Visit { cluster: &cluster, client: &client, file: cluster.any_file() };
+        let outcome = match cluster.random().below(12) {
+            0 => visit.follow().await,
+            1 => visit.scan(Start::Beginning, None).await,
+            2 => visit.scan_splits().await,
+            3 => visit.scan_by_cursors().await,
+            4 => visit.scan(Start::Last(cluster.random().spread(1..=20) as u64), None).await,
+            5 | 6 => visit.scan(Start::Offset(visit.recent_offset()), Some(visit.recent_offset())).await,
+            7..=9 => visit.scan(Start::Offset(visit.recent_offset()), None).await,
+            _ => visit.read_at().await,
+        };
+        if let Err(error) = outcome {
+            visit.excuse(&error);
+        }
+        cluster.dawdle(50, 1500).await;
+    }
+}
+
+/// A client's visit to one file.
+pub(crate) struct Visit<'a> {
+    pub cluster: &'a Cluster,
+    pub client: &'a Client,
+    pub file: QueueFile,
+}
+
+impl Visit<'_> {
+    /// Reads to the end of the file, or to `to`.
+    pub async fn scan(&self, from: Start, to: Option<Offset>) -> Result<(), Error> {
+        let (kind, start) = match from {
+            Start::Beginning => ("scan", Some(Offset(0))),
+            Start::Offset(offset) => ("mid-file scan", Some(offset)),
+            _ => ("read of the last records", None),
+        };
+        let reading = self.begin(kind, start, to);
+        self.cluster.history.borrow_mut().readings[reading].is_unbroken = start == Some(Offset(0));
+        let mut reader = self.open(ReadOptions { from, to, ..ReadOptions::default() }).await?;
+        while self.advance(reading, &mut reader).await? {}
+        Ok(())
+    }
+
+    /// Splits together make one reading, as they do for a batch job.
+    pub async fn scan_splits(&self) -> Result<(), Error> {
+        let reading = self.begin("scan by splits", Some(Offset(0)), None);
+        let chunk_bytes = self.cluster.chunk_size().bytes() as usize;
+        let target_bytes = self.cluster.random().spread(chunk_bytes..=16 * chunk_bytes) as u64;
+        for split in self.client.splits(&self.file.path, target_bytes).await? {
+            let mut reader = self.client.read_split(&split).await?;
+            while let Some(record) = reader.next().await? {
+                self.deliver(reading, &record);
+            }
+        }
+        self.cluster.history.borrow_mut().readings[reading].reached_end = true;
+        Ok(())
+    }
+
+    /// Every so often, a new reader takes over from the last one's cursor.
+    pub async fn scan_by_cursors(&self) -> Result<(), Error> {
+        let reading = self.begin("scan by cursors", Some(Offset(0)), None);
+        let mut reader = self.open(ReadOptions::default()).await?;
+        while self.advance(reading, &mut reader).await? {
+            if self.cluster.random().one_in(30) {
+                reader = self.open(ReadOptions { from: resume(&reader), ..ReadOptions::default() }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows the file through everything, until the record that closes it in the calm.
+    async fn follow(&self) -> Result<(), Error> {
+        let from = if self.cluster.random().one_in(2) { Offset(0) } else { self.recent_offset() };
+        let options = |from| ReadOptions { from, follow: true, ..ReadOptions::default() };
+        let reading = self.begin("tail", Some(from), None);
+        let mut reader = self.open(options(Start::Offset(from))).await?;
+        while !self.has_passed_closing_record(reading) {
+            let patience = self.cluster.random().time(Duration::from_millis(1)..=Duration::from_secs(5));
+            match runtime::timeout(patience, self.advance(reading, &mut reader)).await {
+                Ok(Ok(more)) => assert!(more, "a reader that follows a file came to its end"),
+                Ok(Err(error)) if error.is_transient() => {
+                    self.cluster.dawdle(10, 500).await;
+                    if self.cluster.random().one_in(2) {
+                        reader = self.open(options(resume(&reader))).await?;
+                    }
+                }
+                Ok(Err(error)) => return Err(error),
+                Err(runtime::Elapsed) => {}
+            }
+        }
+        runtime::probe("a tail lasts to the end of the storm");
+        Ok(())
+    }
+
+    /// Reads a record at the offset that it was acknowledged at.
+    pub async fn read_at(&self) -> Result<(), Error> {
+        let Some((offset, expected)) = self.recent_record() else { return Ok(()) };
+        let record = self.client.read_at(&self.file.path, offset).await?;
+        assert_eq!(
+            (record.offset, self.check(&record)),
+            (offset, expected),
+            "a read at an offset went astray"
+        );
+        Ok(())
+    }
+
+    /// A reader may fail during a storm, but only with an error that is true.
+    pub fn excuse(&self, error: &Error) {
+        tracing::debug!(file = %self.file.id, %error, "a reader gives up");
+        let released_below = self.cluster.ledger.borrow_mut().file(self.file.id).released_below;
+        let is_true = match error {
+            Error::Trimmed { start } => *start <= released_below,
+            Error::Removed | Error::NotFound(_) => released_below == crate::ledger::FileLedger::ALL,
+            _ => error.is_transient(),
+        };
+        assert!(is_true, "a reader of file {} was wrongly told: {error}", self.file.id);
+    }
+
+    async fn open(&self, options: ReadOptions) -> Result<Reader, Error> {
+        self.client.reader(&self.file.path, options).await
+    }
+
+    fn begin(&self, kind: &'static str, from: Option<Offset>, to: Option<Offset>) -> usize {
+        let (file, began) = (self.file.id, self.cluster.world.now());
+        tracing::debug!(%file, ?from, ?to, "a {kind} begins");
+        let readings = &mut self.cluster.history.borrow_mut().readings;
+        readings.push(Reading {
+            file,
+            kind,
+            from,
+            to,
+            began,
+            is_unbroken: false,
+            delivered: Vec::new(),
+            reached_end: false,
+        });
+        readings.len() - 1
+    }
+
+    /// False at the end.
+    async fn advance(&self, reading: usize, reader: &mut Reader) -> Result<bool, Error> {
+        let record = reader.next().await?;
+        match &record {
+            Some(record) => self.deliver(reading, record),
+            None => self.cluster.history.borrow_mut().readings[reading].reached_end = true,
+        }
+        Ok(record.is_some())
+    }
+
+    fn deliver(&self, reading: usize, record: &Record) {
+        let id = self.check(record);
+        self.cluster.history.borrow_mut().readings[reading].delivered.push((record.offset, id));
+    }
+
+    fn check(&self, record: &Record) -> RecordId {
+        let (file, id): (FileId, _) =
+            (self.file.id, RecordId { writer: record.writer, sequence: record.sequence });
+        read_once::on_delivery(self.cluster, file, record.offset, id, &record.data);
+        same_bytes::on_delivery(self.cluster, file, record.offset, id);
+        id
+    }
+
+    fn has_passed_closing_record(&self, reading: usize) -> bool {
+        let history = self.cluster.history.borrow();
+        let last = history.readings[reading].delivered.last();
+        last.is_some_and(|(_, record)| history.closers.get(&self.file.id) == Some(&record.writer))
+    }
+
+    /// One that a primary has acknowledged, the latest being the likeliest.
+    fn recent_record(&self) -> Option<(Offset, RecordId)> {
+        let mut ledger = self.cluster.ledger.borrow_mut();
+        let acknowledged = &ledger.file(self.file.id).acknowledged;
+        let back = self.cluster.random().spread(0..=acknowledged.len().checked_sub(1)?);
+        acknowledged.iter().nth_back(back).map(|(offset, record)| (*offset, *record))
+    }
+
+    /// Where a record starts, or else somewhere inside one.
+    pub fn recent_offset(&self) -> Offset {
+        let offset = self.recent_record().map_or(Offset(0), |(offset, _)| offset);
+        if self.cluster.random().one_in(2) {
+            offset
+        } else {
+            Offset(offset.0.saturating_sub(self.cluster.random().below(100) as u64))
+        }
+    }
+}
+
+/// By way of text, as a cursor is saved.
+fn resume(reader: &Reader) -> Start {
+    Start::Cursor(reader.cursor().to_string().parse().expect("a cursor can be read back"))
+}

@@ -1,0 +1,82 @@
+//! Writers.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::{AppendError, AppendOptions, Appender, Client, Error};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::Offset;
+
+use crate::Cluster;
+use crate::history::{Appended, RecordId};
+use crate::promises::never_false;
+
+/// Opens one appender after another, each of them a new writer.
+pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
+    let random = cluster.random();
+    while !cluster.is_calm.get() {
+        let options = AppendOptions {
+            create: false,
+            give_up_after: random.time(Duration::from_millis(100)..=Duration::from_secs(60)),
+            max_outstanding_bytes: random.spread(256..=1 << 20),
+        };
+        match client.appender_with(&cluster.any_file().path, options).await {
+            Ok(appender) => write_bursts(&cluster, &appender, random.spread(1..=100)).await,
+            Err(_) => cluster.dawdle(50, 500).await,
+        }
+    }
+}
+
+async fn write_bursts(cluster: &Cluster, appender: &Appender, bursts: usize) {
+    let (random, mut outcomes) = (cluster.random(), FuturesUnordered::new());
+    for _ in (0..bursts).take_while(|_| !cluster.is_calm.get()) {
+        let mut rest = runtime::sleep(cluster.settings.rest_time.mul_f64(random.below(200) as f64 / 100.0));
+        loop {
+            tokio::select! {
+                () = &mut rest => break,
+                () = cluster.flurry.notified() => break,
+                Some(_) = outcomes.next() => {}
+            }
+        }
+        for _ in 0..random.spread(1..=cluster.settings.burst_records) {
+            let data = payload(cluster, random.spread(1..=cluster.settings.record_bytes));
+            outcomes.extend(cluster.append(appender, data).await);
+        }
+    }
+    outcomes.count().await;
+}
+
+fn payload(cluster: &Cluster, bytes: usize) -> Bytes {
+    // Zeros look like a write that never reached the disk.
+    let word = if cluster.random().one_in(10) { 0 } else { cluster.random().number() };
+    word.to_le_bytes().into_iter().cycle().take(bytes).collect()
+}
+
+impl Cluster {
+    /// Queues a record, and gives a future for its outcome. Both go into the history.
+    pub async fn append<'a>(
+        &'a self,
+        appender: &Appender,
+        data: Bytes,
+    ) -> Result<impl Future<Output = Result<Offset, AppendError>> + use<'a>, Error> {
+        let ack = appender.append(data.clone()).await?;
+        let (file, record) =
+            (appender.file(), RecordId { writer: appender.writer(), sequence: ack.sequence() });
+        let reused = self.history.borrow_mut().appends.insert(record, Appended { file, data, outcome: None });
+        assert!(reused.is_none(), "{record} was appended twice (S8)");
+        Ok(async move {
+            let outcome = ack.await;
+            tracing::trace!(%file, ?outcome, "{record}");
+            match outcome {
+                Ok(offset) => never_false::on_outcome(self, file, record, offset),
+                Err(AppendError::Refused(_)) => runtime::probe("an append is refused"),
+                Err(AppendError::Unknown(_)) => runtime::probe("an append's outcome is unknown"),
+            }
+            let mut history = self.history.borrow_mut();
+            history.appends.get_mut(&record).expect("it was queued").outcome = Some(outcome.clone());
+            outcome
+        })
+    }
+}

@@ -1,0 +1,186 @@
+//! The failures that Tallyfs was built for, one step at a time. Each ends with every promise being checked.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::{Client, ErrorKind, ReadOptions, RecordKind};
+use futures::future::join_all;
+use protocol::frame::{Header, Kind};
+use protocol::messages::admin::Status;
+use protocol::messages::data::{Append, Tail};
+use protocol::{ChunkIndex, Lease, Offset, Refusal, Sequence, WriterId};
+use rpc::{CallError, Connection, Identity};
+use runtime::{now, sleep};
+use tallyfs_sim::{Cluster, Node, Settings};
+
+const PATH: &str = "/queues/0";
+const KIB: usize = 1 << 10;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Tells a story on a cluster with 1 MiB chunks, several times over, with the tasks in a different order each time.
+fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
+    for seed in 0..5 {
+        world::run(seed, move |world| async move {
+            let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+            let operator = cluster.operator.clone();
+            operator.run(async move { story(&cluster, cluster.client()).await }).await;
+        });
+    }
+}
+
+fn lease(cluster: &Cluster) -> Lease {
+    cluster.lease(cluster.files()[0].id).unwrap()
+}
+
+/// What a server's disk holds of a lease at the lease's version, with each record shown as one of its letters.
+fn on_disk(server: &Node, lease: &Lease) -> String {
+    let describe = |mut bytes: &[u8]| {
+        let mut frames = Vec::new();
+        while let Ok(header) = Header::decode(bytes) {
+            let (frame, rest) = bytes.split_at(header.frame_bytes());
+            frames.push(if header.kind == Kind::Pad {
+                "pad".to_owned()
+            } else {
+                char::from(frame[frame.len() - 1]).into()
+            });
+            bytes = rest;
+        }
+        format!("[{}]", frames.join(" "))
+    };
+    let chunk = |index| server.with_replica(lease.id.handle(ChunkIndex(index)), lease.id.version, describe);
+    (lease.first.0..).map_while(chunk).collect::<Vec<_>>().join(" ")
+}
+
+/// What a reader gets, with duplicates in brackets if it asks for `frames`.
+async fn read(client: &Client, frames: bool) -> String {
+    let mut reader = client.reader(PATH, ReadOptions { frames, ..ReadOptions::default() }).await.unwrap();
+    let mut words = Vec::new();
+    while let Some(record) = reader.next().await.unwrap() {
+        words.push(match record.kind {
+            RecordKind::Record => char::from(record.data[0]).into(),
+            RecordKind::Duplicate => format!("({})", char::from(record.data[0])),
+            RecordKind::Pad => "pad".to_owned(),
+        });
+    }
+    words.join(" ")
+}
+
+#[test]
+fn a_primary_paused_under_500_appenders_does_not_become_a_second_writer() {
+    tell(async |cluster, client| {
+        let appenders = join_all((0..500).map(async |_| client.appender(PATH).await.unwrap())).await;
+        let all_append = async |text: &'static str| {
+            join_all(
+                appenders
+                    .iter()
+                    .map(async |it| cluster.append(it, text.into()).await.unwrap().await.unwrap()),
+            )
+            .await
+        };
+
+        // 500 writers share one chunk, and every one of them knows where its primary is.
+        let before = all_append("before").await;
+        assert!(before.iter().all(|offset| cluster.chunk_size().index_of(*offset) == ChunkIndex(0)));
+        let old = lease(cluster);
+        let [primary, ..] = cluster.seats(&old);
+
+        // The primary freezes, with its lease good for many seconds more. They all append again, to it.
+        primary.machine.pause();
+        let paused = now();
+        let during = all_append("during").await;
+
+        // Its secondaries were fenced, so the file has moved on without waiting for that lease to run out.
+        assert!(paused.elapsed() < 2 * SECOND);
+        assert_ne!(lease(cluster).primary(), old.primary());
+        assert!(during.iter().all(|offset| cluster.chunk_size().index_of(*offset) > ChunkIndex(0)));
+
+        // It wakes where no coordinator can tell it so, and finds 500 appends waiting, and one more from a
+        // client that has heard nothing either.
+        let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
+        cluster.world.network().partition(std::slice::from_ref(&primary.machine), &coordinators);
+        let stale = Connection::open(primary.addr.clone(), Identity::client());
+        let append = Append { lease: old.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+        let frame = [&Header::record(WriterId(1), Sequence(0), b"stale").encode()[..], b"stale"].concat();
+        let appended = stale.send(&append, &[frame.into()]);
+        let end_of_file =
+            stale.send(&Tail { lease: old.id, from: Offset(0), max_bytes: 0, wait: false }, &[]);
+        runtime::sleep_until(paused + 2 * SECOND).await;
+        primary.machine.resume();
+
+        // It can't acknowledge without the fenced replicas, nor say where the file ends.
+        assert!(matches!(appended.await, Err(CallError::Refused(Refusal::InDoubt | Refusal::NoLease))));
+        assert_eq!(end_of_file.await, Err(CallError::Refused(Refusal::NoLease)));
+
+        // Readers get each writer's two records once, and nothing else.
+        assert_eq!(read(&client, false).await, [["b"; 500], ["d"; 500]].concat().join(" "));
+        cluster.world.network().heal();
+        cluster.calm_down().await;
+    });
+}
+
+#[test]
+fn a_partial_append_leaves_padding_and_a_duplicate_that_readers_skip() {
+    tell(async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        let append =
+            async |letter| cluster.append(&appender, Bytes::from(vec![letter; 256 * KIB])).await.unwrap();
+
+        // Three records of 256 KiB leave a chunk too little room for a fourth.
+        for letter in *b"abc" {
+            append(letter).await.await.unwrap();
+        }
+        let old = lease(cluster);
+        let [primary, near, far] = cluster.seats(&old);
+
+        // One secondary drops off the network. The fourth record pads the chunk and starts the next, but only
+        // on two replicas. They now differ from the third, and nothing is acknowledged.
+        let others: Vec<_> = cluster.nodes().map(|node| node.machine.clone()).collect();
+        cluster.world.network().partition(std::slice::from_ref(&far.machine), &others);
+        let mut fourth = Box::pin(append(b'd').await);
+        assert!(runtime::timeout(SECOND / 10, &mut fourth).await.is_err());
+        assert_eq!(on_disk(&primary, &old), "[a b c pad] [d]");
+        assert_eq!(on_disk(&near, &old), "[a b c pad] [d]");
+        assert_eq!(on_disk(&far, &old), "[a b c]");
+
+        // The lease is sealed with what those two have. The writer can't know that, and sends the record again.
+        // It is acknowledged at the start of a fresh chunk, under a new lease.
+        assert_eq!(fourth.await, Ok(cluster.chunk_size().start_of(ChunkIndex(2))));
+        append(b'e').await.await.unwrap();
+        assert_eq!(read(&client, true).await, "a b c pad d (d) e");
+        assert_eq!(read(&client, false).await, "a b c d e");
+
+        // The short replica comes back. Its version is stale, so it is never served, and it is soon replaced.
+        cluster.world.network().heal();
+        assert_eq!(read(&client, false).await, "a b c d e");
+        cluster.calm_down().await;
+        assert_eq!(on_disk(&far, &old), "");
+    });
+}
+
+#[test]
+fn coordinators_that_all_go_back_in_time_stop_and_raise_the_alarm() {
+    tell(async |cluster, client| {
+        // The coordinators are backed up. Then a file gets a lease, and a record.
+        let images = || cluster.coordinators.iter().map(|node| node.images()).collect::<Vec<_>>();
+        let backups = images();
+        let appender = client.appender(PATH).await.unwrap();
+        cluster.append(&appender, "k".into()).await.unwrap().await.unwrap();
+        let written = lease(cluster);
+
+        // All of them are restored from the backup, so nothing among them can tell.
+        let newest = images();
+        cluster.restore_coordinators(&backups);
+
+        // The servers can (S19). The leader changes nothing, and above all doesn't collect the unknown chunk.
+        sleep(60 * SECOND).await;
+        let status = client.call(&Status).await.unwrap();
+        assert!(status.alarms.iter().any(|alarm| alarm.contains("lost history")), "{status:?}");
+        assert_eq!(client.make_directory("/new").await.unwrap_err().kind(), ErrorKind::Unhealthy);
+        assert!(cluster.seats(&written).iter().all(|server| on_disk(server, &written).starts_with("[k")));
+
+        // With their newest disks back, nothing has been lost.
+        cluster.restore_coordinators(&newest);
+        cluster.calm_down().await;
+    });
+}
