@@ -70,6 +70,23 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// What to expect in order to hear of the other buckets, and not of these again.
+    pub fn rest_of(&self, expected: &Digests) -> Digests {
+        let (mut rest, found) = (expected.clone(), self.items.iter().collect::<Digests>());
+        for index in self.buckets.iter().map(|bucket| usize::from(bucket.0)) {
+            rest.0.as_flattened_mut()[index] = found.0.as_flattened()[index];
+        }
+        rest
+    }
+
+    /// Adds a later page. A bucket that has changed since it was listed is left to the next audit.
+    pub fn extend(&mut self, mut page: Self) {
+        page.buckets.retain(|bucket| !self.buckets.contains(bucket));
+        self.items.extend(page.items.iter().filter(|item| page.buckets.contains(&item.bucket())));
+        self.buckets.extend(page.buckets);
+        self.more = page.more;
+    }
+
     /// Lists the buckets in which `held` isn't as `expected`, from `first` on round, until past `room` items.
     pub fn of_differences(held: &[Item], expected: &Digests, first: Bucket, room: usize) -> Self {
         let actual: Digests = held.iter().collect();

@@ -23,6 +23,8 @@ use crate::leader::Leader;
 const INTERVAL_PER_CHUNK: Duration = Duration::from_micros(100);
 /// One round notes this many missing replicas. The next finds the rest.
 const MOST_MISSING: usize = 1 << 20;
+/// A page holds at least one bucket.
+const MOST_PAGES: usize = 256;
 
 /// How far each disk that is up has been reconciled.
 #[derive(Default)]
@@ -167,12 +169,20 @@ async fn ask(
     expected: Digests,
 ) -> Option<Finding> {
     let holder = catalog.holder(disk)?;
-    let order = Audit { disk: holder.disk, expected };
-    let asking = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO);
-    // The whole round waits for this, and listing takes no disk access.
-    let listing = runtime::timeout(leader.tuning.missing_time, asking).await.ok()?.ok()?;
+    // Surplus replicas wait for their holders to be audited in full, so two disks that each had more than a page
+    // of them would otherwise wait for each other.
+    let mut listing = Listing { more: true, ..Listing::default() };
+    for _ in 0..MOST_PAGES {
+        let order = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
+        let asking = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO);
+        // The whole round waits for this, and listing takes no disk access.
+        listing.extend(runtime::timeout(leader.tuning.missing_time, asking).await.ok()?.ok()?);
+        if !listing.more {
+            break;
+        }
+    }
     let catalog = catalog.clone();
-    Some(runtime::on_disk_thread(async move { Finding::new(&catalog, disk, &order.expected, listing) }).await)
+    Some(runtime::on_disk_thread(async move { Finding::new(&catalog, disk, &expected, listing) }).await)
 }
 
 struct Finding {
