@@ -17,6 +17,8 @@ const DISCARDS_AT_ONCE: usize = 64;
 /// A copy that is made, but overtaken by a discard on its disk, is vouched for again this many times.
 const VOUCHES: usize = 3;
 
+pub const NO_SOURCE: &str = "the servers within reach don't have the whole chunk between them";
+
 /// A request that a disk hold a chunk, and what its success would prove.
 pub struct Plea {
     addr: Addr,
@@ -94,9 +96,7 @@ pub async fn copy(
             tracing::debug!(%handle, to = %plea.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;
             return Err(match error {
-                CallError::Refused(Refusal::NoReplica) => {
-                    "the servers within reach don't have the whole chunk between them".to_owned()
-                }
+                CallError::Refused(Refusal::NoReplica) => NO_SOURCE.to_owned(),
                 error => format!("copying to {} fails: {error}", plea.addr),
             });
         }

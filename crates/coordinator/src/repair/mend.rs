@@ -211,7 +211,12 @@ impl Chunk {
             target.ok_or("no other server is up, in service and has room; add one, or free some space")?;
         let to = Move { target, instead_of: self.displaced_by(leader, target, row) };
         self.failed_target = Some(target);
-        errands::copy(leader, self.handle, self.version, to, &sources, Duration::ZERO).await?;
+        let copied = errands::copy(leader, self.handle, self.version, to, &sources, Duration::ZERO).await;
+        if copied.as_ref().is_err_and(|reason| reason == errands::NO_SOURCE) {
+            // Those that confirmed it may have lost it since, and it can't be sealed again while they count.
+            self.confirmed.clear();
+        }
+        copied?;
         self.failed_target = None;
         self.confirmed.push(target);
         Ok(())
