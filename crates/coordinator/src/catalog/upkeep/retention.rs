@@ -60,7 +60,8 @@ impl Catalog {
         // A lease that was skipped may yet put chunks before this one, and the start mustn't pass them (S12).
         let is_first = self.leases_of(file).all(|grant| row.index < grant.lease.unrecorded);
         let is_unkept = match keep {
-            Keep::From(offset) => self.chunk_size().end_of(row.index, &row.summary()) <= offset,
+            // The file will start at the next chunk, and a reader at `offset` mustn't find itself before that.
+            Keep::From(offset) => self.chunk_size().start_of(row.index + 1) <= offset,
             Keep::Within(Retention { age, bytes }) => {
                 let least_age = now.duration_since(row.finished() + TIME_GRAIN).ok();
                 let rest = self.file(file)?.totals.payload_bytes - row.summary().payload_bytes();
