@@ -91,7 +91,11 @@ impl Sieve {
                     Verdict::LookBack(range) => {
                         let mut found =
                             self.duplicates.begin_look_back(range.clone(), frame.offset, &frame.header);
-                        Box::pin(look_back(&self.source, range, &mut found, self.scan.follows())).await?;
+                        // One that began at the start has delivered every earlier copy, even if that could drop out.
+                        let purpose =
+                            if self.from == Offset(0) { Purpose::Snapshot } else { Purpose::LookBack };
+                        Box::pin(look_back(&self.source, purpose, range, &mut found, self.scan.follows()))
+                            .await?;
                         self.duplicates.handle_look_back(found);
                         continue;
                     }
@@ -109,12 +113,13 @@ impl Sieve {
 /// A copy that is gone for good is no reason to hold a record back. One that is only out of reach is.
 async fn look_back(
     source: &Source,
+    purpose: Purpose,
     range: Range<Offset>,
     found: &mut LookBack,
     follows: bool,
 ) -> Result<(), Error> {
     runtime::probe("a reader looks back");
-    let mut scan = Scan::new(source, Purpose::LookBack, range.start, Some(range.end));
+    let mut scan = Scan::new(source, purpose, range.start, Some(range.end));
     loop {
         match scan.next().await {
             Ok(Some(frames)) => frames.iter().for_each(|frame| found.observe(frame.offset, &frame.header)),
