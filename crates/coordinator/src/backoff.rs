@@ -13,9 +13,9 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
-    /// How many there have been in a row. A calm spell wipes them out.
+    /// How many there have been in a row. A calm spell wipes them out, if it outlasts a tenure or two.
     pub fn strikes(&self, now: Instant, tuning: &Tuning) -> u32 {
-        let calm = self.wait(0, tuning) + tuning.longest_backoff / 2;
+        let calm = self.wait(0, tuning) + 2 * tuning.longest_backoff;
         if self.last.is_some_and(|last| now < last + calm) { self.strikes } else { 0 }
     }
 

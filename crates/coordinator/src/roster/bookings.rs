@@ -59,17 +59,21 @@ impl Bookings {
         self.put(file, Booking { disks, weight, last_mark: None });
     }
 
-    pub fn weigh(&mut self, progress: &Progress, now: Instant) {
-        let Some(mut booking) = self.by_file.get(&progress.lease.file).copied() else { return };
+    /// If the lease has advanced, gives its disks, and since when.
+    pub fn weigh(&mut self, progress: &Progress, now: Instant) -> Option<([DiskNumber; 3], Instant)> {
+        let mut booking = *self.by_file.get(&progress.lease.file)?;
+        let mut advanced = None;
         if let Some((_, commit, then)) = booking.last_mark.filter(|(lease, ..)| *lease == progress.lease) {
             if now - then < WEIGHING_TIME {
-                return;
+                return None;
             }
+            advanced = (progress.commit > commit).then_some((booking.disks, then));
             let rate = progress.commit.0.saturating_sub(commit.0) as f64 / (now - then).as_secs_f64();
             booking.weight = booking.weight.midpoint((rate as u64).clamp(LEAST_WEIGHT, GREATEST_WEIGHT));
         }
         booking.last_mark = Some((progress.lease, progress.commit, now));
         self.put(progress.lease.file, booking);
+        advanced
     }
 
     fn put(&mut self, file: FileId, booking: Booking) {

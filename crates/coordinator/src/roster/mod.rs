@@ -21,7 +21,7 @@ use crate::backoff::Backoff;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
 
 /// A server that is never the accused sits out from its third failed lease in a row.
-const BYSTANDER_STRIKES_FORGIVEN: u32 = 2;
+const FAILURES_FORGIVEN: u32 = 2;
 
 pub struct Roster {
     tuning: Tuning,
@@ -47,9 +47,17 @@ pub struct Member {
     pub leaving: bool,
     /// Accused, and not heard from since.
     doubted: bool,
-    failures: Backoff,
+    record: Record,
     benched_until: Instant,
     standing: Standing,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    /// Leases that failed with this server in them, since it was last in one that worked.
+    failures: Backoff,
+    /// Those in which it was the accused. A slow disk's leases work too, so only time wipes these out.
+    accusations: Backoff,
 }
 
 /// Whether a server can be given a lease.
@@ -131,7 +139,7 @@ impl Roster {
             // A restart is a fresh chance, but a server that keeps failing is benched for longer each time.
             earlier => {
                 reports.clear();
-                Member::new(server, earlier.map(|member| member.failures).unwrap_or_default())
+                Member::new(server, earlier.map(|member| member.record).unwrap_or_default())
             }
         };
         for disk in member.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
@@ -166,7 +174,11 @@ impl Roster {
                 shelf.report = heartbeat.disks.iter().find(|report| report.disk == shelf.id).cloned();
             }
         }
-        heartbeat.progress.iter().for_each(|progress| self.bookings.weigh(progress, now));
+        for progress in &heartbeat.progress {
+            if let Some((disks, since)) = self.bookings.weigh(progress, now) {
+                disks.into_iter().for_each(|disk| self.acquit(disk, since));
+            }
+        }
         self.greet(number, now);
         true
     }
@@ -199,15 +211,29 @@ impl Roster {
     pub fn blame(&mut self, seats: &[(ServerNumber, bool)], granted: Instant, now: Instant) {
         for &(number, accused) in seats {
             let Some(member) = self.members.get_mut(&number) else { continue };
-            if member.failures.last().is_none_or(|last| last <= granted) {
-                member.failures.strike(now, &self.tuning);
+            let mut bench = |record: &mut Backoff, forgiven| {
+                if record.last().is_none_or(|last| last <= granted) {
+                    record.strike(now, &self.tuning);
+                    member.benched_until =
+                        member.benched_until.max(now + record.wait(forgiven, &self.tuning));
+                }
+            };
+            bench(&mut member.record.failures, FAILURES_FORGIVEN);
+            if accused {
+                bench(&mut member.record.accusations, 0);
             }
-            let forgiven = if accused { 0 } else { BYSTANDER_STRIKES_FORGIVEN };
-            let since = if accused { now } else { member.failures.last().unwrap_or(now) };
-            member.benched_until =
-                member.benched_until.max(since + member.failures.wait(forgiven, &self.tuning));
             member.doubted |= accused;
             self.review(number, now);
+        }
+    }
+
+    /// A lease with this disk in it has committed appends since `since`. Without this, in a small cluster that
+    /// loses a server now and then, everyone would end up benched for having been nearby.
+    fn acquit(&mut self, disk: DiskNumber, since: Instant) {
+        if let Some(member) = self.shelves.get(&disk).and_then(|shelf| self.members.get_mut(&shelf.server))
+            && member.record.failures.last().is_some_and(|last| last < since)
+        {
+            member.record.failures = Backoff::default();
         }
     }
 
@@ -269,14 +295,14 @@ impl Roster {
 }
 
 impl Member {
-    fn new(server: Arc<Server>, failures: Backoff) -> Self {
+    fn new(server: Arc<Server>, record: Record) -> Self {
         Self {
             server,
             last_heard: None,
             missing: false,
             leaving: false,
             doubted: false,
-            failures,
+            record,
             benched_until: Instant::BOOT,
             standing: Standing::Out,
         }

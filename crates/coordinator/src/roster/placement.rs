@@ -44,7 +44,7 @@ impl Roster {
         };
         let trio = if self.copysets.len() >= 3 {
             let copysets = (0..SAMPLES).filter_map(|nth| self.copysets.at(nth % RINGS, runtime::random()));
-            let rank = |trio: &Trio| (complaint(&trio[0]), self.cost_of(trio, weight));
+            let rank = |trio: &Trio| (complaint(&trio[0]), self.cost_of(trio, weight, now));
             copysets.map(arrange).min_by_key(rank).expect("three servers make a copyset")
         } else {
             runtime::probe("a lease is placed on a benched server");
@@ -107,7 +107,7 @@ impl Roster {
             let suspicion = |nth: &usize| {
                 let member = &self.members[&able[*nth]];
                 let same_rack = racks.contains(&&member.server.rack);
-                let strikes = member.failures.strikes(now, &self.tuning) + 2 * u32::from(same_rack);
+                let strikes = member.record.failures.strikes(now, &self.tuning) + 2 * u32::from(same_rack);
                 (1 + u64::from(strikes)) * (1 + runtime::random_below(1000))
             };
             let chosen = able.swap_remove((0..able.len()).min_by_key(suspicion).expect("there are three"));
@@ -129,9 +129,14 @@ impl Roster {
     }
 
     /// A primary has its clients to serve, and sends every byte twice, so its share of that counts as well.
-    fn cost_of(&self, trio: &Trio, weight: u64) -> u64 {
-        trio.iter().map(|disk| self.cost(*disk, weight)).sum::<u64>()
-            + self.led_by(self.shelves[&trio[0]].server)
+    /// A failure counts as one more lease: enough to decide in a quiet cluster, and nothing in a busy one.
+    fn cost_of(&self, trio: &Trio, weight: u64, now: Instant) -> u64 {
+        let seat_cost = |disk: &DiskNumber| {
+            let failures =
+                self.members[&self.shelves[disk].server].record.failures.strikes(now, &self.tuning);
+            self.cost(*disk, weight * (1 + u64::from(failures.min(8))))
+        };
+        trio.iter().map(seat_cost).sum::<u64>() + self.led_by(self.shelves[&trio[0]].server)
     }
 
     /// The load that a disk would have, scaled so that an empty disk takes up to five times a full one's share.

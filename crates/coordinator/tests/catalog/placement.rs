@@ -191,6 +191,28 @@ fn many_leases_failing_with_one_server_do_not_bench_the_rest() {
 }
 
 #[test]
+fn a_server_is_not_benched_for_having_been_near_one_failure_after_another() {
+    with_fleet(6, 3, |fleet| {
+        let everyone: Vec<_> = (0..6).collect();
+        for round in 1..20 {
+            let trios: Vec<_> = (0..30).map(|file| fleet.place(file)).collect();
+            for commit in [100, 200] {
+                fleet.pass(1, &everyone);
+                let lease = |file| LeaseId { file: FileId(file), version: protocol::Version(round) };
+                fleet.beat(1, TERABYTE, (0..30).map(|file| progress(lease(file), 0, commit)).collect());
+            }
+            let granted = fleet.now;
+            fleet.pass(1, &everyone);
+            for trio in trios.iter().filter(|trio| trio.contains(&0)) {
+                fleet.roster.blame(&trio.map(|it| (fleet.number(it), it == 0)), granted, fleet.now);
+            }
+            assert_eq!(tally((0..30).flat_map(|file| fleet.place(file))).len(), 5);
+            fleet.pass(61, &everyone);
+        }
+    });
+}
+
+#[test]
 fn the_one_trio_that_works_is_found_even_if_it_shares_a_rack() {
     with_fleet(7, 3, |fleet| {
         let everyone: Vec<_> = (0..7).collect();
