@@ -8,6 +8,7 @@ use cluster::{FILE, addr, scripted};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Cause;
 use tallyfs_coordinator::catalog::Stage;
+use world::Pace;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -139,11 +140,15 @@ fn a_file_finds_a_trio_without_the_server_that_accuses_everyone() {
     scripted(4, |cluster| async move {
         let (_, [deaf, ..]) = cluster.lease().await;
         cluster.servers.iter().for_each(|other| cluster.world.network().cut(other, &deaf));
+        let mut seconds_seated = 0;
         for _ in 0..60 {
             cluster.append(1).await;
             runtime::sleep(SECOND).await;
+            let seats = cluster.leases().await.into_iter().flat_map(|grant| grant.lease.seats);
+            seconds_seated += seats.filter(|seat| seat.addr == addr(&deaf)).count();
         }
-        assert!(cluster.lease().await.1.iter().all(|seat| seat.name() != deaf.name()));
+        // A hand-over may try it again, once: if it is alone in its rack, nothing else brings back three racks.
+        assert!(seconds_seated <= 1);
         assert!(cluster.status().await.failover_count < 10);
     });
 }
@@ -180,5 +185,33 @@ fn coordinators_restored_from_a_backup_stop_and_raise_an_alarm() {
         );
         runtime::sleep(100 * SECOND).await;
         assert_eq!(cluster.leader().await.1.decision(), stopped_at);
+    });
+}
+
+#[test]
+fn a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone() {
+    scripted(6, |cluster| async move {
+        let slow = Pace { sync: SECOND..=2 * SECOND, ..Pace::default() };
+        let (first, [_, laggard, _]) = cluster.lease().await;
+        laggard.disk().set_pace(slow);
+        while cluster.lease().await.0.id == first.id {
+            cluster.append(1).await;
+        }
+        let failover = cluster.status().await.failovers.remove(0);
+        assert_eq!(
+            (failover.reason, failover.accused),
+            (Reason::Suspected(Cause::Slow), Some(addr(&laggard)))
+        );
+
+        // Every trio has a laggard now, so moving gains nothing.
+        let erratic = Pace { sync: SECOND / 100..=2 * SECOND, ..Pace::default() };
+        cluster.servers[..4].iter().for_each(|server| server.disk().set_pace(erratic.clone()));
+        let until = cluster.world.now() + 300 * SECOND;
+        while cluster.world.now() < until {
+            cluster.append(1).await;
+        }
+        let failovers = cluster.status().await.failover_count;
+        assert!(failovers < 20, "{failovers} in five minutes");
+        cluster.assert_nothing_is_lost().await;
     });
 }
