@@ -1,0 +1,43 @@
+# Whom to blame for a failed lease, and when not to listen
+
+## The problem
+
+Ending a lease is always safe, so the coordinator could believe every accusation. But a server that can't hear its peers
+accuses them all, and under overload everyone is late, and each seal adds to the load.
+
+## The choice
+
+**A failure counts against all three servers.** The accused gets no lease until its next heartbeat, and sits out for 1 s,
+doubling to a minute. Any server sits out from its third failed lease in a row. Leases that fail together count once, or
+one crash would bench every server that shared a lease with it. With fewer than three left, benched servers are drawn at
+random, favouring few failures and other racks, so that any trio that works is found in the end.
+
+**Lateness gets patience, and breakage doesn't.** A broken connection, a failed disk or a refused batch ends the lease at
+once, since it can't go on anyway. For silence and slowness, a file's first three leases end at once, and then it backs
+off: to 3 s for silence, and 30 s for slowness. If the slow server can't be spared, the lease must be 30 s old.
+
+## Figures
+
+With four of six simulated disks taking up to 2 s to sync, for five minutes, on eight seeds
+(`a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone`): 42 to 78 failovers when every accusation is believed,
+and 13 to 15 with patience.
+
+On real processes, with 5 coordinators, 6 servers and the load all pinned to two cores of a busy VM, 3,000 writers with 8
+records each in flight on 300 files for 45 s brought one failover, which a client had asked for.
+
+With 500 writers at 50 MB/s on one file, on a VM with a load average above 70, one run each (`tallyfs bench --fault`):
+
+| Fault | End committed to seal proposed | Longest append |
+|---|---|---|
+| Primary killed | 3.9 ms | 30 ms |
+| Primary paused for 2 s | 4.2 ms | 411 ms |
+| Leader paused for 2 s | no failover | 23 ms |
+| Primary killed, with 3,000 writers on 300 files: 134 leases at once | about 37 ms | 174 ms |
+
+## A wrong guess
+
+Failures were at first forgotten after 30 s of calm, and by nothing else. A run of 150 seeds showed a hand-over putting the
+lease back on a server that had been cut off from its peers all along: a tenure is a minute, so each failure looked like
+the first. A longer memory alone would bench all of a small cluster that loses a server now and then. So failures are now
+kept for two minutes, count in placement as one more lease each, and are wiped out when a lease of that server commits
+appends. A hand-over still tries such a server again if it is alone in its rack, and that costs the file one stall.
