@@ -232,9 +232,11 @@ fn generator(tapes: &[Tape]) -> String {
             Event::Pulse { busy_pct, late_us } => Some((busy_pct, late_us)),
             _ => None,
         };
-        tape.events().filter_map(pulse).collect::<Vec<_>>()
+        let undisturbed =
+            |(at, _): &(f64, Event)| tape.disturbed_at.is_none_or(|disturbed_at| *at < disturbed_at);
+        tape.events().take_while(undisturbed).filter_map(pulse).collect::<Vec<_>>()
     };
-    let workers: Vec<_> = tapes.iter().filter(|tape| tape.disturbed_at.is_none()).map(pulses).collect();
+    let workers: Vec<_> = tapes.iter().map(pulses).collect();
     let in_the_way = |pulses: &Vec<(u8, u64)>| {
         let hindered =
             pulses.iter().filter(|&&(busy_pct, late_us)| busy_pct >= SATURATED_PCT || late_us >= LATE_US);

@@ -169,21 +169,14 @@ impl Plot {
         }
         let mut legend_x = RIGHT;
         for (name, colour, values) in series {
-            let (mut path, mut pen) = (String::new(), 'M');
-            for (slice, &value) in values.iter().enumerate() {
-                if !value.is_nan() {
-                    _ = write!(
-                        path,
-                        "{pen}{:.1} {:.1}",
-                        self.x((slice as f64 + 0.5) * self.slice_s),
-                        y(value)
-                    );
-                }
-                pen = if value.is_nan() { 'M' } else { 'L' };
-            }
+            let known = values.iter().enumerate().filter(|(_, value)| !value.is_nan());
+            let point = |(slice, &value)| {
+                format!("{:.1},{:.1} ", self.x((slice as f64 + 0.5) * self.slice_s), y(value))
+            };
+            let points: String = known.map(point).collect();
             _ = writeln!(
                 self.svg,
-                "<path d='{path}' fill='none' stroke='{colour}' stroke-width='1.4' stroke-linejoin='round'/>"
+                "<polyline points='{points}' fill='none' stroke='{colour}' stroke-width='1.4' stroke-linejoin='round'/>"
             );
             self.text(legend_x, top - 8.0, "end", colour, name);
             legend_x -= name.len() as f64 * LETTER_WIDTH + 16.0;
