@@ -125,7 +125,7 @@ impl Bench {
         rig.progress.finish_and_clear();
         if self.keep || !audit.is_verified() {
             say!("The files are in {}", workload.directory);
-        } else if let Err(error) = rig.client.remove(&workload.directory, true).await {
+        } else if let Err(error) = purge(&rig.client, &workload.directory).await {
             say!("Couldn't remove {}: {error}", workload.directory);
         }
 
@@ -226,4 +226,10 @@ fn in_seconds<S: Serializer>(time: &Duration, serializer: S) -> Result<S::Ok, S:
 
 fn with_commas<S: Serializer>(rates: &[f64], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_str(&rates.iter().map(f64::to_string).collect::<Vec<_>>().join(","))
+}
+
+/// Nobody wants these files back, and the trash would keep their space for a day.
+async fn purge(client: &Client, directory: &str) -> Result<()> {
+    client.remove(directory, true).await?;
+    Ok(client.change(&protocol::messages::upkeep::EmptyTrash { within: directory.parse()? }).await?)
 }
