@@ -7,6 +7,8 @@ use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::Locate;
 use protocol::{ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce, Summary};
 use tallyfs_coordinator::catalog::{Catalog, Command, Proposal, Terms};
+use tallyfs_coordinator::repair::Survey;
+use tallyfs_coordinator::repair::fleet::{Clocks, Fleet, Standing};
 use tallyfs_coordinator::roster::Roster;
 use tallyfs_coordinator::{Settings, Tuning};
 
@@ -42,6 +44,7 @@ fn main() {
     });
     let holders = || catalog.table().pages().flat_map(|(_, rows)| rows).map(|row| row.holders.count());
     assert_eq!(timed("a scan", || holders().sum::<usize>()) as u64, 3 * chunks);
+    survey_the_loss_of_a_rack(&catalog, &roster);
 
     let earlier = timed("a clone", || catalog.clone());
     let parts: Vec<_> = timed("encoding everything", || catalog.parts(None).collect());
@@ -59,6 +62,21 @@ fn main() {
         parts.into_iter().for_each(|(id, bytes)| restored.restore_part(id, &bytes.unwrap()).unwrap());
         restored.restored();
     });
+}
+
+fn survey_the_loss_of_a_rack(catalog: &Catalog, roster: &Roster) {
+    let (now, tuning) = (runtime::now(), Tuning::default().repair);
+    let clocks =
+        Clocks { now, wall: runtime::wall_time(), elected: now, roll_call_time: tuning.roll_call_time };
+    let mut fleet = timed("looking over the fleet", || Fleet::new(catalog, roster, &clocks));
+    let rack = fleet.sites.last().unwrap().place.rack;
+    fleet
+        .sites
+        .iter_mut()
+        .filter(|site| site.place.rack == rack)
+        .for_each(|site| site.standing = Standing::Lost);
+    let survey = timed("surveying the loss of a rack", || Survey::of(catalog, &fleet, tuning.queued_chunks));
+    println!("which finds {} chunks to copy", survey.census.under_replicated);
 }
 
 fn lease_every_file(catalog: &mut Catalog, roster: &mut Roster) {

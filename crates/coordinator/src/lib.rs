@@ -7,7 +7,7 @@ mod backoff;
 pub mod catalog;
 mod leader;
 mod office;
-mod repair;
+pub mod repair;
 pub mod roster;
 pub mod seal;
 mod tuning;

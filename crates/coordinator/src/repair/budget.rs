@@ -20,6 +20,8 @@ const BURST: Duration = Duration::from_millis(200);
 const RAISED: f64 = 1.5;
 /// The cluster yields when one in this many of the servers that are taking appends has slowed.
 const SLOWED_ONE_IN: usize = 5;
+/// Saving a last copy is worth some latency, so it yields this much less.
+const VITAL_FACTOR: f64 = 4.0;
 /// Work that ended this recently may still be what a latency report reflects.
 const AFTERMATH: Duration = Duration::from_secs(3);
 
@@ -131,9 +133,12 @@ impl Budget {
         // If appends stay slow with the budget at its least, the cause is elsewhere, and that is the new usual.
         let blameless = !copying || self.yielded_to.is_some_and(|rate| rate <= self.least_rate);
         let server_limit = self.limits.server.map_or(16.0 * self.least_rate, |limit| limit as f64);
+        // A server that starts taking appends in the middle of a repair can't show what is usual for it.
+        let usual_elsewhere = self.pulses.values().map(|pulse| pulse.usual_latency).sum::<Duration>();
+        let usual_elsewhere = usual_elsewhere.checked_div(self.pulses.len() as u32).filter(|_| copying);
         let mut slowed = 0;
         for (server, latency) in latencies {
-            let pulse = Pulse { usual_latency: *latency, yielded_to: None };
+            let pulse = Pulse { usual_latency: usual_elsewhere.unwrap_or(*latency), yielded_to: None };
             let pulse = self.pulses.entry(*server).or_insert(pulse);
             if *latency > pulse.usual_latency.mul_f64(RAISED).max(self.harmless_latency) {
                 slowed += 1;
@@ -196,6 +201,7 @@ impl Budget {
             Scope::Cluster => (self.limits.cluster, self.yielded_to),
         };
         let limit = limit.map(|limit| if limit == 0 && vital { self.least_rate } else { limit as f64 });
+        let yielded_to = yielded_to.map(|rate| if vital { rate * VITAL_FACTOR } else { rate });
         limit.into_iter().chain(yielded_to.filter(|_| self.limits.yield_to_appends)).reduce(f64::min)
     }
 }

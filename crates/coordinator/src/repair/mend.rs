@@ -14,6 +14,8 @@ use protocol::messages::orders::Examine;
 use protocol::{ChunkIndex, Handle, Incarnation, LeaseId, Summary, Version};
 
 use super::errands::{self, Plea};
+use super::fleet::Standing;
+use super::need::Condition;
 use super::plan::Move;
 use super::propose;
 use crate::catalog::{Catalog, DiskNumber, Reseal, Revision, Row, Upkeep};
@@ -120,7 +122,7 @@ impl Chunk {
     /// The disks that may have some of the chunk, likeliest first.
     fn candidates(&self, row: &Row) -> Vec<DiskNumber> {
         let mut disks = self.confirmed.clone();
-        for disk in row.holders.iter().chain(self.originals) {
+        for disk in row.holders.iter().chain(self.originals).chain(self.lacking.keys().copied()) {
             if !disks.contains(&disk) {
                 disks.push(disk);
             }
@@ -141,6 +143,12 @@ impl Chunk {
     /// that doesn't match stops being one.
     async fn ask_around(&mut self, leader: &Arc<Leader>, patience: Duration) {
         let Ok(row) = self.row(leader) else { return };
+        if !self.confirmed.is_empty() {
+            // Nothing else repairs a provisional chunk, however long it stays one.
+            let (_, fleet) = leader.repair.glance(leader);
+            let condition = Condition { fleet: &fleet, handle: self.handle, holders: row.holders };
+            self.confirmed.retain(|disk| condition.standing(*disk) < Standing::Lost);
+        }
         if self.confirmed.len() == 3 {
             return;
         }

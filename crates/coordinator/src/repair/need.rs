@@ -34,7 +34,7 @@ pub struct Condition<'a> {
 
 impl Condition<'_> {
     /// How a holder stands for this chunk. A damaged replica is as good as lost.
-    fn standing(&self, disk: DiskNumber) -> Standing {
+    pub fn standing(&self, disk: DiskNumber) -> Standing {
         let standing = self.fleet.site(disk).standing;
         if self.fleet.is_damaged(self.handle, disk) { standing.max(Standing::Lost) } else { standing }
     }

@@ -48,11 +48,12 @@ pub async fn strike_missing(leader: &Arc<Leader>, disk: DiskNumber, missing: &[I
 
 /// Puts each stray to use, or has it collected. Returns whether none is left to come back to.
 pub async fn settle_strays(leader: &Arc<Leader>, disk: DiskNumber, strays: &[Item]) -> bool {
-    let mut is_clean = true;
+    let incarnation = || leader.read(|catalog| catalog.incarnation_of(disk));
+    let (audited, mut is_clean) = (incarnation(), true);
     for batch in strays.chunks(leader.tuning.repair.chunks_per_entry as usize) {
         let mut unwanted = Vec::new();
         for stray in batch {
-            if !leader.roster.read().is_up(disk) {
+            if incarnation() != audited || !leader.roster.read().is_up(disk) {
                 return false;
             }
             match consider(leader, disk, stray).await {

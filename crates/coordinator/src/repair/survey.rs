@@ -7,10 +7,10 @@ use std::time::Duration;
 use protocol::Handle;
 use protocol::messages::upkeep::Census;
 
-use super::fleet::{Fleet, Standing};
+use super::fleet::{Fleet, Site, Standing};
 use super::need::{Condition, Need};
 use super::{REST_FACTOR, plan, propose};
-use crate::catalog::{Catalog, Upkeep};
+use crate::catalog::{Catalog, Row, Upkeep};
 use crate::leader::Leader;
 
 /// With nothing known to be wrong, the table is scanned only once in this many rounds.
@@ -36,12 +36,20 @@ impl Survey {
         let mut offered = [0; Need::ALL.len()];
         let stride = catalog.table().total().chunks.div_ceil(BALANCE_SAMPLE).max(1);
         let phase = runtime::random_below(stride);
+        let sound_rack =
+            |site: &Site| (site.standing == Standing::Up && !site.has_damage).then_some(site.place.rack);
+        let sound_racks: Vec<_> = fleet.sites.iter().map(sound_rack).collect();
         for (file, rows) in catalog.table().pages() {
             for row in rows {
+                survey.census.chunks += 1;
+                let is_sampled = !fleet.takers.is_empty() && survey.census.chunks % stride == phase;
+                if !is_sampled && is_plainly_well(&sound_racks, row) {
+                    continue;
+                }
                 let condition = Condition { fleet, handle: row.handle(file), holders: row.holders };
                 let mut need = condition.need();
                 survey.count(&condition, need);
-                if need.is_none() && !fleet.takers.is_empty() && survey.census.chunks % stride == phase {
+                if need.is_none() && is_sampled {
                     need = plan::find_move(catalog, &condition, row, |_| true).map(|_| Need::Balance);
                 }
                 if let Some(need) = need.filter(|_| !catalog.is_provisional(condition.handle)) {
@@ -61,7 +69,6 @@ impl Survey {
     fn count(&mut self, condition: &Condition, need: Option<Need>) {
         let (census, standings) = (&mut self.census, condition.standings());
         let up = standings.iter().filter(|standing| standing.is_up()).count();
-        census.chunks += 1;
         census.under_replicated += u64::from(up < 3);
         census.one_copy += u64::from(up == 1);
         census.unavailable += u64::from(up == 0);
@@ -69,6 +76,12 @@ impl Survey {
         census.to_drain += u64::from(standings.contains(&Standing::Draining));
         census.to_spread += u64::from(need == Some(Need::Spread));
     }
+}
+
+/// Three sound disks in three racks. That is nearly every chunk, and far quicker to see than its [`Condition`].
+fn is_plainly_well(sound_racks: &[Option<u64>], row: &Row) -> bool {
+    let mut racks = row.holders.iter().filter_map(|disk| *sound_racks.get(disk.slot())?);
+    matches!([racks.next(), racks.next(), racks.next()], [Some(a), Some(b), Some(c)] if a != b && b != c && a != c)
 }
 
 /// Keeps a random sample, in random order. In the table's order, long runs of chunks share their three disks.

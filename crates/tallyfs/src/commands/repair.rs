@@ -124,9 +124,13 @@ async fn follow(client: &Client, is_over: impl Fn(&RepairFacts) -> bool) -> Resu
     }
 }
 
+fn show_rate(bytes: u64) -> String {
+    format!("{}/s", bytesize::ByteSize(bytes).display().si())
+}
+
 fn show_limits(limits: &Limits) -> String {
     let [server, rack, cluster] = [limits.server, limits.rack, limits.cluster]
-        .map(|limit| limit.map_or("no limit".to_owned(), |bytes| format!("{}/s", show_bytes(bytes))));
+        .map(|limit| limit.map_or("no limit".to_owned(), |bytes| show_rate(bytes)));
     let yielding = if limits.yield_to_appends { "yielding" } else { "not yielding" };
     format!("{server} a server, {rack} a rack, {cluster} in all; {yielding} to appends")
 }
@@ -135,7 +139,7 @@ fn print(facts: &RepairFacts) -> Result<()> {
     let RepairFacts { census, totals, .. } = facts;
     let [under, unavailable, one_copy, in_grace] =
         [census.under_replicated, census.unavailable, census.one_copy, census.in_grace].map(show_count);
-    let yielded = facts.yielded_to.map(|rate| format!(", for now to {}/s", show_bytes(rate)));
+    let yielded = facts.yielded_to.map(|rate| format!(", for now to {}", show_rate(rate)));
     let rebalancing = if facts.rebalancing { "; rebalancing" } else { "" };
     let lines = [
         ("state", if is_done(facts) { "nothing to do" } else { "work to do" }.to_owned()),

@@ -1,0 +1,79 @@
+//! Running out of space, and orders to a disk that cross.
+
+use protocol::messages::data::{Check, Ping};
+use protocol::messages::heartbeat::Heartbeat;
+use protocol::messages::orders::{Adopt, Discard, Fate};
+use protocol::messages::upkeep::EmptyTrash;
+use protocol::{Decision, FilePath, Incarnation, LogIndex};
+use tallyfs_client::*;
+
+use crate::cluster::{FILE, SECOND, append, on_cluster, queue};
+
+#[test]
+fn a_full_cluster_says_so_serves_reads_and_recovers_once_there_is_room() {
+    on_cluster(async |cluster| {
+        cluster.servers.iter().for_each(|server| server.disk().set_capacity(Some(1 << 20)));
+        runtime::sleep(10 * SECOND).await;
+        let (appender, mut acknowledged) = (cluster.appender(20 * SECOND).await, 0);
+        let refusal = loop {
+            match queue(&appender).await.await {
+                Ok(_) => acknowledged += 1,
+                Err(error) => break error.to_string(),
+            }
+            runtime::sleep(SECOND / 50).await;
+        };
+        assert!(refusal.contains("out of space"), "{refusal}");
+        assert!(acknowledged > 1500, "only {acknowledged} kB of the 2,000 that fit were taken");
+        assert_eq!(
+            cluster.read(Start::Beginning).await[..acknowledged],
+            Vec::from_iter(0..acknowledged as u64)
+        );
+
+        let removed = format!("/data/chunks/{}-", appender.file());
+        let files = || cluster.servers.iter().flat_map(|server| server.disk().files());
+        let replicas = || files().filter(|(path, _)| path.to_string_lossy().starts_with(&removed)).count();
+        assert!(replicas() > 300);
+        cluster.client.remove(FILE, false).await.unwrap();
+        cluster.client.change(&EmptyTrash { within: FilePath::root() }).await.unwrap();
+        append(&cluster.appender(20 * SECOND).await, 100).await;
+        assert_eq!(replicas(), 0);
+    });
+}
+
+#[test]
+fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
+    on_cluster(async |cluster| {
+        append(&cluster.appender(20 * SECOND).await, 20).await;
+        runtime::sleep(3 * SECOND).await;
+        let chunk = cluster.client.locate(FILE).await.unwrap().remove(0);
+        let ChunkState::Recorded { summary, .. } = chunk.state else { panic!("{chunk:?}") };
+        let (client, addr, disk, handle) =
+            (&cluster.client, &chunk.holders[0].addr, chunk.holders[0].disk, chunk.handle);
+        let process = client.call_server(addr, &Ping, SECOND).await.unwrap();
+        let heartbeat = Heartbeat {
+            incarnation: process,
+            decision: None,
+            disks: vec![],
+            progress: vec![],
+            leaving: false,
+        };
+        let latest = client.call(&heartbeat).await.unwrap().decision;
+        let decision = |nth| Decision { index: LogIndex(latest.index.0 - 3 + nth), ..latest };
+        let survives = async |index, incarnation| {
+            let order = Discard {
+                decision: decision(index),
+                incarnation,
+                disk,
+                replicas: vec![(handle, Fate::Delete)],
+            };
+            let _ = client.call_server(addr, &order, SECOND).await;
+            client.call_server(addr, &Check { disk, handle }, SECOND).await.is_ok()
+        };
+
+        let adopt = Adopt { decision: decision(2), disk, handle, version: chunk.version, summary };
+        assert!(client.call_server(addr, &adopt, SECOND).await.unwrap());
+        assert!(survives(1, process).await && survives(2, process).await);
+        assert!(survives(3, Incarnation(!process.0)).await);
+        assert!(!survives(3, process).await);
+    });
+}
