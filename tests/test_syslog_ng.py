@@ -30,18 +30,23 @@ def ship(tmp_path):
 
 def test_no_line_is_lost_when_the_primary_is_killed(doomed, ship, tmp_path):
     lines = [b"crawled https://example.com/%d" % number for number in range(LINES)]
-    shipped = lambda: doomed.lines("/logs/crawler")
-    with open(tmp_path / "log", "wb", buffering=0) as log, ship(doomed.gateway, log.name):
-        log.write(b"\n".join(lines[: LINES // 2]) + b"\n")
-        eventually("shipping has begun", shipped)
-        primary = doomed.seats("/logs/crawler")[0]
-        # Half the lines are written only once the primary has stopped, so its death can't come too late.
-        doomed.signal(signal.SIGSTOP, primary)
-        log.write(b"\n".join(lines[LINES // 2 :]) + b"\n")
-        doomed.signal(signal.SIGKILL, primary)
-        eventually("the last line has arrived", lambda: lines[-1] in shipped())
+    doomed.gateway.post("/logs/crawler", b"start")
+    tail = doomed.gateway.get("/logs/crawler?follow=true")
+    assert tail.readline() == b"start\n"
+    with open(tmp_path / "log", "wb", buffering=0) as log:
+        log.write(b"\n".join(lines[:90_000]) + b"\n")
+        with ship(doomed.gateway, log.name):
+            tailed = [tail.readline()]
+            primary = doomed.seats("/logs/crawler")[0]
+            tailed += [tail.readline() for _ in range(10_000)]
+            # It dies in the thick of a backlog. The last lines come after that, however slow this test is.
+            doomed.signal(signal.SIGKILL, primary)
+            log.write(b"\n".join(lines[90_000:]) + b"\n")
+            eventually("the last line has arrived", lambda: lines[-1] in doomed.lines("/logs/crawler"))
     assert primary not in doomed.seats("/logs/crawler")
-    assert list(dict.fromkeys(shipped())) == lines
+    assert doomed.lines("/logs/crawler") == [b"start", *lines]
+    tailed += [tail.readline() for _ in range(LINES - len(tailed))]
+    assert b"".join(tailed).splitlines() == lines
 
 
 def test_an_oversized_line_neither_blocks_the_shipper_nor_takes_others_with_it(doomed, ship, tmp_path):

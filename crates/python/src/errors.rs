@@ -1,0 +1,51 @@
+//! The client's errors, as the exceptions of `tallyfs/errors.py`.
+
+use std::time::Duration;
+
+use client::{AppendError, Error, ErrorKind};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+mod class {
+    pyo3::import_exception!(tallyfs.errors, Error);
+    pyo3::import_exception!(tallyfs.errors, Invalid);
+    pyo3::import_exception!(tallyfs.errors, NotFound);
+    pyo3::import_exception!(tallyfs.errors, Exists);
+    pyo3::import_exception!(tallyfs.errors, Trimmed);
+    pyo3::import_exception!(tallyfs.errors, Unhealthy);
+    pyo3::import_exception!(tallyfs.errors, Unreachable);
+    pyo3::import_exception!(tallyfs.errors, Unknown);
+    pyo3::import_exception!(tallyfs.errors, Refused);
+}
+
+pub fn raise(error: Error) -> PyErr {
+    let message = error.to_string();
+    match error {
+        Error::BadPath(_) | Error::EmptyRecord | Error::RecordTooLarge { .. } | Error::Invalid(_) => {
+            class::Invalid::new_err(message)
+        }
+        Error::NotFound(_) | Error::Removed => class::NotFound::new_err(message),
+        Error::Exists(_) => class::Exists::new_err(message),
+        Error::Trimmed { .. } => class::Trimmed::new_err(message),
+        _ => match error.kind() {
+            ErrorKind::Unhealthy => class::Unhealthy::new_err(message),
+            ErrorKind::Unreachable => class::Unreachable::new_err(message),
+            ErrorKind::Unknown => class::Unknown::new_err(message),
+            ErrorKind::Failed => class::Error::new_err(message),
+        },
+    }
+}
+
+pub fn raise_outcome(error: AppendError) -> PyErr {
+    match error {
+        AppendError::Refused(_) => class::Refused::new_err(error.to_string()),
+        AppendError::Unknown(_) => class::Unknown::new_err(error.to_string()),
+    }
+}
+
+/// Infinity is allowed, and stands for a time that never comes.
+pub fn seconds(seconds: f64) -> PyResult<Duration> {
+    const CENTURY: f64 = 100.0 * 366.0 * 24.0 * 3600.0;
+    Duration::try_from_secs_f64(seconds.clamp(0.0, CENTURY))
+        .map_err(|_| PyValueError::new_err("a timeout is a number of seconds"))
+}

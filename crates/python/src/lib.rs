@@ -1,0 +1,22 @@
+//! The native half of the Python package. `tallyfs/__init__.py` is what users see, and `docs/python.md` describes it.
+
+#![cfg(feature = "extension")]
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod append;
+mod errors;
+mod process;
+mod read;
+mod scan;
+mod session;
+
+/// It asks for the GIL even where that is optional, because [`process`] relies on it.
+#[pyo3::pymodule(gil_used = true)]
+mod _native {
+    #[pymodule_export]
+    use crate::append::{Ack, Appender};
+    #[pymodule_export]
+    use crate::read::{Reader, Record};
+    #[pymodule_export]
+    use crate::session::{Session, dev_cluster};
+}

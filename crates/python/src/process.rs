@@ -1,0 +1,134 @@
+//! Running the client inside a Python process, which may fork or be interrupted at any moment.
+//!
+//! The client runs on one background thread, and on Python's threads only while they hold the GIL. A fork is made
+//! with the GIL, so at that moment at most one thread is in the client, and none is queued on a lock. The child
+//! starts a thread of its own, and never touches or drops what it inherited.
+
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use pyo3::exceptions::{PyRuntimeError, PyTimeoutError};
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+
+/// How long a wait goes without looking for Ctrl-C.
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The client's runtime in one process. It lasts until the process ends.
+#[derive(Clone, Copy)]
+pub struct Home {
+    pid: u32,
+    runtime: &'static Runtime,
+}
+
+impl Home {
+    pub fn current(_: Python<'_>) -> PyResult<Self> {
+        static HOME: Mutex<Option<Home>> = Mutex::new(None);
+        let mut home = lock(&HOME);
+        if let Some(home) = home.filter(Self::is_current) {
+            return Ok(home);
+        }
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name("tallyfs").enable_all().build()?;
+        Ok(*home.insert(Self { pid: std::process::id(), runtime: Box::leak(Box::new(runtime)) }))
+    }
+
+    fn is_current(&self) -> bool {
+        self.pid == std::process::id()
+    }
+
+    pub fn spawn(self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
+    }
+
+    pub fn wait<T>(self, py: Python<'_>, work: impl Future<Output = T>) -> PyResult<T> {
+        let mut work = pin!(work);
+        self.poll_until(py, None, |context| work.as_mut().poll(context))
+    }
+
+    /// Sleeps without the GIL between polls. Signals are handled before a poll, never after, so that Ctrl-C can't
+    /// throw away a result.
+    pub fn poll_until<T>(
+        self,
+        py: Python<'_>,
+        limit: Option<Duration>,
+        mut poll: impl FnMut(&mut Context<'_>) -> Poll<T>,
+    ) -> PyResult<T> {
+        thread_local!(static WAKER: Waker = Arc::new(Unpark(thread::current())).into());
+        let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
+        loop {
+            py.check_signals()?;
+            if !self.is_current() {
+                return Err(PyRuntimeError::new_err(
+                    "this belongs to the process before the fork; make another",
+                ));
+            }
+            let entered = self.runtime.enter();
+            if let Poll::Ready(done) = WAKER.with(|waker| poll(&mut Context::from_waker(waker))) {
+                return Ok(done);
+            }
+            drop(entered);
+            let left = deadline.map_or(Duration::MAX, |deadline| deadline.duration_since(Instant::now()));
+            if left.is_zero() {
+                return Err(PyTimeoutError::new_err("there is no outcome yet"));
+            }
+            py.detach(|| thread::park_timeout(left.min(SIGNAL_INTERVAL)));
+        }
+    }
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+/// A value that only the process that made it may use. A child's copy may be halfway through a change, and shares
+/// its sockets with the parent.
+pub struct Owned<T> {
+    pub home: Home,
+    value: Option<T>,
+}
+
+impl<T> Owned<T> {
+    pub fn new(home: Home, value: T) -> Self {
+        Self { home, value: Some(value) }
+    }
+
+    /// `None` after a fork.
+    pub fn get(&self) -> Option<&T> {
+        self.value.as_ref().filter(|_| self.home.is_current())
+    }
+
+    /// Waits as [`Home::poll_until`] does.
+    pub fn poll_until<R>(
+        &self,
+        py: Python<'_>,
+        limit: Option<Duration>,
+        mut poll: impl FnMut(&T, &mut Context<'_>) -> Poll<R>,
+    ) -> PyResult<R> {
+        let value = self.value.as_ref().expect("it is there until dropped");
+        self.home.poll_until(py, limit, |context| poll(value, context))
+    }
+}
+
+impl<T> Drop for Owned<T> {
+    fn drop(&mut self) {
+        if self.home.is_current() {
+            let _entered = self.home.runtime.enter();
+            self.value = None;
+        } else {
+            std::mem::forget(self.value.take());
+        }
+    }
+}
+
+/// For locks that are held only along with the GIL, which are thus always free, even in a child.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,120 @@
+//! Reading as an Arrow C stream. Batches are built on the client's thread, and no record becomes a Python object.
+
+use std::sync::{Arc, Mutex};
+
+use arrow_array::builder::{BinaryBuilder, UInt64Builder};
+use arrow_array::ffi_stream::FFI_ArrowArrayStream;
+use arrow_array::{ArrayRef, RecordBatch, RecordBatchIterator};
+use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef};
+use client::{Client, Error, Reader, Split};
+use pyo3::prelude::*;
+use pyo3::types::PyCapsule;
+use tokio::sync::mpsc;
+
+use crate::errors::raise;
+use crate::process::{Home, Owned, lock};
+
+const BATCH_BYTES: usize = 4 << 20;
+const BATCH_RECORDS: usize = 65_536;
+
+/// `Ok(None)` is the end, so that a task that has died can't pass for one.
+type Step = Result<Option<RecordBatch>, Error>;
+
+/// Reads nothing until a batch is asked for, since engines open a stream just to see its schema.
+pub fn stream(
+    py: Python<'_>,
+    home: Home,
+    client: Client,
+    splits: Vec<Split>,
+) -> PyResult<Bound<'_, PyCapsule>> {
+    let (sender, steps) = mpsc::channel(1);
+    let (start, started) = tokio::sync::oneshot::channel::<()>();
+    home.spawn(async move {
+        _ = started.await;
+        let last = tokio::select! {
+            biased;
+            () = sender.closed() => return,
+            outcome = produce(&client, &splits, &sender) => outcome.map(|()| None),
+        };
+        _ = sender.send(last).await;
+    });
+    let inbox = Owned::new(home, Mutex::new(Inbox { steps, start: Some(start) }));
+    let batches = RecordBatchIterator::new(Batches { inbox, ended: false }, schema());
+    PyCapsule::new_with_value(py, FFI_ArrowArrayStream::new(Box::new(batches)), c"arrow_array_stream")
+}
+
+fn schema() -> SchemaRef {
+    let number = |name| Field::new(name, DataType::UInt64, false);
+    let data = Field::new("data", DataType::Binary, false);
+    Arc::new(Schema::new(vec![number("offset"), number("writer"), number("seq"), data]))
+}
+
+async fn produce(client: &Client, splits: &[Split], sender: &mpsc::Sender<Step>) -> Result<(), Error> {
+    for split in splits {
+        let mut reader = client.read_split(split).await?;
+        while let Some(batch) = next_batch(&mut reader).await? {
+            _ = sender.send(Ok(Some(batch))).await;
+        }
+    }
+    Ok(())
+}
+
+async fn next_batch(reader: &mut Reader) -> Step {
+    let (mut numbers, mut data) = ([(); 3].map(|()| UInt64Builder::new()), BinaryBuilder::new());
+    let mut records = 0;
+    while records < BATCH_RECORDS
+        && data.values_slice().len() < BATCH_BYTES
+        && let Some(record) = reader.next().await?
+    {
+        for (column, number) in numbers.iter_mut().zip([record.offset.0, record.writer.0, record.sequence.0])
+        {
+            column.append_value(number);
+        }
+        data.append_value(&record.data);
+        records += 1;
+    }
+    let numbers = numbers.iter_mut().map(|column| Arc::new(column.finish()) as ArrayRef);
+    let columns = numbers.chain([Arc::new(data.finish()) as ArrayRef]).collect();
+    Ok((records > 0).then(|| RecordBatch::try_new(schema(), columns).expect("the columns fit the schema")))
+}
+
+struct Inbox {
+    steps: mpsc::Receiver<Step>,
+    /// Dropping this starts the reading. It comes after `steps`, so that an unused stream is closed first.
+    start: Option<tokio::sync::oneshot::Sender<()>>,
+}
+
+/// Engines call this from any thread, with or without the GIL.
+struct Batches {
+    inbox: Owned<Mutex<Inbox>>,
+    ended: bool,
+}
+
+impl Batches {
+    fn receive(&self, py: Python<'_>) -> PyResult<Option<RecordBatch>> {
+        let step = self.inbox.poll_until(py, None, |inbox, context| {
+            let mut inbox = lock(inbox);
+            inbox.start = None;
+            inbox.steps.poll_recv(context)
+        });
+        step?
+            .unwrap_or_else(|| Err(Error::Invalid("this scan has failed; start another".into())))
+            .map_err(raise)
+    }
+}
+
+impl Iterator for Batches {
+    type Item = Result<RecordBatch, ArrowError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.ended {
+            return None;
+        }
+        let received = Python::try_attach(|py| self.receive(py).map_err(|error| error.to_string()));
+        let received = received.unwrap_or_else(|| Err("Python is shutting down".to_owned()));
+        self.ended = matches!(received, Ok(None));
+        received
+            .map_err(|message| ArrowError::ExternalError(message.trim_end_matches(": ").into()))
+            .transpose()
+    }
+}

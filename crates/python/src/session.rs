@@ -1,0 +1,159 @@
+//! One cluster, from whichever process this finds itself in.
+
+use std::sync::Mutex;
+use std::time::{Duration, UNIX_EPOCH};
+
+use client::{Addr, AppendOptions, Client, Entry, Error, Offset, ReadOptions, Split, Start, Tuning};
+use pyo3::prelude::*;
+use pyo3::types::{PyCapsule, PyDict};
+
+use crate::append::Appender;
+use crate::errors::{raise, seconds};
+use crate::process::{Home, Owned, lock};
+use crate::read::{Reader, Record};
+use crate::scan;
+
+/// Where the command line would look, given no address.
+#[pyfunction]
+pub fn dev_cluster() -> String {
+    let latest = local::registry::running().into_iter().next();
+    latest.map_or(local::DEFAULT_COORDINATOR.to_owned(), |(_, manifest)| manifest.cluster)
+}
+
+#[pyclass(frozen, module = "tallyfs._native")]
+pub struct Session {
+    coordinators: Vec<Addr>,
+    timeout: Option<Duration>,
+    client: Mutex<Option<Owned<Client>>>,
+}
+
+impl Session {
+    fn new_client(&self) -> Client {
+        let usual = Tuning::default();
+        let connect_time = self.timeout.unwrap_or(usual.connect_time);
+        let patience = self.timeout.unwrap_or(usual.patience);
+        Client::new(self.coordinators.clone(), Tuning { connect_time, patience, ..usual })
+    }
+
+    /// This process's client, made on first use.
+    fn client(&self, home: Home) -> Client {
+        let mut slot = lock(&self.client);
+        slot.as_ref().and_then(Owned::get).cloned().unwrap_or_else(|| {
+            let client = self.new_client();
+            *slot = Some(Owned::new(home, client.clone()));
+            client
+        })
+    }
+
+    pub fn run<T>(&self, py: Python<'_>, work: impl AsyncFnOnce(Client) -> Result<T, Error>) -> PyResult<T> {
+        let home = Home::current(py)?;
+        home.wait(py, work(self.client(home)))?.map_err(raise)
+    }
+}
+
+#[pymethods]
+impl Session {
+    #[new]
+    fn new(coordinators: Vec<String>, timeout: Option<f64>) -> PyResult<Self> {
+        if coordinators.is_empty() {
+            return Err(raise(Error::Invalid("give the address of at least one coordinator".to_owned())));
+        }
+        let coordinators = coordinators.iter().map(|addr| addr.as_str().into()).collect();
+        Ok(Self { coordinators, timeout: timeout.map(seconds).transpose()?, client: Mutex::new(None) })
+    }
+
+    fn reach(&self, py: Python<'_>) -> PyResult<()> {
+        self.run(py, async |client| client.reach().await)
+    }
+
+    fn appender(this: Py<Self>, py: Python<'_>, path: String, create: bool) -> PyResult<Appender> {
+        let usual = AppendOptions::default();
+        let give_up_after = this.get().timeout.unwrap_or(usual.give_up_after);
+        Appender::open(py, this, path, AppendOptions { create, give_up_after, ..usual })
+    }
+
+    fn read(
+        &self,
+        py: Python<'_>,
+        path: &str,
+        place: Place,
+        stop: Option<u64>,
+        follow: bool,
+        frames: bool,
+    ) -> PyResult<Reader> {
+        let from = match place {
+            Place(Some(offset), ..) => Start::Offset(Offset(offset)),
+            Place(_, Some(count), _) => Start::Last(count),
+            Place(.., Some(cursor)) => Start::Cursor(cursor.parse().map_err(raise)?),
+            _ => Start::Beginning,
+        };
+        let give_up_after = self.timeout.unwrap_or(ReadOptions::default().give_up_after);
+        let options = ReadOptions { from, to: stop.map(Offset), follow, frames, give_up_after };
+        Reader::new(py, self.run(py, async |client| client.reader(path, options).await)?)
+    }
+
+    fn read_at(&self, py: Python<'_>, path: &str, offset: u64) -> PyResult<Record> {
+        Ok(Record::of(py, &self.run(py, async |client| client.read_at(path, Offset(offset)).await)?))
+    }
+
+    /// Each as JSON.
+    fn splits(&self, py: Python<'_>, path: &str, target_bytes: u64) -> PyResult<Vec<String>> {
+        let splits = self.run(py, async |client| client.splits(path, target_bytes).await)?;
+        Ok(splits.iter().map(|split| serde_json::to_string(split).expect("it is plain data")).collect())
+    }
+
+    fn read_split(&self, py: Python<'_>, split: &str) -> PyResult<Reader> {
+        let split = parse_split(split)?;
+        Reader::new(py, self.run(py, async |client| client.read_split(&split).await)?)
+    }
+
+    fn scan<'py>(&self, py: Python<'py>, splits: Vec<String>) -> PyResult<Bound<'py, PyCapsule>> {
+        let splits = splits.iter().map(|split| parse_split(split)).collect::<PyResult<_>>()?;
+        let home = Home::current(py)?;
+        scan::stream(py, home, self.client(home), splits)
+    }
+
+    fn stat<'py>(&self, py: Python<'py>, path: &str) -> PyResult<Bound<'py, PyDict>> {
+        fields(py, self.run(py, async |client| client.stat(path).await)?)
+    }
+
+    fn entries<'py>(&self, py: Python<'py>, path: &str) -> PyResult<Vec<Bound<'py, PyDict>>> {
+        let entries = self.run(py, async |client| client.list(path).await)?;
+        entries.into_iter().map(|entry| fields(py, entry)).collect()
+    }
+
+    fn make_directory(&self, py: Python<'_>, path: &str) -> PyResult<()> {
+        self.run(py, async |client| client.make_directory(path).await)
+    }
+
+    fn rename(&self, py: Python<'_>, path: &str, to: &str, replace: bool) -> PyResult<()> {
+        self.run(py, async |client| client.rename(path, to, replace).await)
+    }
+
+    fn remove(&self, py: Python<'_>, path: &str, recursive: bool) -> PyResult<()> {
+        self.run(py, async |client| client.remove(path, recursive).await)
+    }
+}
+
+/// Where to start reading: an offset, a count from the end, or a cursor.
+#[derive(FromPyObject)]
+struct Place(Option<u64>, Option<u64>, Option<String>);
+
+fn parse_split(json: &str) -> PyResult<Split> {
+    serde_json::from_str(json).map_err(|error| raise(Error::Invalid(format!("that is not a split: {error}"))))
+}
+
+/// The arguments for a Python `Entry`.
+fn fields(py: Python<'_>, entry: Entry) -> PyResult<Bound<'_, PyDict>> {
+    let fields = PyDict::new(py);
+    fields.set_item("name", entry.name)?;
+    fields.set_item("created", entry.created.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64())?;
+    fields.set_item("is_directory", entry.file.is_none())?;
+    if let Some(file) = entry.file {
+        fields.set_item("start", file.start.0)?;
+        fields.set_item("stop", file.end.0)?;
+        fields.set_item("records", file.records)?;
+        fields.set_item("size", file.payload_bytes)?;
+    }
+    Ok(fields)
+}

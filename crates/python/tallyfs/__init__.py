@@ -1,0 +1,161 @@
+"""Append to and read from Tallyfs.
+
+    fs = tallyfs.connect()
+    with fs.appender("/queues/clicks") as out:
+        offset = out.append(b"...").result()
+    for record in fs.read("/queues/clicks"):
+        print(record.offset, record.data)
+
+Every wait releases the GIL, and ends on Ctrl-C.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from . import _native
+from ._native import Ack, Appender, Reader, Record
+from .errors import Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable
+
+__all__ = [
+    "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry",
+    "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
+]  # fmt: skip
+
+_WHOLE_FILE = 2**63
+
+
+def connect(cluster: str | Iterable[str] | None = None, *, timeout: float | None = None) -> FileSystem:
+    """Finds a cluster, and checks that it answers.
+
+    `cluster` is one or more coordinators, as "HOST:PORT,...". It defaults to $TALLYFS_CLUSTER, and failing that to
+    this machine's `tallyfs dev`. `timeout` is how many seconds to keep trying a cluster that can't serve.
+    """
+    if cluster is None:
+        cluster = os.environ.get("TALLYFS_CLUSTER") or _native.dev_cluster()
+    addrs = cluster.split(",") if isinstance(cluster, str) else cluster
+    fs = FileSystem([addr.strip() for addr in addrs if addr.strip()], timeout)
+    fs._session.reach()
+    return fs
+
+
+class FileSystem:
+    """One cluster; see `connect`. It can be shared by threads, pickled, and used after a fork."""
+
+    def __init__(self, coordinators: list[str], timeout: float | None = None) -> None:
+        self._settings = (coordinators, timeout)
+        self._session = _native.Session(*self._settings)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return FileSystem, self._settings
+
+    def __repr__(self) -> str:
+        return f"<tallyfs.FileSystem at {','.join(self._settings[0])}>"
+
+    def appender(self, path: str, *, create: bool = True) -> Appender:
+        """A new writer of a file. Leaving its `with` block waits until every record is acknowledged, or raises."""
+        return self._session.appender(path, create)
+
+    def read(
+        self,
+        source: str | Split,
+        follow: bool = False,
+        *,
+        start: int | None = None,
+        stop: int | None = None,
+        last: int | None = None,
+        cursor: str | None = None,
+        frames: bool = False,
+    ) -> Reader:
+        """The records of a file or a split, each once.
+
+        A file is read from its beginning, or the offset `start`, or its `last` so many records, or an earlier
+        reader's `cursor`; and up to its end, or the offset `stop`, or with `follow` for ever. `frames` shows
+        duplicates and padding too.
+        """
+        place = (start, last, cursor)
+        if isinstance(source, Split):
+            if follow or frames or stop is not None or place != (None, None, None):
+                raise Invalid("a split is read whole, with no options")
+            return self._session.read_split(source._json)
+        if place.count(None) < 2:
+            raise Invalid("give only one of start, last and cursor")
+        return self._session.read(source, place, stop, follow, frames)
+
+    def read_at(self, path: str, offset: int) -> Record:
+        """The record that was acknowledged at `offset`."""
+        return self._session.read_at(path, offset)
+
+    def splits(self, path: str, target_bytes: int = 64 << 20) -> list[Split]:
+        """Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each."""
+        return [Split._parse(text) for text in self._session.splits(path, target_bytes)]
+
+    def scan(self, source: str | Split) -> Scan:
+        """A file as it is now, or a split, for anything that takes an Arrow stream."""
+        return Scan(self, (source,) if isinstance(source, Split) else tuple(self.splits(source, _WHOLE_FILE)))
+
+    def stat(self, path: str) -> Entry:
+        """Describes a file or directory."""
+        return Entry(**self._session.stat(path))
+
+    def ls(self, path: str = "/") -> list[Entry]:
+        """A directory's entries, in order of name."""
+        return [Entry(**fields) for fields in self._session.entries(path)]
+
+    def mkdir(self, path: str) -> None:
+        """Makes a directory and those above it, unless they are there already."""
+        self._session.make_directory(path)
+
+    def mv(self, path: str, to: str, *, replace: bool = False) -> None:
+        """Moves a file or directory in one step. Appenders and readers follow it."""
+        self._session.rename(path, to, replace)
+
+    def rm(self, path: str, *, recursive: bool = False) -> None:
+        """Once this has returned, no further append to a removed file is acknowledged."""
+        self._session.remove(path, recursive)
+
+
+@dataclass(frozen=True)
+class Split:
+    """A range of offsets in a file. Between them, a file's splits give each of its records once."""
+
+    start: int
+    stop: int
+    size: int
+    """About how many bytes are stored in it."""
+    servers: tuple[str, ...]
+    """Those that held its first chunk, for a scheduler that cares about locality."""
+    _json: str = field(repr=False)
+
+    @staticmethod
+    def _parse(text: str) -> Split:
+        fields = json.loads(text)
+        return Split(fields["from"], fields["to"], fields["bytes"], tuple(fields["servers"]), text)
+
+
+@dataclass(frozen=True)
+class Scan:
+    """Arrow batches of `offset`, `writer`, `seq` (uint64) and `data` (binary). Each use reads the same range."""
+
+    fs: FileSystem
+    splits: tuple[Split, ...]
+
+    def __arrow_c_stream__(self, requested_schema: object | None = None) -> object:
+        return self.fs._session.scan([split._json for split in self.splits])
+
+
+@dataclass(frozen=True)
+class Entry:
+    """A file or directory. A file's figures include duplicates, and lag its appends by a heartbeat."""
+
+    name: str
+    created: float
+    is_directory: bool
+    start: int = 0
+    stop: int = 0
+    records: int = 0
+    size: int = 0

@@ -1,0 +1,37 @@
+"""What can go wrong, sorted by what the caller does next."""
+
+
+class Error(Exception):
+    """Anything that Tallyfs raises. Unless a subclass says otherwise, the same request gets the same answer."""
+
+
+class Invalid(Error, ValueError):
+    """A bad path, cursor or record."""
+
+
+class NotFound(Error, FileNotFoundError):
+    """There is no such file, or it has been removed."""
+
+
+class Exists(Error, FileExistsError):
+    """The name is taken."""
+
+
+class Trimmed(Error):
+    """That part of the file has been dropped."""
+
+
+class Unhealthy(Error):
+    """The cluster can't do this now. Try again later."""
+
+
+class Unreachable(Error, ConnectionError):
+    """Nobody answered. Try again later."""
+
+
+class Refused(Error):
+    """The record isn't in the file, and never will be. Appending it again is safe."""
+
+
+class Unknown(Error):
+    """The append, rename or removal may have happened."""
