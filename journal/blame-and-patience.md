@@ -25,7 +25,7 @@ and 13 to 15 with patience.
 On real processes, with 5 coordinators, 6 servers and the load all pinned to two cores of a busy VM, 3,000 writers with 8
 records each in flight on 300 files for 45 s brought one failover, which a client had asked for.
 
-With 500 writers at 50 MB/s on one file, on a VM with a load average above 70, one run each (`tallyfs bench --fault`):
+With 500 writers at 50 MB/s on one file, on a VM with a load average of 70 to 100, one run each (`tallyfs bench --fault`):
 
 | Fault | End committed to seal proposed | Longest append |
 |---|---|---|

@@ -10,7 +10,7 @@ history stops (S19).
 ## What was wrong at first
 
 A script that restores the members just after a failover (`coordinators_restored_from_a_backup_stop_and_raise_an_alarm`)
-got no alarm on one seed in eight. Reading the code for why turned up two holes, and both were closed together.
+got no alarm on its sixth seed. Reading the code for why turned up two holes, and both were closed together.
 
 1. A reign was taken to last until the next one began. But an election puts entries of Raft's own in between, and a lost
    decision at one of those indices passed as the old reign's. A reign now ends at its last command.
