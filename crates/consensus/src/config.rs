@@ -55,7 +55,7 @@ impl Default for Tuning {
             longest_election_wait: Duration::from_millis(450),
             cut_off_after: Duration::from_secs(1),
             answer_life: Duration::from_secs(4),
-            old_images_tolerated: 1,
+            old_images_tolerated: 2,
             survey_time: Duration::from_millis(500),
             demote_after: Duration::from_secs(30),
             snapshot_after_bytes: 16 << 20,

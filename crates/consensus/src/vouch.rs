@@ -82,9 +82,11 @@ impl<M: Machine> Member<M> {
             }
             if complained.elapsed() > COMPLAIN_EVERY {
                 complained = runtime::now();
+                let (heard, mut silent) = (self.survey().await, self.addrs());
+                silent.retain(|addr| !heard.0.contains_key(addr));
                 tracing::warn!(
-                    "this coordinator has restarted, and is waiting to hear from more of the others; see `tallyfs \
-                     member list`, and start them, or use `tallyfs member forget` if a disk is destroyed"
+                    "this coordinator has restarted, and is waiting to hear from more of {silent:?}; start them, or \
+                     use `tallyfs member forget` if a disk is destroyed"
                 );
             }
             runtime::sleep(self.tuning().heartbeat_interval).await;

@@ -138,7 +138,7 @@ impl Dice<'_> {
     }
 
     fn tune_consensus(&self, tuning: &mut consensus::Tuning) {
-        self.vary(&mut tuning.old_images_tolerated, 2, 2);
+        self.vary(&mut tuning.old_images_tolerated, 1, 1);
         self.vary_ms(&mut tuning.answer_life, 1000, 4000);
         tuning.demote_after = if self.0.one_in(2) { self.time_ms(2000, 10_000) } else { NEVER };
         self.vary(&mut tuning.snapshot_after_bytes, 500, 20_000);

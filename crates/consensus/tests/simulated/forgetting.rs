@@ -242,10 +242,31 @@ fn a_leader_does_not_count_an_answer_that_its_giver_may_have_forgotten() {
 fn five_members_ride_out_a_restart_while_another_is_down() {
     world::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;
-        cluster.nodes.iter().for_each(|node| node.machine.cut_power());
-        cluster.nodes[1..].iter().for_each(|node| cluster.start(node));
+        cluster.nodes[..2].iter().for_each(|node| node.machine.cut_power());
+        cluster.start(&cluster.nodes[1]);
+        runtime::sleep(seconds(10)).await;
+        // Now there is no quorum without the one that restarted.
+        cluster.nodes[2].machine.cut_power();
         cluster.commit(1).await;
     });
+}
+
+#[test]
+fn four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_image() {
+    for old_images_tolerated in [1, 2] {
+        world::run(1, move |world| async move {
+            let cluster =
+                Cluster::blank(&world, "m", 5, Tuning { old_images_tolerated, ..Tuning::default() });
+            cluster.init().await;
+            cluster.nodes.iter().for_each(|node| node.machine.cut_power());
+            cluster.nodes[1..].iter().for_each(|node| cluster.start(node));
+            if old_images_tolerated == 2 {
+                cluster.stays_leaderless().await;
+                cluster.call(&ForgetMember { addr: cluster.nodes[0].addr.clone() }).await.unwrap();
+            }
+            cluster.commit(1).await;
+        });
+    }
 }
 
 #[test]

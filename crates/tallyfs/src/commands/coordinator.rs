@@ -31,6 +31,10 @@ pub struct Coordinator {
     /// Threads for the network [default: one a core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// How many members may be put back to old images of their disks at once. With 2, five members that all
+    /// restart wait for the fifth, or for `member forget`; with 1, four will do [default: 2]
+    #[arg(long, value_name = "N")]
+    old_images_tolerated: Option<NonZero<usize>>,
     #[arg(skip)]
     #[serde(deserialize_with = "node::addrs")]
     cluster: Vec<Addr>,
@@ -40,6 +44,10 @@ impl Coordinator {
     pub fn run(self, global: &Global) -> Result<()> {
         let file: Self = node::read_config(self.config.as_deref())?;
         let no_dir = || Exit::Usage.because("say where to keep the log, with --dir");
+        let mut tuning = coordinator::Tuning::default();
+        if let Some(count) = self.old_images_tolerated.or(file.old_images_tolerated) {
+            tuning.consensus.old_images_tolerated = count.get();
+        }
         let config = coordinator::Config {
             listen: self.listen.or(file.listen).unwrap_or_else(|| local::DEFAULT_COORDINATOR.into()),
             advertise: self.advertise.or(file.advertise),
@@ -48,7 +56,7 @@ impl Coordinator {
                 [] => file.cluster,
                 given => given.to_vec(),
             },
-            tuning: coordinator::Tuning::default(),
+            tuning,
         };
         node::check_reachable(&config.listen, config.advertise.as_ref())?;
         node::block_on(self.threads.or(file.threads), serve(config))
