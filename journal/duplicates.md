@@ -20,8 +20,12 @@ itself. The mark covers the records before it, and is raised only by a look-back
 delivering. Putting the single mark back fails two tests in `client/src/read/tests.rs`.
 
 The table is bounded by forgetting the older half of its writers, and shrinking the range of the file that it speaks for.
-A resent record from before that range then costs a look-back, as it would for a reader that had just started. So
-forgetting costs time, and never a duplicate. A property test checks that, with limits from 0 to 15 writers.
+A resent record from before that range then costs a look-back, as it would for a reader that had just started. Property
+tests check, with limits from 0 to 15 writers, that forgetting changes nothing that is delivered.
+
+At first it did: such a look-back distrusted provisional chunks even where the reader had delivered their records itself, and
+so delivered them again. It is now made in two parts. What lies before the reader's start can raise the mark, and what lies
+after it rebuilds the range.
 
 ## When the look-back can't read
 

@@ -20,6 +20,8 @@ pub enum Verdict {
 
 pub struct Duplicates {
     writers: FxHashMap<WriterId, Seen>,
+    /// Where the reader started.
+    start: Offset,
     /// Every frame from here up to the reader's place is accounted for in `writers`.
     covered_from: Offset,
     limit: usize,
@@ -32,6 +34,8 @@ struct Seen {
     /// What the reader has passed itself. That says nothing of the records before these: their copies are
     /// behind the reader's start, and might yet drop out (S13).
     passed: Option<RangeInclusive<Sequence>>,
+    /// Where the first of those is.
+    passed_from: Offset,
     /// Up to here, the records before `passed` have a copy that will stay, or have been delivered.
     earlier: Option<Sequence>,
     /// Its last frame is no later than this.
@@ -47,19 +51,39 @@ impl Seen {
     fn pass(&mut self, sequence: Sequence, offset: Offset) {
         self.last_offset = offset;
         match &mut self.passed {
-            None => self.passed = Some(sequence..=sequence),
+            None => (self.passed, self.passed_from) = (Some(sequence..=sequence), offset),
             Some(passed) if sequence < *passed.start() => self.earlier = self.earlier.max(Some(sequence)),
             Some(passed) => *passed = *passed.start()..=sequence.max(*passed.end()),
         }
     }
+
+    /// Adds what a look-back found out about the same writer.
+    fn absorb(&mut self, mut later: Self) {
+        if later.passed.is_some() && (self.passed.is_none() || later.passed_from < self.passed_from) {
+            std::mem::swap(self, &mut later);
+        }
+        self.earlier = self.earlier.max(later.earlier);
+        let last_offset = self.last_offset.max(later.last_offset);
+        if let Some(passed) = later.passed {
+            // A run that starts lower was resent from the writer's oldest record, and has no holes.
+            let below = self.passed.as_ref().and_then(|first| first.start().0.checked_sub(1)).map(Sequence);
+            if Some(*passed.start()) <= below {
+                self.earlier = self.earlier.max(below.min(Some(*passed.end())));
+            }
+            self.pass(*passed.end(), last_offset);
+        }
+        self.last_offset = last_offset;
+    }
 }
 
-/// What a scan of earlier frames found. It is to be shown only frames that can no longer drop out.
+/// What a scan of earlier frames found. It is to be shown, in order, the frames that the reader has passed
+/// itself, and of those before its start only the ones that can no longer drop out.
 pub struct LookBack {
     range: Range<Offset>,
     /// The frame that it is made for.
     cause: (Offset, WriterId),
-    highest: FxHashMap<WriterId, (Sequence, Offset)>,
+    start: Offset,
+    writers: FxHashMap<WriterId, Seen>,
     room: usize,
     overflowed: bool,
 }
@@ -69,12 +93,18 @@ impl LookBack {
         if header.kind == Kind::Pad {
             return;
         }
-        if let Some((highest, last_offset)) = self.highest.get_mut(&header.writer) {
-            (*highest, *last_offset) = (header.sequence.max(*highest), offset);
-        } else if self.highest.len() < self.room || header.writer == self.cause.1 {
-            self.highest.insert(header.writer, (header.sequence, offset));
-        } else {
+        if self.writers.len() >= self.room
+            && header.writer != self.cause.1
+            && !self.writers.contains_key(&header.writer)
+        {
             self.overflowed = true;
+            return;
+        }
+        let seen = self.writers.entry(header.writer).or_default();
+        if offset >= self.start {
+            seen.pass(header.sequence, offset);
+        } else {
+            (seen.earlier, seen.last_offset) = (seen.earlier.max(Some(header.sequence)), offset);
         }
     }
 }
@@ -82,7 +112,7 @@ impl LookBack {
 impl Duplicates {
     /// For a reader that will show it every record from `start` on. It remembers about `limit` writers.
     pub fn new(start: Offset, limit: usize) -> Self {
-        Self { writers: FxHashMap::default(), covered_from: start, limit, looked_back_for: None }
+        Self { writers: FxHashMap::default(), start, covered_from: start, limit, looked_back_for: None }
     }
 
     /// Judges the next record. Unless the verdict is to look back, the reader has then passed it.
@@ -110,17 +140,16 @@ impl Duplicates {
         LookBack {
             range,
             cause: (offset, header.writer),
-            highest: FxHashMap::default(),
+            start: self.start,
+            writers: FxHashMap::default(),
             room,
             overflowed: false,
         }
     }
 
     pub fn handle_look_back(&mut self, found: LookBack) {
-        for (writer, (highest, last_offset)) in found.highest {
-            let seen = self.writers.entry(writer).or_default();
-            (seen.earlier, seen.last_offset) =
-                (seen.earlier.max(Some(highest)), seen.last_offset.max(last_offset));
+        for (writer, seen) in found.writers {
+            self.writers.entry(writer).or_default().absorb(seen);
         }
         self.looked_back_for = Some(found.cause.0);
         if !found.overflowed {

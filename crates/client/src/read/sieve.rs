@@ -47,6 +47,8 @@ pub struct Sieve {
     scan: Scan,
     /// Frames before this are scanned only to find where the next one starts.
     from: Offset,
+    /// The first frame at or after `from`.
+    first_passed: Option<Offset>,
     unjudged: VecDeque<Frame>,
     duplicates: Duplicates,
     /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
@@ -60,6 +62,7 @@ impl Sieve {
             source: source.clone(),
             scan,
             from,
+            first_passed: None,
             unjudged: VecDeque::new(),
             duplicates: Duplicates::new(from, source.client.tuning().remembered_writers),
             from_beginning: false,
@@ -80,6 +83,8 @@ impl Sieve {
         }
         let mut records = Vec::with_capacity(self.unjudged.len());
         while let Some(frame) = self.unjudged.front() {
+            self.first_passed =
+                self.first_passed.or(Some(frame.offset).filter(|offset| *offset >= self.from));
             let kind = match frame.header.kind {
                 _ if frame.offset < self.from => None,
                 Kind::Pad => Some(RecordKind::Pad),
@@ -89,13 +94,17 @@ impl Sieve {
                     // What is ready goes out first, since a look-back can be slow, or fail.
                     Verdict::LookBack(_) if !records.is_empty() => break,
                     Verdict::LookBack(range) => {
+                        runtime::probe("a reader looks back");
                         let mut found =
                             self.duplicates.begin_look_back(range.clone(), frame.offset, &frame.header);
-                        // One that began at the start has delivered every earlier copy, even if that could drop out.
-                        let purpose =
-                            if self.from == Offset(0) { Purpose::Snapshot } else { Purpose::LookBack };
-                        Box::pin(look_back(&self.source, purpose, range, &mut found, self.scan.follows()))
-                            .await?;
+                        // What this reader has delivered itself counts, even if it could yet drop out.
+                        let own = self.first_passed.expect("it is at or before this frame");
+                        let before = (Purpose::LookBack, range.start..range.end.min(self.from));
+                        for (purpose, part) in [before, (Purpose::Snapshot, range.start.max(own)..range.end)]
+                        {
+                            Box::pin(look_back(&self.source, purpose, part, &mut found, self.scan.follows()))
+                                .await?;
+                        }
                         self.duplicates.handle_look_back(found);
                         continue;
                     }
@@ -118,7 +127,6 @@ async fn look_back(
     found: &mut LookBack,
     follows: bool,
 ) -> Result<(), Error> {
-    runtime::probe("a reader looks back");
     let mut scan = Scan::new(source, purpose, range.start, Some(range.end));
     loop {
         match scan.next().await {

@@ -164,14 +164,15 @@ proptest! {
     }
 
     #[test]
-    fn a_reader_that_cannot_look_back_delivers_every_record_in_its_range_once(
+    fn a_reader_that_trusts_nothing_before_its_start_delivers_every_record_in_its_range_once(
         steps in prop::collection::vec((0..14u8, 0..12usize), 0..300),
         start in any::<prop::sample::Index>(),
+        limit in 0..16usize,
     ) {
         let file = file_from(steps);
         let (start, mut seen) = (start.index(file.len() + 1), BTreeSet::new());
         let is_first = |place: &usize| seen.insert((file[*place].writer, file[*place].sequence));
         let first_copies: Vec<_> = (start..file.len()).filter(is_first).collect();
-        prop_assert_eq!(deliver(&file, start, 1000, |_| false).0, first_copies);
+        prop_assert_eq!(deliver(&file, start, limit, |place| place >= start).0, first_copies);
     }
 }
