@@ -136,8 +136,16 @@ fn a_directory_of_another_cluster_is_refused_and_left_alone() {
     let (mut theirs, mut ours) = (Cluster::small(), Cluster::small());
     theirs.tallyfs("append /theirs").feed("kept\n").ok();
     let (shape, dir) = (*theirs.plan().shape(), theirs.plan().nodes[1].dir.display().to_string());
+    let member = theirs.plan().nodes[0].clone();
     theirs.stop();
 
+    for (listen, saying) in
+        [(member.addr.as_str(), "another cluster"), ("127.0.0.1:0", "belongs to the coordinator at")]
+    {
+        ours.tallyfs(&format!("coordinator --listen {listen} --dir {}", member.dir.display()))
+            .run()
+            .fails(1, saying);
+    }
     ours.tallyfs(&format!("chunkserver --listen 127.0.0.1:0 --dir {dir}")).run().fails(1, "another cluster");
     assert_eq!(ours.tallyfs("status --json").run().json()["servers"], 3);
     assert_unharmed(&mut ours);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use client::{ReadOptions, Start};
 use local::{Manifest, Role};
 
-use crate::harness::{Cluster, tallyfs};
+use crate::harness::{Cluster, PATIENCE, tallyfs};
 use crate::trial::{MB, Trial, acknowledged};
 
 async fn everything_is_kept_through_a_stop_and_a_start(chunk_mib: u32, writers: usize, files: usize) {
@@ -29,11 +29,13 @@ async fn current_chunks(cluster: &Cluster, files: usize) -> BTreeMap<String, usi
     let (client, mut chunks) = (cluster.client(), BTreeMap::new());
     for rank in 0..files {
         // A chunk that a false alarm has sealed may take a moment to reach its third holder.
+        let began = runtime::now();
         let located = loop {
             let located = client.locate(&format!("/trial/{rank}")).await.unwrap();
             if located.iter().all(|chunk| chunk.holders.len() >= 3) {
                 break located;
             }
+            assert!(began.elapsed() < PATIENCE, "{located:?}");
             runtime::sleep(std::time::Duration::from_millis(50)).await;
         };
         let written = located.iter().filter(|chunk| chunk.length > 0);

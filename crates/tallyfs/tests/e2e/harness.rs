@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use client::{Client, Tuning};
@@ -63,8 +64,16 @@ pub struct Ended {
 }
 
 impl Ended {
+    /// A command that hangs is killed, which fails its test.
     fn collect(child: Child) -> Self {
+        let (pid, (ended, has_ended)) = (child.id(), mpsc::channel::<()>());
+        std::thread::spawn(move || {
+            if has_ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+                _ = process::signal(pid, Signal::KILL);
+            }
+        });
         let output = child.wait_with_output().unwrap();
+        drop(ended);
         let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
         Self { code: output.status.code(), stdout: output.stdout, stderr }
     }
