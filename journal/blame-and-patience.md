@@ -41,3 +41,11 @@ lease back on a server that had been cut off from its peers all along: a tenure 
 the first. A longer memory alone would bench all of a small cluster that loses a server now and then. So failures are now
 kept for two minutes, count in placement as one more lease each, and are wiped out when a lease of that server commits
 appends. A hand-over still tries such a server again if it is alone in its rack, and that costs the file one stall.
+
+## A fixed time for a nudge was too short
+
+A server first had a flat 300 ms to take up a new lease. But it does that through up to two heartbeats, and each answer waits
+for the leader's quorum, so a slow leader accused sound servers. A test with no faults found it on two cores: 3,000 writers
+opened 300 files at once, servers were benched, and a chunk ended up in two racks. Now a server is accused only after 300 ms with
+no heartbeat from it, and a quorum round after that; one that keeps beating has up to 3 s. With a debug build on two busy
+cores, four alternating runs of that start brought 30, 353, 40 and 172 failovers before, and none after.

@@ -84,10 +84,32 @@ impl Leader {
     }
 
     async fn nudge(&self, lease: LeaseId, seat: &Seat, time: Duration) -> Result<(), Incarnation> {
-        let nudged = self.nudges.call(&seat.addr, &Nudge { lease }, time).await;
-        nudged
-            .inspect_err(|error| tracing::debug!(%lease, %error, "a nudge failed"))
-            .map_err(|_| seat.incarnation)
+        let (order, at_most) = (Nudge { lease }, time.max(self.tuning.missing_time));
+        tokio::select! {
+            biased;
+            nudged = self.nudges.call(&seat.addr, &order, at_most) => nudged
+                .inspect_err(|error| tracing::debug!(%lease, %error, "a nudge failed"))
+                .map_err(|_| seat.incarnation),
+            () = self.until_silent(seat, time) => Err(seat.incarnation),
+        }
+    }
+
+    /// Waits until a whole `time` passes with no heartbeat from the seat's server.
+    ///
+    /// A server takes up a lease through heartbeats, whose answers wait for this leader's quorum. One that is still
+    /// sending them, or still waiting for us, is only busy, and accusing it would bench a sound server.
+    async fn until_silent(&self, seat: &Seat, time: Duration) {
+        let server = self.read(|catalog| catalog.server_run_by(seat.incarnation));
+        let last_heard = || self.roster.read().member(server?)?.last_heard;
+        loop {
+            let before = last_heard();
+            runtime::sleep(time).await;
+            let _ = self.confirm().await;
+            if last_heard() == before {
+                return;
+            }
+            runtime::probe("a busy server is given longer to take up a lease");
+        }
     }
 
     /// Moves the lease on after a while, so that the file's chunks spread over the cluster.
