@@ -136,15 +136,17 @@ impl<M: Machine> Member<M> {
     /// Keeps the log short, by taking snapshots and dropping what they cover.
     async fn compact(&self, raft: &Raft<M>) -> Infallible {
         let (log, limit_bytes) = (&self.peers.log, self.tuning().snapshot_after_bytes);
-        let mut purged_for = None;
+        // Members that all took their snapshots at once would slow every quorum.
+        let draw_due_bytes = || limit_bytes - runtime::random_below(limit_bytes / 2);
+        let (mut purged_for, mut due_bytes) = (None, draw_due_bytes());
         loop {
             runtime::sleep(self.tuning().heartbeat_interval).await;
-            if self.state.unsaved_bytes.load(Ordering::Relaxed) >= limit_bytes {
+            if self.state.unsaved_bytes.load(Ordering::Relaxed) >= due_bytes {
                 drop(raft.trigger().snapshot().await);
             }
             let snapshot = raft.metrics().borrow_watched().snapshot;
             if snapshot != purged_for {
-                purged_for = snapshot;
+                (purged_for, due_bytes) = (snapshot, draw_due_bytes());
                 if let Some(index) = log.purgeable(limit_bytes) {
                     drop(raft.trigger().purge_log(index).await);
                 }
@@ -219,6 +221,7 @@ impl<M: Machine> Member<M> {
             let mut gone = self.peers.gone.lock();
             let ours = self.peers.log.roster().map(|dated| dated.roster.members).unwrap_or_default();
             gone.retain(|id| heard.of(*id).is_none() && (members.contains_key(id) || ours.contains_key(id)));
+            self.peers.written_off.lock().retain(|id| gone.contains(id));
             gone.extend(members.iter().filter(|(id, addr)| heard.is_gone(**id, addr)).map(|(id, _)| *id));
         }
         heard

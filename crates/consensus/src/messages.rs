@@ -106,6 +106,7 @@ pub struct Enlist {
 #[derive(Serialize, Deserialize)]
 pub struct Destroyed {
     pub member: RaftId,
+    pub written_off: bool,
 }
 
 /// Raft's AppendEntries. With no entries it is a heartbeat.

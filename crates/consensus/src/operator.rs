@@ -104,7 +104,7 @@ async fn remove<M: Machine>(
 /// The word is kept in memory, by the members that are running. Once they have a leader, it goes in the roster.
 async fn forget<M: Machine>(
     member: Arc<Member<M>>,
-    ForgetMember { addr }: ForgetMember,
+    ForgetMember { addr, accept_loss }: ForgetMember,
 ) -> Result<(), Refusal> {
     let (heard, roster) = newest_roster(&member).await?;
     let unknown = || Refusal::Invalid(format!("{addr} is not a coordinator; see `tallyfs member list`"));
@@ -114,11 +114,29 @@ async fn forget<M: Machine>(
             "{addr} is running and has its data; to take it out, use `tallyfs member remove`"
         )));
     }
-    member.peers.gone.lock().insert(id);
-    let (destroyed, limit) = (Destroyed { member: id }, member.tuning().survey_time);
+    if accept_loss {
+        let mut gone = member.peers.gone.lock().clone();
+        gone.insert(id);
+        check_write_off(&heard, &roster, &gone).map_err(Refusal::Invalid)?;
+    }
+    let (destroyed, limit) =
+        (Destroyed { member: id, written_off: accept_loss }, member.tuning().survey_time);
+    member.peers.forget(&destroyed);
     let others = heard.0.keys().filter(|other| **other != member.config.addr);
     join_all(others.map(|other| member.peers.control.call(other, &destroyed, limit))).await;
     Ok(())
+}
+
+/// The survivors will rewrite history past their own logs, so nobody may be left who could know more of it.
+fn check_write_off(heard: &Findings, roster: &Roster, gone: &Ids) -> Result<(), String> {
+    let newest = roster.voters().into_iter().filter_map(|id| heard.of(id)?.last).max();
+    roster.members.iter().try_for_each(|(id, addr)| match heard.of(*id) {
+        None if !gone.contains(id) => Err(format!("{addr} may still have its data; start it, or forget it first")),
+        Some(learner) if learner.last > newest => Err(format!(
+            "the learner at {addr} is ahead of every surviving voter; keep a copy of its directory, and empty it"
+        )),
+        _ => Ok(()),
+    })
 }
 
 async fn newest_roster<M: Machine>(member: &Member<M>) -> Result<(Findings, Roster), Refusal> {

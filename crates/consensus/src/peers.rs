@@ -12,7 +12,7 @@ use runtime::Instant;
 use crate::Tuning;
 use crate::answers::{Answer, Answers};
 use crate::history::{EntryId, RaftId, Vote};
-use crate::messages::{Append, Appended, Canvass, For, Heard, RaftMessage, Verdict};
+use crate::messages::{Append, Appended, Canvass, Destroyed, For, Heard, RaftMessage, Verdict};
 use crate::roster::Ids;
 use crate::storage::Log;
 
@@ -49,6 +49,8 @@ pub struct Peers {
     entries: Pool,
     /// Members whose address says that their disk is gone, or whose operator does (S17, S18).
     pub gone: Mutex<Ids>,
+    /// Those of them whose operator accepts the loss of what only they knew.
+    pub written_off: Mutex<Ids>,
     /// This member backs no log older than this, its own included (S18).
     pub floor: Mutex<Option<EntryId>>,
     pub answers: Mutex<Answers>,
@@ -65,6 +67,7 @@ impl Peers {
             control: Pool::new(identity.clone()),
             entries: Pool::new(identity.clone()),
             gone: Mutex::default(),
+            written_off: Mutex::default(),
             floor: Mutex::default(),
             answers: Mutex::default(),
             voting_until: Mutex::new(Instant::BOOT),
@@ -161,11 +164,20 @@ impl Peers {
         self.answers.lock().admit(vote, from, answer, runtime::now(), self.tuning.answer_life)
     }
 
+    /// Takes an operator's word, until the member shows up after all.
+    pub fn forget(&self, Destroyed { member, written_off }: &Destroyed) {
+        if *member != self.me {
+            self.gone.lock().insert(*member);
+            self.written_off.lock().extend(written_off.then_some(*member));
+        }
+    }
+
     /// The other voters who together answer for `member`, if it is gone and there is no quorum without it.
     pub fn stand_ins_for(&self, member: RaftId) -> Option<Vec<Target>> {
         let gone = Some(self.gone.lock()).filter(|gone| gone.contains(&member))?.clone();
         let roster = self.log.roster()?.roster;
-        let stand_ins = roster.stand_ins(&gone).filter(|_| roster.is_voter(member))?;
+        let stand_ins =
+            roster.stand_ins(&gone, &self.written_off.lock()).filter(|_| roster.is_voter(member))?;
         let others = roster.members.into_iter().filter(|(id, _)| stand_ins.contains(id) && *id != self.me);
         Some(others.map(|(id, addr)| Target { id, addr }).collect())
     }

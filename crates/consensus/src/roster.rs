@@ -43,10 +43,16 @@ impl Roster {
     ///
     /// With half of an even number gone, such as one of two after a demotion, there would never be a quorum
     /// again. But every quorum, past or future, includes a survivor, so together they can act as one.
-    pub fn stand_ins(&self, gone: &Ids) -> Option<Ids> {
+    ///
+    /// With more gone than that, a quorum may have committed what no survivor has. Then it takes an operator, who
+    /// has `written_off` whatever some of the gone ones knew.
+    pub fn stand_ins(&self, gone: &Ids, written_off: &Ids) -> Option<Ids> {
         let surviving = |voters: &Ids| voters.difference(gone).count();
         let stuck = self.electorates.iter().any(|voters| surviving(voters) < quorum(voters));
-        let enough = self.electorates.iter().all(|voters| surviving(voters) >= overlap(voters));
+        let enough = self
+            .electorates
+            .iter()
+            .all(|voters| surviving(voters) + voters.intersection(written_off).count() >= overlap(voters));
         (stuck && enough).then(|| &self.voters() - gone)
     }
 }

@@ -105,9 +105,7 @@ async fn enlist<M: Machine>(member: Arc<Member<M>>, enlist: Enlist) -> Result<()
 }
 
 async fn destroyed<M: Machine>(member: Arc<Member<M>>, destroyed: Destroyed) -> Result<(), Refusal> {
-    if destroyed.member != member.peers.me {
-        member.peers.gone.lock().insert(destroyed.member);
-    }
+    member.peers.forget(&destroyed);
     Ok(())
 }
 

@@ -32,23 +32,25 @@ pub async fn send<M: Machine>(
     machine: M,
 ) -> Result<Vote, NoAnswer> {
     let (transfer, piece_bytes) = (runtime::random(), peers.tuning.piece_bytes);
+    let piece = |number, parts| {
+        peers.call_within(target, Lane::Entries, SnapshotPiece { transfer, number, parts }, PIECE_TIME)
+    };
+    // An absent member is tried again and again, so nothing is encoded until it has answered.
+    piece(0, Vec::new()).await?;
     let (encoded, mut to_send) = mpsc::channel(2);
     let _encoding = runtime::on_disk_thread(async move {
-        // An empty first piece finds out cheaply whether anyone is listening.
-        for parts in std::iter::once(Vec::new()).chain(pieces(machine.parts(None), piece_bytes)) {
+        for parts in pieces(machine.parts(None), piece_bytes) {
             if encoded.send(Some(parts)).await.is_err() {
                 return;
             }
         }
         drop(encoded.send(None).await);
     });
-    let mut number = 0;
+    let mut number = 1;
     while let Some(parts) =
         to_send.recv().await.ok_or(NoAnswer::Withheld("the snapshot couldn't be encoded"))?
     {
-        peers
-            .call_within(target, Lane::Entries, SnapshotPiece { transfer, number, parts }, PIECE_TIME)
-            .await?;
+        piece(number, parts).await?;
         number += 1;
     }
     let limit = PIECE_TIME + LOAD_TIME_PER_PIECE * number as u32;

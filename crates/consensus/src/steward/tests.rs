@@ -49,11 +49,11 @@ fn a_leader_takes_back_its_own_half_finished_demotion() {
 
 #[test]
 fn survivors_stand_in_only_if_every_quorum_includes_one_of_them() {
-    assert_eq!(roster(&[&[1, 2]]).stand_ins(&ids(&[2])), Some(ids(&[1])));
-    assert_eq!(roster(&[&[1, 2], &[1, 2, 3]]).stand_ins(&ids(&[2])), Some(ids(&[1, 3])));
-    assert_eq!(roster(&[&[1, 2, 3]]).stand_ins(&ids(&[2])), None, "there is a quorum as it is");
+    assert_eq!(roster(&[&[1, 2]]).stand_ins(&ids(&[2]), &Ids::new()), Some(ids(&[1])));
+    assert_eq!(roster(&[&[1, 2], &[1, 2, 3]]).stand_ins(&ids(&[2]), &Ids::new()), Some(ids(&[1, 3])));
+    assert_eq!(roster(&[&[1, 2, 3]]).stand_ins(&ids(&[2]), &Ids::new()), None, "there is a quorum as it is");
     assert_eq!(
-        roster(&[&[1, 2, 3]]).stand_ins(&ids(&[2, 3])),
+        roster(&[&[1, 2, 3]]).stand_ins(&ids(&[2, 3]), &Ids::new()),
         None,
         "those two may have committed by themselves"
     );

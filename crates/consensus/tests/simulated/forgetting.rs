@@ -111,6 +111,31 @@ fn a_wiped_majority_never_goes_on_without_what_it_committed() {
 }
 
 #[test]
+fn the_survivors_of_a_destroyed_majority_go_on_only_when_the_loss_is_accepted() {
+    for size in [3, 5] {
+        world::run(1, move |world| async move {
+            let cluster = Cluster::new(&world, size).await;
+            cluster.commit(10).await;
+            cluster.settle().await;
+            let destroyed = &cluster.nodes[..size / 2 + 1];
+            destroyed.iter().for_each(wipe);
+            let forget = async |node: &Node, accept_loss| {
+                cluster.call(&ForgetMember { addr: node.addr.clone(), accept_loss }).await
+            };
+            assert!(forget(&destroyed[0], true).await.is_err(), "the others are merely silent");
+            cluster.start_all();
+            runtime::sleep(seconds(2)).await;
+            for node in destroyed {
+                forget(node, false).await.unwrap();
+            }
+            cluster.stays_leaderless().await;
+            forget(&destroyed[0], true).await.unwrap();
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
 fn an_old_image_does_not_help_a_stale_member_to_win() {
     world::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
@@ -280,10 +305,10 @@ fn three_members_wait_for_a_silent_one_until_it_is_declared_destroyed() {
         cluster.stays_leaderless().await;
 
         assert!(
-            cluster.call(&ForgetMember { addr: second.addr.clone() }).await.is_err(),
+            cluster.call(&ForgetMember { addr: second.addr.clone(), accept_loss: false }).await.is_err(),
             "that one is running"
         );
-        cluster.call(&ForgetMember { addr: destroyed.addr.clone() }).await.unwrap();
+        cluster.call(&ForgetMember { addr: destroyed.addr.clone(), accept_loss: false }).await.unwrap();
         cluster.commit(1).await;
         wipe(&destroyed);
         cluster.start(&destroyed);

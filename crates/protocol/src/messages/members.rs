@@ -62,4 +62,6 @@ pub struct RemoveMember {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForgetMember {
     pub addr: Addr,
+    /// For when most of the voters are destroyed: the rest go on without whatever only they had committed.
+    pub accept_loss: bool,
 }

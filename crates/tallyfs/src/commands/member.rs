@@ -43,6 +43,9 @@ enum Action {
     Forget {
         #[arg(value_name = "HOST:PORT", value_parser = units::addr)]
         addr: Addr,
+        /// If most coordinators are destroyed, go on from the survivors' copy, which may lack the latest changes
+        #[arg(long)]
+        accept_loss: bool,
         /// Don't ask first
         #[arg(short, long)]
         yes: bool,
@@ -68,13 +71,20 @@ impl Member {
                 client.change(&RemoveMember { addr: addr.clone() }).await?;
                 say!("{addr} is no longer a member, and can be stopped");
             }
-            Action::Forget { addr, yes } => {
-                let warning = format!(
-                    "The others will go on without hearing from {addr}. If one of them was restored from an old \
+            Action::Forget { addr, accept_loss, yes } => {
+                let warning = if accept_loss {
+                    format!(
+                        "Whatever only {addr} and the other destroyed coordinators knew will be lost, and none of their \
+                     directories may ever be started again."
+                    )
+                } else {
+                    format!(
+                        "The others will go on without hearing from {addr}. If one of them was restored from an old \
                      image, what only {addr} knew is lost."
-                );
+                    )
+                };
                 consent::ask(&warning, yes)?;
-                client.change(&ForgetMember { addr: addr.clone() }).await?;
+                client.change(&ForgetMember { addr: addr.clone(), accept_loss }).await?;
                 say!(
                     "{addr} is no longer waited for; start a coordinator there, or use `tallyfs member remove`"
                 );
@@ -103,6 +113,13 @@ fn list(listed: &[members::Member], as_json: bool) -> Result<()> {
         say!(
             "A waiting coordinator has restarted, and must hear from more of the others first. Start those that \
              are unreachable, or use `tallyfs member forget` on one whose disk is destroyed."
+        );
+    }
+    let voters = || listed.iter().filter(|member| member.role != Role::Learner);
+    if voters().filter(|member| member.condition == Condition::DiskGone).count() * 2 > voters().count() {
+        say!(
+            "Most voters have lost their data. Restore their directories, or go on from the survivors' copy with \
+             `tallyfs member forget --accept-loss`."
         );
     }
     Ok(())

@@ -8,5 +8,6 @@ mod crowds;
 mod dev;
 mod faults;
 mod harness;
+mod members;
 mod repair;
 mod trial;
