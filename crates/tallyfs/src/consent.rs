@@ -7,11 +7,8 @@ use anyhow::Result;
 use crate::exit::Exit;
 use crate::output::say;
 
-/// Fails unless `--yes` was given, or a person at a terminal agrees.
-pub fn ask(warning: &str, yes: bool) -> Result<()> {
-    if yes {
-        return Ok(());
-    }
+/// Fails unless a person at a terminal agrees. Commands skip this when given `--yes`.
+pub fn ask(warning: &str) -> Result<()> {
     if !io::stdin().is_terminal() {
         return Err(Exit::Usage.because(format!("{warning} Give --yes to go ahead.")));
     }

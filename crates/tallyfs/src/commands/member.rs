@@ -83,7 +83,9 @@ impl Member {
                      image, what only {addr} knew is lost."
                     )
                 };
-                consent::ask(&warning, yes)?;
+                if !yes {
+                    consent::ask(&warning)?;
+                }
                 client.change(&ForgetMember { addr: addr.clone(), accept_loss }).await?;
                 say!(
                     "{addr} is no longer waited for; start a coordinator there, or use `tallyfs member remove`"

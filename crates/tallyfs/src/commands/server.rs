@@ -1,4 +1,3 @@
-use std::io::IsTerminal;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
@@ -8,11 +7,11 @@ use protocol::messages::upkeep::{AskRepair, DiskFacts, Forget, ListServers, Mode
 use protocol::{Addr, DiskId};
 use serde_json::{Value, json};
 
-use crate::Global;
 use crate::exit::Exit;
 use crate::output::{self, say};
 use crate::progress::Progress;
 use crate::units::{self, show_bytes, show_count, show_time};
+use crate::{Global, consent};
 
 /// List chunkservers, and take them out of service
 #[derive(clap::Subcommand)]
@@ -121,24 +120,12 @@ async fn maintain(client: &Client, addr: &Addr, until: SystemTime) -> Result<()>
 }
 
 fn confirm(server: &ServerFacts, disk: Option<DiskId>) -> Result<()> {
-    if !std::io::stdin().is_terminal() {
-        return Err(
-            Exit::Usage.because("this can't be undone, and there is no terminal to ask on; add --yes")
-        );
-    }
     let replicas = sum(server, |it| if disk.is_none_or(|disk| disk == it.disk) { it.replicas } else { 0 });
-    say!(
-        "{} has {} replicas there. Any record that is on no other disk will be given up for good.\n\
-         Declare them destroyed? [y/N]",
+    consent::ask(&format!(
+        "{} has {} replicas there. Any record that is on no other disk will be given up for good.",
         server.addr,
         show_count(replicas)
-    );
-    let mut answer = String::new();
-    std::io::stdin().read_line(&mut answer)?;
-    if !matches!(answer.trim(), "y" | "Y" | "yes") {
-        bail!("nothing was changed");
-    }
-    Ok(())
+    ))
 }
 
 fn list(servers: &[ServerFacts], as_json: bool) -> Result<()> {

@@ -1,0 +1,80 @@
+# A Raft member whose disk forgets
+
+## The problem
+
+Raft trusts a disk never to forget. Ours are wiped, rot, and come back from old images, and a member can't tell an old
+image from an ordinary restart. S17 and S18 say what to do, but S18 had been model-checked with three members only, and
+five is the default. Working it through for five, and with changes of membership, turned up three holes.
+
+## Where the rule lives
+
+The choice was between gating each of a running Raft's messages, and not starting Raft. We don't start it. A restarted
+member answers surveys from what it loaded, asks the others, writes the highest ballot it heard into its own vote, and only
+then creates its openraft instance. "Counts toward no quorum" is then true by construction, and "refuses older terms" is
+Raft's own rule. One gate is left: no vote for a log older than the newest heard of, its own candidacy included.
+
+Members that are still waiting answer each other, or a cluster could never come back from a power cut. It costs two round
+trips: five real coordinators, killed together and started again, committed after 0.07 to 0.46 s (five runs, debug build).
+
+## Hole 1: a quorum that is still forming
+
+M acknowledges an entry to leader L, restarts on an old image, and hears from the three others, as S18 asks. None has the
+entry *yet*. Then L reaches one of them, and with M's old answer has three of five. M and the last two elect a leader
+without the entry. Three members can't do this, because there M must hear from L itself. Votes have the same hole.
+
+| Option | Why not |
+|---|---|
+| Always hear from everyone | Five members would stall as three do |
+| Have the survey fence the silent leader's term | Doesn't stop a candidate with a higher term that nobody surveyed has heard of |
+| Crash vectors in every reply, as in diskless Viewstamped Replication | Needs no clock, but the leader has to retract an acknowledgement, and openraft can't be asked to |
+| **Answers expire** | Chosen. It rests on clock rate, as leases do |
+
+A leader that would add an answer to one more than 4 s old gives up its term instead (`answers.rs`). A member that does
+without some voter first waits 4.5 s from its start. When everyone answers there is no wait. The first three were only
+thought through.
+
+## Hole 2: demotion makes one wipe fatal
+
+A voter that stays away is demoted, so three voters become two. Wipe one of those, and there is never a quorum again, though
+the other has every committed entry. Without the demotion, the absent one's return would have mended it.
+
+So where every quorum must include a survivor, the survivors answer for the gone: the leader sends them what was meant for
+it, and takes their unanimous word. That lasts for the few entries that change the roster. With this switched off, the first
+eight seeds to fail were among the first 80.
+
+The same code, with an operator's `--accept-loss`, is the way out when most disks are destroyed.
+
+## Hole 3: rot gathers
+
+This one the simulator found: 8 of the first 800 seeds failed, one of them with a committed command lost. In each of the
+four that we traced, a second member set its data aside while another's was already gone. My first guess was a failed sync that recovery
+mishandled. In fact a bit had rotted long before, under the page cache, and a running member never reads its files. So
+damage can build up on one member after another, and show on all of them at the same power cut.
+
+Evicting the page cache before loading would have passed those seeds, but slows every restart and does nothing for a member
+that runs for a year. Instead a member reads its files back, at start and hourly, and rewrites a bad one from memory, where
+it has all of it anyway.
+
+## Smaller things
+
+- The floor ignores learners' logs. One may hold the only copy of an uncommitted entry, and can never stand for election.
+- The newest roster that anyone reports decides who must be heard, since an old image has an old roster. Every change of
+  voters goes through a joint roster, so the newest is enough.
+- `init` writes to one member, which takes in the rest as it would wiped ones. Writing to all would leave a half-made cluster if cut short.
+
+## Can the tests fail?
+
+Each shortcut was planted by hand, and `cargo test -p tallyfs-consensus --test simulated` run.
+
+| Planted | Scripted tests that failed | 200 random seeds |
+|---|---|---|
+| No survey after a restart | 3 | caught |
+| No floor on the log | 1 | caught |
+| No floor on the ballot | 1 | missed |
+| Answers never expire | 1 | missed |
+| No wait for them to expire | none at first; 1 since | missed |
+| No standing in | 1 | caught |
+| `confirm` without a round | 2 | caught |
+| The log isn't synced | 8 | caught |
+
+Random faults don't find the narrow ones, so those rest on the argument and one script each.
