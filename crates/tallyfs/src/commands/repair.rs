@@ -130,7 +130,7 @@ fn show_rate(bytes: u64) -> String {
 
 fn show_limits(limits: &Limits) -> String {
     let [server, rack, cluster] = [limits.server, limits.rack, limits.cluster]
-        .map(|limit| limit.map_or("no limit".to_owned(), |bytes| show_rate(bytes)));
+        .map(|limit| limit.map_or("no limit".to_owned(), show_rate));
     let yielding = if limits.yield_to_appends { "yielding" } else { "not yielding" };
     format!("{server} a server, {rack} a rack, {cluster} in all; {yielding} to appends")
 }
