@@ -51,7 +51,15 @@ impl Batch {
             let body = if gzipped { decompress(&sent, &mut claim, limit)? } else { sent };
             Self { records: Vec::new(), claim }.split(&body.into(), framing)
         };
-        if is_quick { unpack() } else { runtime::on_disk_thread(async { unpack() }).await }
+        if is_quick {
+            return unpack();
+        }
+        let turn = shared.unpackers.clone().acquire_owned().await;
+        runtime::on_disk_thread(async {
+            let _turn = turn;
+            unpack()
+        })
+        .await
     }
 
     fn split(mut self, body: &Bytes, framing: Framing) -> Result<Self, Failure> {

@@ -46,6 +46,8 @@ pub struct Tuning {
     /// Reads and tails at once. Each holds as much as the client reads ahead.
     pub reads: u32,
     pub connections: u32,
+    /// Large or compressed bodies that are taken apart at once. Many would each get halfway, and then find no memory.
+    pub unpackers: usize,
     /// How long the cluster is retried before the answer is 503.
     pub patience: Duration,
     /// How long a request's headers may take to arrive, and so how long an idle connection is kept.
@@ -65,6 +67,7 @@ impl Default for Tuning {
             memory_bytes: 512 << 20,
             reads: 256,
             connections: 8192,
+            unpackers: 4,
             patience: Duration::from_secs(20),
             header_time: Duration::from_secs(75),
             body_time: Duration::from_secs(60),
@@ -81,6 +84,7 @@ struct Shared {
     sessions: Sessions,
     budget: Arc<Budget>,
     reads: Arc<Semaphore>,
+    unpackers: Arc<Semaphore>,
     repeats: Repeats,
     leaving: watch::Sender<bool>,
 }
@@ -91,6 +95,7 @@ impl Shared {
             sessions: Sessions::new(coordinators, &tuning),
             budget: Budget::new(tuning.memory_bytes),
             reads: Arc::new(Semaphore::new(tuning.reads as usize)),
+            unpackers: Arc::new(Semaphore::new(tuning.unpackers)),
             repeats: Repeats::new(&tuning),
             leaving: watch::Sender::new(false),
             tuning,
