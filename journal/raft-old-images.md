@@ -11,7 +11,7 @@ five is the default. Working it through for five, and with changes of membership
 The choice was between gating each of a running Raft's messages, and not starting Raft. We don't start it. A restarted
 member answers surveys from what it loaded, asks the others, writes the highest ballot it heard into its own vote, and only
 then creates its openraft instance. "Counts toward no quorum" is then true by construction, and "refuses older terms" is
-Raft's own rule. One gate is left: no vote for a log older than the newest heard of, its own candidacy included.
+Raft's own rule. One gate is left: no vote for a log older than the newest heard of, and no candidacy with one.
 
 Members that are still waiting answer each other, or a cluster could never come back from a power cut. It costs two round
 trips: five real coordinators, killed together and started again, committed after 0.07 to 0.46 s (five runs, debug build).
@@ -54,6 +54,16 @@ damage can build up on one member after another, and show on all of them at the 
 Evicting the page cache before loading would have passed those seeds, but slows every restart and does nothing for a member
 that runs for a year. Instead a member reads its files back, at start and hourly, and rewrites a bad one from memory, where
 it has all of it anyway.
+
+## What 7,800 more seeds found
+
+Three failed, each for its own reason. Each now has a test that needs no luck.
+
+- **A lone voter asks nobody.** An image taken while a member was briefly the only voter elected itself, and lost committed
+  commands. The floor was a gate on vote *requests*, and it sent none. Elections are now off altogether until the log reaches the floor.
+- **Zeros that were never written.** After a failed sync a file's length can be in memory only. A block that happened to end
+  in zeros read back whole, even after an eviction, and was short after the next power cut. Recovery now writes the last block again.
+- **A failure that nobody waited for.** A member whose unawaited write had failed went on until its next write. It now stops at once.
 
 ## Smaller things
 

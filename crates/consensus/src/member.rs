@@ -82,16 +82,12 @@ impl<M: Machine> Member<M> {
         Ok(member)
     }
 
-    async fn run(
-        self: Arc<Self>,
-        restarted: bool,
-        config: Arc<openraft::Config>,
-        stopped: oneshot::Receiver<()>,
-    ) {
+    async fn run(self: Arc<Self>, restarted: bool, config: openraft::Config, stopped: oneshot::Receiver<()>) {
         tokio::select! {
             biased;
             _ = stopped => {}
             _ = self.failure.wait() => {}
+            reason = self.peers.log.failed() => drop(self.failure.set(self.stopped_by(reason))),
             Err(failure) = self.take_part(restarted, config) => drop(self.failure.set(failure)),
             Err(error) = self.keep_scrubbing() => drop(self.failure.set(self.stopped_by(error))),
         }
@@ -102,12 +98,17 @@ impl<M: Machine> Member<M> {
         self.disk.lock().take();
     }
 
-    async fn take_part(&self, restarted: bool, config: Arc<openraft::Config>) -> Result<(), StartError> {
+    async fn take_part(&self, restarted: bool, config: openraft::Config) -> Result<(), StartError> {
         let cluster = *self.cluster.wait().await;
         if restarted {
             self.be_vouched_for(cluster).await?;
         }
         let snapshots = self.disk().map_err(|error| self.stopped_by(error))?.snapshots.clone();
+        // A member that its old image makes the lone voter would ask for no vote, and so meet no objection.
+        let may_stand = !self.peers.is_short();
+        let config =
+            openraft::Config { enable_elect: may_stand, enable_leader_restore: Some(may_stand), ..config }
+                .into();
         let applier = Applier { state: self.state.clone(), snapshots };
         let (network, log) = (Network::new(self.peers.clone()), LogStore(self.peers.clone()));
         let raft = Raft::new(self.peers.me, config, network, log, applier)
@@ -162,14 +163,18 @@ impl<M: Machine> Member<M> {
             let contact = raft.metrics().borrow_watched().last_leader_contact;
             let is_led =
                 contact.is_some_and(|at| runtime::Instant::from(at.into_inner()).elapsed() < patience);
-            // From here on Raft's own rule, that a voter backs no log older than its own, does the floor's work.
-            self.peers.floor.lock().take_if(|floor| Some(*floor) <= self.peers.log.last());
-            let is_short = self.peers.floor.lock().is_some();
+            let is_short = self.peers.is_short();
+            if !is_short && !raft.runtime_config().is_elect_enabled() {
+                raft.runtime_config().elect(true);
+            }
             if is_led || self.leadership().is_some() {
                 continue;
             }
             match self.find_floor(cluster).await {
-                Ok(Some(floor)) if is_short => *self.peers.floor.lock() = floor.last,
+                // If its roster names nobody else, then silence would pass for having heard everyone.
+                Ok(Some(floor)) if is_short && self.addrs().len() > 1 => {
+                    *self.peers.floor.lock() = floor.last
+                }
                 Ok(_) => {}
                 Err(failure) => return failure,
             }

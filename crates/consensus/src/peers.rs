@@ -98,6 +98,14 @@ impl Peers {
         Ok(())
     }
 
+    /// Whether the log has yet to reach the floor. From then on Raft's own rule, that a voter backs no log older
+    /// than its own, does the floor's work.
+    pub fn is_short(&self) -> bool {
+        let mut floor = self.floor.lock();
+        floor.take_if(|floor| Some(*floor) <= self.log.last());
+        floor.is_some()
+    }
+
     /// Why this member may not make or consider this request, if it may not.
     pub fn objection_to(&self, canvass: &Canvass) -> Option<&'static str> {
         if canvass.last < *self.floor.lock() {

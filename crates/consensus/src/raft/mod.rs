@@ -11,7 +11,7 @@ mod transfer;
 
 use std::any::Any;
 use std::fmt;
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,7 +48,7 @@ impl fmt::Display for Command {
 /// A machine's outcome, or `()` for an entry that isn't a command.
 pub type Outcome = Box<dyn Any + Send + Sync>;
 
-pub fn config(tuning: &Tuning) -> Result<Arc<openraft::Config>, StartError> {
+pub fn config(tuning: &Tuning) -> Result<openraft::Config, StartError> {
     let millis = |time: Duration| time.as_millis() as u64;
     let retry_millis = millis(tuning.heartbeat_interval);
     let config = openraft::Config {
@@ -69,5 +69,5 @@ pub fn config(tuning: &Tuning) -> Result<Arc<openraft::Config>, StartError> {
         max_in_snapshot_log_to_keep: u64::MAX,
         ..openraft::Config::default()
     };
-    config.validate().map(Arc::new).map_err(|error| StartError::Tuning(error.to_string()))
+    config.validate().map_err(|error| StartError::Tuning(error.to_string()))
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use runtime::Task;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{SetOnce, mpsc, oneshot};
 
 use super::segments::{Change, Extents, Segments};
 use super::{Directory, Fault};
@@ -22,6 +22,7 @@ pub struct Log {
     contents: Arc<Mutex<Contents>>,
     writes: mpsc::Sender<Write>,
     extents: Arc<Mutex<Extents>>,
+    failure: Arc<SetOnce<String>>,
 }
 
 struct Write {
@@ -85,9 +86,9 @@ impl Log {
             return Err(Fault::Damaged("entries are missing from the log".to_owned()));
         }
         let (writes, queue) = mpsc::channel(QUEUED_WRITES);
-        let extents = segments.extents.clone();
-        let writer = runtime::on_disk_thread(write_behind(segments, queue));
-        Ok((Self { contents: Arc::new(Mutex::new(contents)), writes, extents }, writer))
+        let (extents, failure) = (segments.extents.clone(), Arc::new(SetOnce::new()));
+        let writer = runtime::on_disk_thread(write_behind(segments, queue, failure.clone()));
+        Ok((Self { contents: Arc::new(Mutex::new(contents)), writes, extents, failure }, writer))
     }
 
     /// Makes the log continue from the snapshot, which a crash may have left ahead of it.
@@ -199,6 +200,11 @@ impl Log {
         synced.await.map_err(closed)?
     }
 
+    /// Waits for a write to fail, even one that nobody was waiting for.
+    pub async fn failed(&self) -> &str {
+        self.failure.wait().await
+    }
+
     pub(super) fn extents(&self) -> Extents {
         self.extents.lock().clone()
     }
@@ -231,7 +237,11 @@ impl Log {
 }
 
 /// Whatever piles up during one sync shares the next. A failed sync is never retried: all later writes fail.
-async fn write_behind(mut segments: Segments, mut queue: mpsc::Receiver<Write>) {
+async fn write_behind(
+    mut segments: Segments,
+    mut queue: mpsc::Receiver<Write>,
+    failure: Arc<SetOnce<String>>,
+) {
     let mut health = Ok(());
     while let Some(first) = queue.recv().await {
         let (mut changes, mut waiting, mut bytes) = (Vec::new(), Vec::new(), 0);
@@ -255,6 +265,9 @@ async fn write_behind(mut segments: Segments, mut queue: mpsc::Receiver<Write>) 
         }
         if writing && health.is_ok() {
             health = segments.remove_purged().await;
+        }
+        if let Err(error) = &health {
+            drop(failure.set(format!("can't write the log: {error}")));
         }
     }
 }

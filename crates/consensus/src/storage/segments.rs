@@ -86,10 +86,10 @@ impl Segments {
         }
         let bytes = file.read_at(0, file.length().await? as usize).await?;
         let start = Place::start_of(self.member, number);
-        let (mut changes, mut end) = (Vec::new(), 0);
+        let (mut changes, mut last_block, mut end) = (Vec::new(), 0, 0);
         while let Some((batch, size)) = block::decode::<Vec<Change>>(start.after(end), &bytes[end..]) {
             changes.extend(batch);
-            end += size;
+            (last_block, end) = (end, end + size);
         }
         if end < bytes.len() {
             if !is_last
@@ -98,6 +98,10 @@ impl Segments {
                 return Err(Fault::Damaged(format!("log segment {number} is damaged at byte {end}")));
             }
             runtime::probe("a coordinator's log has a torn tail");
+        }
+        if is_last {
+            // After a failed sync, even the file's length may be only in memory. Writing again makes it all dirty.
+            file.write_at(last_block as u64, vec![bytes.slice(last_block..end)]).await?;
             file.set_length(end as u64).await?;
             file.sync().await?;
         }

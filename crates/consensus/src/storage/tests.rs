@@ -212,3 +212,43 @@ fn data_that_this_program_does_not_understand_is_left_alone() {
         assert!(bytes_in(&disk, "damaged-").is_empty());
     });
 }
+
+#[test]
+fn a_failed_write_is_reported_though_nobody_waits_for_it() {
+    on_a_disk(async |disk| {
+        let storage = with_entries(2).await;
+        disk.fail_syncs(1);
+        storage.log.truncate(1).await;
+        assert!(storage.log.failed().await.contains("os error"));
+    });
+}
+
+#[test]
+fn what_is_recovered_after_a_failed_sync_outlasts_a_power_cut() {
+    for seed in 0..300 {
+        world::run(seed, |world| async move {
+            let machine = world.machine("a");
+            let disk = machine.disk();
+            // The block ends in zeros, which read back just the same if the disk never got them.
+            let zeros = Entry { id: id(1), content: Content::Command(vec![0; 100].into()) };
+            machine
+                .run(async move {
+                    let storage = with_entries(1).await;
+                    disk.fail_syncs(1);
+                    storage.log.append(vec![zeros], drop).await;
+                    storage.log.sync().await.unwrap_err();
+                })
+                .await;
+            machine.crash();
+            let reopen = async || {
+                let storage = open().await.unwrap();
+                storage.log.save_vote(VOTE).await.unwrap();
+                storage.log.sync().await.unwrap();
+                storage.log.last()
+            };
+            let recovered = machine.run(reopen()).await;
+            machine.cut_power();
+            assert_eq!(machine.run(reopen()).await, recovered);
+        });
+    }
+}

@@ -1,7 +1,7 @@
 //! Members whose disks forget: wiped and damaged ones (S17), and old images (S18).
 
 use protocol::Refusal;
-use protocol::messages::members::{Condition, ForgetMember, Role};
+use protocol::messages::members::{AddMember, Condition, ForgetMember, Role};
 use tallyfs_consensus::{StartError, Tuning};
 use world::{Job, Pace, World};
 
@@ -175,6 +175,51 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
 }
 
 #[test]
+fn an_old_image_does_not_go_back_to_its_old_roster_when_the_others_fall_silent() {
+    world::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 2).await;
+        let [forgetful, other] = cluster.roles().await;
+        let image = forgetful.machine.disk().image();
+        wipe(&other);
+        cluster.start(&other);
+        cluster.settle().await;
+
+        // By the image's roster, the only other voter is one whose disk is known to be gone.
+        forgetful.machine.cut_power();
+        forgetful.machine.disk().restore(&image);
+        world.network().raise_firewall(&other.machine, &forgetful.machine);
+        cluster.start(&forgetful);
+        runtime::sleep(seconds(3)).await;
+        other.machine.crash();
+        cluster.stays_leaderless().await;
+
+        world.network().heal();
+        cluster.start(&other);
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn an_old_image_of_a_lone_voter_does_not_elect_itself() {
+    world::run(1, |world| async move {
+        let mut cluster = Cluster::new(&world, 1).await;
+        let (founder, newcomer) = (cluster.leader().await, Node::new(&world, "b"));
+        cluster.commit(1).await;
+        let image = founder.machine.disk().image();
+        cluster.nodes.push(newcomer.clone());
+        cluster.start(&newcomer);
+        let add = AddMember { addr: newcomer.addr.clone() };
+        cluster.until("it to be added", async || cluster.call(&add).await.is_ok()).await;
+        cluster.settle().await;
+
+        founder.machine.cut_power();
+        founder.machine.disk().restore(&image);
+        cluster.start(&founder);
+        cluster.settle().await;
+    });
+}
+
+#[test]
 fn an_old_image_does_not_revive_a_deposed_leader() {
     world::run(1, |world| async move {
         let cluster =
@@ -287,7 +332,10 @@ fn four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_imag
             cluster.nodes[1..].iter().for_each(|node| cluster.start(node));
             if old_images_tolerated == 2 {
                 cluster.stays_leaderless().await;
-                cluster.call(&ForgetMember { addr: cluster.nodes[0].addr.clone() }).await.unwrap();
+                cluster
+                    .call(&ForgetMember { addr: cluster.nodes[0].addr.clone(), accept_loss: false })
+                    .await
+                    .unwrap();
             }
             cluster.commit(1).await;
         });
