@@ -214,6 +214,10 @@ impl Nemesis {
         let random = self.random();
         let (_, disk) = random.pick(&node.disks);
         let mut files = disk.files();
+        let identity = files
+            .iter()
+            .find(|(path, _)| node.role == Role::Chunkserver && path.ends_with("identity"))
+            .cloned();
         files.retain(|(path, length)| {
             *length > 0 && (node.role == Role::Coordinator || store::replica_at(path).is_some())
         });
@@ -228,6 +232,10 @@ impl Nemesis {
             if tolerated && disk.rot(path, position) {
                 tracing::info!("{} rots at {position} of {}", node.name(), path.display());
             }
+        }
+        // A disk's identity is written twice over, so that it survives this.
+        if let Some((path, length)) = identity.filter(|_| random.one_in(4)) {
+            disk.rot(path, random.below(length / 2));
         }
         if !random.one_in(3) {
             disk.evict();
