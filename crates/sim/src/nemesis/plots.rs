@@ -131,8 +131,8 @@ impl Nemesis {
         futures::join!(join_all(fates), self.harry_a_failover());
     }
 
-    /// Some of a lease's seats are cut off from the coordinators, but not from each other or from clients. The
-    /// rest restart, at once or after they are fenced, and so forget.
+    /// Some of a lease's seats are cut off from the coordinators, and perhaps from writers, but not from each
+    /// other. The rest restart, at once or after they are fenced, and so forget.
     pub(super) async fn maroon_a_lease(&self) {
         let (random, Some(mut seats)) = (self.random(), self.any_seats()) else { return };
         seats.iter().for_each(|seat| self.photograph(seat));
@@ -140,6 +140,11 @@ impl Nemesis {
         random.shuffle(&mut seats[1..]);
         let (marooned, rest) = seats.split_at(random.between(1..=3));
         let time = self.any_time().max(self.any_time());
+        let mut beyond = self.cluster.coordinators.clone();
+        if random.one_in(2) {
+            // With no batch to fail, the primary has no way of finding out.
+            beyond.extend_from_slice(&self.cluster.clients);
+        }
         let forget = async |seat| {
             if random.one_in(2) {
                 let _ = runtime::timeout(time, self.cluster.next_exchange(Fence::METHOD)).await;
@@ -148,10 +153,7 @@ impl Nemesis {
             let fault = *random.pick(&[Fault::Crash, Fault::Crash, Fault::OldImage]);
             self.inflict(fault, seat, Duration::from_millis(1)).await;
         };
-        futures::join!(
-            self.partition(marooned, &self.cluster.coordinators, time),
-            join_all(rest.iter().map(forget))
-        );
+        futures::join!(self.partition(marooned, &beyond, time), join_all(rest.iter().map(forget)));
     }
 
     /// A witness, a holder or the leader fails between one step of a failover and the next.
