@@ -42,6 +42,8 @@ pub struct Server {
     pub incarnation: Incarnation,
     /// Those that are present or absent.
     pub disks: Vec<DiskNumber>,
+    /// How many it had when none was last absent. Those that it lacks were replaced once it has as many again.
+    pub bays: usize,
     pub mode: Mode,
 }
 
@@ -123,7 +125,8 @@ impl Catalog {
 
         // With fewer new disks than missing ones, there is no telling which of those were replaced.
         let missing: Vec<_> = had.iter().copied().filter(|disk| !disks.contains(disk)).collect();
-        let replaced = disks.iter().filter(|disk| !had.contains(disk)).count() >= missing.len();
+        let bays = before.as_ref().map_or(0, |server| server.bays.min(had.len())).max(disks.len());
+        let replaced = disks.len() == bays;
         for disk in missing {
             self.disks[&disk].state = if replaced { DiskState::Destroyed } else { DiskState::Absent };
             disks.extend((!replaced).then_some(disk));
@@ -133,7 +136,7 @@ impl Catalog {
             self.end_leases_naming(before.incarnation, Reason::Restarted);
         }
         let mode = before.map(|before| before.mode).unwrap_or_default();
-        self.put_server(number, Server { addr, rack: rack.into(), incarnation, disks, mode });
+        self.put_server(number, Server { addr, rack: rack.into(), incarnation, disks, bays, mode });
         Ok(())
     }
 

@@ -37,6 +37,16 @@ fn a_disk_counts_as_destroyed_only_when_a_new_one_has_taken_its_place() {
 }
 
 #[test]
+fn new_disks_that_turn_up_one_at_a_time_replace_the_old_ones_once_all_are_there() {
+    let mut log = Log::new(0, 1);
+    register(&mut log, 0, 1, &[10, 11]);
+    register(&mut log, 0, 2, &[12]);
+    assert_eq!(states(&log, [10, 11]), [Absent, Absent]);
+    register(&mut log, 0, 2, &[12, 13]);
+    assert_eq!(states(&log, [10, 11]), [Destroyed, Destroyed]);
+}
+
+#[test]
 fn a_disk_takes_its_chunks_with_it_to_a_new_address() {
     let mut log = Log::new(3, 3);
     let file = log.create("/file");
