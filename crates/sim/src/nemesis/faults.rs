@@ -204,7 +204,11 @@ impl Nemesis {
         for (number, (disk, image)) in node.volumes().zip(images).enumerate() {
             if number != spared || node.disks.len() == 1 {
                 tracing::info!("{} loses disk {number}", node.name());
-                if fault == Fault::Wipe { disk.wipe() } else { disk.restore(image) }
+                if fault == Fault::Wipe || self.cluster.losses.borrow().destroyed.contains(&node.addr) {
+                    disk.wipe()
+                } else {
+                    disk.restore(image)
+                }
             }
         }
     }
