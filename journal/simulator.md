@@ -1,0 +1,101 @@
+# A simulator of our own, and what it found
+
+## The problem
+
+The failures that matter need three or four faults in the right order, within milliseconds. Real processes give a few
+such runs a minute, and none can be repeated. We wanted 100,000 runs of the real code, each repeatable from a number.
+[docs/simulator.md](../docs/simulator.md) describes what was built.
+
+## Why not turmoil
+
+The design named turmoil. We didn't build on it, and so have no measurement of it; this was decided on what it lacks.
+
+| We need | turmoil 0.7 |
+|---|---|
+| A paused process whose kernel goes on accepting: the brief's first failure | No pause |
+| Clocks at different rates, since a lease's margin is for that | No skew |
+| TCP that holds bytes through a partition and delivers them late | Its partitions drop them |
+| Data durable only when the sync returns | Durable before it returns, which hides an early acknowledgement |
+| Idle simulated seconds that cost nothing | A fixed tick, for every host |
+
+All our code already reaches the outside through one trait, so what remained to write was a scheduler of 130 lines,
+a network and a disk. `tokio::select!` and `watch` draw on tokio's own randomness, so the whole run happens inside one
+`block_on` of a runtime with a fixed `rng_seed`, which runs nothing else. openraft was deterministic on this at the first try.
+
+We aimed at well under 0.2 s of CPU a seed, and missed: it is 0.24 s on a busy machine, for about 130,000 steps. The
+profile is flat. The largest part is openraft's core loop, at 15%.
+
+## Judging on the wire
+
+A checker that sees only client histories learns of an early acknowledgement only if a power cut happens to land in the
+millisecond after it. Hooks in the servers would be branches that exist only for the simulator. So the checkers tap the
+simulated network, decode each reply as it is written, and look at the disks before any other task runs. "Acknowledge before
+the sync" then fails on every seed, with no fault needed. The same tap gives the nemesis its cues.
+
+We had meant to check that a chunk's *last* good copy is never deleted. It is as easy, and much sharper, to check that good
+copies plus those that the nemesis destroyed never number fewer than three.
+
+## Can it fail?
+
+We planted each shortcut by hand, and ran seeds from 0 until four had failed, or 600 had run.
+
+| Shortcut | Failed, of those run | First caught by |
+|---|---|---|
+| A secondary answers before its sync | 15 of 15 | `saved_on_three` |
+| Acknowledge on two | 14 of 15 | `saved_on_three` |
+| Take a seal's version without checking the bytes | 13 of 39 | recovery |
+| An expired primary reports nothing | 9 of 67 | recovery |
+| A restarted coordinator counts at once | 5 of 57 | `one_history` |
+| Trust a restarted witness as live | 5 of 62 | `saved_on_three` |
+| Take the shortest of the restarted | 5 of 76 | `saved_on_three` |
+| Seal without the silent, once the lease has run out | 4 of 273 | `same_bytes` |
+| Answer a read after the lease has run out | 4 of 424 | `same_bytes` |
+| A restarted secondary answers a read's round | 1 of 600 | `same_bytes` |
+| Start the next lease on a restarted replica's fence alone | **0 of 600** | |
+
+We believe the last is harmless in this code. That replica's old process is dead, so the old primary can commit nothing new
+and confirm no read, and the next lease starts past the old one's limit while the old one stays unsealed.
+
+## What it found
+
+No seed lost, tore or falsely acknowledged a record through the append, fence and seal path. The bugs were around it.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Committed Raft entries were lost, and S19's alarm rang | A flaw in S18 itself: see below | A restarted member discounts one other restarted member's answer |
+| A removed file came back, empty | Creating was thought safe to repeat. A first try, held up by a partition, arrived after the retry had succeeded and the file had been removed | Creating takes a nonce, like renaming and removing |
+| A reader from the start got a record twice | It had forgotten the writer, looked back, and wouldn't trust a provisional copy, though it had delivered that copy itself | A reader from the start trusts those |
+| A chunk stayed unreadable for ever | Its one holder confirmed the seal and then rotted. It still counted as confirmed, so the chunk was never sealed again | When no copy can be made from them, the holders are asked again |
+| Surplus replicas were never collected | A surplus goes only when its holders have been audited in full, and an audit stopped at one page. Two disks with more than a page each waited for each other | An audit reads every page |
+| A lease was never sealed | A disk with a passing error at start-up stayed out until the next restart, and its testimony with it | The server keeps trying it |
+| The same, again | A server's two new disks then registered one after the other, and one new disk for two missing ones proves nothing, twice | The catalog remembers how many disks a server had |
+| A reader at offset *x* was told that a trim to *x* had passed it | A short chunk ended before *x*, so it was dropped, and the file then started at the next chunk, after *x* | A trim drops a chunk only if its whole range is below *x* |
+| An idle file moved from lease to lease for ever | Each hand-over granted a successor, whose idle time started afresh. It needs a tenure shorter than the shipped one | A lease that took nothing has no successor |
+
+We nearly missed the first. The run passed every checker; what gave it away was the probe "a server shows a decision that
+the leader never made", counted once in 4,000 runs, where it should have been never. It is now a checker.
+
+### S18 survived only one old image
+
+S18 has a restarted member hear from n − quorum + 1 others, and was model-checked with three members. With five: an entry is
+committed on L, A and B. A and B go back to old images, and L is down. A hears from B and the two that never had the entry,
+which is three, and so does B. They elect a leader without it.
+
+| Option | Two old images and a third member down | All five restart, and one doesn't come back |
+|---|---|---|
+| Count every answer | Entries are lost; S19 notices, and stops the cluster | Goes on |
+| Don't count one other restarted member | Waits for the third | Waits for it, or for `member forget` |
+
+No rule gives both, since a member can't tell an old image from a plain restart. We ship the second, because a fault may cost
+time and never a right answer. `--old-images-tolerated 1` gives the first. The simulator draws both.
+
+### Demotion lowers what can be lost
+
+Two of five members were away for long enough to be demoted, and then two of the three voters were wiped. The cluster stopped,
+rightly: that is a majority of the voters. Our nemesis had counted a minority of the *members*, which is not what is promised,
+and now counts voters.
+
+### Mistakes in the simulator itself
+
+It counted a stale replica as surplus while its removal was merely unsynced, and it once restored an image onto a server that
+it had destroyed.
