@@ -69,7 +69,9 @@ impl Coordinator {
             identity: identity.clone(),
             tuning: tuning.consensus.clone(),
         };
-        let consensus = Consensus::start(member, &mut router).await?;
+        let (consensus, listener) =
+            rpc::turn_away_during(listener, Consensus::start(member, &mut router)).await;
+        let consensus = consensus?;
         let office = Arc::new(Office::new(consensus.clone()));
         office.add_routes(&mut router);
         let background = [

@@ -17,7 +17,7 @@ pub use handshake::Identity;
 pub use outbox::Payload;
 pub use pool::Pool;
 pub use router::{InOrder, Responder, Router};
-pub use server::serve;
+pub use server::{serve, turn_away_during};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {

@@ -41,6 +41,29 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: 
     }
 }
 
+/// Hangs up on everyone until `starting` is done, so that they try another node rather than wait for this one.
+pub async fn turn_away_during<T>(
+    mut listener: Box<dyn Listener>,
+    starting: impl Future<Output = T>,
+) -> (T, Box<dyn Listener>) {
+    let (started, mut stop) = tokio::sync::oneshot::channel::<()>();
+    // A task of its own, since starting may keep a thread busy for seconds.
+    let turning_away = runtime::Task::spawn(async move {
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut stop => return listener,
+                accepted = listener.accept() => if accepted.is_err() {
+                    runtime::sleep(ACCEPT_BACKOFF).await;
+                },
+            }
+        }
+    });
+    let outcome = starting.await;
+    drop(started);
+    (outcome, turning_away.await)
+}
+
 async fn answer(mut stream: Stream, identity: &Identity, router: &Router) -> io::Result<Infallible> {
     runtime::timeout(HANDSHAKE_TIME, identity.greet(&mut stream))
         .await

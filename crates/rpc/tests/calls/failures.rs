@@ -15,6 +15,13 @@ on_both_networks! {
         }
     }
 
+    async fn a_node_that_is_still_starting_turns_callers_away_at_once(node) {
+        let listener = runtime::net::listen(node.listen).await.unwrap();
+        let connection = Connection::open(listener.addr().into(), Identity::client());
+        let (answer, _) = tallyfs_rpc::turn_away_during(listener, connection.call(&Echo(1), PATIENCE)).await;
+        assert!(matches!(answer, Err(CallError::Unreachable { reason, .. }) if !reason.contains("timed out")));
+    }
+
     async fn a_peer_that_never_says_hello_is_unreachable_and_is_sent_no_request(node) {
         let mut listener = runtime::net::listen(node.listen).await.unwrap();
         let connection = Connection::open(listener.addr().into(), Identity::client());
