@@ -10,6 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 
 const PREFIX: &str = "tallyfs-lab-";
 const MEMORY: &str = "/dev/shm";
@@ -74,6 +75,9 @@ fn remove_abandoned(under: &Path) {
 /// The janitor. Dying nodes may still be making files, so it tries for a while.
 pub fn sweep(dirs: &[PathBuf]) {
     _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+    // Freeing a thousand disks' blocks one file at a time takes most of a minute.
+    let nodes = dirs.iter().flat_map(|dir| fs::read_dir(dir.join("cluster"))).flatten().flatten();
+    nodes.collect::<Vec<_>>().par_iter().for_each(|node| _ = fs::remove_dir_all(node.path()));
     for dir in dirs {
         for _ in 0..300 {
             if fs::remove_dir_all(dir).is_ok() || !dir.exists() {
