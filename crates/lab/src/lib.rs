@@ -18,4 +18,5 @@ mod retire;
 pub mod rig;
 pub mod run;
 pub mod scenario;
+pub mod supervise;
 pub mod watch;

@@ -14,7 +14,7 @@ use tallyfs_lab::clients::{Share, worker};
 use tallyfs_lab::report::Report;
 use tallyfs_lab::rig::workspace;
 use tallyfs_lab::scenario::{Place, Scenario};
-use tallyfs_lab::{mix, remote, run};
+use tallyfs_lab::{mix, remote, run, supervise};
 
 /// Runs scenarios of load and faults on real processes, and checks every promise.
 ///
@@ -82,6 +82,8 @@ struct RunArgs {
     /// Make the servers' syncs do nothing, to show that `power_loss` notices
     #[arg(long)]
     skip_syncs: bool,
+    #[arg(long, hide = true, num_args = 2)]
+    dirs: Vec<PathBuf>,
 }
 
 #[derive(Args)]
@@ -138,6 +140,10 @@ struct CheckArgs {
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse() {
+        Cli::Run(args) if args.dirs.is_empty() => match args.supervise() {
+            Ok(code) => return code,
+            Err(error) => args.output.show(&args.scenario, Err(error)),
+        },
         Cli::Run(args) => args.output.show(&args.scenario, args.run()),
         Cli::Soak(args) => args.soak(),
         Cli::Mix { seed, duration_s } => {
@@ -220,6 +226,15 @@ impl Machine {
 }
 
 impl RunArgs {
+    fn supervise(&self) -> Result<ExitCode> {
+        local::process::die_with_launcher();
+        let status = supervise::in_workspace(&self.machine.dir(), self.keep)?;
+        match status.code() {
+            Some(code @ 0..=2) => Ok(ExitCode::from(code as u8)),
+            _ => anyhow::bail!("the run was cut short ({status})"),
+        }
+    }
+
     fn run(&self) -> Result<Report> {
         local::process::die_with_launcher();
         let scenario = Scenario::read(&self.scenario)?;
@@ -227,8 +242,7 @@ impl RunArgs {
         let scenario = scaled(scaled(scenario, scale)?, self.scale)?;
         let options = run::Options {
             binary: self.machine.binary()?,
-            dir: self.machine.dir(),
-            keep: self.keep,
+            dirs: workspace::Dirs { data: self.dirs[0].clone(), scratch: self.dirs[1].clone() },
             skip_syncs: self.skip_syncs,
             logs_to: self.output.report.clone(),
         };

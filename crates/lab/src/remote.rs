@@ -35,10 +35,10 @@ pub fn load(
     }
     let space = Workspace::create(&std::env::temp_dir(), false)?;
     let (tokio, client) = (Runtime::new()?, Scout::new(cluster.clone()).client);
-    let (sets, own_tape) = (Names::of_every_set(scenario, root), space.scratch.join("lab.tape"));
+    let (sets, own_tape) = (Names::of_every_set(scenario, root), space.dirs.scratch.join("lab.tape"));
     let recorder = Recorder::create(&own_tape)?;
     tokio.block_on(clients::preload(scenario, &sets, share, &client, &recorder))?;
-    let crew = Crew::new(scenario, share, root, &space.scratch)?;
+    let crew = Crew::new(scenario, share, root, &space.dirs.scratch)?;
     crew.assemble(cluster)?;
     let wait = start_at.map(|at| at.duration_since(SystemTime::now())).transpose();
     let clock = crew.start_clock(
@@ -82,7 +82,8 @@ pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> 
     let evidence = Evidence { chunk_size, racks: racks.min(2), replicas, lacking_in_time: BTreeSet::new() };
     let origin =
         runtime::Instant::BOOT + began.since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
-    let mut tapes = tokio.block_on(survey::read_back(&scout, &sets, &payloads, &space.scratch, origin))?;
+    let mut tapes =
+        tokio.block_on(survey::read_back(&scout, &sets, &payloads, &space.dirs.scratch, origin))?;
     tapes.extend(histories.iter().flat_map(|history| history.tapes.clone()));
 
     let mut findings = check::check(&tapes, &evidence, if count == 1 { 0.0 } else { skew.as_secs_f64() });

@@ -18,26 +18,27 @@ use crate::history::{Recorder, Tape};
 use crate::metrics::Repairs;
 use crate::report::{Report, Surroundings};
 use crate::retire::Retirer;
-use crate::rig::workspace::{Workspace, free_bytes};
+use crate::rig::workspace::{Dirs, free_bytes};
 use crate::rig::{self, Needs, Rig};
 use crate::scenario::{MIB, Metric, Scenario};
 use crate::watch::{Census, Copies, Scout, Vitals, survey};
 
 pub const ROOT: &str = "/lab";
+/// The exit code of a run that gave no verdict.
+const CUT_SHORT: i32 = 3;
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 const CENSUS_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Options {
     pub binary: PathBuf,
-    pub dir: PathBuf,
-    pub keep: bool,
+    pub dirs: Dirs,
     pub skip_syncs: bool,
     pub logs_to: Option<PathBuf>,
 }
 
 /// Must be called before the process has any other thread.
 pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
-    let space = Workspace::create(&options.dir, options.keep)?;
+    let space = &options.dirs;
     let free_gb = free_bytes(&space.data)? as f64 / 1e9;
     if let Some(raw_gb) =
         scenario.raw_gb.filter(|raw_gb| raw_gb * scenario.source.scale.unwrap_or(1.0) > free_gb)
@@ -53,11 +54,11 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
     let tokio = Runtime::new()?;
     let crew = Crew::new(scenario, Share::WHOLE, ROOT, &space.scratch)?;
     let began = runtime::now();
-    let rig = Rig::start(scenario, needs, &options.binary, &space, crew)?;
+    let rig = Rig::start(scenario, needs, &options.binary, space, crew)?;
     eprintln!("{}: {} nodes ready in {:.1?}", scenario.name, rig.servers.end, began.elapsed());
     let run = Run {
         scenario,
-        space: &space,
+        space,
         tokio: &tokio,
         payloads: Payloads::new(scenario.seed),
         over: AtomicBool::new(false),
@@ -74,15 +75,12 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
         _ = std::fs::remove_dir_all(dir.join("logs"));
         rig::tool::run("cp", &[&"-r", &rig.logs(), dir])?;
     }
-    if options.keep {
-        eprintln!("kept {} and {}", space.data.display(), space.scratch.display());
-    }
     report
 }
 
 struct Run<'a> {
     scenario: &'a Scenario,
-    space: &'a Workspace,
+    space: &'a Dirs,
     tokio: &'a Runtime,
     census: Census<'a>,
     payloads: Payloads,
@@ -122,7 +120,7 @@ impl Run<'_> {
         while !self.over.load(Ordering::SeqCst) {
             if let Err(error) = vitals.check_room(&self.space.data) {
                 eprintln!("tallyfs-lab: {error:#}");
-                std::process::exit(2);
+                std::process::exit(CUT_SHORT);
             }
             std::thread::sleep(WATCH_EVERY);
         }

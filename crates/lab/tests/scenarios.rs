@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use local::process::Signal;
 use local::{LocalCluster, Plan, Shape};
 use parking_lot::{Condvar, Mutex};
 use serde_json::Value;
@@ -123,7 +124,16 @@ fn power_loss_catches_servers_that_skip_their_syncs() {
 }
 
 #[test]
-fn a_lab_that_is_killed_leaves_nothing_behind() {
+fn a_lab_that_is_interrupted_has_cleaned_up_when_it_returns() {
+    leaves_nothing_behind(Signal::TERM, Duration::ZERO);
+}
+
+#[test]
+fn a_lab_that_is_killed_is_cleaned_up_after() {
+    leaves_nothing_behind(Signal::KILL, Duration::from_secs(60));
+}
+
+fn leaves_nothing_behind(signal: Signal, patience: Duration) {
     if !can_run(&scenario("power-loss")) {
         return;
     }
@@ -131,9 +141,8 @@ fn a_lab_that_is_killed_leaves_nothing_behind() {
     let mut run = lab();
     run.arg("run").arg(scenario("power-loss")).arg("--dir").arg(dir.path()).stderr(Stdio::piped());
     let mut run = run.spawn().unwrap();
-    assert!(
-        BufReader::new(run.stderr.take().unwrap()).lines().any(|line| line.unwrap().contains("power_loss"))
-    );
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("power_loss")));
     let traces = || {
         let mentions = |under: &str, file: &str| {
             let texts = Path::new(under)
@@ -149,9 +158,9 @@ fn a_lab_that_is_killed_leaves_nothing_behind() {
         ]
     };
     assert!(traces().iter().all(|&count| count > 0));
-    run.kill().unwrap();
+    local::process::signal(run.id(), signal).unwrap();
     run.wait().unwrap();
-    let deadline = Instant::now() + Duration::from_secs(60);
+    let deadline = Instant::now() + patience;
     while traces() != [0; 3] {
         assert!(
             Instant::now() < deadline,

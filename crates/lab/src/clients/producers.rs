@@ -69,7 +69,7 @@ pub(super) async fn produce(stage: Arc<Stage>, client: Client, group: usize, mem
     let mut producer =
         Producer::new(id, client, stage.payloads.clone(), given.sizes.clone(), rng(Draw::Sizes));
     clock.sleep_until(span_s.start).await;
-    _ = runtime::timeout_at(clock.instant(scenario.end_s()), producer.run(pace, given.in_flight, &script))
+    _ = runtime::timeout_at(clock.instant(scenario.end_s()), producer.run(pace, given.in_flight(), &script))
         .await;
 }
 

@@ -113,8 +113,9 @@ impl Director<'_> {
                 let offered = candidates.len();
                 candidates.retain(|node| !picked.iter().any(|side| side.contains(node)));
                 if let Some(count) = count {
-                    if fault.harm == Harm::Restore && side == 0 {
-                        candidates.retain(|&node| self.injuries.has_snapshot(node));
+                    candidates.retain(|&node| self.injuries.can_suffer(fault.harm, node));
+                    if candidates.is_empty() {
+                        return None;
                     }
                     candidates.shuffle(&mut rng);
                     candidates.sort_by_key(|node| {

@@ -73,7 +73,16 @@ impl<'a> Injuries<'a> {
         self.nodes[node].tampered.load(Ordering::SeqCst)
     }
 
-    pub fn has_snapshot(&self, node: NodeId) -> bool {
+    /// Whether this node has anything for such a fault to work on.
+    pub fn can_suffer(&self, harm: Harm, node: NodeId) -> bool {
+        match harm {
+            Harm::Restore => self.has_snapshot(node),
+            Harm::Corrupt => !shelf::list(&self.rig.nodes[node].dir).is_empty(),
+            _ => true,
+        }
+    }
+
+    fn has_snapshot(&self, node: NodeId) -> bool {
         disks::snapshot_of(&self.rig.nodes[node]).exists()
     }
 
@@ -106,7 +115,11 @@ impl<'a> Injuries<'a> {
             _ => {}
         }
         let under: Vec<_> = locked.iter().map(|under| &**under).collect();
-        target.par_iter().zip(under).try_for_each(|(&node, under)| self.hurt_disk(strike, node, under))
+        let flips = || self.flips.lock().values().map(Vec::len).sum::<usize>();
+        let flips_before = flips();
+        target.par_iter().zip(under).try_for_each(|(&node, under)| self.hurt_disk(strike, node, under))?;
+        ensure!(fault.harm != Harm::Corrupt || flips() > flips_before, "there was no record to corrupt");
+        Ok(())
     }
 
     pub fn heal(&self, strike: &Strike, clock: Clock) -> Result<()> {

@@ -20,6 +20,7 @@ use crate::rig::{NodeId, Rig};
 use crate::scenario::{Direction, Firing, Harm, Scenario, Target};
 use crate::watch::{Census, Scout};
 
+const AIMING_S: f64 = 0.05;
 const LEASE_POLL: Duration = Duration::from_millis(200);
 
 /// A fault as it really happened.
@@ -42,6 +43,8 @@ pub struct Director<'a> {
     firings: Vec<Firing>,
     /// Each firing's target, once it is known. `None` if it was skipped.
     struck: Vec<OnceLock<Option<Vec<NodeId>>>>,
+    /// Set once each firing has done its harm.
+    landed: Vec<OnceLock<()>>,
     /// How many faults each node is under, or about to be.
     faulted: Mutex<Vec<u32>>,
 }
@@ -51,7 +54,8 @@ impl<'a> Director<'a> {
         let (&Census { rig, injuries, scout, sets }, firings) = (census, scenario.firings());
         let (struck, faulted) =
             (firings.iter().map(|_| OnceLock::new()).collect(), vec![0; rig.nodes.len()].into());
-        Self { scenario, rig, injuries, scout, sets, clock, tokio, firings, struck, faulted }
+        let landed = firings.iter().map(|_| OnceLock::new()).collect();
+        Self { landed, scenario, rig, injuries, scout, sets, clock, tokio, firings, struck, faulted }
     }
 
     /// Returns once every fault has been undone. Gives those that happened, and why each of the rest didn't.
@@ -89,10 +93,12 @@ impl<'a> Director<'a> {
         let aimed = self.check_repaired(fault.needs_repair).and_then(|()| self.aim(index));
         self.struck[index].get_or_init(|| aimed.as_ref().ok().map(|sides| sides.0.clone()));
         let (target, peer) = aimed?;
+        self.await_turn(index, &target);
         let (strike, from) = (Strike { index, fault, target: &target, peer: &peer }, self.clock.now());
         let nodes = self.describe(&strike);
         eprintln!("{from:7.2} s  {} {nodes}", fault.harm);
         let inflicted = self.injuries.inflict(&strike, self.clock);
+        self.landed[index].get_or_init(|| ());
         if inflicted.is_ok() {
             let lasts_s = fault.for_s.unwrap_or(if fault.harm.is_instant() { 0.0 } else { f64::INFINITY });
             self.clock.block_until((from + lasts_s).min(self.scenario.duration_s));
@@ -101,6 +107,21 @@ impl<'a> Director<'a> {
         target.iter().for_each(|&node| self.faulted.lock()[node] -= self.weight(fault));
         inflicted.and(healed.context("can't undo it"))?;
         Ok(Mark { harm: fault.harm, nodes, from, to: self.clock.now() })
+    }
+
+    /// Faults that are due together are all aimed before any strikes, unless one has to wait for its target.
+    /// On any one node, they strike in the file's order.
+    fn await_turn(&self, index: usize, target: &[NodeId]) {
+        let at_s = self.firings[index].at_s;
+        let is_aiming = |other: usize| self.firings[other].at_s == at_s && self.struck[other].get().is_none();
+        while (0..self.firings.len()).any(is_aiming) && self.clock.now() < at_s + AIMING_S {
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        for (struck, landed) in self.struck.iter().zip(&self.landed).take(index) {
+            if struck.get().into_iter().flatten().flatten().any(|node| target.binary_search(node).is_ok()) {
+                landed.wait();
+            }
+        }
     }
 
     fn check_repaired(&self, needed: bool) -> Result<()> {

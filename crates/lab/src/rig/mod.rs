@@ -25,7 +25,7 @@ use crate::scenario::{Harm, MIB, Scenario, Target};
 use network::Network;
 use shim::{Knob, Knobs};
 use volume::Volume;
-use workspace::Workspace;
+use workspace::Dirs;
 
 /// An index into [`Rig::nodes`].
 pub type NodeId = usize;
@@ -102,7 +102,7 @@ impl Rig {
         scenario: &Scenario,
         needs: Needs,
         binary: &Path,
-        space: &Workspace,
+        space: &Dirs,
         mut crew: Crew,
     ) -> Result<Self> {
         let given = &scenario.cluster;

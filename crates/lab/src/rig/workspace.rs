@@ -16,11 +16,15 @@ const PREFIX: &str = "tallyfs-lab-";
 const MEMORY: &str = "/dev/shm";
 const MEMORY_NEEDED_BYTES: u64 = 8 << 30;
 
-pub struct Workspace {
+pub struct Dirs {
     /// The nodes' disks and logs.
     pub data: PathBuf,
     /// Tapes and knobs. In memory if there is room, so that recording never waits for the disk under test.
     pub scratch: PathBuf,
+}
+
+pub struct Workspace {
+    pub dirs: Dirs,
     janitor: Option<Child>,
     _locks: [File; 2],
 }
@@ -37,7 +41,7 @@ impl Workspace {
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let janitor = (!keep).then(|| janitor.spawn()).transpose()?;
         [&under, memory].into_iter().for_each(remove_abandoned);
-        Ok(Self { _locks: [claim(&data)?, claim(&scratch)?], data, scratch, janitor })
+        Ok(Self { _locks: [claim(&data)?, claim(&scratch)?], dirs: Dirs { data, scratch }, janitor })
     }
 }
 

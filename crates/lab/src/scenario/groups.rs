@@ -32,9 +32,7 @@ impl FileSet {
         ensure!(self.keep_generations != Some(0), "`keep_generations` counts the one being written");
         not_negative("zipf_s", Some(self.zipf_s))?;
         not_negative("preload_mb", Some(self.preload_mb))?;
-        positive("rotate_every_s", self.rotate_every_s)?;
-        let keeps = ("keep_generations", self.keep_generations.is_some());
-        only_with("`rotate_every_s`", self.rotate_every_s.is_some(), &[keeps])
+        positive("rotate_every_s", self.rotate_every_s)
     }
 }
 
@@ -48,8 +46,7 @@ pub struct ProducerGroup {
     #[serde(default)]
     pub start_s: f64,
     stop_s: Option<f64>,
-    #[serde(default = "one")]
-    pub in_flight: usize,
+    in_flight: Option<usize>,
     clients: Option<usize>,
     #[serde(default)]
     pub pick: Pick,
@@ -97,6 +94,11 @@ impl ProducerGroup {
         self.clients.unwrap_or(self.count).min(self.count)
     }
 
+    /// An open loop that names no cap gets one that it won't notice.
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.unwrap_or(if self.mode == Mode::Open { 4096 } else { 1 })
+    }
+
     pub fn span_s(&self, scenario: &Scenario) -> Range<f64> {
         self.start_s..self.stop_s.unwrap_or(f64::INFINITY).min(scenario.duration_s)
     }
@@ -123,7 +125,7 @@ impl ProducerGroup {
 
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
         scenario.set_named(&self.files)?;
-        ensure!(self.count > 0 && self.in_flight > 0, "`count` and `in_flight` must be at least 1");
+        ensure!(self.count > 0 && self.in_flight() > 0, "`count` and `in_flight` must be at least 1");
         ensure!(self.clients != Some(0), "`clients` must be at least 1");
         not_negative("start_s", Some(self.start_s))?;
         ensure!(!self.span_s(scenario).is_empty(), "`start_s` must come before `stop_s` and `duration_s`");
@@ -132,7 +134,7 @@ impl ProducerGroup {
             ("mb_s", self.mb_s.is_some()),
             ("steps", !self.steps.is_empty()),
             ("rate_sigma", self.rate_sigma != 0.0),
-            ("arrival", self.arrival.is_some()),
+            ("arrival", self.arrival() != Arrival::Poisson),
         ];
         only_with("mode = \"open\"", self.mode == Mode::Open, &open_keys)?;
         ensure!(self.mode == Mode::Closed || self.mb_s.is_some(), "mode = \"open\" needs `mb_s`");

@@ -116,7 +116,10 @@ impl Cluster {
         ensure!(self.coordinators >= 1, "`coordinators` must be at least 1");
         ensure!(self.servers.is_multiple_of(self.racks), "`servers` don't divide equally into `racks`");
         ensure!((0.5..=1024.0).contains(&self.chunk_mib), "`chunk_mib` must be from 0.5 to 1024");
-        ensure!(self.ballast_servers.is_none_or(|count| count >= 3), "`ballast_servers` must be at least 3");
+        ensure!(
+            self.ballast_servers.is_none_or(|count| count >= 3 || count as u64 + self.ballast_chunks == 0),
+            "`ballast_servers` must be at least 3"
+        );
         positive("disk_mib_s", self.disk_mib_s)?;
         not_negative("sync_ms", self.sync_ms)?;
         not_negative("repair_delay_s", self.repair_delay_s)
