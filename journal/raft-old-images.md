@@ -65,6 +65,9 @@ Three failed, each for its own reason. Each now has a test that needs no luck.
   in zeros read back whole, even after an eviction, and was short after the next power cut. Recovery now writes the last block again.
 - **A failure that nobody waited for.** A member whose unawaited write had failed went on until its next write. It now stops at once.
 
+With those mended, seeds 0 to 15,999 passed at 41350f3 (`SEEDS=0..16000 cargo test -p tallyfs-consensus --test simulated`).
+In those runs one member at a time forgets, so two old images at once rest on the argument and a unit test.
+
 ## Smaller things
 
 - The floor ignores learners' logs. One may hold the only copy of an uncommitted entry, and can never stand for election.

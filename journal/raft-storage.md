@@ -39,7 +39,8 @@ disk, with 2 GiB of state each. Two runs on a 32-core VM whose load average was 
 | `propose`, while all three write 2 GiB (11 s) | | 0.8–1.0 ms | 11–13 ms | 48 ms |
 | `propose`, while a wiped one is rebuilt (13–16 s) | | 1.0–1.7 ms | 7–12 ms | 343 ms |
 
-The three full snapshots added 82 MiB to a peak of 6,180. All three loaded at once in 9 to 10 s.
+The three full snapshots added 82 MiB to a peak of 6,180. All three loaded at once in 9 to 10 s, which is
+too slow if it holds on a quiet machine. A profile was mostly page faults and copying in the kernel, and allocator settings didn't help.
 
 The rebuild raised the peak by one machine's size. The wiped member's old machine had been dropped, so this is probably the
 allocator keeping pages that lay among the other members'. Whether a lone process reuses them hasn't been measured.
