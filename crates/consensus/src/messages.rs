@@ -1,7 +1,7 @@
 //! What members say to each other, and what `init` says to them.
 
 use bytes::Bytes;
-use protocol::{Addr, ClusterId, Incarnation, Request};
+use protocol::{Access, Addr, ClusterId, Incarnation, Request};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{DatedRoster, Entry, EntryId, Mark, RaftId, Vote};
@@ -9,19 +9,23 @@ use crate::roster::Roster;
 use crate::storage::Part;
 
 macro_rules! requests {
-    ($($method:literal: $request:ty => $reply:ty;)*) => {$(
+    ($($method:literal: $request:ty => $reply:ty, $access:ident;)*) => {$(
         impl Request for $request {
             type Reply = $reply;
             const METHOD: u16 = $method;
+
+            fn access(&self) -> Access<'_> {
+                Access::$access
+            }
         }
     )*};
 }
 
 requests! {
-    900: Survey => Standing;
-    901: Found => ();
-    902: Enlist => ();
-    903: Destroyed => ();
+    900: Survey => Standing, Operator;
+    901: Found => (), Operator;
+    902: Enlist => (), Coordinator;
+    903: Destroyed => (), Coordinator;
 }
 
 /// One of Raft's own messages, which is meant for one life of a member and not just for an address.
@@ -63,6 +67,10 @@ pub enum Heard<T> {
 impl<T: RaftMessage> Request for For<T> {
     type Reply = Heard<T::Reply>;
     const METHOD: u16 = T::METHOD;
+
+    fn access(&self) -> Access<'_> {
+        Access::Coordinator
+    }
 }
 
 /// Asks whoever is at an address where it stands. It answers at once, from memory, in any state.

@@ -99,6 +99,10 @@ random_id! {
     /// Drawn for each change to the namespace, so that a retry gets the first try's answer.
     Nonce
 }
+random_id! {
+    /// Names a token, and is no secret.
+    TokenId
+}
 
 /// A committed point in the coordinator's history.
 ///

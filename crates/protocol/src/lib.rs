@@ -2,6 +2,7 @@
 //!
 //! The rules cited throughout as S1, S2 and so on are in `docs/protocol.md`.
 
+mod access;
 mod chunk;
 pub mod frame;
 mod ids;
@@ -10,14 +11,17 @@ mod lease;
 pub mod messages;
 mod path;
 mod refusal;
+mod warrant;
 pub mod wire;
 
+pub use access::{Access, Rights, Role};
 pub use chunk::{Chunk, ChunkSize, Handle, Holder, Summary};
 pub use ids::{
     Addr, ChunkIndex, ClusterId, Decision, DiskId, FileId, Incarnation, LogIndex, Nonce, Offset, Reign,
-    Sequence, Version, WriterId,
+    Sequence, TokenId, Version, WriterId,
 };
 pub use lease::{Lease, LeaseId, Seat};
 pub use path::{BadPath, FilePath};
 pub use refusal::Refusal;
+pub use warrant::{BadToken, Fingerprint, Pass, PassRules, Secret, Token, TokenKey, Warrant};
 pub use wire::Request;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, FilePath, Offset};
+use crate::{Addr, FileId, FilePath, Offset};
 
 /// Unless it is [`InDoubt`](Self::InDoubt), a refusal means that this send of the request changed nothing.
 ///
@@ -51,4 +51,13 @@ pub enum Refusal {
     NoReplica,
     #[error("the server's disk failed: {0}")]
     DiskFailed(String),
+
+    /// The caller showed nothing, or a token that is unknown, expired or revoked.
+    #[error("{0}")]
+    Unauthenticated(String),
+    /// The caller is known, and may not do that.
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("the pass for this file has run out, or isn't the coordinator's")]
+    BadPass(FileId),
 }

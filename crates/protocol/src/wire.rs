@@ -6,12 +6,14 @@ use bytes::{Buf, BufMut, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::ClusterId;
 use crate::frame::crc;
+use crate::{Access, ClusterId, Warrant};
 
 pub const WIRE_VERSION: u16 = 1;
 pub const MAGIC: [u8; 4] = *b"TLFS";
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// In a secured cluster, from anyone but a node or an operator. The longest request names two paths.
+pub const MAX_CLIENT_MESSAGE_BYTES: usize = 16 << 10;
 pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
 
 /// A message that asks for something. It is answered with a `Result<Self::Reply, Refusal>`.
@@ -23,6 +25,12 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     /// How long the receiver may hold the request on purpose, waiting for something to happen.
     const HOLD: Duration = Duration::ZERO;
+
+    /// The reply is of use without its payload, which is left off if the caller is behind with its reading.
+    const PAYLOAD_IS_OPTIONAL: bool = false;
+
+    /// Who may ask this. There is no default, so that no request is left open by accident.
+    fn access(&self) -> Access<'_>;
 
     /// The payload that the reply is expected to bring, so that the receiver can bound what it has to buffer.
     fn reply_bytes(&self) -> usize {
@@ -38,6 +46,10 @@ pub enum BadWire {
         "the other end speaks wire version {0}, and this program speaks {WIRE_VERSION}; upgrade the older"
     )]
     Version(u16),
+    #[error(
+        "the cluster is secured; give a token with TALLYFS_TOKEN or --token-file, or a node its --credentials"
+    )]
+    Secured,
     #[error("a message is longer than the protocol allows")]
     TooLong,
     #[error("a message doesn't match its checksum")]
@@ -56,6 +68,13 @@ pub struct Hello {
 impl Hello {
     pub const BYTES: usize = 15;
 
+    /// All that a secured node says to a caller that doesn't use TLS.
+    pub fn turn_away() -> [u8; Self::BYTES] {
+        let mut bytes = Self { cluster: None }.encode();
+        bytes[6] = 2;
+        bytes
+    }
+
     pub fn encode(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         let mut out = &mut bytes[..];
@@ -71,6 +90,7 @@ impl Hello {
         match (bytes.get_u16_le(), bytes.get_u8(), bytes.get_u64_le()) {
             (WIRE_VERSION, 0, 0) => Ok(Self { cluster: None }),
             (WIRE_VERSION, 1, cluster) => Ok(Self { cluster: Some(ClusterId(cluster)) }),
+            (WIRE_VERSION, 2, 0) => Err(BadWire::Secured),
             (WIRE_VERSION, ..) => Err(BadWire::Malformed),
             (version, ..) => Err(BadWire::Version(version)),
         }
@@ -128,5 +148,13 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BadWire> {
     match postcard::take_from_bytes(bytes) {
         Ok((message, [])) => Ok(message),
         _ => Err(BadWire::Malformed),
+    }
+}
+
+/// A request, and the warrant that may follow it in the same message.
+pub fn decode_request<R: Request>(bytes: &[u8]) -> Result<(R, Option<Warrant>), BadWire> {
+    match postcard::take_from_bytes(bytes).map_err(|_| BadWire::Malformed)? {
+        (request, []) => Ok((request, None)),
+        (request, rest) => Ok((request, Some(decode_message(rest)?))),
     }
 }

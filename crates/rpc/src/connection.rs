@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use protocol::wire::decode_message;
+use protocol::wire::{BadWire, decode_message};
 use protocol::{Addr, Refusal, Request};
 use runtime::Task;
 use rustc_hash::FxHashMap;
@@ -33,6 +33,7 @@ pub struct Connection {
 
 struct Shared {
     addr: Addr,
+    identity: Identity,
     outbox: Outbox,
     calls: Mutex<Calls>,
     /// Set under the lock of `calls`, so that no call starts to wait after the others were failed.
@@ -53,12 +54,13 @@ enum Waiter {
     Callback(Callback),
 }
 
-type Callback = Box<dyn FnOnce(Result<&[u8], CallError>, &Addr) + Send>;
+type Callback = Box<dyn FnOnce(Result<&[u8], CallError>, &Shared) + Send>;
 
 impl Connection {
     pub fn open(addr: Addr, identity: Identity) -> Self {
         let shared = Arc::new(Shared {
             addr,
+            identity,
             outbox: Outbox::default(),
             calls: Mutex::default(),
             closed: SetOnce::new(),
@@ -68,7 +70,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 _ = driven.closed.wait() => {}
-                Err(error) = driven.drive(identity) => driven.close(&error.to_string()),
+                Err(error) = driven.drive() => driven.fail(&error),
             }
         });
         Self { shared, _driver: Arc::new(driver) }
@@ -83,13 +85,14 @@ impl Connection {
     /// The reply has no deadline. This is for a stream of requests, whose owner watches its progress.
     pub fn send<R: Request>(&self, request: &R, payload: &[Bytes]) -> Pending<R> {
         let (answer, reply) = oneshot::channel();
+        let message = self.shared.identity.with_warrant(request);
         let mut calls = self.shared.calls.lock();
         if !self.is_closed() {
             calls.sent += 1;
             let call = calls.sent;
             calls.waiting.insert(call, Waiter::Pending(answer));
             drop(calls);
-            self.shared.outbox.push(call, R::METHOD, request, payload, None);
+            self.shared.outbox.push(call, R::METHOD, &message, payload, None);
         }
         Pending { reply, connection: self.clone(), request: PhantomData }
     }
@@ -106,7 +109,8 @@ impl Connection {
         then: impl FnOnce(Result<R::Reply, CallError>) + Send + 'static,
     ) -> Result<(), CallError> {
         let callback: Callback =
-            Box::new(|message, addr| then(message.and_then(|message| decode_reply::<R>(message, addr))));
+            Box::new(|message, shared| then(message.and_then(|message| shared.decode_reply::<R>(message))));
+        let message = self.shared.identity.with_warrant(request);
         let mut calls = self.shared.calls.lock();
         if self.is_closed() {
             let reason = "the connection was closed".to_owned();
@@ -116,7 +120,7 @@ impl Connection {
         let call = calls.sent;
         calls.waiting.insert(call, Waiter::Callback(callback));
         drop(calls);
-        self.shared.outbox.push_with(call, R::METHOD, request, payload_bytes, write, None);
+        self.shared.outbox.push_with(call, R::METHOD, &message, payload_bytes, write, None);
         Ok(())
     }
 
@@ -166,10 +170,9 @@ impl Connection {
 }
 
 impl Shared {
-    async fn drive(&self, identity: Identity) -> io::Result<Infallible> {
+    async fn drive(&self) -> io::Result<Infallible> {
         let opening = runtime::timeout(HANDSHAKE_TIME, async {
-            let mut stream = runtime::net::connect(&self.addr).await?;
-            identity.greet(&mut stream).await.map(|()| stream)
+            self.identity.call_on(runtime::net::connect(&self.addr).await?).await
         });
         let stream = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;
         self.calls.lock().established = true;
@@ -194,35 +197,48 @@ impl Shared {
             drop(calls);
             match caller {
                 Some(Waiter::Pending(caller)) => drop(caller.send((message.freeze(), payload.freeze()))),
-                Some(Waiter::Callback(then)) => then(Ok(&message), &self.addr),
+                Some(Waiter::Callback(then)) => then(Ok(&message), self),
                 None => {}
             }
         }
     }
 
+    fn fail(&self, error: &io::Error) {
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(BadWire::Secured) => self.end(|_| Refusal::Unauthenticated(error.to_string()).into()),
+            _ => self.close(&error.to_string()),
+        }
+    }
+
     fn close(&self, reason: &str) {
         let (addr, reason) = (self.addr.clone(), reason.to_owned());
+        self.end(|established| {
+            if established {
+                CallError::Lost { addr, reason }
+            } else {
+                CallError::Unreachable { addr, reason }
+            }
+        });
+    }
+
+    fn end(&self, error: impl FnOnce(bool) -> CallError) {
         let mut calls = self.calls.lock();
-        let error = if calls.established {
-            CallError::Lost { addr, reason }
-        } else {
-            CallError::Unreachable { addr, reason }
-        };
+        let error = error(calls.established);
         let _ = self.closed.set(error.clone());
         let waiting = mem::take(&mut calls.waiting);
         drop(calls);
         for waiter in waiting.into_values() {
             if let Waiter::Callback(then) = waiter {
-                then(Err(error.clone()), &self.addr);
+                then(Err(error.clone()), self);
             }
         }
     }
-}
 
-fn decode_reply<R: Request>(message: &[u8], addr: &Addr) -> Result<R::Reply, CallError> {
-    match decode_message::<Result<R::Reply, Refusal>>(message) {
-        Ok(reply) => Ok(reply?),
-        Err(error) => Err(CallError::Lost { addr: addr.clone(), reason: error.to_string() }),
+    fn decode_reply<R: Request>(&self, message: &[u8]) -> Result<R::Reply, CallError> {
+        match decode_message::<Result<R::Reply, Refusal>>(message) {
+            Ok(reply) => Ok(reply.inspect_err(|refusal| self.identity.note(refusal))?),
+            Err(error) => Err(CallError::Lost { addr: self.addr.clone(), reason: error.to_string() }),
+        }
     }
 }
 
@@ -247,6 +263,6 @@ impl<R: Request> Future for Pending<R> {
                 .expect("only closing drops a call")
                 .clone()));
         };
-        Poll::Ready(decode_reply::<R>(&message, self.connection.addr()).map(|reply| (reply, payload)))
+        Poll::Ready(self.connection.shared.decode_reply::<R>(&message).map(|reply| (reply, payload)))
     }
 }

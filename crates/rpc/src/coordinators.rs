@@ -43,7 +43,10 @@ impl Coordinators {
     /// Any one live member among `seeds` is enough to find the rest.
     pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
         assert!(!seeds.is_empty(), "a cluster has at least one coordinator");
-        Self { pool: Pool::new(identity), members: Mutex::new(Members { known: seeds, likely_leader: 0 }) }
+        Self {
+            pool: Pool::new(identity.to_coordinators()),
+            members: Mutex::new(Members { known: seeds, likely_leader: 0 }),
+        }
     }
 
     /// Calls the leader, through elections and lost connections, for up to `patience` beyond the request's

@@ -1,27 +1,60 @@
-//! The first words on a connection, which keep out other versions and other clusters.
+//! The first words on a connection, which keep out other versions, other clusters and impostors.
 
-use std::io;
+use std::io::{self, Cursor};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use protocol::ClusterId;
-use protocol::wire::Hello;
+use protocol::wire::{Hello, MAGIC};
+use protocol::{Access, ClusterId, Refusal, Request, Role, Warrant};
 use runtime::net::Stream;
+use serde::{Serialize, Serializer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::visit::Proof;
+use crate::{Credentials, Passes};
+
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
+const TLS_FIRST_BYTE: u8 = 22;
 
 /// Who a node or client is. Clones share it, so all of its connections learn of a change.
-#[derive(Clone, Debug, Default)]
+///
+/// With credentials, it calls only chunkservers, unless it was made by [`to_coordinators`](Self::to_coordinators).
+#[derive(Clone, Default)]
 pub struct Identity {
     cluster: Arc<OnceLock<ClusterId>>,
     adopts: bool,
+    credentials: Option<Credentials>,
+    calls_coordinators: bool,
+    passes: Option<Arc<Passes>>,
+}
+
+/// What an accepted connection turned out to speak.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Language {
+    Tallyfs,
+    Other,
 }
 
 impl Identity {
     /// A client belongs to the first cluster that it meets. A node, by contrast, has to [`join`](Self::join).
     pub fn client() -> Self {
         Self { adopts: true, ..Self::default() }
+    }
+
+    pub fn with(self, credentials: Option<Credentials>) -> Self {
+        Self { credentials, ..self }
+    }
+
+    pub fn with_passes(self, passes: Option<Arc<Passes>>) -> Self {
+        Self { passes, ..self }
+    }
+
+    pub fn to_coordinators(&self) -> Self {
+        Self { calls_coordinators: true, ..self.clone() }
+    }
+
+    pub fn credentials(&self) -> Option<Credentials> {
+        self.credentials.clone()
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -36,13 +69,99 @@ impl Identity {
         }
     }
 
-    pub(crate) async fn greet(&self, stream: &mut Stream) -> io::Result<()> {
-        stream.writer.write_all(&Hello { cluster: self.cluster() }.encode()).await?;
-        let mut theirs = [0; Hello::BYTES];
-        stream.reader.read_exact(&mut theirs).await?;
-        match Hello::decode(&theirs).map_err(io::Error::other)?.cluster {
+    pub(crate) async fn call_on(&self, mut stream: Stream) -> io::Result<Stream> {
+        if let Some(credentials) = &self.credentials {
+            let callee = if self.calls_coordinators { Role::Coordinator } else { Role::Chunkserver };
+            stream = credentials.shield.connect(stream, callee).await?;
+        }
+        say(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
+        self.meet(&hear(&mut stream).await?).map(|()| stream)
+    }
+
+    /// The caller speaks first, so one port can serve TLS, plain calls and HTTP.
+    pub(crate) async fn answer_on(&self, mut stream: Stream) -> io::Result<(Stream, Proof, Language)> {
+        let mut first: [u8; MAGIC.len()] = hear(&mut stream).await?;
+        let proof = match (&self.credentials, first[0] == TLS_FIRST_BYTE) {
+            (None, false) => Proof::NotNeeded,
+            (None, true) => return Err(io::Error::other("the caller uses TLS, and this node doesn't")),
+            (Some(_), false) => Proof::Unencrypted,
+            (Some(credentials), true) => {
+                let role;
+                (stream, role) = credentials.shield.accept(put_back(first, stream)).await?;
+                first = hear(&mut stream).await?;
+                role.map_or(Proof::NoCertificate, Proof::Certificate)
+            }
+        };
+        if first != MAGIC {
+            return Ok((put_back(first, stream), proof, Language::Other));
+        }
+        let theirs = hear_after(&first, &mut stream).await?;
+        if proof == Proof::Unencrypted {
+            say(&mut stream, &Hello::turn_away()).await?;
+            return Err(io::Error::other("the caller doesn't use TLS"));
+        }
+        say(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
+        self.meet(&theirs).map(|()| (stream, proof, Language::Tallyfs))
+    }
+
+    fn meet(&self, theirs: &[u8; Hello::BYTES]) -> io::Result<()> {
+        match Hello::decode(theirs).map_err(io::Error::other)?.cluster {
             Some(cluster) if self.adopts || self.cluster().is_some() => self.join(cluster),
             _ => Ok(()),
         }
     }
+
+    /// A token goes only to coordinators, so a chunkserver that has been broken into can't collect any.
+    pub(crate) fn with_warrant<'a, R: Request>(&self, request: &'a R) -> Warranted<'a, R> {
+        let warrant = match (&self.credentials, &self.passes, request.access()) {
+            (Some(credentials), ..) if self.calls_coordinators => credentials.token.map(Warrant::Token),
+            (_, Some(passes), Access::File(_, file)) => passes.show(file).map(Warrant::Pass),
+            _ => None,
+        };
+        Warranted(request, warrant)
+    }
+
+    pub(crate) fn note(&self, refusal: &Refusal) {
+        if let (Some(passes), Refusal::BadPass(file)) = (&self.passes, refusal) {
+            passes.doubt(*file);
+        }
+    }
+}
+
+impl std::fmt::Debug for Identity {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Identity").field("cluster", &self.cluster()).finish_non_exhaustive()
+    }
+}
+
+/// A request, followed by its warrant or by nothing at all.
+pub(crate) struct Warranted<'a, R>(&'a R, Option<Warrant>);
+
+impl<R: Serialize> Serialize for Warranted<'_, R> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.1 {
+            Some(warrant) => (self.0, warrant).serialize(serializer),
+            None => self.0.serialize(serializer),
+        }
+    }
+}
+
+async fn say(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.writer.write_all(bytes).await?;
+    stream.writer.flush().await
+}
+
+async fn hear<const BYTES: usize>(stream: &mut Stream) -> io::Result<[u8; BYTES]> {
+    hear_after(&[], stream).await
+}
+
+async fn hear_after<const BYTES: usize>(heard: &[u8], stream: &mut Stream) -> io::Result<[u8; BYTES]> {
+    let mut bytes = [0; BYTES];
+    bytes[..heard.len()].copy_from_slice(heard);
+    stream.reader.read_exact(&mut bytes[heard.len()..]).await?;
+    Ok(bytes)
+}
+
+fn put_back(heard: [u8; MAGIC.len()], Stream { reader, writer }: Stream) -> Stream {
+    Stream { reader: Box::new(Cursor::new(heard).chain(reader)), writer }
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::{Buf, BytesMut};
-use protocol::wire::Envelope;
+use protocol::wire::{BadWire, Envelope, MAX_MESSAGE_BYTES};
 use runtime::net::ReadHalf;
 use tokio::io::AsyncReadExt;
 
@@ -16,11 +16,12 @@ const KEEP_BUFFER_BYTES: usize = 64 << 10;
 pub(crate) struct Inbox {
     reader: ReadHalf,
     buffer: BytesMut,
+    pub max_message_bytes: usize,
 }
 
 impl Inbox {
     pub fn new(reader: ReadHalf) -> Self {
-        Self { reader, buffer: BytesMut::new() }
+        Self { reader, buffer: BytesMut::new(), max_message_bytes: MAX_MESSAGE_BYTES }
     }
 
     /// The next envelope and its message. Its payload must be [taken](Self::take) before the one after.
@@ -28,6 +29,9 @@ impl Inbox {
         self.fill(Envelope::BYTES).await?;
         let envelope =
             Envelope::decode(self.buffer.first_chunk().expect("just filled")).map_err(io::Error::other)?;
+        if envelope.message_bytes > self.max_message_bytes {
+            return Err(io::Error::other(BadWire::TooLong));
+        }
         let mut message = self.take(Envelope::BYTES + envelope.message_bytes).await?;
         Envelope::verify(&message).map_err(io::Error::other)?;
         message.advance(Envelope::BYTES);
@@ -43,6 +47,14 @@ impl Inbox {
         Ok(taken)
     }
 
+    /// Passes over a payload, holding little of it at a time.
+    pub async fn skip(&mut self, mut bytes: usize) -> io::Result<()> {
+        while bytes > 0 {
+            bytes -= self.take(bytes.min(READ_AHEAD_BYTES)).await?.len();
+        }
+        Ok(())
+    }
+
     async fn fill(&mut self, bytes: usize) -> io::Result<()> {
         if self.buffer.capacity() < bytes {
             let mut larger = BytesMut::with_capacity(bytes + READ_AHEAD_BYTES);
@@ -50,8 +62,10 @@ impl Inbox {
             self.buffer = larger;
         }
         while self.buffer.len() < bytes {
-            if self.reader.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed"));
+            match self.reader.read_buf(&mut self.buffer).await {
+                Ok(1..) => {}
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
+                _ => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
             }
         }
         Ok(())

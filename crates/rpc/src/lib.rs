@@ -1,23 +1,33 @@
 //! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
 
+mod caller;
 mod connection;
 mod coordinators;
+mod credentials;
+mod door;
 mod handshake;
 mod inbox;
 mod outbox;
+mod passes;
 mod pool;
 mod router;
 mod server;
+mod visit;
 
 use protocol::{Addr, Refusal};
 
+pub use caller::Responder;
 pub use connection::{Connection, Pending};
 pub use coordinators::Coordinators;
+pub use credentials::{Credentials, Guard, Shield};
+pub use door::Limits;
 pub use handshake::Identity;
 pub use outbox::Payload;
+pub use passes::Passes;
 pub use pool::Pool;
-pub use router::{InOrder, Responder, Router};
+pub use router::{InOrder, Router};
 pub use server::{serve, turn_away_during};
+pub use visit::{Visit, Visitor};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {

@@ -27,11 +27,14 @@ struct Queue {
     tail: BytesMut,
     /// Given back once the queued bytes are written.
     room: Vec<OwnedSemaphorePermit>,
+    /// Of `pieces`.
+    bytes: usize,
 }
 
 impl Queue {
     fn cut_tail(&mut self) {
         if !self.tail.is_empty() {
+            self.bytes += self.tail.len();
             self.pieces.push(self.tail.split().freeze());
         }
     }
@@ -56,6 +59,7 @@ impl Payload<'_> {
         }
         self.bytes += piece.len();
         self.queue.cut_tail();
+        self.queue.bytes += piece.len();
         self.queue.pieces.push(piece.clone());
     }
 }
@@ -93,6 +97,12 @@ impl Outbox {
         self.filled.notify_one();
     }
 
+    /// What is waiting behind the write that is under way.
+    pub fn backlog_bytes(&self) -> usize {
+        let queue = self.queue.lock();
+        queue.bytes + queue.tail.len()
+    }
+
     /// Writes whatever is pushed, until that fails.
     pub async fn drain_into(&self, mut writer: WriteHalf) -> io::Error {
         loop {
@@ -100,6 +110,7 @@ impl Outbox {
             let (pieces, _room) = {
                 let mut queue = self.queue.lock();
                 queue.cut_tail();
+                queue.bytes = 0;
                 (mem::take(&mut queue.pieces), mem::take(&mut queue.room))
             };
             if let Err(error) = write_all(&mut writer, &pieces).await {

@@ -5,13 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use protocol::wire::BadWire;
 use runtime::net::{Listener, Stream};
 
-use crate::handshake::HANDSHAKE_TIME;
-use crate::inbox::Inbox;
-use crate::outbox::Outbox;
-use crate::router::Caller;
-use crate::{Identity, Router};
+use crate::caller::{Caller, Replies};
+use crate::door::{Door, Place};
+use crate::handshake::{HANDSHAKE_TIME, Language};
+use crate::visit::Proof;
+use crate::{Identity, Router, Visit, Visitor};
 
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
@@ -19,16 +20,21 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 /// Answers everyone who connects, until this is dropped. Bad bytes cost their sender its connection, and
 /// nothing more.
 pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: Router) {
-    let router = Arc::new(router);
+    let (door, router) = (Door::new(router.limits), Arc::new(router));
     let serving = tokio::sync::watch::Sender::new(());
     loop {
         match listener.accept().await {
             Ok(stream) => {
                 let (identity, router, mut stopped) = (identity.clone(), router.clone(), serving.subscribe());
+                let place = door.enter().await;
                 runtime::spawn(async move {
+                    let put_out = place.put_out.clone();
                     tokio::select! {
                         biased;
-                        Err(error) = answer(stream, &identity, &router) => tracing::debug!(%error, "a connection ended"),
+                        Err(error) = answer(stream, place, &identity, &router) => {
+                            tracing::debug!(%error, "a connection ended");
+                        }
+                        () = put_out.notified() => {}
                         _ = stopped.changed() => {}
                     }
                 });
@@ -64,12 +70,30 @@ pub async fn turn_away_during<T>(
     (outcome, turning_away.await)
 }
 
-async fn answer(mut stream: Stream, identity: &Identity, router: &Router) -> io::Result<Infallible> {
-    runtime::timeout(HANDSHAKE_TIME, identity.greet(&mut stream))
-        .await
-        .map_err(|_| io::ErrorKind::TimedOut)??;
-    let outbox = Arc::new(Outbox::default());
-    let mut caller = Caller::new(Inbox::new(stream.reader), outbox.clone());
+async fn answer(
+    stream: Stream,
+    mut place: Place,
+    identity: &Identity,
+    router: &Router,
+) -> io::Result<Infallible> {
+    // Boxed, so that a connection doesn't carry the handshake's state for life.
+    let handshake = runtime::timeout(HANDSHAKE_TIME, Box::pin(identity.answer_on(stream)));
+    let (stream, proof, language) = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
+    let visitor = Visitor { proof, guard: router.guard.clone() };
+    if language == Language::Other {
+        if let Some(host) = &router.host {
+            host(Visit { stream, visitor }).await;
+        }
+        return Err(io::Error::other(BadWire::NotTallyfs));
+    }
+    if visitor.is_trusted() {
+        place.stop_counting();
+    } else if proof == Proof::NotNeeded {
+        // If there is no room, its requests are told so.
+        let _ = place.stay_as_client();
+    }
+    let replies = Arc::new(Replies::default());
+    let mut caller = Caller::new(visitor, place, stream.reader, replies.clone());
     let dispatching = async {
         loop {
             router.dispatch_next(&mut caller).await?;
@@ -77,7 +101,8 @@ async fn answer(mut stream: Stream, identity: &Identity, router: &Router) -> io:
     };
     tokio::select! {
         biased;
-        error = outbox.drain_into(stream.writer) => Err(error),
+        error = replies.outbox.drain_into(stream.writer) => Err(error),
         broken = dispatching => broken,
+        _ = replies.overflowed.wait() => Err(io::Error::other("the caller doesn't read its replies")),
     }
 }

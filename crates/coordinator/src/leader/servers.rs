@@ -49,6 +49,7 @@ impl Leader {
                 assignments: catalog.assignments(heartbeat.incarnation),
                 lease_time: catalog.settings().lease_time,
                 interval: self.tuning.heartbeat_interval,
+                passes: None,
             })
         })
     }

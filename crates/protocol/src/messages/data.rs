@@ -3,14 +3,16 @@
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
-use crate::{DiskId, Handle, Incarnation, LeaseId, Offset, Request, Sequence, Summary, Version, WriterId};
+use crate::{
+    Access, DiskId, Handle, Incarnation, LeaseId, Offset, Request, Rights, Sequence, Summary, Version,
+    WriterId,
+};
 
 requests! {
-    300: Append => Appended;
-    302: Tail => CommitMark, held LONG_POLL;
-    303: Ping => Incarnation;
-    304: ReportDamage => ();
-    305: Check => Checked;
+    300: Append => Appended, |it| File(Rights::APPEND, it.lease.file);
+    303: Ping => Incarnation, |_| Anyone;
+    304: ReportDamage => (), |it| File(Rights::READ, it.handle.lease.file);
+    305: Check => Checked, |it| File(Rights::READ, it.handle.lease.file);
 }
 
 /// The most that an [`Append`] may carry.
@@ -61,6 +63,10 @@ impl Request for Read {
     type Reply = ();
     const METHOD: u16 = 301;
 
+    fn access(&self) -> Access<'_> {
+        Access::File(Rights::READ, self.handle.lease.file)
+    }
+
     fn reply_bytes(&self) -> usize {
         self.length as usize
     }
@@ -78,6 +84,18 @@ pub struct Tail {
     pub max_bytes: u32,
     /// If there is nothing past `from`, hold the request until there is.
     pub wait: bool,
+}
+
+impl Request for Tail {
+    type Reply = CommitMark;
+    const METHOD: u16 = 302;
+    const HOLD: std::time::Duration = LONG_POLL;
+    // Room that was set aside for the whole of a long poll would let a few idle files block a connection.
+    const PAYLOAD_IS_OPTIONAL: bool = true;
+
+    fn access(&self) -> Access<'_> {
+        Access::File(Rights::READ, self.lease.file)
+    }
 }
 
 /// The offset up to which all three replicas have synced. After a pad, it is the start of the next chunk.

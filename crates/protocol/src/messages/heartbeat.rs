@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Addr, ChunkIndex, ChunkSize, ClusterId, Decision, DiskId, Handle, Incarnation, Lease, LeaseId, Offset,
-    Summary,
+    PassRules, Summary,
 };
 
 requests! {
-    500: Register => Registered;
-    501: Heartbeat => View;
-    502: Suspect => ();
-    503: Release => ();
+    500: Register => Registered, |_| Chunkserver;
+    501: Heartbeat => View, |_| Chunkserver;
+    502: Suspect => (), |_| Chunkserver;
+    503: Release => (), |_| Chunkserver;
 }
 
 /// A server process introduces itself: at start, and whenever it is told `NotRegistered`.
@@ -93,6 +93,8 @@ pub struct View {
     pub lease_time: Duration,
     /// When to send the next heartbeat.
     pub interval: Duration,
+    /// `None` in a cluster without credentials.
+    pub passes: Option<PassRules>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,13 +7,13 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
-use crate::{Chunk, ChunkIndex, FileId, Lease, LeaseId, Offset, Version};
+use crate::{Chunk, ChunkIndex, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
-    200: AwaitLease => Option<Lease>, held LONG_POLL;
-    201: Locate => Layout;
-    202: Watch => Version, held LONG_POLL;
-    203: CannotReach => ();
+    200: AwaitLease => Option<Lease>, |it| File(Rights::APPEND, it.file), held LONG_POLL;
+    201: Locate => Layout, |it| File(Rights::READ, it.file);
+    202: Watch => Version, |it| File(Rights::READ, it.file), held LONG_POLL;
+    203: CannotReach => (), |it| File(Rights::ANY, it.lease.file);
 }
 
 /// Asks whom to append to, and has a lease granted if the file has none.

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Addr, LogIndex};
 
 requests! {
-    800: ListMembers => Vec<Member>, held Duration::from_secs(1);
-    801: AddMember => (), held Duration::from_secs(5);
-    802: RemoveMember => (), held Duration::from_secs(5);
-    803: ForgetMember => (), held Duration::from_secs(2);
+    800: ListMembers => Vec<Member>, |_| Observer, held Duration::from_secs(1);
+    801: AddMember => (), |_| Admin, held Duration::from_secs(5);
+    802: RemoveMember => (), |_| Admin, held Duration::from_secs(5);
+    803: ForgetMember => (), |_| Operator, held Duration::from_secs(2);
 }
 
 /// Any member answers, since this is needed most when there is no leader.

@@ -10,15 +10,22 @@
 //! | [`orders`] | coordinator | chunkserver | 600… |
 //! | [`admin`] | operator | coordinator | 700… |
 //! | [`upkeep`] | operator | coordinator | 720… |
+//! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`members`] | operator | coordinator | 800… |
 
-/// Gives each request its method number and its reply, and a long poll its hold.
+/// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its hold.
 macro_rules! requests {
-    ($($method:literal: $request:ty => $reply:ty $(, held $hold:expr)?;)*) => {$(
+    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, held $hold:expr)?;)*) => {$(
         impl $crate::Request for $request {
             type Reply = $reply;
             const METHOD: u16 = $method;
             $(const HOLD: std::time::Duration = $hold;)?
+
+            fn access(&self) -> $crate::Access<'_> {
+                use $crate::Access::*;
+                let $it = self;
+                $access
+            }
         }
     )*};
 }
@@ -31,6 +38,7 @@ pub mod members;
 pub mod namespace;
 pub mod orders;
 pub mod replication;
+pub mod tokens;
 pub mod upkeep;
 
 /// How long a long poll waits for news before it answers that there is none.

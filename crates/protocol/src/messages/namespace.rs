@@ -4,15 +4,15 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSize, FileId, FilePath, Nonce, Offset};
+use crate::{ChunkSize, FileId, FilePath, Nonce, Offset, Rights};
 
 requests! {
-    100: Open => Opened;
-    101: Stat => Entry;
-    102: List => Page;
-    103: MakeDirectory => ();
-    104: Rename => ();
-    105: Remove => ();
+    100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path);
+    101: Stat => Entry, |it| Path(Rights::ANY, &it.path);
+    102: List => Page, |it| Path(Rights::READ, &it.path);
+    103: MakeDirectory => (), |it| Path(Rights::APPEND, &it.path);
+    104: Rename => (), |it| Move(&it.from, &it.to);
+    105: Remove => (), |it| Path(Rights::ADMIN, &it.path);
 }
 
 /// Finds a file's id, which is all that appenders and readers use from then on.

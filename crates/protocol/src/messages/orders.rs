@@ -10,14 +10,14 @@ use crate::{
 };
 
 requests! {
-    600: Nudge => ();
-    601: Fence => Testimony;
-    602: Adopt => bool;
-    603: MakeCopy => ();
-    604: Examine => Summary;
-    605: Discard => ();
-    606: Audit => Listing;
-    607: Scrub => Scrubbed;
+    600: Nudge => (), |_| Coordinator;
+    601: Fence => Testimony, |_| Coordinator;
+    602: Adopt => bool, |_| Coordinator;
+    603: MakeCopy => (), |_| Coordinator;
+    604: Examine => Summary, |_| Coordinator;
+    605: Discard => (), |_| Coordinator;
+    606: Audit => Listing, |_| Coordinator;
+    607: Scrub => Scrubbed, |_| Coordinator;
 }
 
 /// Has the server send a heartbeat now, and succeeds once it holds `lease`.

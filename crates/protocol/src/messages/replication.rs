@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Handle, LeaseId, Offset, Request};
+use crate::{Access, DiskId, Handle, LeaseId, Offset, Request};
 
 requests! {
-    400: Replicate => ();
-    401: Confirm => ();
+    400: Replicate => (), |_| Chunkserver;
+    401: Confirm => (), |_| Chunkserver;
 }
 
 /// A batch. The payload is stamped frames, all in one chunk.
@@ -41,6 +41,10 @@ pub struct Fetch {
 impl Request for Fetch {
     type Reply = ();
     const METHOD: u16 = 402;
+
+    fn access(&self) -> Access<'_> {
+        Access::Chunkserver
+    }
 
     fn reply_bytes(&self) -> usize {
         self.length as usize

@@ -5,23 +5,23 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::heartbeat::DiskHealth;
-use crate::{Addr, DiskId, FilePath, Nonce, Offset};
+use crate::{Addr, DiskId, FilePath, Nonce, Offset, Rights};
 
 const WAIT_FOR_HEARTBEATS: Duration = Duration::from_secs(5);
 
 requests! {
-    720: ListServers => Vec<ServerFacts>;
-    721: SetMode => ();
-    722: Forget => (), held WAIT_FOR_HEARTBEATS;
-    723: AskRepair => RepairFacts;
-    724: SetLimits => ();
-    725: Rebalance => ();
-    726: Trim => Offset, held WAIT_FOR_HEARTBEATS;
-    727: SetRetention => ();
-    728: AskRetention => Option<RetentionFacts>;
-    729: ListTrash => Vec<Trashed>;
-    730: Undelete => ();
-    731: EmptyTrash => ();
+    720: ListServers => Vec<ServerFacts>, |_| Observer;
+    721: SetMode => (), |_| Admin;
+    722: Forget => (), |_| Admin, held WAIT_FOR_HEARTBEATS;
+    723: AskRepair => RepairFacts, |_| Observer;
+    724: SetLimits => (), |_| Admin;
+    725: Rebalance => (), |_| Admin;
+    726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), held WAIT_FOR_HEARTBEATS;
+    727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
+    728: AskRetention => Option<RetentionFacts>, |it| Path(Rights::READ, &it.path);
+    729: ListTrash => Vec<Trashed>, |it| Path(Rights::ADMIN, &it.within);
+    730: Undelete => (), |it| Move(&it.path, &it.to);
+    731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

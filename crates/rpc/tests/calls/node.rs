@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use protocol::wire::{Envelope, Hello};
-use protocol::{Addr, ClusterId, Refusal, Request};
+use protocol::{Access, Addr, ClusterId, Refusal, Request};
 use runtime::Task;
 use runtime::net::Stream;
 use serde::{Deserialize, Serialize};
@@ -35,16 +35,28 @@ pub struct Fetch(pub usize);
 impl Request for Echo {
     type Reply = u64;
     const METHOD: u16 = 1;
+
+    fn access(&self) -> Access<'_> {
+        Access::Admin
+    }
 }
 
 impl Request for Keep {
     type Reply = u64;
     const METHOD: u16 = 2;
+
+    fn access(&self) -> Access<'_> {
+        Access::Admin
+    }
 }
 
 impl Request for Fetch {
     type Reply = ();
     const METHOD: u16 = 3;
+
+    fn access(&self) -> Access<'_> {
+        Access::Admin
+    }
 
     fn reply_bytes(&self) -> usize {
         self.0

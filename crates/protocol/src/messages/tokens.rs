@@ -1,0 +1,60 @@
+//! Operator to coordinator: tokens. And client to coordinator: the passes that chunkservers ask for.
+
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, FilePath, Fingerprint, Pass, Rights, TokenId, TokenKey};
+
+requests! {
+    760: CreateToken => (), |_| Admin;
+    761: RevokeToken => (), |_| Admin;
+    762: ListTokens => Vec<TokenFacts>, |_| Admin;
+    763: AskPass => GrantedPass, |it| File(Rights::ANY, it.file);
+}
+
+/// The caller draws the id and the secret, so this is safe to repeat, and the secret is in no log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreateToken {
+    pub id: TokenId,
+    pub secret: Fingerprint,
+    pub name: String,
+    pub rights: Rights,
+    pub scope: FilePath,
+    /// `None` is until it is revoked.
+    pub lasts: Option<Duration>,
+}
+
+/// It is no error if the token is revoked already.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokeToken {
+    pub id: TokenId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListTokens;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenFacts {
+    pub id: TokenId,
+    pub name: String,
+    pub rights: Rights,
+    /// The rights are over this path, and all under it.
+    pub scope: FilePath,
+    pub created: SystemTime,
+    pub expires: Option<SystemTime>,
+    pub revoked: Option<SystemTime>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskPass {
+    pub token: TokenKey,
+    pub file: FileId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantedPass {
+    pub pass: Pass,
+    /// Unless its token expires or is revoked first.
+    pub lasts: Duration,
+}

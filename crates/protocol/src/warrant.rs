@@ -1,0 +1,145 @@
+//! What a client shows with each request: its token to a coordinator, and a pass for one file to a chunkserver.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, Refusal, Rights, TokenId};
+
+/// Makes a leaked token easy to search for.
+const TOKEN_PREFIX: &str = "tfs1_";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Warrant {
+    Token(TokenKey),
+    Pass(Pass),
+}
+
+/// 256 bits that are never printed, and are compared in constant time.
+#[derive(Clone, Copy, Eq, Serialize, Deserialize)]
+pub struct Secret([u8; 32]);
+
+impl Secret {
+    pub fn draw(mut random: impl FnMut() -> u64) -> Self {
+        let mut bytes = [0; 32];
+        bytes.chunks_mut(8).for_each(|word| word.copy_from_slice(&random().to_le_bytes()));
+        Self(bytes)
+    }
+
+    /// What the coordinators keep, so that their disks hold no token.
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of(&self.0)
+    }
+}
+
+impl PartialEq for Secret {
+    fn eq(&self, other: &Self) -> bool {
+        blake3::Hash::from_bytes(self.0) == other.0
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 32]);
+
+impl Fingerprint {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+}
+
+/// The part of a token that a coordinator is shown. What it allows is in the catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenKey {
+    pub id: TokenId,
+    pub secret: Secret,
+}
+
+/// All that a client needs, both to be let in and to know the cluster from an impostor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Token {
+    pub key: TokenKey,
+    /// Of the certificate that signed those of the cluster's nodes.
+    pub authority: Fingerprint,
+}
+
+/// It doesn't quote the text, which may be most of a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("that is not a Tallyfs token; `tallyfs token create` makes one")]
+pub struct BadToken;
+
+impl Token {
+    /// The text that parses as this token. It isn't `Display`, so that it can't be logged by accident.
+    pub fn reveal(&self) -> String {
+        let bytes = [&self.key.id.0.to_be_bytes()[..], &self.key.secret.0, &self.authority.0].concat();
+        format!("{TOKEN_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for Token {
+    type Err = BadToken;
+
+    fn from_str(text: &str) -> Result<Self, BadToken> {
+        let parse = || {
+            let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(TOKEN_PREFIX)?).ok()?;
+            let (id, rest) = bytes.split_first_chunk()?;
+            let (secret, authority) = rest.split_first_chunk()?;
+            let key = TokenKey { id: TokenId(u64::from_be_bytes(*id)), secret: Secret(*secret) };
+            Some(Self { key, authority: Fingerprint(authority.try_into().ok()?) })
+        };
+        parse().ok_or(BadToken)
+    }
+}
+
+/// A coordinator's word, to chunkservers that know nothing of paths, that a token has rights over one file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    pub token: TokenId,
+    pub file: FileId,
+    pub rights: Rights,
+    /// By the coordinator's clock, since the Unix epoch.
+    pub until: Duration,
+    seal: Secret,
+}
+
+impl Pass {
+    pub fn new(key: &Secret, token: TokenId, file: FileId, rights: Rights, until: Duration) -> Self {
+        let words = [token.0, file.0, rights.0.into(), until.as_secs(), until.subsec_nanos().into()];
+        let seal = Secret(blake3::keyed_hash(&key.0, words.map(u64::to_le_bytes).as_flattened()).into());
+        Self { token, file, rights, until, seal }
+    }
+}
+
+/// What a chunkserver needs in order to check passes. Each view brings it afresh.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassRules {
+    pub key: Secret,
+    /// The coordinator's time, so that a chunkserver's own time of day is never relied on.
+    pub now: Duration,
+    /// Those that may still have passes about, in order.
+    pub revoked: Vec<TokenId>,
+}
+
+impl PassRules {
+    /// `age` is how long ago these rules were asked for.
+    pub fn check(&self, pass: &Pass, needed: Rights, file: FileId, age: Duration) -> Result<(), Refusal> {
+        let genuine = Pass::new(&self.key, pass.token, pass.file, pass.rights, pass.until);
+        if pass.seal != genuine.seal || pass.until <= self.now.saturating_add(age) {
+            Err(Refusal::BadPass(file))
+        } else if self.revoked.binary_search(&pass.token).is_ok() {
+            Err(Refusal::Unauthenticated(format!("token {} has been revoked", pass.token)))
+        } else if pass.file != file || !pass.rights.cover_one_of(needed) {
+            Err(Refusal::Forbidden(format!("token {} may not do that to this file", pass.token)))
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Who is at the other end of an accepted connection, and what that allows.
+
+use std::sync::Arc;
+
+use protocol::{Access, BadToken, Refusal, Role, Token, Warrant};
+use runtime::net::Stream;
+
+use crate::Guard;
+
+/// A connection that speaks something other than Tallyfs's own protocol. None of its bytes have been used up.
+pub struct Visit {
+    pub stream: Stream,
+    pub visitor: Visitor,
+}
+
+#[derive(Clone)]
+pub struct Visitor {
+    pub(crate) proof: Proof,
+    pub(crate) guard: Option<Arc<dyn Guard>>,
+}
+
+/// What the handshake showed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Proof {
+    /// This node has no credentials, and so asks for none.
+    NotNeeded,
+    Unencrypted,
+    NoCertificate,
+    Certificate(Role),
+}
+
+impl Visitor {
+    /// For protocols in which a token comes as text. Only a coordinator knows tokens.
+    pub fn check(&self, token: Option<&str>, access: Access) -> Result<(), Refusal> {
+        match token.map(str::parse::<Token>).transpose() {
+            Ok(token) => self.judge(token.map(|token| Warrant::Token(token.key)).as_ref(), access),
+            Err(BadToken) => self.judge(None, access),
+        }
+    }
+
+    pub(crate) fn judge(&self, warrant: Option<&Warrant>, access: Access) -> Result<(), Refusal> {
+        let unknown = |reason: &str| Err(Refusal::Unauthenticated(reason.to_owned()));
+        match (self.proof, warrant, &self.guard) {
+            (Proof::NotNeeded, ..) => Ok(()),
+            _ if access == Access::Anyone => Ok(()),
+            (Proof::Unencrypted, ..) => unknown("the cluster is secured; use TLS"),
+            (Proof::Certificate(role), ..) if role.may(access) => Ok(()),
+            (Proof::Certificate(role), ..) => {
+                Err(Refusal::Forbidden(format!("the {role}'s credentials don't allow that")))
+            }
+            (Proof::NoCertificate, Some(warrant), Some(guard)) => guard.check(warrant, access),
+            (Proof::NoCertificate, ..) => unknown("the cluster is secured, and the request has no token"),
+        }
+    }
+
+    /// Whether it has shown the certificate of a node that stores things, or of an operator.
+    pub(crate) fn is_trusted(&self) -> bool {
+        matches!(self.proof, Proof::Certificate(Role::Coordinator | Role::Chunkserver | Role::Operator))
+    }
+
+    /// Whether it is known to have no need of long messages.
+    pub(crate) fn is_limited(&self) -> bool {
+        self.proof != Proof::NotNeeded && !self.is_trusted()
+    }
+}
