@@ -34,7 +34,8 @@ fn a_hello_is_laid_out_as_documented() {
 fn a_bad_hello_says_what_is_wrong_with_it() {
     assert_eq!(Hello::decode(b"GET / HTTP/1.1\r"), Err(BadWire::NotTallyfs));
     assert_eq!(hello("544c4653 0200 07 0000000000000000"), Err(BadWire::Version(2)));
-    assert_eq!(hello("544c4653 0100 02 0000000000000000"), Err(BadWire::Malformed));
+    assert_eq!(hello("544c4653 0100 02 0000000000000000"), Err(BadWire::Secured));
+    assert_eq!(hello("544c4653 0100 03 0000000000000000"), Err(BadWire::Malformed));
     assert_eq!(hello("544c4653 0100 00 0100000000000000"), Err(BadWire::Malformed));
 }
 
