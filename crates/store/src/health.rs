@@ -136,8 +136,10 @@ impl Shared {
     async fn check(&self) -> io::Result<()> {
         // Files that are open go on taking writes after their directory is gone. This is what notices.
         let space = disk::space(&self.dir.join(CHUNKS)).await?;
+        let reserve_before = self.reserve_bytes();
         self.health.lock().space = space;
-        if !self.needs_probe() {
+        // On a disk that has shrunk, the reserve would take more than its share. A probe makes it afresh.
+        if !self.needs_probe() && self.reserve_bytes() >= reserve_before {
             return Ok(());
         }
         if space.free_bytes < self.tuning.resume_free_bytes.min(space.total_bytes / 50)
