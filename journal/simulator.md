@@ -70,6 +70,7 @@ No seed lost, tore or falsely acknowledged a record through the append, fence an
 | A lease was never sealed | A disk with a passing error at start-up stayed out until the next restart, and its testimony with it | The server keeps trying it |
 | The same, again | A server's two new disks then registered one after the other, and one new disk for two missing ones proves nothing, twice | The catalog remembers how many disks a server had |
 | A reader at offset *x* was told that a trim to *x* had passed it | A short chunk ended before *x*, so it was dropped, and the file then started at the next chunk, after *x* | A trim drops a chunk only if its whole range is below *x* |
+| Appends were refused by lease after lease, for ever | One request needed more chunks than a new lease covers, and is taken whole or not at all. It needs a reach smaller than the shipped one | A request carries at most a chunk's worth |
 | An idle file moved from lease to lease for ever | Each hand-over granted a successor, whose idle time started afresh. It needs a tenure shorter than the shipped one | A lease that took nothing has no successor |
 
 We nearly missed the first. The run passed every checker; what gave it away was the probe "a server shows a decision that

@@ -142,6 +142,7 @@ impl Dice<'_> {
         self.vary_ms(&mut tuning.answer_life, 1000, 4000);
         tuning.demote_after = if self.0.one_in(2) { self.time_ms(2000, 10_000) } else { NEVER };
         self.vary(&mut tuning.snapshot_after_bytes, 500, 20_000);
+        self.vary_ms(&mut tuning.scrub_interval, 1000, 10_000);
         self.vary(&mut tuning.snapshot_layers, 1, 4);
         self.vary(&mut tuning.segment_bytes, 200, 10_000);
         self.vary(&mut tuning.piece_bytes, 200, 4000);

@@ -79,8 +79,12 @@ impl Outlet {
             runtime::spawn(supervise(outlet.clone()));
             outlet
         });
-        let slot =
-            Slot { writer: Writer::new(id), receipts: Receipts::new(room), has_turn: false, detached: false };
+        let slot = Slot {
+            writer: Writer::new(id, opened.chunk_size),
+            receipts: Receipts::new(room),
+            has_turn: false,
+            detached: false,
+        };
         outlet.state.lock().slots.insert(id, slot);
         outlet
     }

@@ -40,7 +40,7 @@ impl Sent {
 
 impl Bench {
     fn new(tuning: Tuning) -> Self {
-        Self { writer: Writer::new(WriterId(1)), tuning, outcomes: Vec::new() }
+        Self { writer: Writer::new(WriterId(1), protocol::ChunkSize::DEFAULT), tuning, outcomes: Vec::new() }
     }
 
     fn push(&mut self, count: u64) {

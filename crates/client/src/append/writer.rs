@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use protocol::frame::{HEADER_BYTES, Header, Kind};
 use protocol::messages::data::{MAX_APPEND_BYTES, MAX_OUTSTANDING_RECORDS};
-use protocol::{Offset, Sequence, WriterId};
+use protocol::{ChunkSize, Offset, Sequence, WriterId};
 use runtime::Instant;
 
 use crate::Tuning;
@@ -14,6 +14,8 @@ use crate::Tuning;
 /// Each record carries a `T`, which comes back with its [`Outcome`]. Outcomes come in the records' order.
 pub struct Writer<T> {
     id: WriterId,
+    /// A request is taken whole or not at all, so one that spanned many chunks might fit in no lease.
+    most_request_bytes: usize,
     /// Consecutive, from `oldest` on.
     records: VecDeque<Outstanding<T>>,
     oldest: u64,
@@ -110,9 +112,10 @@ impl<T> Batch<'_, T> {
 }
 
 impl<T> Writer<T> {
-    pub fn new(id: WriterId) -> Self {
+    pub fn new(id: WriterId, chunk_size: ChunkSize) -> Self {
         Self {
             id,
+            most_request_bytes: MAX_APPEND_BYTES.min(chunk_size.bytes() as usize),
             records: VecDeque::new(),
             oldest: 0,
             next_to_send: 0,
@@ -165,7 +168,7 @@ impl<T> Writer<T> {
         let (mut bytes, mut first_new) = (0, first);
         let sendable = if mark.is_fresh { MAX_OUTSTANDING_RECORDS - (first - self.oldest) } else { 0 };
         for record in self.records.range_mut((first - self.oldest) as usize..).take(sendable as usize) {
-            if bytes > 0 && bytes + record.frame_bytes() > tuning.batch_bytes.min(MAX_APPEND_BYTES) {
+            if bytes > 0 && bytes + record.frame_bytes() > tuning.batch_bytes.min(self.most_request_bytes) {
                 break;
             }
             bytes += record.frame_bytes();
