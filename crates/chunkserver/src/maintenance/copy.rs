@@ -26,10 +26,14 @@ pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refus
     let (began, chunk) = (runtime::now(), &order.adopt);
     let store = server.disk(chunk.disk)?;
     let turn = server.maintenance.claims.turn(chunk.disk, chunk.handle).await;
-    // A replica that can't even be read is replaced like any other that doesn't match.
-    if adopt_in_turn(&server, chunk, &turn).await == Ok(true) {
-        runtime::probe("a copy's target had the chunk already");
-        return Ok(());
+    match adopt_in_turn(&server, chunk, &turn).await {
+        Ok(true) => {
+            runtime::probe("a copy's target had the chunk already");
+            return Ok(());
+        }
+        // A replica that can't even be read is replaced like any other that doesn't match.
+        Ok(false) | Err(Refusal::DiskFailed(_)) => {}
+        Err(refusal) => return Err(refusal),
     }
     let _slot = server.maintenance.copy_slots.acquire().await.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;

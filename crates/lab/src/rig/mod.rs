@@ -142,6 +142,10 @@ impl Rig {
         }
         let stand_ins = workers.end..nodes.len();
         let cluster = Mutex::new(LocalCluster::start(plan)?);
+        if !given.repair_throttle {
+            let addrs = cluster.lock().addrs();
+            tool::run(&binary.to_string_lossy(), &[&"repair", &"limit", &"--off", &"--cluster", &addrs])?;
+        }
         let rig = Self { nodes, coordinators, servers, workers, stand_ins, crew, cluster, network, needs };
         rig.check_shim()?;
         Ok(rig)
