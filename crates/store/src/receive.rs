@@ -66,11 +66,18 @@ impl Incoming {
             return Err(StoreError::BadCopy(self.handle));
         }
         file.write_at(position, vec![piece]).await.map_err(|error| self.shared.write_failed(&error))?;
-        if self.written_bytes - self.synced_bytes >= self.shared.tuning.copy_sync_bytes {
-            file.sync().await.map_err(|error| self.shared.write_failed(&error))?;
-            self.synced_bytes = self.written_bytes;
-        }
         self.file = Some(file);
+        if self.written_bytes - self.synced_bytes >= self.shared.tuning.copy_sync_bytes {
+            self.sync().await?;
+        }
+        Ok(())
+    }
+
+    /// Flushes what has been written, so that it doesn't pile up for an append to wait behind.
+    pub async fn sync(&mut self) -> Result<(), StoreError> {
+        let file = self.file.take().ok_or(StoreError::BadCopy(self.handle))?;
+        file.sync().await.map_err(|error| self.shared.write_failed(&error))?;
+        (self.synced_bytes, self.file) = (self.written_bytes, Some(file));
         Ok(())
     }
 

@@ -14,6 +14,9 @@ use super::adopt_in_turn;
 use crate::server::Server;
 
 const FETCH_TIME: Duration = Duration::from_secs(3);
+/// On a disk that is taking appends, a copy is synced in slices of this much of its time.
+const SLICE_TIME: Duration = Duration::from_millis(10);
+const LEAST_SLICE_BYTES: usize = 256 << 10;
 
 pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), Refusal> {
     let Fetch { disk, handle, position, length } = request;
@@ -38,12 +41,28 @@ pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refus
     let _slot = server.maintenance.copy_slots.acquire().await.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;
     let mut gatherer = Gatherer::new(&server, &order);
-    while gatherer.verified.length < chunk.summary.length {
-        let done = f64::from(gatherer.verified.length) / f64::from(chunk.summary.length);
-        runtime::sleep_until(began + order.spread_over.mul_f64(done)).await;
-        incoming.write(gatherer.next_frames().await?).await?;
+    let (length, mut written) = (chunk.summary.length as usize, 0);
+    while written < length {
+        let mut frames = gatherer.next_frames().await?;
+        let is_in_the_way = !order.spread_over.is_zero() && store.report().append_bytes_per_second > 0;
+        let slice_bytes = if is_in_the_way { slice_bytes(length, order.spread_over) } else { length };
+        while !frames.is_empty() {
+            runtime::sleep_until(began + order.spread_over.mul_f64(written as f64 / length as f64)).await;
+            let slice = frames.split_to(slice_bytes.min(frames.len()));
+            written += slice.len();
+            incoming.write(slice).await?;
+            if is_in_the_way {
+                incoming.sync().await?;
+            }
+        }
     }
     Ok(incoming.finish().await?)
+}
+
+/// An append waits for whatever flush is under way, however low the copy's average rate. So a tighter budget has
+/// to mean smaller flushes, and not just fewer.
+fn slice_bytes(length: usize, spread_over: Duration) -> usize {
+    ((length as f64 * SLICE_TIME.div_duration_f64(spread_over)) as usize).max(LEAST_SLICE_BYTES)
 }
 
 /// Takes each frame from whichever source has it whole, so a chunk survives rot in every one of its replicas,
