@@ -48,6 +48,7 @@ pub(crate) struct FileLedger {
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
     pub removed_at: Option<Duration>,
+    pub may_be_undeleted: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

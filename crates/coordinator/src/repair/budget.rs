@@ -20,6 +20,7 @@ const BURST: Duration = Duration::from_millis(200);
 const RAISED: f64 = 1.5;
 /// The cluster yields when one in this many of the servers that are taking appends has slowed.
 const SLOWED_ONE_IN: usize = 5;
+const GROWTH: f64 = 1.25;
 /// Saving a last copy is worth some latency, so it yields this much less.
 const VITAL_FACTOR: f64 = 4.0;
 /// Work that ended this recently may still be what a latency report reflects.
@@ -57,10 +58,47 @@ struct Bucket {
     as_of: Instant,
 }
 
+/// How far one server, or the cluster, has yielded.
+#[derive(Default)]
+struct Throttle {
+    /// `None` while there are no appends to yield to.
+    rate: Option<f64>,
+    spent_bytes: u64,
+}
+
+/// What appends did since the last adjustment.
+#[derive(Clone, Copy)]
+enum Appends {
+    Absent,
+    Usual,
+    Slowed,
+}
+
+struct Spell {
+    length: Duration,
+    had_copies: bool,
+    least_rate: f64,
+}
+
+impl Throttle {
+    /// Repair opens gently, since nothing is known yet of what a disk can spare, and grows only into what it uses.
+    fn adjust(&mut self, appends: Appends, opening: f64, spell: &Spell) {
+        let spent_rate = std::mem::take(&mut self.spent_bytes) as f64 / spell.length.as_secs_f64().max(0.001);
+        let rate = self.rate.unwrap_or(opening);
+        self.rate = match appends {
+            Appends::Absent => None,
+            Appends::Slowed => Some((rate / 2.0).max(spell.least_rate)),
+            Appends::Usual if !spell.had_copies => Some(opening),
+            Appends::Usual if spent_rate >= rate / 2.0 => Some(rate * GROWTH),
+            Appends::Usual => Some(rate),
+        };
+    }
+}
+
 /// What is known of one server's appends.
 struct Pulse {
     usual_latency: Duration,
-    yielded_to: Option<f64>,
+    throttle: Throttle,
 }
 
 pub struct Budget {
@@ -70,8 +108,7 @@ pub struct Budget {
     buckets: FxHashMap<Scope, Bucket>,
     /// For each server that has been seen taking appends.
     pulses: BTreeMap<ServerNumber, Pulse>,
-    yielded_to: Option<f64>,
-    spent_bytes: u64,
+    cluster: Throttle,
     last_copy: Option<Instant>,
     last_adjusted: Instant,
 }
@@ -84,8 +121,7 @@ impl Budget {
             harmless_latency: tuning.harmless_latency,
             buckets: FxHashMap::default(),
             pulses: BTreeMap::new(),
-            yielded_to: None,
-            spent_bytes: 0,
+            cluster: Throttle::default(),
             last_copy: None,
             last_adjusted: now,
         }
@@ -106,7 +142,10 @@ impl Budget {
                 self.buckets.insert(scope, Bucket { credit_bytes, as_of: now });
             }
         }
-        self.spent_bytes += bytes;
+        self.cluster.spent_bytes += bytes;
+        for place in [flow.from].into_iter().chain(flow.to) {
+            self.pulses.entry(place.server).and_modify(|pulse| pulse.throttle.spent_bytes += bytes);
+        }
         if flow.to.is_some() {
             self.last_copy = Some(now);
         }
@@ -121,65 +160,43 @@ impl Budget {
     /// What the cluster's budget is cut to, if it is.
     pub fn yielded_to(&self) -> Option<u64> {
         let limit = self.limits.cluster.unwrap_or(u64::MAX);
-        self.yielded_to.map(|rate| rate as u64).filter(|rate| self.limits.yield_to_appends && *rate < limit)
+        self.cluster.rate.map(|rate| rate as u64).filter(|rate| self.limits.yield_to_appends && *rate < limit)
     }
 
     /// Takes in the append latency of each server that is taking appends: halves the budgets where it is
     /// raised, and lets them grow where it isn't.
     pub fn adjust(&mut self, latencies: &BTreeMap<ServerNumber, Duration>, now: Instant) {
-        let spent_rate = self.spent_bytes as f64 / (now - self.last_adjusted).as_secs_f64().max(0.001);
-        (self.spent_bytes, self.last_adjusted) = (0, now);
-        let copying = self.last_copy.is_some_and(|last| now - last < AFTERMATH);
+        let (least_rate, length) = (self.least_rate, now - std::mem::replace(&mut self.last_adjusted, now));
+        let had_copies = self.last_copy.is_some_and(|last| now - last < AFTERMATH);
+        let spell = Spell { length, had_copies, least_rate };
         // If appends stay slow with the budget at its least, the cause is elsewhere, and that is the new usual.
-        let blameless = !copying || self.yielded_to.is_some_and(|rate| rate <= self.least_rate);
-        let server_limit = self.limits.server.map_or(16.0 * self.least_rate, |limit| limit as f64);
+        let is_blameless = !had_copies || self.cluster.rate.is_some_and(|rate| rate <= least_rate);
         // A server that starts taking appends in the middle of a repair can't show what is usual for it.
         let usual_elsewhere = self.pulses.values().map(|pulse| pulse.usual_latency).sum::<Duration>();
-        let usual_elsewhere = usual_elsewhere.checked_div(self.pulses.len() as u32).filter(|_| copying);
-        let mut slowed = 0;
+        let usual_elsewhere = usual_elsewhere.checked_div(self.pulses.len() as u32).filter(|_| had_copies);
         for (server, latency) in latencies {
-            let pulse = Pulse { usual_latency: usual_elsewhere.unwrap_or(*latency), yielded_to: None };
-            let pulse = self.pulses.entry(*server).or_insert(pulse);
-            if *latency > pulse.usual_latency.mul_f64(RAISED).max(self.harmless_latency) {
-                slowed += 1;
-                pulse.yielded_to =
-                    Some((pulse.yielded_to.unwrap_or(server_limit) / 2.0).max(self.least_rate));
-            } else {
-                pulse.yielded_to =
-                    pulse.yielded_to.map(|rate| rate * 1.25).filter(|rate| *rate < server_limit);
-            }
-            if blameless {
-                pulse.usual_latency = (pulse.usual_latency * 7 + *latency) / 8;
-            }
+            let usual_latency = usual_elsewhere.unwrap_or(*latency);
+            self.pulses.entry(*server).or_insert(Pulse { usual_latency, throttle: Throttle::default() });
         }
-        for (_, pulse) in self.pulses.iter_mut().filter(|(server, _)| !latencies.contains_key(server)) {
-            pulse.yielded_to = None;
-        }
-        self.yielded_to = self.next_cluster_rate(latencies.len(), slowed, copying, spent_rate);
-    }
 
-    fn next_cluster_rate(
-        &self,
-        appending: usize,
-        slowed: usize,
-        copying: bool,
-        spent_rate: f64,
-    ) -> Option<f64> {
-        if appending == 0 {
-            return None;
+        let mut slowed = 0;
+        for (server, pulse) in &mut self.pulses {
+            let raised = pulse.usual_latency.mul_f64(RAISED).max(self.harmless_latency);
+            let latency = latencies.get(server).copied();
+            let appends = latency
+                .map_or(Appends::Absent, |it| if it > raised { Appends::Slowed } else { Appends::Usual });
+            slowed += usize::from(latency > Some(raised));
+            pulse.throttle.adjust(appends, 2.0 * least_rate, &spell);
+            if let Some(latency) = latency.filter(|_| is_blameless) {
+                pulse.usual_latency = (pulse.usual_latency * 7 + latency) / 8;
+            }
         }
-        // Repair opens gently, since nothing is known yet of what the disks can spare.
-        let opening = self.least_rate * (appending as f64).sqrt().max(4.0);
-        let rate = self.yielded_to.unwrap_or(opening);
-        Some(if slowed * SLOWED_ONE_IN >= appending {
-            (rate / 2.0).max(self.least_rate)
-        } else if !copying {
-            opening
-        } else if spent_rate >= rate / 2.0 {
-            rate * 1.25
-        } else {
-            rate
-        })
+        let appends = match latencies.len() {
+            0 => Appends::Absent,
+            appending if slowed * SLOWED_ONE_IN >= appending => Appends::Slowed,
+            _ => Appends::Usual,
+        };
+        self.cluster.adjust(appends, least_rate * (latencies.len() as f64).sqrt().max(4.0), &spell);
     }
 
     fn has_credit(&self, scope: Scope, vital: bool, now: Instant) -> bool {
@@ -195,10 +212,10 @@ impl Budget {
     fn rate(&self, scope: Scope, vital: bool) -> Option<f64> {
         let (limit, yielded_to) = match scope {
             Scope::IntoServer(server) | Scope::OutOfServer(server) => {
-                (self.limits.server, self.pulses.get(&server).and_then(|pulse| pulse.yielded_to))
+                (self.limits.server, self.pulses.get(&server).and_then(|pulse| pulse.throttle.rate))
             }
             Scope::IntoRack(_) | Scope::OutOfRack(_) => (self.limits.rack, None),
-            Scope::Cluster => (self.limits.cluster, self.yielded_to),
+            Scope::Cluster => (self.limits.cluster, self.cluster.rate),
         };
         let limit = limit.map(|limit| if limit == 0 && vital { self.least_rate } else { limit as f64 });
         let yielded_to = yielded_to.map(|rate| if vital { rate * VITAL_FACTOR } else { rate });

@@ -119,7 +119,8 @@ async fn offer_spare(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, row
         return Stray::Unwanted;
     }
     if condition.standings()[1].is_up() {
-        let flow = Flow { from: fleet.site(disk).place, to: None, vital: false };
+        // It stands in for a copy, so it may grow into the slack as one would.
+        let flow = Flow { from: fleet.site(disk).place, to: Some(fleet.site(disk).place), vital: false };
         if !leader.repair.wait_for_budget(leader, &flow, row.summary().length.into()).await {
             return Stray::Unsettled;
         }

@@ -4,8 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::Client;
-use protocol::messages::upkeep::{EmptyTrash, Keep, Mode, Rebalance, SetMode, Trim};
-use protocol::{FilePath, Offset};
+use protocol::messages::upkeep::{
+    EmptyTrash, Keep, Mode, Rebalance, Retention, SetMode, SetRetention, Trim, Undelete,
+};
+use protocol::{FilePath, Nonce, Offset};
 
 use super::Nemesis;
 use crate::ledger::FileLedger;
@@ -23,7 +25,7 @@ async fn chore(cluster: Rc<Cluster>, time: Duration) {
     let (client, random, files) = (cluster.client(), cluster.random(), cluster.files());
     // The first file is always left whole.
     match (random.below(5), files[1..].last()) {
-        (0, Some(file)) => remove(&cluster, &client, file).await,
+        (0, Some(file)) => remove(&cluster, &client, file, time).await,
         (1 | 2, Some(file)) => trim(&cluster, &client, file).await,
         (3, _) => drop(client.change(&Rebalance).await),
         _ => {
@@ -38,14 +40,35 @@ async fn chore(cluster: Rc<Cluster>, time: Duration) {
     }
 }
 
-async fn remove(cluster: &Cluster, client: &Client, file: &QueueFile) {
+async fn remove(cluster: &Cluster, client: &Client, file: &QueueFile, time: Duration) {
     tracing::info!("removing file {}", file.id);
     cluster.ledger.borrow_mut().file(file.id).released_below = FileLedger::ALL;
+    wind_down(cluster, client, file, time).await;
     if client.remove(&file.path, false).await.is_ok() {
         runtime::probe("a file is removed under its writers");
         cluster.ledger.borrow_mut().file(file.id).removed_at.get_or_insert(cluster.world.now());
         let _ = client.change(&EmptyTrash { within: FilePath::root() }).await;
     }
+}
+
+/// Some files live on for a while before they go: under a tight retention, or brought back from the trash.
+async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: Duration) {
+    let (random, path): (_, FilePath) = (cluster.random(), file.path.parse().expect("it is a path"));
+    match random.below(3) {
+        0 => {
+            let retention = Retention { age: Some(time / 2), bytes: Some(random.spread(0..=1 << 16) as u64) };
+            let _ = client.change(&SetRetention { path, retention: Some(retention) }).await;
+        }
+        1 => {
+            let _ = client.remove(&file.path, false).await;
+            let undelete = Undelete { nonce: Nonce(runtime::random()), to: path.clone(), path };
+            // An earlier removal no longer stands in the way of appends, from the moment that this may take effect.
+            cluster.ledger.borrow_mut().file(file.id).may_be_undeleted = true;
+            let _ = client.change(&undelete).await;
+        }
+        _ => return,
+    }
+    runtime::sleep(time).await;
 }
 
 async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
