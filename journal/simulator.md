@@ -22,7 +22,7 @@ All our code already reaches the outside through one trait, so what remained to 
 a network and a disk. `tokio::select!` and `watch` draw on tokio's own randomness, so the whole run happens inside one
 `block_on` of a runtime with a fixed `rng_seed`, which runs nothing else. openraft was deterministic on this at the first try.
 
-We aimed at well under 0.2 s of CPU a seed, and missed: it is 0.24 s on a busy machine, for about 130,000 steps. The
+We aimed at well under 0.2 s of CPU a seed, and missed: sweeps of 10,000 on a busy machine took 0.16 to 0.24 s a seed. The
 profile is flat. The largest part is openraft's core loop, at 15%.
 
 ## Judging on the wire
@@ -99,4 +99,7 @@ and now counts voters.
 ### Mistakes in the simulator itself
 
 It counted a stale replica as surplus while its removal was merely unsynced, and it once restored an image onto a server that
-it had destroyed.
+it had destroyed. It also gave readers two minutes to finish, which was a test of speed: one that remembered three writers,
+on 296-byte chunks located one at a time, looked back for nearly every resent record and was still delivering when time ran
+out. Now a reader fails only by standing still for that long. The cost is real, though: with more resending writers than
+`remembered_writers` (131,072 as shipped), look-backs are repeated.

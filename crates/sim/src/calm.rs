@@ -50,7 +50,7 @@ impl Calm<'_> {
         for file in &files {
             eventually("one more append", async || self.close(file).await).await;
         }
-        eventually("the end of every client's work", async || self.are_done(|_| true)).await;
+        self.await_readers().await;
         let contents = eventually("three good copies of each chunk, and no more", async || {
             self.read_disks(&files).await
         })
@@ -88,6 +88,19 @@ impl Calm<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A reader that remembers few writers looks back again and again, and may be slow. It may not stand still.
+    async fn await_readers(&self) {
+        let delivered =
+            || self.cluster.history.borrow().readings.iter().map(|it| it.delivered.len()).sum::<usize>();
+        while self.are_done(|_| true).is_err() {
+            let before = delivered();
+            let has_moved = async || {
+                self.are_done(|_| true).or_else(|busy| (delivered() > before).then_some(()).ok_or(busy))
+            };
+            eventually("the end of every client's work", has_moved).await;
+        }
     }
 
     fn are_done(&self, counts: impl Fn(&str) -> bool) -> Result<(), String> {
