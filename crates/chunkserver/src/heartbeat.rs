@@ -80,7 +80,7 @@ pub(crate) async fn run(server: Arc<Server>) -> StartError {
 
 /// Finds out whether the coordinators turn us away because the disks are from another cluster.
 async fn check_cluster(server: &Server) -> Result<(), StartError> {
-    let stranger = Identity::client();
+    let stranger = Identity::client().with(server.identity.credentials()).to_coordinators();
     // Whatever the answer is, the handshake before it names their cluster.
     let _ =
         Connection::open(server.coordinators.likely_leader(), stranger.clone()).call(&Ping, RETRY_TIME).await;
@@ -111,7 +111,8 @@ async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
     while server.disks.iter().count() == disk_count {
         let asked = runtime::now();
         let wait = match server.coordinators.call(&heartbeat(server), PATIENCE).await {
-            Ok(view) => {
+            Ok(mut view) => {
+                server.gate.follow(view.passes.take(), asked);
                 *server.pulse.trusted.lock() = Some(view.decision.reign);
                 server.leases.follow(server, &view, asked, chunk_size);
                 server.pulse.view_followed.notify_waiters();

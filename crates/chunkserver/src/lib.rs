@@ -6,6 +6,7 @@
 //! From then on a replica is in the care of [`maintenance`].
 
 mod disks;
+mod gate;
 mod heartbeat;
 mod leases;
 mod maintenance;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use protocol::messages::data::{Append, Ping};
 use protocol::messages::replication::Replicate;
 use protocol::{Addr, ClusterId};
-use rpc::{Identity, Router};
+use rpc::{Credentials, Identity, Router};
 use runtime::Task;
 use store::OpenError;
 use tokio::sync::Mutex;
@@ -43,6 +44,8 @@ pub struct Config {
     /// A directory on each disk.
     pub disks: Vec<PathBuf>,
     pub coordinators: Vec<Addr>,
+    /// `None` leaves the node open to all, and in plain text.
+    pub credentials: Option<Credentials>,
     pub tuning: Tuning,
 }
 
@@ -76,7 +79,7 @@ impl Chunkserver {
         if config.disks.is_empty() || config.coordinators.is_empty() {
             return Err(StartError::Incomplete);
         }
-        let identity = Identity::default();
+        let identity = Identity::default().with(config.credentials.clone());
         let disks = Disks::open(&config, &identity).await?;
         let listening = runtime::net::listen(&config.listen).await;
         let listener =
@@ -119,6 +122,8 @@ impl Drop for Chunkserver {
 fn routes(server: &Arc<Server>) -> Router {
     let mut router = Router::default();
     router
+        .guard(server.gate.clone())
+        .limits(server.tuning.connections)
         .in_order::<Append>(server)
         .transfer(server, |server, request, _| primary::tail(server, request))
         .transfer(server, |server, request, _| server.read(request))

@@ -13,6 +13,7 @@ use store::Store;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::disks::Disks;
+use crate::gate::Gate;
 use crate::heartbeat::Pulse;
 use crate::leases::Leases;
 use crate::maintenance::Maintenance;
@@ -33,12 +34,15 @@ pub(crate) struct Server {
     pub tuning: Tuning,
     pub disks: Disks,
     pub coordinators: Coordinators,
+    pub gate: Arc<Gate>,
     pub leases: Leases,
     pub peers: Peers,
     pub pulse: Pulse,
     pub maintenance: Maintenance,
     pub primary_room: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,
+    /// For the bytes that go along with the answers to tails.
+    pub tail_room: Semaphore,
     newest_decision: Mutex<Option<Decision>>,
     decision_unsaved: Notify,
 }
@@ -50,12 +54,14 @@ impl Server {
             rack: config.rack,
             incarnation: Incarnation(runtime::random()),
             coordinators: Coordinators::new(config.coordinators, identity.clone()),
+            gate: Arc::default(),
             leases: Leases::default(),
             peers: Peers::new(identity.clone(), &config.tuning),
             pulse: Pulse::default(),
             maintenance: Maintenance::new(identity.clone(), &config.tuning),
             primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
             secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
+            tail_room: Semaphore::new(config.tuning.tail_bytes),
             newest_decision: Mutex::new(disks.iter().filter_map(Store::decision).max()),
             decision_unsaved: Notify::new(),
             tuning: config.tuning,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use protocol::messages::data::Ping;
 use protocol::messages::layout::CannotReach;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
-use protocol::{Addr, FilePath, Lease, Nonce, Request};
-use rpc::{CallError, Coordinators, Identity, Pool};
+use protocol::{Access, Addr, FilePath, Lease, Nonce, Request, Token};
+use rpc::{CallError, Coordinators, Credentials, Identity, Passes, Pool};
 
 use crate::append::Outlets;
 use crate::read::Reputations;
@@ -24,7 +24,9 @@ pub struct Client {
 
 pub(crate) struct Shared {
     pub tuning: Tuning,
-    pub coordinators: Coordinators,
+    pub coordinators: Arc<Coordinators>,
+    /// `None` without a token.
+    passes: Option<Arc<Passes>>,
     /// A server pushes back on appends by not reading them, so nothing else may queue behind them.
     pub appends: Pool,
     pub reads: Pool,
@@ -46,10 +48,11 @@ impl Client {
         Ok(client)
     }
 
-    /// Checks that a coordinator answers, whether or not it leads, within [`Tuning::connect_time`].
+    /// Checks that a coordinator answers, whether or not it leads, within [`Tuning::connect_time`], and that it
+    /// doesn't turn this client away.
     pub async fn reach(&self) -> Result<(), Error> {
         match self.call_within(&Stat { path: FilePath::root() }, self.tuning().connect_time).await {
-            Err(error @ Error::Unreachable(_)) => Err(error),
+            Err(error @ (Error::Unreachable(_) | Error::Unauthenticated(_))) => Err(error),
             _ => Ok(()),
         }
     }
@@ -60,10 +63,28 @@ impl Client {
     ///
     /// If `coordinators` is empty.
     pub fn new(coordinators: impl IntoIterator<Item = Addr>, tuning: Tuning) -> Self {
-        let identity = Identity::client();
+        Self::with_credentials(coordinators, tuning, None)
+    }
+
+    /// Like [`new`](Self::new), for a secured cluster. It speaks only TLS, and only to the token's own cluster.
+    pub fn with_token(coordinators: impl IntoIterator<Item = Addr>, tuning: Tuning, token: &Token) -> Self {
+        Self::with_credentials(coordinators, tuning, Some(tls::for_token(token)))
+    }
+
+    pub fn with_credentials(
+        coordinators: impl IntoIterator<Item = Addr>,
+        tuning: Tuning,
+        credentials: Option<Credentials>,
+    ) -> Self {
+        let token = credentials.as_ref().and_then(|credentials| credentials.token);
+        let identity = Identity::client().with(credentials);
+        let coordinators = Arc::new(Coordinators::new(coordinators.into_iter().collect(), identity.clone()));
+        let passes = token.map(|token| Passes::new(token, coordinators.clone()));
+        let identity = identity.with_passes(passes.clone());
         let shared = Shared {
             tuning,
-            coordinators: Coordinators::new(coordinators.into_iter().collect(), identity.clone()),
+            coordinators,
+            passes,
             appends: Pool::new(identity.clone()),
             reads: Pool::new(identity.clone()),
             probes: Pool::new(identity),
@@ -147,6 +168,7 @@ impl Client {
         request: &R,
         limit: Duration,
     ) -> Result<R::Reply, Error> {
+        self.prepare(request.access(), self.tuning().patience).await?;
         Ok(self.shared.probes.call(addr, request, limit).await?)
     }
 
@@ -155,7 +177,17 @@ impl Client {
         request: &R,
         patience: Duration,
     ) -> Result<R::Reply, Error> {
+        self.prepare(request.access(), patience).await?;
         Ok(self.shared.coordinators.call(request, patience).await?)
+    }
+
+    /// Whoever asks about a file is about to go to its chunkservers, and so needs a pass.
+    pub(crate) async fn prepare(&self, access: Access<'_>, patience: Duration) -> Result<(), Error> {
+        let (Some(passes), Access::File(needed, file)) = (&self.shared.passes, access) else { return Ok(()) };
+        let pass = passes.get(file, patience).await?;
+        let forbidden =
+            || Error::Forbidden(format!("token {} doesn't allow that: it has {}", pass.token, pass.rights));
+        pass.rights.cover_one_of(needed).then_some(()).ok_or_else(forbidden)
     }
 
     /// Whether a lease's primary answers a ping. If it doesn't, the coordinator is told.

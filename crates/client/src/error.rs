@@ -32,6 +32,13 @@ pub enum Error {
     #[error("no record starts at offset {offset}")]
     NoRecord { offset: Offset },
 
+    /// There is no token, or it is unknown, expired or revoked.
+    #[error("{0}")]
+    Unauthenticated(String),
+    /// The token is good, but not for this.
+    #[error("{0}")]
+    Forbidden(String),
+
     #[error("the cluster is out of space; trim files, remove some and empty the trash, or add servers")]
     Full,
     /// Something that passes with time or repair, such as too few healthy servers.
@@ -102,6 +109,8 @@ impl From<Refusal> for Error {
             Refusal::NotEmpty(path) => Self::NotEmpty(path),
             Refusal::Removed => Self::Removed,
             Refusal::Trimmed { start } => Self::Trimmed { start },
+            Refusal::Unauthenticated(reason) => Self::Unauthenticated(reason),
+            Refusal::Forbidden(reason) => Self::Forbidden(reason),
             Refusal::Full => Self::Full,
             other => Self::Unavailable(other.to_string()),
         }

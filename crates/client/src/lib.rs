@@ -71,7 +71,8 @@ pub use client::Client;
 pub use error::{AppendError, Error, ErrorKind};
 pub use locate::{ChunkState, Location};
 pub use protocol::messages::namespace::{Entry, FileFacts, Opened};
-pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, WriterId};
+pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, Token, WriterId};
+pub use rpc::Credentials;
 // For the model checker, which runs the real filter.
 #[doc(hidden)]
 pub use read::duplicates;

@@ -141,7 +141,7 @@ async fn leader(members: &[Member]) -> (Leadership<Pages>, usize) {
 async fn run(dir: &Path, pages: u64) {
     let mut members = join_all(["a", "b", "c"].map(|name| start("127.0.0.1:0", dir.join(name)))).await;
     let addrs: Vec<_> = members.iter().map(|member| member.addr.clone()).collect();
-    tallyfs_consensus::init::<Pages>(&addrs, Fill::default()).await.unwrap();
+    tallyfs_consensus::init::<Pages>(&addrs, Fill::default(), None).await.unwrap();
     let (leadership, leading) = leader(&members).await;
     let (for_proposals, for_confirms) = (leadership.clone(), leadership.clone());
     let propose = move || fill(for_proposals.clone(), 0..0, 100);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::{Addr, ClusterId};
-use rpc::{CallError, Identity, Pool};
+use rpc::{CallError, Credentials, Identity, Pool};
 
 use crate::Machine;
 use crate::messages::{Found, Standing, Survey};
@@ -34,14 +34,18 @@ pub enum InitError {
 ///
 /// One write on one member begins the cluster, and that member then takes in the others as it would wiped ones.
 /// So an `init` that is cut short has either done nothing or will finish by itself, and it is safe to repeat.
-pub async fn init<M: Machine>(members: &[Addr], first: M::Command) -> Result<ClusterId, InitError> {
+pub async fn init<M: Machine>(
+    members: &[Addr],
+    first: M::Command,
+    credentials: Option<Credentials>,
+) -> Result<ClusterId, InitError> {
     let first_command = postcard::to_stdvec(&first).expect("every command can be encoded").into();
     // In order, so that two at once choose the same founder, and one of them loses.
     let addrs: BTreeSet<_> = members.iter().collect();
     if !(1..=MAX_MEMBERS).contains(&addrs.len()) {
         return Err(InitError::Invalid(format!("name 1 to {MAX_MEMBERS} coordinators; 5 or 3 are usual")));
     }
-    let pool = Pool::new(Identity::default());
+    let pool = Pool::new(Identity::default().with(credentials).to_coordinators());
     let blanks = find_blanks(&pool, &addrs).await?;
     let founder = &blanks[0];
     let roster = Roster {

@@ -70,7 +70,7 @@ impl<M: Machine> Member<M> {
             cluster: SetOnce::new_with(badge.as_ref().map(|badge| badge.cluster)),
             state,
             peers: Arc::new(Peers::new(id, log, &config.identity, config.tuning.clone())),
-            surveyor: Surveyor::new(config.tuning.survey_time),
+            surveyor: Surveyor::new(&config.identity, config.tuning.survey_time),
             hearsay: Mutex::new(badge.as_ref().map(|badge| badge.peers.clone()).unwrap_or_default()),
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),

@@ -21,8 +21,8 @@ pub struct Surveyor {
 pub struct Findings(pub BTreeMap<Addr, Standing>);
 
 impl Surveyor {
-    pub fn new(limit: Duration) -> Self {
-        Self { pool: Pool::new(Identity::default()), limit }
+    pub fn new(identity: &Identity, limit: Duration) -> Self {
+        Self { pool: Pool::new(Identity::default().with(identity.credentials()).to_coordinators()), limit }
     }
 
     pub async fn ask(&self, addrs: BTreeSet<Addr>) -> Findings {

@@ -51,7 +51,7 @@ async fn the_others_go_on_when_a_member_is_dropped() {
         members.push(start(dir.path()).await.unwrap());
     }
     let addrs: Vec<_> = members.iter().map(|member| member.addr.clone()).collect();
-    tallyfs_consensus::init::<Tally>(&addrs, Put::default()).await.unwrap();
+    tallyfs_consensus::init::<Tally>(&addrs, Put::default(), None).await.unwrap();
     let position = commit(&members, Put { nonce: 7, slot: 0, bytes: Some(20_000) }).await;
 
     let (_, leader, _) = select_all(members.iter().map(|member| Box::pin(member.consensus.lead()))).await;

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use consensus::Consensus;
 pub use consensus::InitError;
 use protocol::{Addr, ClusterId};
-use rpc::{Identity, Router};
+use rpc::{Credentials, Identity, Router};
 use runtime::Task;
 
 pub use crate::catalog::Settings;
@@ -36,6 +36,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// The other members. It may include this one.
     pub peers: Vec<Addr>,
+    /// `None` leaves the node open to all, and in plain text.
+    pub credentials: Option<Credentials>,
     pub tuning: Tuning,
 }
 
@@ -57,16 +59,18 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// Returns once the log is open and the port is bound. A blank member then waits for [`init`], or rejoins.
-    pub async fn start(Config { listen, advertise, dir, peers, tuning }: Config) -> Result<Self, StartError> {
+    pub async fn start(
+        Config { listen, advertise, dir, peers, credentials, tuning }: Config,
+    ) -> Result<Self, StartError> {
         let listening = runtime::net::listen(&listen).await;
         let listener = listening.map_err(|error| StartError::Listen { addr: listen, error })?;
         let addr = advertise.unwrap_or_else(|| listener.addr().into());
-        let (identity, mut router) = (Identity::default(), Router::default());
+        let (identity, mut router) = (Identity::default().with(credentials), Router::default());
         let member = consensus::Config {
             addr: addr.clone(),
             dir,
             peers,
-            identity: identity.clone(),
+            identity: identity.to_coordinators(),
             tuning: tuning.consensus.clone(),
         };
         let (consensus, listener) =
@@ -74,6 +78,7 @@ impl Coordinator {
         let consensus = consensus?;
         let office = Arc::new(Office::new(consensus.clone()));
         office.add_routes(&mut router);
+        router.guard(office.clone()).limits(tuning.connections);
         let background = [
             Task::spawn(office.clone().hold(addr.clone(), identity.clone(), tuning)),
             Task::spawn(rpc::serve(listener, identity, router)),
@@ -112,6 +117,15 @@ impl Drop for Coordinator {
 }
 
 /// Has running, blank members form a cluster. It is safe to repeat.
-pub async fn init(members: &[Addr], settings: Settings) -> Result<ClusterId, InitError> {
-    consensus::init::<Catalog>(members, Proposal::new(runtime::wall_time(), Command::Found(settings))).await
+pub async fn init(
+    members: &[Addr],
+    settings: Settings,
+    credentials: Option<Credentials>,
+) -> Result<ClusterId, InitError> {
+    consensus::init::<Catalog>(
+        members,
+        Proposal::new(runtime::wall_time(), Command::Found(settings)),
+        credentials,
+    )
+    .await
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use consensus::Consensus;
 use parking_lot::RwLock;
-use protocol::{Addr, Refusal, Request};
-use rpc::{Identity, Router};
+use protocol::{Access, Addr, Refusal, Request, Warrant};
+use rpc::{Guard, Identity, Router};
 
 use crate::Tuning;
 use crate::catalog::Catalog;
@@ -42,6 +42,11 @@ impl Office {
         self.route(router, Leader::release);
 
         self.route(router, Leader::status);
+
+        self.route(router, Leader::create_token);
+        self.route(router, Leader::revoke_token);
+        self.route(router, Leader::list_tokens);
+        self.route(router, Leader::grant_pass);
 
         self.route(router, operator::list_servers);
         self.route(router, operator::set_mode);
@@ -97,5 +102,17 @@ impl Office {
         if let Some(leader) = self.leader.write().take() {
             leader.abdicate();
         }
+    }
+}
+
+impl Guard for Office {
+    fn check(&self, warrant: &Warrant, access: Access) -> Result<(), Refusal> {
+        let Warrant::Token(key) = warrant else {
+            return Err(Refusal::Unauthenticated("a coordinator takes tokens, not passes".to_owned()));
+        };
+        let authorise = |catalog: &Catalog| catalog.authorise(key, access, runtime::wall_time());
+        let verdict = self.consensus.read().as_ref().ok_or(Refusal::InDoubt)?.read(authorise);
+        // A follower may not have heard of the token yet, so only the leader's no is final.
+        verdict.map_err(|refusal| self.leader().err().unwrap_or(refusal))
     }
 }

@@ -32,6 +32,9 @@ pub struct Tuning {
     pub entries_per_page: usize,
     pub chunks_per_layout: u32,
 
+    /// How long a pass lasts: how long clients outlast an election, and keep a file that has left their scope.
+    pub pass_time: Duration,
+    pub connections: rpc::Limits,
     pub repair: crate::RepairTuning,
     pub consensus: consensus::Tuning,
 }
@@ -52,6 +55,8 @@ impl Default for Tuning {
             reserve_bytes: 2 << 30,
             entries_per_page: 1000,
             chunks_per_layout: 1024,
+            pass_time: Duration::from_secs(60),
+            connections: rpc::Limits::default(),
             repair: crate::RepairTuning::default(),
             consensus: consensus::Tuning::default(),
         }

@@ -22,6 +22,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::routing::get;
 use protocol::{Addr, FilePath};
+use tls::Certificate;
 use tokio::sync::{Semaphore, watch};
 
 use crate::budget::Budget;
@@ -34,6 +35,8 @@ use crate::session::Sessions;
 pub struct Config {
     pub listen: Addr,
     pub coordinators: Vec<Addr>,
+    /// With one, it speaks only HTTPS, and every request needs a token.
+    pub certificate: Option<Certificate>,
     pub tuning: Tuning,
 }
 
@@ -81,6 +84,7 @@ impl Default for Tuning {
 /// What every request shares.
 struct Shared {
     tuning: Tuning,
+    certificate: Option<Certificate>,
     sessions: Sessions,
     budget: Arc<Budget>,
     reads: Arc<Semaphore>,
@@ -90,9 +94,10 @@ struct Shared {
 }
 
 impl Shared {
-    fn new(Config { coordinators, tuning, .. }: Config) -> Self {
+    fn new(Config { coordinators, certificate, tuning, .. }: Config) -> Self {
         Self {
-            sessions: Sessions::new(coordinators, &tuning),
+            sessions: Sessions::new(coordinators, certificate.as_ref().map(|it| it.authority), &tuning),
+            certificate,
             budget: Budget::new(tuning.memory_bytes),
             reads: Arc::new(Semaphore::new(tuning.reads as usize)),
             unpackers: Arc::new(Semaphore::new(tuning.unpackers)),

@@ -11,6 +11,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use runtime::Task;
+use runtime::net::Stream;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -19,6 +20,7 @@ use crate::{Config, Shared};
 
 /// The most that a connection buffers each way, and so the limit on a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 const BACKLOG: i32 = 4096;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -77,6 +79,14 @@ async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<Sem
 async fn serve(socket: TcpStream, routes: Router, shared: Arc<Shared>) {
     _ = socket.set_nodelay(true);
     _ = notice_silence(&socket, shared.tuning.stall_time);
+    let (reader, writer) = socket.into_split();
+    let mut stream = Stream { reader: Box::new(reader), writer: Box::new(writer) };
+    if let Some(certificate) = &shared.certificate {
+        let handshake = runtime::timeout(HANDSHAKE_TIME, certificate.credentials.shield.accept(stream));
+        let Ok(Ok((private, _))) = handshake.await else { return };
+        stream = private;
+    }
+    let socket = tokio::io::join(stream.reader, stream.writer);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(shared.tuning.header_time).max_buf_size(BUFFER_BYTES);
     let mut connection = pin!(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)));

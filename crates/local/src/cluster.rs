@@ -25,11 +25,13 @@ impl LocalCluster {
     /// Returns once the cluster is formed and every server is up, having written `cluster.json`.
     pub fn start(plan: Plan) -> Result<Self, Error> {
         let mut cluster = Self { children: plan.nodes.iter().map(|_| None).collect(), plan };
+        cluster.make_credentials()?;
         cluster.start_all(Role::Coordinator)?;
         if let Some(init) = cluster.plan.init_argv() {
             cluster.run_until(&init, START_TIME, |output| output.status.success())?;
             cluster.plan.note_initialised()?;
         }
+        cluster.make_token()?;
         cluster.start_all(Role::Chunkserver)?;
         cluster.start_all(Role::Gateway)?;
         cluster.await_ready(START_TIME)?;
@@ -127,12 +129,13 @@ impl LocalCluster {
         let running = self.indices(Role::Chunkserver).into_iter().filter_map(|index| self.pid(index)).count();
         let gateways = self.indices(Role::Gateway).into_iter().filter(|&index| self.pid(index).is_some());
         let gateways: Vec<_> = gateways.map(|index| self.plan.nodes[index].addr.clone()).collect();
-        let status = self.plan.command_line(&self.plan.tool_wrapper, &["status", "--json"]);
+        let status = self.plan.tool_argv(&["status", "--json"]);
         self.run_until(&status, limit, |output| {
             serde_json::from_slice::<serde_json::Value>(&output.stdout)
                 .is_ok_and(|status| status["servers_up"].as_u64() >= Some(running as u64))
                 && gateways.iter().all(|addr| TcpStream::connect(addr).is_ok())
         })
+        .map(drop)
     }
 
     /// Asks every node to leave, and kills those that take too long. That includes any that someone else has
@@ -156,6 +159,28 @@ impl LocalCluster {
         }
     }
 
+    fn make_credentials(&mut self) -> Result<(), Error> {
+        let dir = self.plan.credentials_dir();
+        if self.plan.shape().secure && !dir.exists() {
+            let words =
+                ["init", "--new-credentials", &dir.to_string_lossy(), "--host=localhost", "--host=127.0.0.1"];
+            self.run_until(&self.plan.command_line(&[], &words), Duration::ZERO, |it| it.status.success())?;
+        }
+        Ok(())
+    }
+
+    fn make_token(&mut self) -> Result<(), Error> {
+        let file = self.plan.token_file();
+        if self.plan.shape().secure && !file.exists() {
+            let create = self.plan.tool_argv(&["token", "create", "--rights=admin", "--name=dev"]);
+            crate::write_secret(
+                &file,
+                &self.run_until(&create, START_TIME, |it| it.status.success())?.stdout,
+            )?;
+        }
+        Ok(())
+    }
+
     fn indices(&self, role: Role) -> Vec<usize> {
         (0..self.plan.nodes.len()).filter(|&index| self.plan.nodes[index].role == role).collect()
     }
@@ -170,7 +195,7 @@ impl LocalCluster {
         argv: &[String],
         limit: Duration,
         done: impl Fn(&Output) -> bool,
-    ) -> Result<(), Error> {
+    ) -> Result<Output, Error> {
         let deadline = Instant::now() + limit;
         loop {
             let output =
@@ -181,7 +206,7 @@ impl LocalCluster {
                 return Err(Error::NodeExited { name: node.name.clone(), last_words: last_lines(&log), log });
             }
             if done(&output) {
-                return Ok(());
+                return Ok(output);
             }
             if Instant::now() >= deadline {
                 let reason =
@@ -204,6 +229,8 @@ impl Drop for LocalCluster {
 fn command(argv: &[String]) -> Command {
     let mut command = Command::new(&argv[0]);
     command.args(&argv[1..]).stdin(Stdio::null()).process_group(0);
+    // They are for whatever cluster the user was working with, not for this one.
+    command.env_remove("TALLYFS_TOKEN").env_remove("TALLYFS_TOKEN_FILE").env_remove("TALLYFS_CREDENTIALS");
     command
 }
 

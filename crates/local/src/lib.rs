@@ -53,6 +53,14 @@ fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<(), Error> {
     write().map_err(about(path))
 }
 
+/// Writes a new file that only its owner can read.
+pub fn write_secret(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    use std::io::Write;
+    use std::os::unix::fs::OpenOptionsExt;
+    let opened = std::fs::File::options().write(true).create_new(true).mode(0o600).open(path);
+    opened.and_then(|mut file| file.write_all(contents).and_then(|()| file.sync_all())).map_err(about(path))
+}
+
 fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T, Error> {
     serde_json::from_slice(&std::fs::read(path).map_err(about(path))?).map_err(about(path))
 }

@@ -19,6 +19,9 @@ pub struct Shape {
     pub repair_delay: Option<Duration>,
     #[serde(default)]
     pub gateway: bool,
+    /// With TLS and tokens.
+    #[serde(default)]
+    pub secure: bool,
 }
 
 impl Default for Shape {
@@ -30,6 +33,7 @@ impl Default for Shape {
             chunk_bytes: 64 << 20,
             repair_delay: None,
             gateway: false,
+            secure: false,
         }
     }
 }
@@ -52,8 +56,9 @@ impl Shape {
         }
         match earlier {
             Some(earlier) if (Self { gateway: self.gateway, ..*earlier }) != *self => Err(format!(
-                "that directory holds a cluster of {} servers in {} racks and {} coordinators, with chunks of \
+                "that directory holds {} cluster of {} servers in {} racks and {} coordinators, with chunks of \
                  {} bytes and {} repair delay; leave those settings out, or choose another directory",
+                if earlier.secure { "a secured" } else { "an open" },
                 earlier.servers,
                 earlier.racks,
                 earlier.coordinators,
@@ -164,7 +169,33 @@ impl Plan {
 
     /// The gateway's URL, if there is one.
     pub fn gateway(&self) -> Option<String> {
-        self.nodes.iter().find(|node| node.role == Role::Gateway).map(|node| format!("http://{}", node.addr))
+        let scheme = if self.shape().secure { "https" } else { "http" };
+        self.nodes
+            .iter()
+            .find(|node| node.role == Role::Gateway)
+            .map(|node| format!("{scheme}://{}", node.addr))
+    }
+
+    /// Where a secured cluster keeps what `init --new-credentials` wrote, and [`token_file`](Self::token_file).
+    pub fn credentials_dir(&self) -> PathBuf {
+        self.dir.join("credentials")
+    }
+
+    /// Holds a token with every right.
+    pub fn token_file(&self) -> PathBuf {
+        self.credentials_dir().join("admin.token")
+    }
+
+    fn credentials_flag(&self, role: &str) -> Option<String> {
+        let file = self.credentials_dir().join(format!("{role}.pem"));
+        self.shape().secure.then(|| format!("--credentials={}", file.display()))
+    }
+
+    /// A command that is run with the operator's rights.
+    pub(crate) fn tool_argv(&self, words: &[&str]) -> Vec<String> {
+        let mut argv = self.command_line(&self.tool_wrapper, words);
+        argv.extend(self.credentials_flag("operator"));
+        argv
     }
 
     pub fn log(&self, node: &PlannedNode) -> PathBuf {
@@ -183,6 +214,9 @@ impl Plan {
             words.extend(["--dir", &dir]);
         }
         words.extend(node.rack.iter().flat_map(|rack| ["--rack", rack]));
+        let credentials = self.credentials_flag(role);
+        let is_exposed = !node.addr.starts_with("127.");
+        words.extend(credentials.as_deref().or(is_exposed.then_some("--insecure")));
         words.extend(node.flags.iter().map(String::as_str));
         self.command_line(&node.wrapper, &words)
     }
@@ -190,8 +224,7 @@ impl Plan {
     /// `None` once the cluster has been formed.
     pub(crate) fn init_argv(&self) -> Option<Vec<String>> {
         let Shape { chunk_bytes, repair_delay, .. } = self.saved.shape;
-        let mut argv =
-            self.command_line(&self.tool_wrapper, &["init", "--chunk-size", &chunk_bytes.to_string()]);
+        let mut argv = self.tool_argv(&["init", "--chunk-size", &chunk_bytes.to_string()]);
         argv.extend(repair_delay.map(|delay| format!("--repair-delay={}ms", delay.as_millis())));
         argv.push("--if-needed".to_owned());
         (!self.saved.initialised).then_some(argv)

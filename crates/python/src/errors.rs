@@ -11,6 +11,7 @@ mod class {
     pyo3::import_exception!(tallyfs.errors, Invalid);
     pyo3::import_exception!(tallyfs.errors, NotFound);
     pyo3::import_exception!(tallyfs.errors, Exists);
+    pyo3::import_exception!(tallyfs.errors, Denied);
     pyo3::import_exception!(tallyfs.errors, Trimmed);
     pyo3::import_exception!(tallyfs.errors, Unhealthy);
     pyo3::import_exception!(tallyfs.errors, Unreachable);
@@ -26,6 +27,7 @@ pub fn raise(error: Error) -> PyErr {
         }
         Error::NotFound(_) | Error::Removed => class::NotFound::new_err(message),
         Error::Exists(_) => class::Exists::new_err(message),
+        Error::Unauthenticated(_) | Error::Forbidden(_) => class::Denied::new_err(message),
         Error::Trimmed { .. } => class::Trimmed::new_err(message),
         _ => match error.kind() {
             ErrorKind::Unhealthy => class::Unhealthy::new_err(message),

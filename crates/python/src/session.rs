@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
-use client::{Addr, AppendOptions, Client, Entry, Error, Offset, ReadOptions, Split, Start, Tuning};
+use client::{Addr, AppendOptions, Client, Entry, Error, Offset, ReadOptions, Split, Start, Token, Tuning};
 use pyo3::prelude::*;
 use pyo3::types::{PyCapsule, PyDict};
 
@@ -24,6 +24,7 @@ pub fn dev_cluster() -> String {
 pub struct Session {
     coordinators: Vec<Addr>,
     timeout: Option<Duration>,
+    token: Option<Token>,
     client: Mutex<Option<Owned<Client>>>,
 }
 
@@ -32,7 +33,11 @@ impl Session {
         let usual = Tuning::default();
         let connect_time = self.timeout.unwrap_or(usual.connect_time);
         let patience = self.timeout.unwrap_or(usual.patience);
-        Client::new(self.coordinators.clone(), Tuning { connect_time, patience, ..usual })
+        let (coordinators, tuning) = (self.coordinators.clone(), Tuning { connect_time, patience, ..usual });
+        match &self.token {
+            Some(token) => Client::with_token(coordinators, tuning, token),
+            None => Client::new(coordinators, tuning),
+        }
     }
 
     /// This process's client, made on first use.
@@ -54,12 +59,16 @@ impl Session {
 #[pymethods]
 impl Session {
     #[new]
-    fn new(coordinators: Vec<String>, timeout: Option<f64>) -> PyResult<Self> {
+    fn new(coordinators: Vec<String>, timeout: Option<f64>, token: Option<&str>) -> PyResult<Self> {
         if coordinators.is_empty() {
             return Err(raise(Error::Invalid("give the address of at least one coordinator".to_owned())));
         }
         let coordinators = coordinators.iter().map(|addr| addr.as_str().into()).collect();
-        Ok(Self { coordinators, timeout: timeout.map(seconds).transpose()?, client: Mutex::new(None) })
+        let token = token
+            .map(str::parse::<Token>)
+            .transpose()
+            .map_err(|bad| raise(Error::Invalid(bad.to_string())))?;
+        Ok(Self { coordinators, token, timeout: timeout.map(seconds).transpose()?, client: Mutex::new(None) })
     }
 
     fn reach(&self, py: Python<'_>) -> PyResult<()> {

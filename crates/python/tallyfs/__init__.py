@@ -19,35 +19,42 @@ from typing import Any
 
 from . import _native
 from ._native import Ack, Appender, Reader, Record
-from .errors import Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable
+from .errors import Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable
 
 __all__ = [
     "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry",
-    "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
+    "Denied", "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
 ]  # fmt: skip
 
 _WHOLE_FILE = 2**63
 
 
-def connect(cluster: str | Iterable[str] | None = None, *, timeout: float | None = None) -> FileSystem:
+def connect(
+    cluster: str | Iterable[str] | None = None, *, timeout: float | None = None, token: str | None = None
+) -> FileSystem:
     """Finds a cluster, and checks that it answers.
 
     `cluster` is one or more coordinators, as "HOST:PORT,...". It defaults to $TALLYFS_CLUSTER, and failing that to
     this machine's `tallyfs dev`. `timeout` is how many seconds to keep trying a cluster that can't serve.
+    `token` is for a secured cluster. It defaults to $TALLYFS_TOKEN, and then to the file that $TALLYFS_TOKEN_FILE names.
     """
+    token = token or os.environ.get("TALLYFS_TOKEN") or None
+    if token is None and (path := os.environ.get("TALLYFS_TOKEN_FILE")):
+        with open(path) as file:
+            token = file.read()
     if cluster is None:
         cluster = os.environ.get("TALLYFS_CLUSTER") or _native.dev_cluster()
     addrs = cluster.split(",") if isinstance(cluster, str) else cluster
-    fs = FileSystem([addr.strip() for addr in addrs if addr.strip()], timeout)
+    fs = FileSystem([addr.strip() for addr in addrs if addr.strip()], timeout, token)
     fs._session.reach()
     return fs
 
 
 class FileSystem:
-    """One cluster; see `connect`. It can be shared by threads, pickled, and used after a fork."""
+    """One cluster; see `connect`. It can be shared by threads, pickled (token and all), and used after a fork."""
 
-    def __init__(self, coordinators: list[str], timeout: float | None = None) -> None:
-        self._settings = (coordinators, timeout)
+    def __init__(self, coordinators: list[str], timeout: float | None = None, token: str | None = None) -> None:
+        self._settings = (coordinators, timeout, token)
         self._session = _native.Session(*self._settings)
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -17,6 +17,10 @@ class Exists(Error, FileExistsError):
     """The name is taken."""
 
 
+class Denied(Error, PermissionError):
+    """The token is missing, has ended, or doesn't allow that."""
+
+
 class Trimmed(Error):
     """That part of the file has been dropped."""
 

@@ -35,10 +35,14 @@ impl Passes {
         Arc::new(Self { token, coordinators, held: Mutex::default() })
     }
 
-    /// Gets a pass for the file, unless there is a good one here.
-    pub async fn ensure(&self, file: FileId, patience: Duration) -> Result<(), CallError> {
-        let is_held = self.held.lock().get(&file).is_some_and(|held| held.good_until > runtime::now());
-        if is_held { Ok(()) } else { self.ask(file, patience).await }
+    /// A pass for the file, from the coordinator unless there is a good one here.
+    pub async fn get(&self, file: FileId, patience: Duration) -> Result<Pass, CallError> {
+        let good = |held: &Held| held.pass.filter(|_| held.good_until > runtime::now());
+        let held = self.held.lock().get(&file).and_then(good);
+        match held {
+            Some(pass) => Ok(pass),
+            None => self.ask(file, patience).await,
+        }
     }
 
     /// Never waits. If what it gives is no good, the request is refused, and its retry finds a new pass.
@@ -70,7 +74,7 @@ impl Passes {
         }
     }
 
-    async fn ask(&self, file: FileId, patience: Duration) -> Result<(), CallError> {
+    async fn ask(&self, file: FileId, patience: Duration) -> Result<Pass, CallError> {
         let asked = runtime::now();
         let GrantedPass { pass, lasts } =
             self.coordinators.call(&AskPass { token: self.token, file }, patience).await?;
@@ -80,6 +84,6 @@ impl Passes {
         }
         let renew_at = Some(asked + runtime::jitter(lasts / 3));
         all.insert(file, Held { pass: Some(pass), asked, renew_at, good_until: asked + lasts });
-        Ok(())
+        Ok(pass)
     }
 }

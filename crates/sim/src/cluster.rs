@@ -87,7 +87,7 @@ impl Cluster {
 
     async fn found(self: Rc<Self>) {
         runtime::sleep(Duration::from_millis(100)).await;
-        coordinator::init(&self.coordinator_addrs(), self.settings.cluster.clone())
+        coordinator::init(&self.coordinator_addrs(), self.settings.cluster.clone(), None)
             .await
             .expect("a cluster forms");
         let client = self.patient_client();
@@ -100,6 +100,7 @@ impl Cluster {
 
     fn coordinator_program(&self, node: &Node) -> Program {
         let config = coordinator::Config {
+            credentials: None,
             listen: node.addr.clone(),
             advertise: None,
             dir: node.disks[0].0.clone(),
@@ -115,6 +116,7 @@ impl Cluster {
 
     fn chunkserver_program(&self, node: &Node, rack: usize) -> Program {
         let config = chunkserver::Config {
+            credentials: None,
             listen: node.addr.clone(),
             advertise: None,
             rack: format!("rack{rack}"),

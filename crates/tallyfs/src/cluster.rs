@@ -8,6 +8,7 @@ use client::{AppendOptions, Client, ReadOptions, Tuning};
 use local::registry;
 use protocol::Addr;
 
+use crate::login::Login;
 use crate::output::say;
 use crate::units;
 
@@ -21,6 +22,8 @@ pub struct Cluster {
     /// How long to keep trying a cluster that doesn't answer, or can't serve
     #[arg(long, global = true, value_name = "TIME", value_parser = units::duration)]
     timeout: Option<Duration>,
+    #[command(flatten)]
+    pub login: Login,
     #[arg(skip)]
     found: OnceLock<Vec<Addr>>,
 }
@@ -58,10 +61,11 @@ impl Cluster {
     pub fn client(&self) -> Client {
         let usual = Tuning::default();
         let connect_time = self.timeout.unwrap_or(usual.connect_time);
-        Client::new(
-            self.addrs(),
-            Tuning { connect_time, patience: self.timeout.unwrap_or(usual.patience), ..usual },
-        )
+        self.client_with(Tuning { connect_time, patience: self.timeout.unwrap_or(usual.patience), ..usual })
+    }
+
+    pub fn client_with(&self, tuning: Tuning) -> Client {
+        Client::with_credentials(self.addrs(), tuning, self.login.credentials())
     }
 
     pub fn read_options(&self) -> ReadOptions {

@@ -6,10 +6,12 @@ mod cluster;
 mod commands;
 mod consent;
 mod exit;
+mod login;
 mod node;
 mod output;
 mod progress;
 mod records;
+mod secrets;
 mod signals;
 mod units;
 
@@ -46,9 +48,10 @@ fn main() -> ExitCode {
     abort_on_panic();
     local::process::die_with_launcher();
     local::process::raise_file_limit();
-    let Arguments { command, global } = Arguments::parse();
+    let Arguments { command, mut global } = Arguments::parse();
     start_logging(if command.is_node() { "info,openraft=off" } else { "error" });
-    match command.run(&global) {
+    let loaded = if command.logs_in() { global.cluster.login.load() } else { Ok(()) };
+    match loaded.and_then(|()| command.run(&global)) {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading has had enough, as `head` does.
         Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,

@@ -1,16 +1,19 @@
 //! What running any kind of node involves.
 
+use std::net::ToSocketAddrs;
 use std::num::NonZero;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use protocol::Addr;
+use protocol::{Addr, Role};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 
+use tls::Certificate;
+
 use crate::exit::Exit;
-use crate::units;
+use crate::{secrets, units};
 
 /// A node that can't hand its work over in this time just stops, which the others take as a crash.
 const LEAVE_TIME: Duration = Duration::from_secs(3);
@@ -57,6 +60,34 @@ pub fn check_reachable(listen: &Addr, advertise: Option<&Addr>) -> Result<()> {
         return Err(Exit::Usage.because(format!("others can't reach {named}; add --advertise HOST:PORT")));
     }
     Ok(())
+}
+
+/// A node's certificate. Without one it does as anybody says, so it keeps to this machine unless told otherwise.
+pub fn certificate(
+    role: Role,
+    file: Option<&Path>,
+    listen: &Addr,
+    insecure: bool,
+) -> Result<Option<Certificate>> {
+    let Some(file) = file else {
+        if listen.to_socket_addrs().into_iter().flatten().any(|addr| !addr.ip().is_loopback()) && !insecure {
+            return Err(Exit::Usage.because(format!(
+                "anyone who can reach {listen} could read, change or destroy the data; add --credentials FILE \
+                 (see `tallyfs init --help`), or --insecure"
+            )));
+        }
+        return Ok(None);
+    };
+    match secrets::read(file, Certificate::from_pem)? {
+        certificate if certificate.role == role => Ok(Some(certificate)),
+        Certificate { role: theirs, .. } => Err(Exit::Usage
+            .because(format!("{} holds the {theirs}'s credentials, not a {role}'s", file.display()))),
+    }
+}
+
+pub fn connection_limits(clients: Option<NonZero<usize>>) -> rpc::Limits {
+    let usual = rpc::Limits::default();
+    rpc::Limits { clients: clients.map_or(usual.clients, NonZero::get), ..usual }
 }
 
 /// Runs `work` to its end, without waiting for any task or thread that it leaves behind.

@@ -248,7 +248,8 @@ pub(crate) async fn tail(server: Arc<Server>, request: Tail) -> Result<(CommitMa
     let commit = primary.fresh_commit_mark(wait.then_some(from)).await?;
     let Replica { chunk_size, store, .. } = &*primary.replica;
     let length = commit.0.saturating_sub(from.0).min(max_bytes.min(MAX_READ_BYTES).into()) as u32;
-    if length == 0 {
+    let room = server.tail_room.try_acquire_many(length);
+    if length == 0 || room.is_err() {
         return Ok((CommitMark(commit), Bytes::new()));
     }
     let handle = lease.handle(chunk_size.index_of(from));

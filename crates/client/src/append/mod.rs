@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use protocol::{ChunkSize, FileId, WriterId};
+use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
 use tokio::sync::{Semaphore, oneshot};
 
 use self::outlet::Outlet;
@@ -61,6 +61,7 @@ impl Client {
 
     pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
         let opened = self.open(path, options.create).await?;
+        self.prepare(Access::File(Rights::APPEND, opened.file), self.tuning().patience).await?;
         let writer = WriterId(runtime::random());
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let room = Arc::new(Semaphore::new(room_bytes));

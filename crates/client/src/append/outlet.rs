@@ -50,7 +50,8 @@ struct State {
     /// What each last said that was wrong, to explain a record that is given up on.
     coordinator_trouble: Option<Error>,
     primary_trouble: Option<Error>,
-    removed: bool,
+    /// Why nothing more can be appended: the file is removed, or the token no longer reaches it.
+    barred: Option<Error>,
 }
 
 struct Slot {
@@ -103,8 +104,8 @@ impl Outlet {
     ) -> Result<Sequence, Error> {
         let (checksum, now) = (crc(&payload), runtime::now());
         let mut state = self.state.lock();
-        if state.removed {
-            return Err(Error::Removed);
+        if let Some(cause) = &state.barred {
+            return Err(cause.clone());
         }
         if state.outstanding_records == 0 {
             state.route.handle_progress(now);
@@ -210,7 +211,9 @@ impl Outlet {
     /// Takes in the coordinator's answer to `AwaitLease`. Returns whether requests were left unanswered.
     pub fn handle_lease(&self, reply: Result<Option<Lease>, Error>) -> bool {
         let mut state = self.state.lock();
-        state.removed |= reply == Err(Error::Removed);
+        if let Err(cause @ (Error::Removed | Error::Unauthenticated(_) | Error::Forbidden(_))) = &reply {
+            state.barred = Some(cause.clone());
+        }
         state.coordinator_trouble = reply.as_ref().err().cloned();
         if !reply.ok().flatten().is_some_and(|lease| state.route.handle_lease(lease, runtime::now())) {
             return false;
@@ -227,10 +230,10 @@ impl Outlet {
     pub fn tick(self: &Arc<Self>) -> Duty {
         let now = runtime::now();
         let mut state = self.state.lock();
-        let (removed, cause) = (state.removed, state.cause());
+        let (is_barred, cause) = (state.barred.is_some(), state.cause());
         for id in state.writers() {
             state.with_slot(id, |Slot { writer, receipts, .. }| {
-                let is_due = |deadline| removed || deadline <= now;
+                let is_due = |deadline| is_barred || deadline <= now;
                 writer.give_up(is_due, |receipt, outcome| receipts.settle(receipt, outcome, Some(&cause)));
             });
             self.take_turn(&mut state, id);
@@ -248,7 +251,7 @@ impl Outlet {
         let mut outlets = self.client.shared.outlets.0.lock();
         let state = self.state.lock();
         // A removed file can be restored, and its new appenders must not inherit the verdict.
-        if state.slots.is_empty() || state.removed {
+        if state.slots.is_empty() || state.barred.is_some() {
             outlets.retain(|_, outlet| outlet.as_ptr() != Arc::as_ptr(self));
             return Duty::Retire;
         }
@@ -280,7 +283,7 @@ impl State {
             asleep: false,
             coordinator_trouble: None,
             primary_trouble: None,
-            removed: false,
+            barred: None,
         }
     }
 
@@ -306,8 +309,8 @@ impl State {
     }
 
     fn cause(&self) -> Error {
-        if self.removed {
-            return Error::Removed;
+        if let Some(cause) = &self.barred {
+            return cause.clone();
         }
         let silence = || match self.route.lease() {
             Some(lease) => format!("the file's primary, {}, didn't answer in time", lease.primary().addr),

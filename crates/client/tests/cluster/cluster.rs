@@ -42,7 +42,14 @@ impl Cluster {
         let members: Vec<_> = coordinators.iter().map(addr).collect();
         for machine in &coordinators {
             let (listen, peers, tuning) = (addr(machine), members.clone(), coordinator::Tuning::default());
-            let config = coordinator::Config { listen, advertise: None, dir: "/data".into(), peers, tuning };
+            let config = coordinator::Config {
+                credentials: None,
+                listen,
+                advertise: None,
+                dir: "/data".into(),
+                peers,
+                tuning,
+            };
             machine.spawn(async move {
                 let _running = Coordinator::start(config).await.unwrap();
                 pending::<()>().await;
@@ -51,7 +58,7 @@ impl Cluster {
         runtime::sleep(SECOND).await;
         let settings =
             coordinator::Settings { chunk_size: CHUNK_BYTES.try_into().unwrap(), ..Default::default() };
-        coordinator::init(&members, settings).await.unwrap();
+        coordinator::init(&members, settings, None).await.unwrap();
 
         let client = Client::connect(members).await.unwrap();
         let cluster = Self { here: world.machine("here"), world, coordinators, servers, client };
@@ -62,6 +69,7 @@ impl Cluster {
 
     pub fn start_server(&self, machine: &Machine) {
         let config = chunkserver::Config {
+            credentials: None,
             listen: addr(machine),
             advertise: None,
             rack: machine.name().to_owned(),

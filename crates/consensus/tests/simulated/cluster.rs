@@ -114,7 +114,7 @@ impl Cluster {
     }
 
     pub async fn init(&self) {
-        tallyfs_consensus::init::<Tally>(&self.addrs(), Put::default()).await.unwrap();
+        tallyfs_consensus::init::<Tally>(&self.addrs(), Put::default(), None).await.unwrap();
     }
 
     pub fn addrs(&self) -> Vec<Addr> {

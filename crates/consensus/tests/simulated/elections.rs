@@ -15,7 +15,7 @@ fn blank_members_wait_for_init_which_happens_once() {
         cluster.stays_leaderless().await;
         let addrs = cluster.addrs();
         let outcomes =
-            join_all([0, 1].map(|_| tallyfs_consensus::init::<Tally>(&addrs, Put::default()))).await;
+            join_all([0, 1].map(|_| tallyfs_consensus::init::<Tally>(&addrs, Put::default(), None))).await;
         let id = cluster.leader().await.consensus().unwrap().cluster().unwrap();
         assert!(outcomes.contains(&Ok(id)) && outcomes.contains(&Err(InitError::AlreadyInitialised(id))));
         assert_eq!(cluster.leader().await.tally().unwrap().count, 1);

@@ -9,7 +9,10 @@ use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::namespace::{Remove, Rename};
 use protocol::messages::orders::Discard;
-use protocol::{Addr, FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Seat};
+use protocol::messages::tokens::CreateToken;
+use protocol::{
+    Addr, FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Seat, Secret, TokenId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, ServerNumber, Settings, Upkeep};
@@ -75,6 +78,11 @@ pub enum Command {
     Skip(LeaseId),
 
     Upkeep(Upkeep),
+
+    /// Sets the key that seals passes, unless there is one.
+    SetPassKey(Secret),
+    CreateToken(CreateToken),
+    RevokeToken(TokenId),
 }
 
 /// Where a new lease is to be, and how many chunks it covers at first.
@@ -140,6 +148,10 @@ impl Catalog {
             Command::Skip(lease) => self.skip(lease)?,
 
             Command::Upkeep(command) => return self.keep_up(command),
+
+            Command::SetPassKey(key) => self.set_pass_key(key),
+            Command::CreateToken(request) => self.create_token(request)?,
+            Command::RevokeToken(id) => self.revoke_token(id)?,
         }
         Ok(Answer::Done)
     }

@@ -10,6 +10,7 @@ mod namespace;
 mod servers;
 mod snapshot;
 mod table;
+mod tokens;
 mod upkeep;
 
 use std::collections::VecDeque;
@@ -19,7 +20,7 @@ use std::time::{Duration, SystemTime};
 use imbl::{OrdMap, OrdSet};
 use protocol::messages::admin::Failover;
 use protocol::messages::upkeep::{Limits, Retention};
-use protocol::{ChunkSize, DiskId, FileId, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign};
+use protocol::{ChunkSize, DiskId, FileId, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, TokenId};
 use serde::{Deserialize, Serialize};
 
 pub use chunks::Provisional;
@@ -70,6 +71,7 @@ pub struct Catalog {
     /// The last decision that each disk could discard a replica of a chunk that is in the table (S20).
     evictions: OrdMap<DiskNumber, LogIndex>,
     retentions: OrdMap<FileId, Retention>,
+    tokens: OrdMap<TokenId, Arc<tokens::Issued>>,
     table: Table,
     indices: Indices,
     /// What the command being applied has done so far.
@@ -94,6 +96,7 @@ struct Head {
     failover_count: u64,
     /// Newest first.
     failovers: VecDeque<Failover>,
+    sealing: tokens::Sealing,
 }
 
 /// Derived from the rest, and so not in a snapshot.

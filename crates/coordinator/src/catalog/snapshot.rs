@@ -4,7 +4,7 @@ use consensus::{BadPart, Machine, PartId};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use protocol::wire::decode_message;
-use protocol::{FileId, LeaseId, LogIndex, Version};
+use protocol::{FileId, LeaseId, LogIndex, TokenId, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -21,6 +21,7 @@ const PROVISIONAL: u8 = 7;
 const PAGE: u8 = 8;
 const EVICTION: u8 = 9;
 const RETENTION: u8 = 10;
+const TOKEN: u8 = 11;
 
 impl Machine for Catalog {
     type Command = Proposal;
@@ -51,6 +52,7 @@ impl Machine for Catalog {
             ))
             .chain(changed(self, earlier, |it| &it.evictions, |disk| PartId(EVICTION, disk.slot() as u64, 0)))
             .chain(changed(self, earlier, |it| &it.retentions, |id| PartId(RETENTION, id.0, 0)))
+            .chain(changed(self, earlier, |it| &it.tokens, |id| PartId(TOKEN, id.0, 0)))
     }
 
     fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
@@ -70,6 +72,7 @@ impl Machine for Catalog {
             PAGE => self.table.restore_page((FileId(major), minor as u32), decode(bytes)?),
             EVICTION => _ = self.evictions.insert(disk()?, decode(bytes)?),
             RETENTION => _ = self.retentions.insert(FileId(major), decode(bytes)?),
+            TOKEN => _ = self.tokens.insert(TokenId(major), decode(bytes)?),
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())

@@ -14,6 +14,7 @@ mod news;
 mod servers;
 mod status;
 mod steward;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
 use protocol::messages::heartbeat::Progress;
-use protocol::{Addr, Chunk, ClusterId, Decision, FileId, LeaseId, Refusal, Reign};
+use protocol::{Addr, Chunk, ClusterId, Decision, FileId, LeaseId, Refusal, Reign, Secret};
 use rpc::{Identity, Pool};
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -85,6 +86,12 @@ impl Leader {
     ) -> Result<Arc<Self>, Refusal> {
         let reign = Command::BeginReign(Reign(runtime::random()));
         leadership.propose(Proposal::new(runtime::wall_time(), reign)).await?;
+        if identity.credentials().is_some()
+            && consensus.read(|it| it.pass_rules(runtime::wall_time()).is_none())
+        {
+            let key = Command::SetPassKey(Secret::draw(runtime::random));
+            leadership.propose(Proposal::new(runtime::wall_time(), key)).await?;
+        }
         let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
         let leader = Arc::new(Self {
             tuning: tuning.clone(),

@@ -49,7 +49,7 @@ impl Leader {
                 assignments: catalog.assignments(heartbeat.incarnation),
                 lease_time: catalog.settings().lease_time,
                 interval: self.tuning.heartbeat_interval,
-                passes: None,
+                passes: self.identity.credentials().and_then(|_| catalog.pass_rules(runtime::wall_time())),
             })
         })
     }

@@ -62,7 +62,7 @@ impl Cluster {
         let expected = servers.len();
         let connecting = client_machine.run(async move {
             let settings = Settings { chunk_size: (8 << 10).try_into().unwrap(), ..Settings::default() };
-            while tallyfs_coordinator::init(&addrs, settings.clone()).await.is_err() {
+            while tallyfs_coordinator::init(&addrs, settings.clone(), None).await.is_err() {
                 runtime::sleep(Duration::from_millis(100)).await;
             }
             let client = Client::connect(addrs).await.unwrap();
@@ -179,8 +179,14 @@ impl Cluster {
 
 fn start_member(machine: &Machine, peers: &[Addr], running: &Running) {
     let (listen, dir, peers) = (addr(machine), "/data".into(), peers.to_vec());
-    let config =
-        tallyfs_coordinator::Config { listen, advertise: None, dir, peers, tuning: Tuning::default() };
+    let config = tallyfs_coordinator::Config {
+        credentials: None,
+        listen,
+        advertise: None,
+        dir,
+        peers,
+        tuning: Tuning::default(),
+    };
     let (running, here) = (running.clone(), machine.clone());
     machine.spawn(async move {
         let member = Rc::new(Coordinator::start(config).await.unwrap());
@@ -192,6 +198,7 @@ fn start_member(machine: &Machine, peers: &[Addr], running: &Running) {
 fn start_server(machine: &Machine, coordinators: &[Addr]) {
     let number: usize = machine.name().trim_start_matches("server").parse().unwrap();
     let config = chunkserver::Config {
+        credentials: None,
         listen: addr(machine),
         advertise: None,
         rack: format!("rack{}", number % 3),

@@ -108,6 +108,7 @@ impl Rig {
         let given = &scenario.cluster;
         let shape = Shape {
             gateway: false,
+            secure: false,
             servers: given.servers,
             racks: given.racks,
             coordinators: given.coordinators,

@@ -2,7 +2,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use protocol::Addr;
+use protocol::{Addr, Role};
 use serde::Deserialize;
 
 use crate::exit::Exit;
@@ -34,6 +34,15 @@ pub struct Chunkserver {
     /// Threads for the network [default: one a core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// Clients' connections at once, before more are refused [default: 65536]
+    #[arg(long, value_name = "N")]
+    #[serde(alias = "max_connections", rename = "max-connections")]
+    max_connections: Option<NonZero<usize>>,
+    /// Listen beyond this machine even without --credentials
+    #[arg(long)]
+    insecure: bool,
+    #[arg(skip)]
+    credentials: Option<PathBuf>,
     #[arg(skip)]
     #[serde(deserialize_with = "node::addrs")]
     cluster: Vec<Addr>,
@@ -42,21 +51,30 @@ pub struct Chunkserver {
 impl Chunkserver {
     pub fn run(self, global: &Global) -> Result<()> {
         let file: Self = node::read_config(self.config.as_deref())?;
+        let listen = self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.into());
+        let advertise = self.advertise.or(file.advertise);
+        node::check_reachable(&listen, advertise.as_ref())?;
+        let credentials = global.cluster.login.credentials_file().or(file.credentials.as_deref());
+        let certificate =
+            node::certificate(Role::Chunkserver, credentials, &listen, self.insecure || file.insecure)?;
         let config = chunkserver::Config {
-            listen: self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.into()),
-            advertise: self.advertise.or(file.advertise),
+            credentials: certificate.map(|it| it.credentials),
+            listen,
+            advertise,
             rack: self.rack.or(file.rack).unwrap_or_else(|| "default".to_owned()),
             disks: if self.dir.is_empty() { file.dir } else { self.dir },
             coordinators: match global.cluster.given() {
                 [] if !file.cluster.is_empty() => file.cluster,
                 _ => global.cluster.addrs(),
             },
-            tuning: chunkserver::Tuning::default(),
+            tuning: chunkserver::Tuning {
+                connections: node::connection_limits(self.max_connections.or(file.max_connections)),
+                ..chunkserver::Tuning::default()
+            },
         };
         if config.disks.is_empty() {
             return Err(Exit::Usage.because("say where to keep chunks, with --dir"));
         }
-        node::check_reachable(&config.listen, config.advertise.as_ref())?;
         node::block_on(self.threads.or(file.threads), serve(config))
     }
 }

@@ -2,7 +2,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use protocol::Addr;
+use protocol::{Addr, Role};
 use serde::Deserialize;
 
 use crate::exit::Exit;
@@ -35,6 +35,15 @@ pub struct Coordinator {
     /// restart wait for the fifth, or for `member forget`; with 1, four will do [default: 2]
     #[arg(long, value_name = "N")]
     old_images_tolerated: Option<NonZero<usize>>,
+    /// Clients' connections at once, before more are refused [default: 65536]
+    #[arg(long, value_name = "N")]
+    #[serde(alias = "max_connections", rename = "max-connections")]
+    max_connections: Option<NonZero<usize>>,
+    /// Listen beyond this machine even without --credentials
+    #[arg(long)]
+    insecure: bool,
+    #[arg(skip)]
+    credentials: Option<PathBuf>,
     #[arg(skip)]
     #[serde(deserialize_with = "node::addrs")]
     cluster: Vec<Addr>,
@@ -44,13 +53,23 @@ impl Coordinator {
     pub fn run(self, global: &Global) -> Result<()> {
         let file: Self = node::read_config(self.config.as_deref())?;
         let no_dir = || Exit::Usage.because("say where to keep the log, with --dir");
-        let mut tuning = coordinator::Tuning::default();
+        let mut tuning = coordinator::Tuning {
+            connections: node::connection_limits(self.max_connections.or(file.max_connections)),
+            ..coordinator::Tuning::default()
+        };
         if let Some(count) = self.old_images_tolerated.or(file.old_images_tolerated) {
             tuning.consensus.old_images_tolerated = count.get();
         }
+        let listen = self.listen.or(file.listen).unwrap_or_else(|| local::DEFAULT_COORDINATOR.into());
+        let advertise = self.advertise.or(file.advertise);
+        node::check_reachable(&listen, advertise.as_ref())?;
+        let credentials = global.cluster.login.credentials_file().or(file.credentials.as_deref());
+        let certificate =
+            node::certificate(Role::Coordinator, credentials, &listen, self.insecure || file.insecure)?;
         let config = coordinator::Config {
-            listen: self.listen.or(file.listen).unwrap_or_else(|| local::DEFAULT_COORDINATOR.into()),
-            advertise: self.advertise.or(file.advertise),
+            credentials: certificate.map(|it| it.credentials),
+            listen,
+            advertise,
             dir: self.dir.or(file.dir).ok_or_else(no_dir)?,
             peers: match global.cluster.given() {
                 [] => file.cluster,
@@ -58,7 +77,6 @@ impl Coordinator {
             },
             tuning,
         };
-        node::check_reachable(&config.listen, config.advertise.as_ref())?;
         node::block_on(self.threads.or(file.threads), serve(config))
     }
 }

@@ -35,6 +35,9 @@ pub struct Dev {
     /// How long a server may be missing before its chunks are copied elsewhere
     #[arg(long, value_name = "TIME", value_parser = units::duration)]
     repair_delay: Option<Duration>,
+    /// Use TLS and tokens, as a real cluster would. The keys go in DIR/credentials
+    #[arg(long)]
+    secure: bool,
 }
 
 impl Dev {
@@ -52,6 +55,12 @@ impl Dev {
         say!("Ready at {}", cluster.addrs());
         if let Some(gateway) = cluster.plan().gateway() {
             say!("The HTTP gateway is at {gateway}/v1/files/");
+        }
+        if cluster.plan().shape().secure {
+            say!(
+                "It is secured, so first:  export TALLYFS_TOKEN_FILE={}",
+                cluster.plan().token_file().display()
+            );
         }
         say!("Try:  echo hello | tallyfs append /greetings && tallyfs cat /greetings");
         say!(
@@ -84,6 +93,7 @@ impl Dev {
             chunk_bytes: self.chunk_size.map_or(usual.chunk_bytes, ChunkSize::bytes),
             repair_delay: self.repair_delay.or(usual.repair_delay),
             gateway: true,
+            secure: self.secure || usual.secure,
         })
     }
 }

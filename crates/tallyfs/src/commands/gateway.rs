@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use gateway::Tuning;
-use protocol::Addr;
+use protocol::{Addr, Role};
 use serde::Deserialize;
 
 use crate::exit::Exit;
@@ -39,6 +39,11 @@ pub struct Gateway {
     /// [default: one a core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// Listen beyond this machine even without --credentials
+    #[arg(long)]
+    insecure: bool,
+    #[arg(skip)]
+    credentials: Option<PathBuf>,
     #[arg(skip)]
     #[serde(deserialize_with = "node::addrs")]
     cluster: Vec<Addr>,
@@ -62,8 +67,13 @@ impl Gateway {
         if tuning.memory_bytes / 4 < tuning.body_bytes {
             return Err(Exit::Usage.because("--memory must be at least four times --max-body"));
         }
+        let listen = self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.into());
+        let credentials = global.cluster.login.credentials_file().or(file.credentials.as_deref());
+        let certificate =
+            node::certificate(Role::Gateway, credentials, &listen, self.insecure || file.insecure)?;
         let config = gateway::Config {
-            listen: self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.into()),
+            certificate,
+            listen,
             coordinators: match global.cluster.given() {
                 [] if !file.cluster.is_empty() => file.cluster,
                 _ => global.cluster.addrs(),

@@ -1,3 +1,4 @@
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,9 +9,12 @@ use serde_json::json;
 
 use crate::exit::Exit;
 use crate::output::{self, say};
-use crate::{Global, units};
+use crate::{Global, secrets, units};
 
 /// Form a new cluster from running, blank coordinators: all of those named in --cluster
+///
+/// For a secured cluster, first run it with --new-credentials, then start the coordinators with theirs, and then
+/// run it with the operator's --credentials.
 #[derive(clap::Args)]
 pub struct Init {
     /// Fixed for the life of the cluster [default: 64MiB]
@@ -22,10 +26,23 @@ pub struct Init {
     /// Don't mind if they already form a cluster
     #[arg(long)]
     if_needed: bool,
+    /// Only write a new cluster's keys and certificates, into a new directory
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["chunk_size", "repair_delay", "if_needed"])]
+    new_credentials: Option<PathBuf>,
+    /// A name or IP address by which HTTPS clients will know a gateway or a status page. Give one for each
+    #[arg(long, requires = "new_credentials")]
+    host: Vec<String>,
 }
 
 impl Init {
+    pub fn is_offline(&self) -> bool {
+        self.new_credentials.is_some()
+    }
+
     pub async fn run(self, global: &Global) -> Result<()> {
+        if let Some(dir) = &self.new_credentials {
+            return secrets::write_all(dir, &self.host).map(|()| say_what_next(dir));
+        }
         let usual = Settings::default();
         let settings = Settings {
             chunk_size: self.chunk_size.unwrap_or(usual.chunk_size),
@@ -33,7 +50,7 @@ impl Init {
             ..usual
         };
         let members = global.cluster.addrs();
-        let cluster = match coordinator::init(&members, settings).await {
+        let cluster = match coordinator::init(&members, settings, global.cluster.login.credentials()).await {
             Ok(cluster) => cluster,
             Err(InitError::AlreadyInitialised(_)) if self.if_needed => return Ok(()),
             Err(error) => return Err(exit_for(&error).because(error.to_string())),
@@ -45,6 +62,17 @@ impl Init {
             Ok(())
         }
     }
+}
+
+fn say_what_next(dir: &Path) {
+    let dir = dir.display();
+    say!(
+        "Wrote a new cluster's credentials in {dir}. Next:
+  1. Copy coordinator.pem, chunkserver.pem and gateway.pem to nodes of those kinds, and start each with --credentials.
+  2. tallyfs init --cluster HOST:PORT,... --credentials {dir}/operator.pem
+  3. tallyfs token create --rights admin --cluster HOST:PORT,... --credentials {dir}/operator.pem
+Keep authority.pem and operator.pem off the servers: neither can be revoked."
+    );
 }
 
 fn exit_for(error: &InitError) -> Exit {

@@ -55,7 +55,7 @@ enum Action {
 impl Member {
     pub async fn run(self, global: &Global) -> Result<()> {
         let patience = global.cluster.timeout().unwrap_or(PATIENCE);
-        let client = Client::new(global.cluster.addrs(), Tuning { patience, ..Tuning::default() });
+        let client = global.cluster.client_with(Tuning { patience, ..Tuning::default() });
         match self.action {
             Action::List => list(&client.call(&ListMembers).await?, global.json)?,
             Action::Add { addr } => {

@@ -3,6 +3,7 @@
 mod append;
 mod bench;
 mod cat;
+mod certify;
 mod chunkserver;
 mod coordinator;
 mod demo;
@@ -23,6 +24,7 @@ mod server;
 mod stat;
 mod status;
 mod tail;
+mod token;
 mod trash;
 mod trim;
 mod undelete;
@@ -58,6 +60,9 @@ pub enum Command {
     Retention(retention::Retention),
     Status(status::Status),
     Member(member::Member),
+    #[command(subcommand)]
+    Token(token::Token),
+    Certify(certify::Certify),
     Locate(locate::Locate),
     Fsck(fsck::Fsck),
     Inspect(inspect::Inspect),
@@ -74,6 +79,15 @@ const FEW_THREADS: Option<NonZero<usize>> = NonZero::new(2);
 impl Command {
     pub fn is_node(&self) -> bool {
         matches!(self, Self::Coordinator(_) | Self::Chunkserver(_) | Self::Gateway(_))
+    }
+
+    /// Nodes have credentials of their own, and some commands talk to no cluster but one that they start.
+    pub fn logs_in(&self) -> bool {
+        match self {
+            Self::Demo(_) | Self::Dev(_) | Self::Certify(_) | Self::Inspect(_) => false,
+            Self::Init(init) => !init.is_offline(),
+            _ => !self.is_node(),
+        }
     }
 
     pub fn run(self, global: &Global) -> Result<()> {
@@ -102,6 +116,8 @@ impl Command {
             Self::Repair(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Status(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Member(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Token(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Certify(command) => command.run(),
             Self::Locate(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Inspect(command) => block_on(FEW_THREADS, command.run(global)),
         }

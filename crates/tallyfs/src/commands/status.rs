@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use client::{Client, ErrorKind, Tuning};
+use client::{ErrorKind, Tuning};
 use protocol::messages::admin::{self, ClusterStatus, Failover};
 use serde_json::{Value, json};
 
@@ -21,7 +21,7 @@ pub struct Status;
 impl Status {
     pub async fn run(self, global: &Global) -> Result<()> {
         let patience = global.cluster.timeout().unwrap_or(PATIENCE);
-        let client = Client::new(global.cluster.addrs(), Tuning { patience, ..Tuning::default() });
+        let client = global.cluster.client_with(Tuning { patience, ..Tuning::default() });
         let status = match client.call(&admin::Status).await {
             Ok(status) => status,
             Err(error) => {

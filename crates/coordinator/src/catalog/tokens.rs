@@ -1,0 +1,156 @@
+//! Tokens, what each allows, and what chunkservers are told about them.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use protocol::messages::tokens::{CreateToken, TokenFacts};
+use protocol::{
+    Access, FileId, FilePath, Fingerprint, Pass, PassRules, Refusal, Rights, Secret, TokenId, TokenKey,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+
+/// With these, the list of all tokens fits in one message.
+const MAX_TOKENS: usize = 10_000;
+const MAX_NAME_BYTES: usize = 100;
+const MAX_SCOPE_BYTES: usize = 1024;
+const LONGEST_LIFE: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+/// How long a token that is no longer good stays in the list.
+const LISTED_TIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// How long chunkservers are told of a revocation. It outlasts any pass, with room for coordinators' clocks to differ.
+const REVOCATION_TIME: Duration = Duration::from_secs(15 * 60);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Issued {
+    facts: TokenFacts,
+    secret: Fingerprint,
+}
+
+/// What goes into every view.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Sealing {
+    key: Option<Secret>,
+    /// In order of id.
+    revocations: Vec<(TokenId, SystemTime)>,
+}
+
+impl Catalog {
+    pub fn tokens(&self) -> impl Iterator<Item = &TokenFacts> {
+        self.tokens.values().map(|issued| &issued.facts)
+    }
+
+    pub fn authorise(&self, key: &TokenKey, access: Access, now: SystemTime) -> Result<(), Refusal> {
+        let TokenFacts { id, rights, scope, .. } = self.authenticate(key, now)?;
+        let covers = |needed, path: &FilePath| rights.cover_one_of(needed) && path.is_within(scope);
+        let is_allowed = match access {
+            Access::Anyone => true,
+            Access::Path(needed, path) => covers(needed, path),
+            Access::Move(from, to) => covers(Rights::ADMIN, from) && covers(Rights::ADMIN, to),
+            Access::File(_, file) if self.node(file).is_none() => return Err(Refusal::Removed),
+            Access::File(needed, file) => rights.cover_one_of(needed) && self.lies_in(file, scope),
+            Access::Observer => covers(Rights::READ, &FilePath::root()),
+            Access::Admin => covers(Rights::ADMIN, &FilePath::root()),
+            Access::Operator | Access::Chunkserver | Access::Coordinator => {
+                return Err(Refusal::Forbidden("no token allows that; it takes --credentials".to_owned()));
+            }
+        };
+        let forbidden =
+            || Refusal::Forbidden(format!("token {id} doesn't allow that: it has {rights} on {scope}"));
+        is_allowed.then_some(()).ok_or_else(forbidden)
+    }
+
+    /// A pass with all the token's rights, which ends no later than the token does.
+    pub fn pass(
+        &self,
+        key: &TokenKey,
+        file: FileId,
+        now: SystemTime,
+        lasts: Duration,
+    ) -> Result<Pass, Refusal> {
+        self.authorise(key, Access::File(Rights::ANY, file), now)?;
+        self.live_file(file)?;
+        let token = self.authenticate(key, now)?;
+        let until = token.expires.map_or(now + lasts, |expires| expires.min(now + lasts));
+        let sealing = self.head.sealing.key.as_ref().expect("a leader with credentials begins by making one");
+        Ok(Pass::new(sealing, token.id, file, token.rights, since_epoch(until)))
+    }
+
+    /// `None` if no leader has ever had credentials.
+    pub fn pass_rules(&self, now: SystemTime) -> Option<PassRules> {
+        let Sealing { key, revocations } = &self.head.sealing;
+        let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_TIME);
+        Some(PassRules { key: (*key)?, now: since_epoch(now), revoked: recent.map(|(id, _)| *id).collect() })
+    }
+
+    /// Only someone who knows a token's secret is told what became of it.
+    fn authenticate(&self, key: &TokenKey, now: SystemTime) -> Result<&TokenFacts, Refusal> {
+        let issued = self.tokens.get(&key.id).filter(|issued| issued.secret == key.secret.fingerprint());
+        let trouble = match issued.map(|issued| &issued.facts) {
+            None => "is not one of this cluster's",
+            Some(TokenFacts { revoked: Some(_), .. }) => "has been revoked",
+            Some(TokenFacts { expires: Some(expires), .. }) if *expires <= now => "has expired",
+            Some(facts) => return Ok(facts),
+        };
+        Err(Refusal::Unauthenticated(format!("token {} {trouble}; ask for a new one", key.id)))
+    }
+
+    /// A removed file goes by the path that it had, so that its users are told of the removal.
+    fn lies_in(&self, file: FileId, scope: &FilePath) -> bool {
+        let path = self.path_of(file);
+        let mut names = path.split('/').skip(1);
+        scope.names().all(|name| names.next() == Some(name))
+    }
+
+    pub(super) fn set_pass_key(&mut self, key: Secret) {
+        self.head.sealing.key.get_or_insert(key);
+    }
+
+    pub(super) fn create_token(&mut self, request: CreateToken) -> Result<(), Refusal> {
+        let CreateToken { id, secret, name, rights, scope, lasts } = request;
+        let invalid = |reason: &str| Err(Refusal::Invalid(reason.to_owned()));
+        if let Some(earlier) = self.tokens.get(&id) {
+            return if earlier.secret == secret { Ok(()) } else { invalid("that id is taken; try again") };
+        }
+        if name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
+            return invalid("a token's name is at most 100 bytes, with no control characters");
+        }
+        if scope.as_str().len() > MAX_SCOPE_BYTES || lasts > Some(LONGEST_LIFE) {
+            return invalid("a token's path is at most 1024 bytes, and its life at most 100 years");
+        }
+        self.forget_dead_tokens();
+        if self.tokens.len() >= MAX_TOKENS {
+            return invalid("the cluster has 10,000 tokens already; revoke some");
+        }
+        let (created, expires) = (self.now(), lasts.map(|lasts| self.now() + lasts));
+        let facts = TokenFacts { id, name, rights, scope, created, expires, revoked: None };
+        self.tokens.insert(id, Arc::new(Issued { facts, secret }));
+        Ok(())
+    }
+
+    pub(super) fn revoke_token(&mut self, id: TokenId) -> Result<(), Refusal> {
+        let now = self.now();
+        let unknown = || Refusal::Invalid(format!("there is no token {id}; see `tallyfs token list`"));
+        let facts = &mut Arc::make_mut(self.tokens.get_mut(&id).ok_or_else(unknown)?).facts;
+        if facts.revoked.is_none() {
+            facts.revoked = Some(now);
+            let revocations = &mut self.head.sealing.revocations;
+            revocations.retain(|(_, at)| now < *at + REVOCATION_TIME);
+            revocations.insert(revocations.partition_point(|(other, _)| *other < id), (id, now));
+        }
+        Ok(())
+    }
+
+    fn forget_dead_tokens(&mut self) {
+        let listed_time = if self.tokens.len() >= MAX_TOKENS { Duration::ZERO } else { LISTED_TIME };
+        let is_due =
+            |it: &&TokenFacts| it.revoked.or(it.expires).is_some_and(|end| end + listed_time <= self.now());
+        for id in self.tokens().filter(is_due).map(|facts| facts.id).collect::<Vec<_>>() {
+            self.tokens.remove(&id);
+        }
+    }
+}
+
+fn since_epoch(time: SystemTime) -> Duration {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}

@@ -1,0 +1,44 @@
+//! Answering for tokens, and handing out passes.
+
+use std::sync::Arc;
+
+use protocol::Refusal;
+use protocol::messages::tokens::{AskPass, CreateToken, GrantedPass, ListTokens, RevokeToken, TokenFacts};
+
+use super::Leader;
+use crate::catalog::{Catalog, Command};
+
+impl Leader {
+    pub async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<(), Refusal> {
+        self.check_secured()?;
+        self.propose(Command::CreateToken(request)).await.map(drop)
+    }
+
+    pub async fn revoke_token(self: Arc<Self>, RevokeToken { id }: RevokeToken) -> Result<(), Refusal> {
+        self.propose(Command::RevokeToken(id)).await.map(drop)
+    }
+
+    pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenFacts>, Refusal> {
+        self.confirm().await?;
+        Ok(self.read(Catalog::clone).tokens().cloned().collect())
+    }
+
+    /// It confirms first, so no pass is made for a token whose revocation has been acknowledged.
+    pub async fn grant_pass(
+        self: Arc<Self>,
+        AskPass { token, file }: AskPass,
+    ) -> Result<GrantedPass, Refusal> {
+        self.check_secured()?;
+        self.confirm().await?;
+        let lasts = self.tuning.pass_time;
+        let pass = self.read(|catalog| catalog.pass(&token, file, runtime::wall_time(), lasts))?;
+        Ok(GrantedPass { pass, lasts })
+    }
+
+    /// Or anyone could plant a token in an open cluster, for the day when it is secured.
+    fn check_secured(&self) -> Result<(), Refusal> {
+        let open =
+            || Refusal::Invalid("the cluster runs without credentials, so it has no tokens".to_owned());
+        self.identity.credentials().map(drop).ok_or_else(open)
+    }
+}

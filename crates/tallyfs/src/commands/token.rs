@@ -1,0 +1,102 @@
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use protocol::messages::tokens::{CreateToken, ListTokens, RevokeToken, TokenFacts};
+use protocol::{FilePath, Rights, Secret, TokenId, TokenKey};
+use serde_json::{Value, json};
+
+use crate::exit::Exit;
+use crate::output::{self, say, show};
+use crate::units::show_time;
+use crate::{Global, units};
+
+/// Give clients their rights in a secured cluster, and take them away
+#[derive(clap::Subcommand)]
+pub enum Token {
+    /// Print a new token. It can't be shown again
+    Create {
+        /// read, append or admin, or several with commas between. Admin includes the other two
+        #[arg(long, value_name = "RIGHTS")]
+        rights: Rights,
+        /// The rights are over this path, and all beneath it
+        #[arg(long, default_value = "/")]
+        path: FilePath,
+        /// How long it lasts [default: until it is revoked]
+        #[arg(long, value_name = "TIME", value_parser = units::duration)]
+        expires: Option<Duration>,
+        /// Whom it is for, as shown by `token list`
+        #[arg(long, default_value = "")]
+        name: String,
+    },
+    /// End a token at once at the coordinator, and within a heartbeat at every chunkserver
+    Revoke {
+        /// As shown by `token list`
+        id: String,
+    },
+    /// Show every token, and for a week those that have ended
+    List,
+}
+
+impl Token {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let client = global.cluster.connect().await?;
+        match self {
+            Self::Create { rights, path, expires, name } => {
+                let open =
+                    || Exit::Failed.because("the cluster runs without credentials, so it has no tokens");
+                let authority = global.cluster.login.authority().ok_or_else(open)?;
+                let key @ TokenKey { id, secret } =
+                    TokenKey { id: TokenId(runtime::random()), secret: Secret::draw(runtime::random) };
+                let secret = secret.fingerprint();
+                client
+                    .change(&CreateToken { id, secret, name, rights, scope: path.clone(), lasts: expires })
+                    .await?;
+                say!("Token {id} has {rights} on {path}");
+                let token = protocol::Token { key, authority }.reveal();
+                if global.json {
+                    output::json(&json!({ "id": id.to_string(), "token": token }))
+                } else {
+                    show!("{token}")
+                }
+            }
+            Self::Revoke { id } => {
+                // The text isn't quoted back, in case it is the token itself.
+                let bad = |_| Exit::Usage.because("give the token's id, which `tallyfs token list` shows");
+                Ok(client
+                    .change(&RevokeToken { id: TokenId(u64::from_str_radix(&id, 16).map_err(bad)?) })
+                    .await?)
+            }
+            Self::List => list(client.call(&ListTokens).await?, global.json),
+        }
+    }
+}
+
+fn list(mut tokens: Vec<TokenFacts>, as_json: bool) -> Result<()> {
+    tokens.sort_by_key(|token| token.created);
+    let state = |token: &TokenFacts| match token {
+        TokenFacts { revoked: Some(_), .. } => "revoked",
+        TokenFacts { expires: Some(expires), .. } if *expires <= SystemTime::now() => "expired",
+        _ => "good",
+    };
+    if as_json {
+        let describe = |it: &TokenFacts| {
+            json!({
+                "id": it.id.to_string(), "name": it.name, "rights": it.rights.to_string(), "path": it.scope,
+                "state": state(it), "created": show_time(it.created), "expires": it.expires.map(show_time),
+            })
+        };
+        return output::json(&Value::from_iter(tokens.iter().map(describe)));
+    }
+    let row = |it: &TokenFacts| {
+        let expires = it.expires.map_or("never".to_owned(), show_time);
+        [
+            it.id.to_string(),
+            state(it).to_owned(),
+            it.rights.to_string(),
+            it.scope.to_string(),
+            expires,
+            it.name.clone(),
+        ]
+    };
+    output::listing(["ID", "STATE", "RIGHTS", "PATH", "EXPIRES", "NAME"], tokens.iter().map(row))
+}

@@ -1,0 +1,39 @@
+//! Files that hold keys and tokens.
+
+use std::fmt::Display;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use protocol::Role;
+use tls::Authority;
+
+use crate::exit::Exit;
+
+/// No error quotes the file.
+pub fn read<T, E: Display>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T> {
+    let unusable = |why: &dyn Display| Exit::Usage.because(format!("can't use {}: {why}", path.display()));
+    parse(&fs::read_to_string(path).map_err(|error| unusable(&error))?).map_err(|error| unusable(&error))
+}
+
+pub fn write(path: &Path, text: &str) -> Result<()> {
+    Ok(local::write_secret(path, text.as_bytes())?)
+}
+
+/// A new authority, and credentials for each role. The directory appears whole or not at all.
+pub fn write_all(dir: &Path, hosts: &[String]) -> Result<()> {
+    if dir.exists() {
+        return Err(Exit::Failed.because(format!("{} exists already; name a new directory", dir.display())));
+    }
+    let authority = Authority::generate()?;
+    let mut files = vec![("authority", authority.to_pem()), ("ca", authority.certificate_pem().to_owned())];
+    for role in Role::ALL {
+        // A broken-into chunkserver mustn't be able to pose as the gateway, and be sent tokens.
+        let hosts = if matches!(role, Role::Gateway | Role::Coordinator) { hosts } else { &[] };
+        files.push((role.name(), authority.issue(role, hosts)?));
+    }
+    let draft = dir.with_extension(format!("draft-{}", std::process::id()));
+    fs::create_dir_all(&draft).with_context(|| format!("can't make {}", dir.display()))?;
+    files.iter().try_for_each(|(name, text)| write(&draft.join(format!("{name}.pem")), text))?;
+    fs::rename(&draft, dir).with_context(|| format!("can't make {}", dir.display()))
+}

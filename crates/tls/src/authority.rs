@@ -1,0 +1,75 @@
+//! Making certificates. Only an operator's machine does that: no node has the authority's key.
+
+use protocol::Role;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::ServerName;
+
+use crate::{Certificate, Error, ROLE_DOMAIN, name_of};
+
+const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE-----";
+
+pub struct Authority {
+    key: KeyPair,
+    certificate_pem: String,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, Error> {
+        let key = KeyPair::generate()?;
+        Ok(Self { certificate_pem: Self::particulars().self_signed(&key)?.pem(), key })
+    }
+
+    /// Reads what [`to_pem`](Self::to_pem) wrote.
+    pub fn from_pem(text: &str) -> Result<Self, Error> {
+        let malformed = || Error::Malformed("an authority's key and certificate");
+        let (key, certificate) = text.split_at(text.find(CERTIFICATE_START).ok_or_else(malformed)?);
+        let key = KeyPair::from_pem(key).map_err(|_| malformed())?;
+        let authority = Self { key, certificate_pem: certificate.to_owned() };
+        Certificate::from_pem(&authority.issue(Role::Monitor, &[])?).map_err(|_| malformed())?;
+        Ok(authority)
+    }
+
+    /// The key, and then the certificate.
+    pub fn to_pem(&self) -> String {
+        self.key.serialize_pem() + &self.certificate_pem
+    }
+
+    /// No secret. It is what curl, a browser or Prometheus is told to trust.
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// A new key, its certificate and ours, as [`Certificate::from_pem`] reads them.
+    ///
+    /// Tallyfs itself checks only the role. `hosts` are for programs that speak HTTPS.
+    pub fn issue(&self, role: Role, hosts: &[String]) -> Result<String, Error> {
+        let is_bad = |host: &&String| {
+            ServerName::try_from(host.as_str()).is_err() || host.to_lowercase().contains(ROLE_DOMAIN)
+        };
+        if let Some(host) = hosts.iter().find(is_bad) {
+            return Err(Error::BadHost(host.clone()));
+        }
+        let mut particulars =
+            CertificateParams::new([&[name_of(role).to_str().into_owned()], hosts].concat())?;
+        particulars.distinguished_name.push(DnType::CommonName, format!("Tallyfs {role}"));
+        particulars.is_ca = IsCa::ExplicitNoCa;
+        particulars.use_authority_key_identifier_extension = true;
+        particulars.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        particulars.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate()?;
+        let certificate = particulars.signed_by(&key, &Issuer::new(Self::particulars(), &self.key))?;
+        Ok(key.serialize_pem() + &certificate.pem() + &self.certificate_pem)
+    }
+
+    fn particulars() -> CertificateParams {
+        let mut particulars = CertificateParams::default();
+        particulars.distinguished_name.push(DnType::CommonName, "Tallyfs authority");
+        particulars.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        particulars.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        particulars
+    }
+}
