@@ -97,6 +97,13 @@ impl Server {
         }
     }
 
+    pub async fn settle_lease(&self, lease: LeaseId) {
+        if let Some(held) = self.leases.get(lease) {
+            held.fence();
+            held.replica.settled().await;
+        }
+    }
+
     /// Asks the coordinator to end a lease.
     pub async fn accuse(&self, lease: LeaseId, accused: Incarnation, cause: Cause) -> Result<(), CallError> {
         tracing::debug!(%lease, %accused, ?cause, "suspecting a replica");

@@ -33,6 +33,8 @@ async fn from_memory(server: &Server, order: &Fence) -> Result<Testimony, Refusa
 async fn from_disk(server: &Server, order: &Fence) -> Result<Testimony, Refusal> {
     runtime::probe("a restarted witness testifies");
     let store = server.disk(order.seat.disk)?;
+    // After lost history, even the process that had the seat is asked in this way (S19).
+    server.settle_lease(order.lease).await;
     let last = store.replicas_of(order.lease).iter().map(|replica| replica.handle.index).max();
     let (mut index, mut chunks) = (order.from, Vec::new());
     while Some(index) <= last {

@@ -18,6 +18,7 @@ mod messages;
 mod operator;
 mod peers;
 mod raft;
+mod restore;
 mod roster;
 mod routes;
 mod steward;
@@ -36,6 +37,8 @@ pub use init::{InitError, init};
 pub use leadership::Leadership;
 pub use machine::{BadPart, MAX_COMMAND_BYTES, Machine, PartId};
 use member::Member;
+pub use restore::RestoreError;
+pub use storage::Backup;
 
 /// One member of the cluster. It stops when the last clone is dropped.
 #[derive(Clone)]

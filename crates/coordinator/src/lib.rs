@@ -28,6 +28,8 @@ use crate::office::Office;
 pub use crate::repair::Tuning as RepairTuning;
 pub use crate::tuning::Tuning;
 
+pub type Backup = consensus::Backup<Catalog>;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub listen: Addr,

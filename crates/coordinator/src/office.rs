@@ -42,6 +42,10 @@ impl Office {
         self.route(router, Leader::release);
 
         self.route(router, Leader::status);
+        self.route(router, Leader::begin_backup);
+        self.route(router, Leader::read_backup);
+        self.route(router, Leader::ask_loss);
+        self.route(router, Leader::accept_loss);
 
         self.route(router, Leader::create_token);
         self.route(router, Leader::revoke_token);

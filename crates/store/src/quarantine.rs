@@ -19,6 +19,7 @@ use crate::{ReplicaInfo, StoreError};
 pub(crate) enum Removal {
     Delete,
     Quarantine,
+    Preserve,
 }
 
 impl Shared {
@@ -39,13 +40,14 @@ impl Shared {
         let removed = match removal {
             Removal::Delete => disk::remove(&self.path_of(handle, replica.named)).await,
             Removal::Quarantine => self.quarantine_file(handle, replica.named).await,
+            Removal::Preserve => self.preserve_file(handle, replica.named).await,
         };
         match removed {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(self.write_failed(&error)),
             _ => self.table.lock().remove(handle),
         }
         self.note_activity();
-        if let Removal::Quarantine = removal {
+        if let Removal::Quarantine | Removal::Preserve = removal {
             self.sync_quarantine().await.map_err(|error| self.write_failed(&error))?;
         }
         self.sync_directory().await.map(|()| true)
@@ -56,6 +58,12 @@ impl Shared {
         disk::rename(&self.path_of(handle, named), &to).await?;
         self.quarantine_grew.store(true, Relaxed);
         Ok(())
+    }
+
+    /// Its name has no time in it, so no sweep takes it.
+    async fn preserve_file(&self, handle: Handle, named: Version) -> io::Result<()> {
+        let to = self.dir.join(QUARANTINE).join(format!("lost_{}", replica_name(handle, named)));
+        disk::rename(&self.path_of(handle, named), &to).await
     }
 
     /// Copies what `file` holds from `position` on. A full disk goes without, or it could never be sealed.

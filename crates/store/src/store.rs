@@ -190,6 +190,11 @@ impl Store {
         to_the_end(self.shared.clone().remove(handle, Removal::Quarantine, |_| true)).await.map(drop)
     }
 
+    /// Like [`quarantine`](Self::quarantine), but only an operator ever deletes the file.
+    pub async fn preserve(&self, handle: Handle) -> Result<(), StoreError> {
+        to_the_end(self.shared.clone().remove(handle, Removal::Preserve, |_| true)).await.map(drop)
+    }
+
     /// In order of handle.
     pub fn replicas(&self) -> Vec<ReplicaInfo> {
         self.shared.table.lock().all().collect()

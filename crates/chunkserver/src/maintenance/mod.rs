@@ -103,6 +103,7 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
         match fate {
             Fate::Delete => store.delete(handle).await,
             Fate::Quarantine => store.quarantine(handle).await,
+            Fate::Preserve => store.preserve(handle).await,
         }
     };
     let discarding = stream::iter(order.replicas).map(discard_one).buffer_unordered(DISCARDS_AT_ONCE);

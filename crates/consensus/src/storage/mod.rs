@@ -1,5 +1,6 @@
 //! A member's data directory. `docs/coordinator-format.md` has the layout.
 
+mod backup;
 mod block;
 mod directory;
 mod layer;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use runtime::Task;
 
+pub use self::backup::Backup;
 pub use self::directory::{Badge, Directory, FORMAT_VERSION};
 pub use self::layer::{Draft, Layer, Part, pieces};
 pub use self::log::Log;

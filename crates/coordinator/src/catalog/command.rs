@@ -83,6 +83,8 @@ pub enum Command {
     SetPassKey(Secret),
     CreateToken(CreateToken),
     RevokeToken(TokenId),
+    /// Gives up a lost history, in which servers acted on entries up to this one (S19).
+    AcceptLoss(LogIndex),
 }
 
 /// Where a new lease is to be, and how many chunks it covers at first.
@@ -120,7 +122,7 @@ pub enum Change {
 
 impl Catalog {
     pub fn apply(&mut self, index: LogIndex, proposal: Proposal) -> Outcome {
-        let previous = std::mem::replace(&mut self.head.applied, index);
+        let previous = std::mem::replace(&mut self.head.applied, index + self.head.losses.skipped);
         self.head.clock = proposal.since_epoch;
         let answer = self.obey(proposal.command, previous);
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
@@ -152,6 +154,7 @@ impl Catalog {
             Command::SetPassKey(key) => self.set_pass_key(key),
             Command::CreateToken(request) => self.create_token(request)?,
             Command::RevokeToken(id) => self.revoke_token(id)?,
+            Command::AcceptLoss(newest_shown) => self.accept_loss(newest_shown)?,
         }
         Ok(Answer::Done)
     }

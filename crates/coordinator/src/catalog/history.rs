@@ -16,10 +16,11 @@ impl Catalog {
         Decision { index: self.head.applied, reign }
     }
 
-    /// Whether `decision` is in this history (S19).
+    /// Whether `decision` is in this history, or in one that was given up (S19).
     pub fn has_made(&self, decision: Decision) -> bool {
         let past = self.reigns.get_next(&decision.index).map(|(_, reign)| *reign);
-        decision.index <= self.head.applied && past.or(self.head.reign) == Some(decision.reign)
+        let is_ours = decision.index <= self.head.applied && past.or(self.head.reign) == Some(decision.reign);
+        is_ours || decision.index < self.head.losses.written_off
     }
 
     pub fn failover_count(&self) -> u64 {

@@ -6,6 +6,7 @@ mod chunks;
 mod command;
 mod history;
 mod leases;
+mod loss;
 mod namespace;
 mod servers;
 mod snapshot;
@@ -97,6 +98,7 @@ struct Head {
     /// Newest first.
     failovers: VecDeque<Failover>,
     sealing: tokens::Sealing,
+    losses: loss::Losses,
 }
 
 /// Derived from the rest, and so not in a snapshot.

@@ -45,6 +45,8 @@ pub struct File {
     pub next: ChunkIndex,
     /// Of its chunks in the table.
     pub totals: Totals,
+    /// A lost history may have used the versions up to this one (S19).
+    pub lost_to: Version,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,9 +5,11 @@
 //!
 //! Locks are taken in this order: the catalog, then the roster, then any other.
 
+mod backups;
 mod complaints;
 mod failover;
 mod grants;
+mod history;
 mod layout;
 mod namespace;
 mod news;
@@ -22,7 +24,7 @@ use std::sync::Arc;
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
 use protocol::messages::heartbeat::Progress;
-use protocol::{Addr, Chunk, ClusterId, Decision, FileId, LeaseId, Refusal, Reign, Secret};
+use protocol::{Addr, Chunk, ClusterId, FileId, LeaseId, Refusal, Reign, Secret};
 use rpc::{Identity, Pool};
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -50,8 +52,10 @@ pub(crate) struct Leader {
     consensus: Consensus<Catalog>,
     leadership: Leadership<Catalog>,
     over: SetOnce<()>,
-    /// What a server last showed that isn't in our history, and when (S19).
-    lost_history: Mutex<Option<(Decision, Instant)>>,
+    /// Set while history is known to be lost (S19).
+    alarm: Mutex<Option<history::Alarm>>,
+    accepting_loss: tokio::sync::Mutex<()>,
+    backup: tokio::sync::Mutex<Option<backups::Outgoing>>,
 
     news: News,
     /// One for each lease that has a steward.
@@ -104,7 +108,9 @@ impl Leader {
             consensus,
             leadership,
             over: SetOnce::new(),
-            lost_history: Mutex::default(),
+            alarm: Mutex::new(history::Alarm::inherited_with(&catalog)),
+            accepting_loss: Default::default(),
+            backup: Default::default(),
             news: News::default(),
             wards: Mutex::default(),
             granting: Mutex::default(),
@@ -200,29 +206,5 @@ impl Leader {
                 self.read(|catalog| self.roster.write().follow_server(catalog, number, runtime::now()));
             }
         }
-    }
-
-    /// Confirms, and checks that what a server has acted on is in our history (S19).
-    async fn confirm_for(&self, server_has_seen: Option<Decision>) -> Result<(), Refusal> {
-        self.leadership.confirm().await?;
-        if let Some(decision) = server_has_seen.filter(|it| !self.read(|catalog| catalog.has_made(*it))) {
-            runtime::probe("a server shows a decision that the leader never made");
-            if self.lost_history.lock().replace((decision, runtime::now())).is_none() {
-                self.check_history().inspect_err(|alarm| tracing::error!("{alarm}"))?;
-            }
-        }
-        self.check_history()
-    }
-
-    /// The alarm lasts for as long as some server keeps raising it, and a while after.
-    pub fn check_history(&self) -> Result<(), Refusal> {
-        let mut lost = self.lost_history.lock();
-        lost.take_if(|(_, shown)| shown.elapsed() > self.tuning.longest_backoff);
-        let Some((decision, _)) = *lost else { return Ok(()) };
-        Err(Refusal::Unavailable(format!(
-            "the coordinators have lost history: a server has acted on log entry {} of reign {}, which they \
-             don't have, so they have stopped; bring back their newest data directories",
-            decision.index, decision.reign
-        )))
     }
 }

@@ -14,7 +14,8 @@ const CHUNKS_PER_ENTRY: usize = 8192;
 
 impl Leader {
     pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
-        self.confirm_for(register.decision).await?;
+        let known = |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
+        self.confirm_for(known, register.decision).await?;
         let incarnation = register.incarnation;
         if !self.read(|catalog| catalog.is_registered(&register)) {
             self.propose(Command::Register(register)).await?;
@@ -34,7 +35,12 @@ impl Leader {
             let number = catalog.server_run_by(heartbeat.incarnation);
             number.is_some_and(|number| self.roster.write().hear(number, &heartbeat, runtime::now()))
         });
-        self.confirm_for(heartbeat.decision).await?;
+        let known = |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
+        let checked = self.confirm_for(known, heartbeat.decision).await;
+        if is_known || self.check_history().is_ok() {
+            // A stranger to a leader that has stopped is told to register, and so says who it is.
+            checked?;
+        }
         self.read(|catalog| {
             if !is_known || catalog.server_run_by(heartbeat.incarnation).is_none() {
                 return Err(Refusal::NotRegistered);

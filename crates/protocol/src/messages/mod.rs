@@ -9,6 +9,7 @@
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
 //! | [`orders`] | coordinator | chunkserver | 600… |
 //! | [`admin`] | operator | coordinator | 700… |
+//! | [`recovery`] | operator | coordinator | 702… |
 //! | [`upkeep`] | operator | coordinator | 720… |
 //! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`members`] | operator | coordinator | 800… |
@@ -37,6 +38,7 @@ pub mod layout;
 pub mod members;
 pub mod namespace;
 pub mod orders;
+pub mod recovery;
 pub mod replication;
 pub mod tokens;
 pub mod upkeep;

@@ -101,6 +101,8 @@ pub enum Fate {
     Delete,
     /// Set it aside, where an operator can still find it.
     Quarantine,
+    /// Set it aside until an operator deletes it. It may hold acknowledged records of a lost history (S19).
+    Preserve,
 }
 
 /// Says what the table expects a disk to hold, and asks for a list of the buckets in which it holds otherwise.

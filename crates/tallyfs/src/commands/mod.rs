@@ -1,10 +1,13 @@
 //! Every command. Each file has its arguments and a `run`.
 
+mod accept_loss;
 mod append;
+mod backup;
 mod bench;
 mod cat;
 mod certify;
 mod chunkserver;
+mod completions;
 mod coordinator;
 mod demo;
 mod dev;
@@ -18,6 +21,7 @@ mod member;
 mod mkdir;
 mod mv;
 mod repair;
+mod restore;
 mod retention;
 mod rm;
 mod server;
@@ -70,7 +74,11 @@ pub enum Command {
     Server(server::Server),
     #[command(subcommand)]
     Repair(repair::Repair),
+    Backup(backup::Backup),
+    Restore(restore::Restore),
+    AcceptLoss(accept_loss::AcceptLoss),
     Bench(bench::Bench),
+    Completions(completions::Completions),
 }
 
 /// Enough for one stream of records. Hundreds of these commands may run at once, as from a shell loop.
@@ -119,6 +127,10 @@ impl Command {
             Self::Token(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Certify(command) => command.run(),
             Self::Locate(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Backup(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Restore(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::AcceptLoss(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Completions(command) => command.run(),
             Self::Inspect(command) => block_on(FEW_THREADS, command.run(global)),
         }
     }

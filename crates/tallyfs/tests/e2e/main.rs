@@ -9,5 +9,6 @@ mod dev;
 mod faults;
 mod harness;
 mod members;
+mod recovery;
 mod repair;
 mod trial;

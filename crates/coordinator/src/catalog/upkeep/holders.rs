@@ -62,6 +62,7 @@ impl Catalog {
             (Some(row), _) => Replica::Spare(*row),
             (None, Some(file)) if handle.lease.version > file.version => Replica::Unknown,
             (None, Some(file)) if self.chunk_size().start_of(handle.index) < file.start => Replica::Dead,
+            (None, None) if self.skipped_file(id) => Replica::Unknown,
             (None, None) if id <= self.head.last_file && self.node(id).is_none() => Replica::Dead,
             (None, _) => Replica::Unknown,
         }
@@ -143,6 +144,7 @@ impl Catalog {
                     Fate::Delete
                 }
                 Replica::Dead => Fate::Delete,
+                Replica::Unknown if self.may_have_lost(handle) => Fate::Preserve,
                 Replica::Unknown => Fate::Quarantine,
                 Replica::Undecided | Replica::Counted(_) | Replica::Spare(_) => continue,
             };

@@ -1,0 +1,115 @@
+//! A machine as one file, and a data directory made from one. `docs/coordinator-format.md` has the layout.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use bytes::Bytes;
+use protocol::{Addr, ClusterId};
+use runtime::disk::{self, File, Mode};
+use serde::de::DeserializeOwned;
+
+use super::block::{self, HEADER_BYTES, Place};
+use super::{Badge, Directory, FORMAT_VERSION, Fault, Image, Part, Storage, pieces};
+use crate::history::{Ballot, Content, DatedRoster, EntryId, Mark, RaftId, Vote};
+use crate::roster::{Ids, Roster};
+use crate::{Machine, Tuning};
+
+const MAGIC: [u8; 8] = *b"TLFSBKUP";
+const PIECE_BYTES: usize = 256 << 10;
+
+/// A cluster's state, apart from any member.
+pub struct Backup<M> {
+    pub cluster: ClusterId,
+    pub machine: M,
+}
+
+impl<M: Machine> Backup<M> {
+    /// The file's contents: a heading, the machine's parts, and an empty piece to show that there are no more.
+    pub fn blocks(&self) -> impl Iterator<Item = Bytes> + Send {
+        let heading = block::encode(Place::default(), &(MAGIC, FORMAT_VERSION, self.cluster));
+        let mut place = Place::default().after(heading.len());
+        let pieces = pieces(self.machine.parts(None), PIECE_BYTES).chain([Vec::new()]);
+        std::iter::once(heading).chain(pieces.map(move |piece| {
+            let block = block::encode(place, &piece);
+            place = place.after(block.len());
+            block
+        }))
+    }
+
+    pub(crate) async fn read_file(path: &Path) -> Result<Self, Fault> {
+        let (file, mut place) = (disk::open(path, Mode::Read).await?, Place::default());
+        let cluster = match read_block(&*file, &mut place).await {
+            Ok((MAGIC, FORMAT_VERSION, cluster)) => cluster,
+            Ok((MAGIC, version, _)) => return Err(Fault::Version(version)),
+            Err(Fault::Io(error)) => return Err(error.into()),
+            _ => return Err(Fault::Damaged("it isn't a backup, or its start is damaged".to_owned())),
+        };
+        let mut machine = M::default();
+        while let piece @ [_, ..] = &read_block::<Vec<Part>>(&*file, &mut place).await?[..] {
+            for Part { id, bytes } in piece {
+                let restoring = machine.restore_part(*id, bytes.as_deref().unwrap_or_default());
+                restoring.map_err(|bad| Fault::Damaged(format!("can't understand its {id:?}: {bad}")))?;
+            }
+        }
+        machine.restored();
+        Ok(Self { cluster, machine })
+    }
+
+    /// Applies the whole log, committed or not, just as the member would on being elected.
+    pub(crate) async fn read_directory(directory: &Arc<Directory>) -> Result<Self, Fault> {
+        let Storage { badge, log, snapshots, log_writer: _writer, .. } =
+            Storage::<M>::load(directory, &Tuning::default()).await?;
+        let Image { mark, mut machine } = snapshots.current().unwrap_or_default();
+        let (Some(badge), Some(_)) = (badge, log.last()) else {
+            return Err(Fault::Damaged("it holds no coordinator's data".to_owned()));
+        };
+        for entry in log.entries(mark.last.map_or(0, |last| last.index + 1).., u64::MAX) {
+            if let Content::Command(bytes) = entry.content {
+                let index = entry.id.index;
+                let command = postcard::from_bytes(&bytes)
+                    .map_err(|_| Fault::Damaged(format!("can't understand its log entry {index}")))?;
+                machine.apply(protocol::LogIndex(index), command);
+            }
+        }
+        Ok(Self { cluster: badge.cluster, machine })
+    }
+
+    /// Makes a blank directory that of a cluster's only voter, which will take in `members` as it would wiped ones.
+    ///
+    /// The term is the time in seconds, far beyond any that elections reach. So members of the old group that hear
+    /// of this one take it for the newer, and elect nobody (S18).
+    pub(crate) async fn plant(
+        self,
+        directory: &Arc<Directory>,
+        addr: &Addr,
+        members: &[Addr],
+    ) -> Result<(), Fault> {
+        let Storage { id, badge, log, snapshots, log_writer: _writer } =
+            Storage::<M>::load(directory, &Tuning::default()).await?;
+        if badge.is_some() {
+            return Err(Fault::Damaged("it holds a coordinator's data; give an empty one".to_owned()));
+        }
+        let term = runtime::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let first = EntryId { ballot: Ballot { term, candidate: id }, index: 1 };
+        let id_at = |member: &Addr| if member == addr { id } else { RaftId::draw() };
+        let roster = Roster {
+            electorates: vec![Ids::from([id])],
+            members: members.iter().map(|member| (id_at(member), member.clone())).collect(),
+        };
+        let mark = Mark { last: Some(first), roster: Some(DatedRoster { since: first, roster }) };
+        snapshots.save(Image { mark, machine: self.machine }).await?;
+        log.save_vote(Vote { ballot: first.ballot, won: false }).await?;
+        let badge = Badge { cluster: self.cluster, id, addr: addr.clone(), peers: members.to_vec() };
+        Ok(directory.write_badge(&badge).await?)
+    }
+}
+
+async fn read_block<T: DeserializeOwned>(file: &dyn File, place: &mut Place) -> Result<T, Fault> {
+    let Place { position, .. } = *place;
+    let damaged = || Fault::Damaged(format!("it is damaged, or cut short, at byte {position}"));
+    let size = block::size(*place, &file.read_at(position, HEADER_BYTES).await?).ok_or_else(damaged)?;
+    let (value, _) = block::decode(*place, &file.read_at(position, size).await?).ok_or_else(damaged)?;
+    *place = place.after(size);
+    Ok(value)
+}

@@ -1,0 +1,128 @@
+//! Stopping when history has been lost, and going on once an operator accepts that (S19).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use protocol::messages::recovery::{AcceptLoss, AskLoss, Loss};
+use protocol::{Addr, Decision, Refusal};
+use runtime::Instant;
+
+use super::Leader;
+use crate::catalog::{Catalog, Command, Proposal};
+
+/// With no more servers silent than this, one of every lease's three has spoken.
+const SILENT_TOLERATED: usize = 2;
+
+pub(super) struct Alarm {
+    /// No lease has been renewed since.
+    raised: Instant,
+    /// The newest decision that isn't in our history, and when a server last showed one.
+    shown: Option<(Decision, Instant)>,
+    /// The catalog came from a backup, or this reign is about to end. Either way the alarm doesn't lapse.
+    is_latched: bool,
+    /// The catalog's servers that have shown their newest decision since.
+    heard: BTreeSet<Addr>,
+}
+
+impl Alarm {
+    fn new(is_latched: bool) -> Self {
+        Self { raised: runtime::now(), shown: None, is_latched, heard: BTreeSet::new() }
+    }
+
+    pub fn inherited_with(catalog: &Catalog) -> Option<Self> {
+        catalog.is_restored().then(|| Self::new(true)).inspect(|alarm| tracing::error!("{}", alarm.refusal()))
+    }
+
+    fn refusal(&self) -> Refusal {
+        Refusal::Unavailable(match self.shown {
+            Some((Decision { index, reign }, _)) if !self.is_latched => format!(
+                "the coordinators have lost history: a server has acted on log entry {index} of reign {reign}, \
+                 which they don't have, so they have stopped; bring back their newest data directories, or see \
+                 `tallyfs accept-loss`"
+            ),
+            _ => "the coordinators were restored from a backup, and may have lost history, so they have stopped; \
+                  start every chunkserver, and see `tallyfs accept-loss`"
+                .to_owned(),
+        })
+    }
+}
+
+impl Leader {
+    /// Confirms, and checks that what a server has acted on is in our history.
+    pub(super) async fn confirm_for(
+        &self,
+        server: impl FnOnce(&Catalog) -> Option<Addr>,
+        has_seen: Option<Decision>,
+    ) -> Result<(), Refusal> {
+        self.leadership.confirm().await?;
+        if let Some(decision) = has_seen.filter(|it| !self.read(|catalog| catalog.has_made(*it))) {
+            runtime::probe("a server shows a decision that the leader never made");
+            let mut alarm = self.alarm.lock();
+            let is_news = alarm.is_none();
+            let alarm = alarm.get_or_insert_with(|| Alarm::new(false));
+            let newest = alarm.shown.map_or(decision, |(earlier, _)| earlier.max(decision));
+            alarm.shown = Some((newest, runtime::now()));
+            if is_news {
+                tracing::error!("{}", alarm.refusal());
+            }
+        }
+        self.check_history().inspect_err(|_| {
+            let server = self.read(server);
+            if let Some(alarm) = &mut *self.alarm.lock() {
+                alarm.heard.extend(server);
+            }
+        })
+    }
+
+    /// The alarm lasts for as long as some server keeps raising it, and a while after.
+    pub fn check_history(&self) -> Result<(), Refusal> {
+        let mut alarm = self.alarm.lock();
+        let has_lapsed = |(_, shown): (_, Instant)| shown.elapsed() > self.tuning.longest_backoff;
+        alarm.take_if(|alarm| !alarm.is_latched && alarm.shown.is_some_and(has_lapsed));
+        alarm.as_ref().map_or(Ok(()), |alarm| Err(alarm.refusal()))
+    }
+
+    pub async fn ask_loss(self: Arc<Self>, AskLoss: AskLoss) -> Result<Option<Loss>, Refusal> {
+        self.leadership.confirm().await?;
+        Ok(self.loss())
+    }
+
+    fn loss(&self) -> Option<Loss> {
+        self.check_history().err()?;
+        self.read(|catalog| {
+            let alarm = self.alarm.lock();
+            let Alarm { shown, heard, .. } = alarm.as_ref()?;
+            let addrs = catalog.servers().map(|(_, server)| &server.addr);
+            let silent = addrs.filter(|addr| !heard.contains(*addr)).cloned().collect();
+            Some(Loss { newest_shown: shown.map(|(decision, _)| decision.index), silent })
+        })
+    }
+
+    pub async fn accept_loss(self: Arc<Self>, accept: AcceptLoss) -> Result<(), Refusal> {
+        self.leadership.confirm().await?;
+        let _accepting = self.accepting_loss.lock().await;
+        let Some(raised) = self.alarm.lock().as_ref().map(|alarm| alarm.raised) else { return Ok(()) };
+        // Every lease has to run out first, those of the lost history too (S3).
+        runtime::sleep_until(raised + self.read(|catalog| catalog.settings().lease_time) * 9 / 8).await;
+        let Some(Loss { newest_shown, silent }) = self.loss() else { return Ok(()) };
+        if silent.len() > SILENT_TOLERATED && !accept.without_silent {
+            return Err(Refusal::Invalid(format!(
+                "{} servers, such as {}, haven't said how far the lost history went; start them, or give \
+                 --without-silent if they are gone for good",
+                silent.len(),
+                silent[0]
+            )));
+        }
+        self.alarm.lock().get_or_insert_with(|| Alarm::new(true)).is_latched = true;
+        let command = Command::AcceptLoss(newest_shown.unwrap_or_default());
+        let outcome = self.leadership.propose(Proposal::new(runtime::wall_time(), command)).await;
+        // All that this reign has in memory is about the catalog as it was. The next begins at once, and the
+        // caller hears from that one that there is nothing left to accept.
+        if outcome.as_ref().is_ok_and(|outcome| outcome.answer.is_err()) {
+            return outcome?.answer.map(drop);
+        }
+        outcome.inspect(|_| tracing::warn!("an operator has accepted the loss of history")).ok();
+        self.abdicate();
+        std::future::pending().await
+    }
+}

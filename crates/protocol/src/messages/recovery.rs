@@ -1,0 +1,56 @@
+//! Operator to coordinator: backing up the catalog, and going on from an old one (S19).
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, LogIndex, Nonce};
+
+requests! {
+    702: BeginBackup => CatalogFacts, |_| Operator;
+    703: ReadBackup => Option<Bytes>, |_| Operator, held Duration::from_secs(5);
+    704: AskLoss => Option<Loss>, |_| Observer;
+    705: AcceptLoss => (), |_| Operator, held Duration::from_secs(15);
+}
+
+/// Has the leader set aside the catalog as it is now. It keeps one at a time, for as long as that is being read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BeginBackup {
+    pub nonce: Nonce,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogFacts {
+    pub index: LogIndex,
+    /// When it last changed.
+    pub as_of: SystemTime,
+    pub files: u64,
+    pub chunks: u64,
+}
+
+/// Asks for the backup file's blocks in turn, from 0. There is `None` after the last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadBackup {
+    pub nonce: Nonce,
+    pub block: u64,
+}
+
+/// The answer is `None` unless the leader has stopped for lost history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskLoss;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The newest decision that a server has shown, and that the catalog lacks.
+    pub newest_shown: Option<LogIndex>,
+    /// Servers in the catalog that haven't said what they know.
+    pub silent: Vec<Addr>,
+}
+
+/// Gives up the history that the catalog lacks, and carries on. It is no error if there is none to give up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptLoss {
+    /// Go ahead even if so many servers are silent that a whole lease could have been on them.
+    pub without_silent: bool,
+}

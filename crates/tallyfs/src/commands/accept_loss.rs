@@ -1,0 +1,50 @@
+use anyhow::Result;
+use protocol::messages::recovery::{self, AskLoss};
+
+use crate::output::say;
+use crate::{Global, consent};
+
+const WHAT_IS_LOST: &str = "\
+This gives up, for good, every decision that the coordinators no longer have.
+  - Files made since then are gone, and renames, removals and changes of retention are undone.
+  - A file keeps the records that it had, and those of the lease that it had open. Later records leave it, \
+acknowledged or not.
+  - Their chunks are kept on the servers' disks, as quarantine/lost_*, until you delete them.
+If a newer backup or coordinator's directory exists anywhere, restore that instead.";
+
+/// Carry on after a restore, or after the alarm that history has been lost
+#[derive(clap::Args)]
+pub struct AcceptLoss {
+    /// Go ahead even though more than two servers are silent. They may know of more that was lost
+    #[arg(long)]
+    without_silent: bool,
+    /// Don't ask first
+    #[arg(long)]
+    yes: bool,
+}
+
+impl AcceptLoss {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let client = global.cluster.connect().await?;
+        let Some(loss) = client.call(&AskLoss).await? else {
+            say!("The coordinators know of no lost history. Nothing was changed.");
+            return Ok(());
+        };
+        match loss.newest_shown {
+            Some(index) => {
+                say!("Servers have acted on log entries up to {index}, which the coordinators lack.")
+            }
+            None => say!("So far, no server has shown a decision that the coordinators lack."),
+        }
+        if let Some(addr) = loss.silent.first() {
+            say!("Servers yet to be heard from: {}, such as {addr}.", loss.silent.len());
+        }
+        if !self.yes {
+            consent::ask(WHAT_IS_LOST)?;
+        }
+        say!("Waiting for the old leases to run out.");
+        client.change(&recovery::AcceptLoss { without_silent: self.without_silent }).await?;
+        say!("The cluster is running again. Check it with `tallyfs fsck`, and take a new backup.");
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use protocol::Nonce;
+use protocol::messages::recovery::{BeginBackup, CatalogFacts, ReadBackup};
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use crate::Global;
+use crate::output::{self, say};
+use crate::units::{show_count, show_time};
+
+/// Save the metadata of a running cluster to a file: names, and where each chunk is, but no records
+#[derive(clap::Args)]
+pub struct Backup {
+    /// It is replaced in one step, once the whole backup is on the disk
+    file: PathBuf,
+}
+
+impl Backup {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let dir = self.file.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let unwritable = || format!("can't write {}", self.file.display());
+        let mut draft = NamedTempFile::with_prefix_in(".tallyfs-backup-", dir).with_context(unwritable)?;
+        let (client, nonce) = (global.cluster.connect().await?, Nonce(runtime::random()));
+        let facts = client.call(&BeginBackup { nonce }).await?;
+        for block in 0.. {
+            let Some(bytes) = client.call(&ReadBackup { nonce, block }).await? else { break };
+            draft.write_all(&bytes).with_context(unwritable)?;
+        }
+        draft.as_file().sync_all().with_context(unwritable)?;
+        draft.persist(&self.file).with_context(unwritable)?;
+        runtime::disk::sync_dir(dir).await.with_context(unwritable)?;
+        report("Saved", &facts, global)
+    }
+}
+
+pub fn report(
+    done: &str,
+    CatalogFacts { index, as_of, files, chunks }: &CatalogFacts,
+    global: &Global,
+) -> Result<()> {
+    let as_of = show_time(*as_of);
+    say!(
+        "{done} {} files and {} chunks, as of {as_of} (entry {index}).",
+        show_count(*files),
+        show_count(*chunks)
+    );
+    if global.json {
+        output::json(&json!({ "index": index, "as_of": as_of, "files": files, "chunks": chunks }))?;
+    }
+    Ok(())
+}
