@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use protocol::messages::heartbeat::DiskReport;
 use rpc::Identity;
 use store::{OpenError, Store};
 
@@ -38,6 +39,10 @@ impl Disks {
     /// Those that are open. None ever leaves.
     pub fn iter(&self) -> impl Iterator<Item = &Store> {
         self.0.iter().filter_map(|(_, store)| store.get())
+    }
+
+    pub fn reports(&self) -> Vec<(PathBuf, Option<DiskReport>)> {
+        self.0.iter().map(|(dir, store)| (dir.clone(), store.get().map(Store::report))).collect()
     }
 
     fn admit(&self, nth: usize, store: Store, identity: &Identity) -> Result<(), StartError> {

@@ -10,6 +10,7 @@ use protocol::messages::heartbeat::{Heartbeat, Register, Registered};
 use protocol::messages::orders::Nudge;
 use protocol::{ChunkSize, Refusal, Reign};
 use rpc::{CallError, Connection, Identity};
+use runtime::Instant;
 use store::Store;
 use tokio::sync::Notify;
 
@@ -19,11 +20,15 @@ use crate::server::{PATIENCE, Server};
 /// The wait after a refusal, which asking again at once wouldn't change.
 const RETRY_TIME: Duration = Duration::from_millis(200);
 
+/// A server calls itself unhealthy after this long without a view, which is longer than an election.
+const OUT_OF_TOUCH_TIME: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(crate) struct Pulse {
     beat_now: Notify,
     view_followed: Notify,
     leaving: AtomicBool,
+    last_view: Mutex<Option<Instant>>,
     /// The reign of the last view. Its leader found our newest decision in its history (S19).
     trusted: Mutex<Option<Reign>>,
 }
@@ -34,6 +39,15 @@ impl Pulse {
         let followed = self.view_followed.notified();
         self.beat_now.notify_one();
         followed.await;
+    }
+
+    pub fn health(&self) -> Result<(), &'static str> {
+        match *self.last_view.lock() {
+            _ if self.leaving.load(Ordering::Relaxed) => Err("it is stopping"),
+            None => Err("it has yet to join its cluster"),
+            Some(at) if at.elapsed() > OUT_OF_TOUCH_TIME => Err("it is out of touch with the coordinator"),
+            Some(_) => Ok(()),
+        }
     }
 
     pub fn trusts(&self, reign: Reign) -> bool {
@@ -115,6 +129,7 @@ async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
                 server.gate.follow(view.passes.take(), asked);
                 *server.pulse.trusted.lock() = Some(view.decision.reign);
                 server.leases.follow(server, &view, asked, chunk_size);
+                *server.pulse.last_view.lock() = Some(runtime::now());
                 server.pulse.view_followed.notify_waiters();
                 in_touch = true;
                 view.interval
@@ -132,12 +147,14 @@ async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
 }
 
 fn heartbeat(server: &Server) -> Heartbeat {
+    let appends = server.meter.lock().take_recent(runtime::now());
     Heartbeat {
         incarnation: server.incarnation,
         decision: server.newest_decision(),
         disks: server.disks.iter().map(Store::report).collect(),
         progress: server.leases.progress(),
         leaving: server.pulse.leaving.load(Ordering::Relaxed),
+        appends,
     }
 }
 

@@ -84,6 +84,13 @@ impl Leases {
         self.table.read().held.is_empty()
     }
 
+    /// As primary, and as secondary.
+    pub fn count_seats(&self) -> (usize, usize) {
+        let table = self.table.read();
+        let primary = table.held.values().filter(|held| held.primary.is_some()).count();
+        (primary, table.held.len() - primary)
+    }
+
     pub fn progress(&self) -> Vec<Progress> {
         self.table.read().held.values().filter_map(|held| Some(held.primary.as_ref()?.progress())).collect()
     }

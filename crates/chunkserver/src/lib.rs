@@ -10,6 +10,7 @@ mod gate;
 mod heartbeat;
 mod leases;
 mod maintenance;
+mod meter;
 mod peers;
 mod prefix;
 mod primary;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 use protocol::messages::data::{Append, Ping};
 use protocol::messages::replication::Replicate;
+use protocol::vitals::{ChunkserverVitals, Probe};
 use protocol::{Addr, ClusterId};
 use rpc::{Credentials, Identity, Router};
 use runtime::Task;
@@ -76,6 +78,14 @@ pub struct Chunkserver {
 impl Chunkserver {
     /// Returns once the disks are open and the port is bound. It joins the cluster in the background.
     pub async fn start(config: Config) -> Result<Self, StartError> {
+        Self::start_watched(config, |_, _| {}).await
+    }
+
+    /// Lets `watch` add to what the server answers on its port.
+    pub async fn start_watched(
+        config: Config,
+        watch: impl FnOnce(&mut Router, Probe<ChunkserverVitals>),
+    ) -> Result<Self, StartError> {
         if config.disks.is_empty() || config.coordinators.is_empty() {
             return Err(StartError::Incomplete);
         }
@@ -87,8 +97,11 @@ impl Chunkserver {
         let addr = config.advertise.clone().unwrap_or_else(|| listener.addr().into());
         let server = Arc::new(Server::new(config, addr, identity.clone(), disks));
 
+        let (mut router, probed) = (routes(&server), server.clone());
+        watch(&mut router, Arc::new(move || probed.vitals()));
+
         let background = vec![
-            Task::spawn(rpc::serve(listener, identity, routes(&server))),
+            Task::spawn(rpc::serve(listener, identity, router)),
             Task::spawn(server.clone().remember_decisions()),
             Task::spawn(disks::reopen_broken(server.clone())),
         ];

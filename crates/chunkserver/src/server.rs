@@ -17,6 +17,7 @@ use crate::gate::Gate;
 use crate::heartbeat::Pulse;
 use crate::leases::Leases;
 use crate::maintenance::Maintenance;
+use crate::meter::Meter;
 use crate::peers::Peers;
 use crate::{Config, Tuning};
 
@@ -39,6 +40,7 @@ pub(crate) struct Server {
     pub peers: Peers,
     pub pulse: Pulse,
     pub maintenance: Maintenance,
+    pub meter: Mutex<Meter>,
     pub primary_room: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,
     /// For the bytes that go along with the answers to tails.
@@ -59,6 +61,7 @@ impl Server {
             peers: Peers::new(identity.clone(), &config.tuning),
             pulse: Pulse::default(),
             maintenance: Maintenance::new(identity.clone(), &config.tuning),
+            meter: Mutex::new(Meter::new(runtime::now())),
             primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
             secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
             tail_room: Semaphore::new(config.tuning.tail_bytes),

@@ -92,6 +92,11 @@ impl<M: Machine> Consensus<M> {
         self.member.not_leader()
     }
 
+    /// Whether this member counts toward a quorum that works, or why not.
+    pub fn health(&self) -> Result<(), &'static str> {
+        self.member.health()
+    }
+
     pub fn members(&self) -> Vec<Addr> {
         self.member.addrs()
     }

@@ -160,9 +160,7 @@ impl<M: Machine> Member<M> {
         let patience = self.tuning().cut_off_after;
         loop {
             runtime::sleep(patience / 2).await;
-            let contact = raft.metrics().borrow_watched().last_leader_contact;
-            let is_led =
-                contact.is_some_and(|at| runtime::Instant::from(at.into_inner()).elapsed() < patience);
+            let is_led = self.is_led(raft);
             let is_short = self.peers.is_short();
             if !is_short && !raft.runtime_config().is_elect_enabled() {
                 raft.runtime_config().elect(true);
@@ -178,6 +176,26 @@ impl<M: Machine> Member<M> {
                 Ok(_) => {}
                 Err(failure) => return failure,
             }
+        }
+    }
+
+    fn is_led(&self, raft: &Raft<M>) -> bool {
+        let contact = raft.metrics().borrow_watched().last_leader_contact;
+        contact.is_some_and(|at| Instant::from(at.into_inner()).elapsed() < self.tuning().cut_off_after)
+    }
+
+    pub fn health(&self) -> Result<(), &'static str> {
+        self.cluster
+            .get()
+            .ok_or("it is blank, and waits for `tallyfs init` or for a leader to take it in")?;
+        let raft = self.raft.get().ok_or("it has restarted, and waits to hear from the others")?;
+        let votes = self.peers.log.roster().is_some_and(|dated| dated.roster.is_voter(self.peers.me));
+        if self.leadership().is_none() && !self.is_led(raft) {
+            Err("it is in touch with no leader")
+        } else if !votes || self.peers.is_short() {
+            Err("it is catching up")
+        } else {
+            Ok(())
         }
     }
 

@@ -10,6 +10,7 @@ mod office;
 pub mod repair;
 pub mod roster;
 pub mod seal;
+pub mod traffic;
 mod tuning;
 
 use std::io;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use consensus::Consensus;
 pub use consensus::InitError;
+use protocol::vitals::{CoordinatorVitals, Probe};
 use protocol::{Addr, ClusterId};
 use rpc::{Credentials, Identity, Router};
 use runtime::Task;
@@ -61,8 +63,14 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// Returns once the log is open and the port is bound. A blank member then waits for [`init`], or rejoins.
-    pub async fn start(
+    pub async fn start(config: Config) -> Result<Self, StartError> {
+        Self::start_watched(config, |_, _, _, _| {}).await
+    }
+
+    /// Lets `watch` add to what the member answers on its port, and call the others in its name.
+    pub async fn start_watched(
         Config { listen, advertise, dir, peers, credentials, tuning }: Config,
+        watch: impl FnOnce(&mut Router, Addr, Identity, Probe<CoordinatorVitals>),
     ) -> Result<Self, StartError> {
         let listening = runtime::net::listen(&listen).await;
         let listener = listening.map_err(|error| StartError::Listen { addr: listen, error })?;
@@ -81,6 +89,8 @@ impl Coordinator {
         let office = Arc::new(Office::new(consensus.clone()));
         office.add_routes(&mut router);
         router.guard(office.clone()).limits(tuning.connections);
+        let probed = office.clone();
+        watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || probed.vitals()));
         let background = [
             Task::spawn(office.clone().hold(addr.clone(), identity.clone(), tuning)),
             Task::spawn(rpc::serve(listener, identity, router)),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use consensus::Consensus;
 use parking_lot::RwLock;
+use protocol::vitals::CoordinatorVitals;
 use protocol::{Access, Addr, Refusal, Request, Warrant};
 use rpc::{Guard, Identity, Router};
 
@@ -42,6 +43,7 @@ impl Office {
         self.route(router, Leader::release);
 
         self.route(router, Leader::status);
+        self.route(router, Leader::traffic);
         self.route(router, Leader::begin_backup);
         self.route(router, Leader::read_backup);
         self.route(router, Leader::ask_loss);
@@ -83,6 +85,15 @@ impl Office {
             Some(consensus) => consensus.not_leader(),
             None => Refusal::NotLeader { leader: None, members: Vec::new() },
         })
+    }
+
+    pub fn vitals(&self) -> CoordinatorVitals {
+        let consensus = self.consensus.read().clone();
+        CoordinatorVitals {
+            health: consensus.as_ref().map_or(Err("it has stopped"), Consensus::health),
+            leads: self.leader.read().is_some(),
+            applied: consensus.map(|consensus| *consensus.applied().borrow()).unwrap_or_default(),
+        }
     }
 
     /// Leads whenever this member is elected.

@@ -8,6 +8,7 @@ mod append;
 mod batch;
 mod budget;
 mod failure;
+mod metrics;
 mod read;
 mod repeats;
 mod server;
@@ -20,7 +21,9 @@ use axum::Router;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
+use parking_lot::Mutex;
 use protocol::{Addr, FilePath};
 use tls::Certificate;
 use tokio::sync::{Semaphore, watch};
@@ -91,6 +94,7 @@ struct Shared {
     unpackers: Arc<Semaphore>,
     repeats: Repeats,
     leaving: watch::Sender<bool>,
+    meter: Mutex<metrics::Meter>,
 }
 
 impl Shared {
@@ -103,6 +107,7 @@ impl Shared {
             unpackers: Arc::new(Semaphore::new(tuning.unpackers)),
             repeats: Repeats::new(&tuning),
             leaving: watch::Sender::new(false),
+            meter: Mutex::default(),
             tuning,
         }
     }
@@ -116,6 +121,8 @@ fn routes(shared: Arc<Shared>) -> Router {
     let lost = async || Failure::new(StatusCode::NOT_FOUND, "there is nothing here; try /v1/files/PATH");
     Router::new()
         .route("/v1/files/{*path}", get(read::handle).post(append::handle))
+        .route_layer(from_fn_with_state(shared.clone(), metrics::count))
+        .route("/metrics", get(metrics::handle))
         .route("/health", get("ok\n"))
         .fallback(lost)
         .with_state(shared)

@@ -59,7 +59,12 @@ impl LocalCluster {
             dir: node.dir.clone(),
             argv: self.plan.argv(node),
         });
-        Manifest { cluster: self.addrs(), gateway: self.plan.gateway(), nodes: nodes.collect() }
+        Manifest {
+            cluster: self.addrs(),
+            http: self.plan.status_page(),
+            gateway: self.plan.gateway(),
+            nodes: nodes.collect(),
+        }
     }
 
     pub fn index_of(&self, addr: &str) -> Option<usize> {

@@ -30,6 +30,9 @@ pub struct Node {
 pub struct Manifest {
     /// The coordinators, as `--cluster` takes them.
     pub cluster: String,
+    /// The status page's URL.
+    #[serde(default)]
+    pub http: String,
     /// The HTTP gateway's URL.
     pub gateway: Option<String>,
     pub nodes: Vec<Node>,

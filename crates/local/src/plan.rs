@@ -167,6 +167,11 @@ impl Plan {
         coordinators.map(|node| node.addr.as_str()).collect::<Vec<_>>().join(",")
     }
 
+    /// The first coordinator's. Any other serves the same page.
+    pub fn status_page(&self) -> String {
+        format!("http://{}", self.nodes[0].addr)
+    }
+
     /// The gateway's URL, if there is one.
     pub fn gateway(&self) -> Option<String> {
         let scheme = if self.shape().secure { "https" } else { "http" };

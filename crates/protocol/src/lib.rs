@@ -11,6 +11,7 @@ mod lease;
 pub mod messages;
 mod path;
 mod refusal;
+pub mod vitals;
 mod warrant;
 pub mod wire;
 

@@ -42,6 +42,15 @@ struct Global {
     /// Print results as JSON
     #[arg(long, global = true)]
     json: bool,
+    /// How to write the log on stderr
+    #[arg(long, global = true, env = "TALLYFS_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
 }
 
 fn main() -> ExitCode {
@@ -49,14 +58,18 @@ fn main() -> ExitCode {
     local::process::die_with_launcher();
     local::process::raise_file_limit();
     let Arguments { command, mut global } = Arguments::parse();
-    start_logging(if command.is_node() { "info,openraft=off" } else { "error" });
+    let logs_failure = command.is_node() && matches!(global.log_format, LogFormat::Json);
+    start_logging(if command.is_node() { "info,openraft=off" } else { "error" }, global.log_format);
     let loaded = if command.logs_in() { global.cluster.login.load() } else { Ok(()) };
     match loaded.and_then(|()| command.run(&global)) {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading has had enough, as `head` does.
         Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            say!("tallyfs: {}", exit::explain(&error));
+            match exit::explain(&error) {
+                reason if logs_failure => tracing::error!("{reason}"),
+                reason => say!("tallyfs: {reason}"),
+            }
             exit::code_of(&error).into()
         }
     }
@@ -71,11 +84,13 @@ fn abort_on_panic() {
     }));
 }
 
-fn start_logging(default: &str) {
-    tracing_subscriber::fmt()
+fn start_logging(default: &str, format: LogFormat) {
+    let log = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_env("TALLYFS_LOG").unwrap_or_else(|_| default.into()))
         .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
 }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{Append, Appended, CommitMark, MAX_READ_BYTES, Tail};
 use protocol::messages::heartbeat::Progress;
-use protocol::{Lease, Offset, Refusal};
+use protocol::{FileId, Lease, Offset, Refusal};
 use rpc::{InOrder, Responder};
 use runtime::{Instant, Task};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -26,6 +26,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use self::flights::{Flights, Round};
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
+use crate::meter::Meter;
 use crate::replica::Replica;
 use crate::server::Server;
 
@@ -66,12 +67,14 @@ enum Stage {
 struct Unanswered {
     end: Offset,
     offsets: Vec<Offset>,
+    payload_bytes: u64,
     responder: Responder<Append>,
-    _room: Room,
+    room: Room,
 }
 
 /// An append's share of its lease's queue, and of the server's.
 pub(crate) struct Room {
+    asked: Instant,
     _in_lease: OwnedSemaphorePermit,
     _in_server: Option<OwnedSemaphorePermit>,
 }
@@ -80,7 +83,7 @@ impl InOrder<Append> for Server {
     type Admission = Result<(Arc<Primary>, Room), Refusal>;
 
     async fn admit(&self, request: &Append, payload_bytes: usize) -> Self::Admission {
-        let primary = self.leases.primary(request.lease)?;
+        let (primary, asked) = (self.leases.primary(request.lease)?, runtime::now());
         let (lease_bytes, server_bytes) = (self.tuning.lease_queue_bytes, self.tuning.primary_queue_bytes);
         let acquire = |room: &Arc<Semaphore>, most: usize| {
             room.clone().acquire_many_owned(payload_bytes.min(most) as u32)
@@ -89,7 +92,7 @@ impl InOrder<Append> for Server {
         let is_quiet = primary.room.available_permits() == lease_bytes;
         let in_lease = acquire(&primary.room, lease_bytes).await.map_err(|_| Refusal::NoLease)?;
         let in_server = if is_quiet { None } else { acquire(&self.primary_room, server_bytes).await.ok() };
-        Ok((primary, Room { _in_lease: in_lease, _in_server: in_server }))
+        Ok((primary, Room { asked, _in_lease: in_lease, _in_server: in_server }))
     }
 
     fn take(
@@ -144,10 +147,11 @@ impl Primary {
         if records.is_empty() {
             return responder.reply(Ok(Appended { offsets: Vec::new(), commit: state.flights.commit() }));
         }
+        let payload_bytes = records.payload_bytes();
         match state.sequencer.place(request, records) {
             Ok(offsets) => {
                 let end = state.sequencer.end();
-                state.unanswered.push_back(Unanswered { end, offsets, responder, _room: room });
+                state.unanswered.push_back(Unanswered { end, offsets, payload_bytes, responder, room });
             }
             Err(Rejection::Refused(refusal)) => responder.reply(Err(refusal)),
             Err(Rejection::Exhausted) => {
@@ -234,10 +238,12 @@ impl State {
     }
 
     /// Answers every append that is at or below the commit mark, and no other (S5).
-    fn acknowledge(&mut self) {
+    fn acknowledge(&mut self, file: FileId, meter: &Mutex<Meter>) {
         let commit = self.flights.commit();
         while let Some(append) = self.unanswered.pop_front_if(|append| append.end <= commit) {
+            let (records, latency) = (append.offsets.len() as u32, append.room.asked.elapsed());
             append.responder.reply(Ok(Appended { offsets: append.offsets, commit }));
+            meter.lock().count(file, records, append.payload_bytes, latency);
         }
     }
 }

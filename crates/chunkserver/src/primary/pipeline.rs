@@ -92,7 +92,7 @@ impl Pipeline {
 
     /// Does whatever has become possible.
     fn advance(&mut self, state: &mut State) -> Result<(), End> {
-        state.acknowledge();
+        state.acknowledge(self.lease.file, &self.server.meter);
         match state.stage {
             Stage::Stopped => return Err(End::Fenced),
             Stage::HandingOver { idle } if state.flights.commit() == state.sequencer.end() => {

@@ -42,6 +42,10 @@ impl Records {
         Ok(Self { headers, frames })
     }
 
+    pub fn payload_bytes(&self) -> u64 {
+        self.headers.iter().map(|header| u64::from(header.payload_bytes)).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.headers.is_empty()
     }

@@ -20,6 +20,7 @@ mod tokens;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
@@ -36,6 +37,7 @@ use crate::Tuning;
 use crate::catalog::{Answer, Catalog, Change, Command, Proposal};
 use crate::repair::{self, Repair};
 use crate::roster::Roster;
+use crate::traffic::Chronicle;
 
 /// A listener that falls this far behind looks through the catalog's provisional seals instead.
 const SEALS_QUEUED: usize = 4096;
@@ -65,6 +67,9 @@ pub(crate) struct Leader {
     complaints: Mutex<Complaints>,
     progress: Mutex<BTreeMap<LeaseId, Progress>>,
     progress_arrived: Notify,
+    chronicle: Mutex<Chronicle>,
+    /// By the time of day.
+    elected: SystemTime,
     /// A nudge that runs out of time closes its connection, so fences have their own.
     nudges: Pool,
     fences: Pool,
@@ -117,6 +122,8 @@ impl Leader {
             complaints: Mutex::default(),
             progress: Mutex::default(),
             progress_arrived: Notify::new(),
+            chronicle: Mutex::default(),
+            elected: runtime::wall_time(),
             nudges: Pool::new(identity.clone()),
             fences: Pool::new(identity.clone()),
         });

@@ -35,6 +35,9 @@ impl Leader {
             let number = catalog.server_run_by(heartbeat.incarnation);
             number.is_some_and(|number| self.roster.write().hear(number, &heartbeat, runtime::now()))
         });
+        if let Some(appends) = heartbeat.appends.as_ref().filter(|_| is_known) {
+            self.chronicle.lock().note(appends, self.began.elapsed());
+        }
         let known = |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
         let checked = self.confirm_for(known, heartbeat.decision).await;
         if is_known || self.check_history().is_ok() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use protocol::Refusal;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
+use protocol::messages::traffic::{AskTraffic, Traffic};
 use protocol::messages::upkeep::Census;
 
 use super::Leader;
@@ -12,7 +13,20 @@ use crate::catalog::{Catalog, Stage};
 use crate::repair;
 use crate::roster::Roster;
 
+const BUSIEST_SHOWN: usize = 6;
+
 impl Leader {
+    pub async fn traffic(self: Arc<Self>, AskTraffic: AskTraffic) -> Result<Traffic, Refusal> {
+        let samples = self.chronicle.lock().samples(self.elected, self.began.elapsed());
+        let busiest = self.chronicle.lock().busiest(self.began.elapsed());
+        self.read(|catalog| {
+            let live = busiest.into_iter().filter(|(file, _)| catalog.live_file(*file).is_ok());
+            let busiest =
+                live.take(BUSIEST_SHOWN).map(|(file, rate)| (catalog.path_of(file), rate)).collect();
+            Ok(Traffic { samples, busiest })
+        })
+    }
+
     /// Answers even when the leader has stopped for lost history, since this is where an operator learns of it.
     pub async fn status(self: Arc<Self>, Status: Status) -> Result<ClusterStatus, Refusal> {
         self.leadership.confirm().await?;

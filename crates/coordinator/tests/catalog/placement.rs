@@ -44,7 +44,8 @@ impl Fleet {
             damaged: Vec::new(),
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);
-        let heartbeat = Heartbeat { incarnation, decision: None, disks, progress, leaving: false };
+        let heartbeat =
+            Heartbeat { incarnation, decision: None, disks, progress, leaving: false, appends: None };
         assert!(self.roster.hear(self.number(server), &heartbeat, self.now));
     }
 

@@ -131,8 +131,14 @@ impl StandIn {
             damaged: Vec::new(),
         };
         let (incarnation, decision) = (self.incarnation, *self.decision.lock());
-        let heartbeat =
-            Heartbeat { incarnation, decision, disks: vec![report], progress: Vec::new(), leaving: false };
+        let heartbeat = Heartbeat {
+            incarnation,
+            decision,
+            disks: vec![report],
+            progress: Vec::new(),
+            leaving: false,
+            appends: None,
+        };
         let view = self.coordinators.call(&heartbeat, PATIENCE).await?;
         let mut decision = self.decision.lock();
         *decision = decision.max(Some(view.decision));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::traffic::RecentAppends;
 use crate::{
     Addr, ChunkIndex, ChunkSize, ClusterId, Decision, DiskId, Handle, Incarnation, Lease, LeaseId, Offset,
     PassRules, Summary,
@@ -48,6 +49,8 @@ pub struct Heartbeat {
     pub progress: Vec<Progress>,
     /// The server is about to stop. It wants no new leases, and to have those it is part of handed over.
     pub leaving: bool,
+    /// Unlike the rest, this is said once, heard or not.
+    pub appends: Option<Box<RecentAppends>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
 //! | [`orders`] | coordinator | chunkserver | 600… |
 //! | [`admin`] | operator | coordinator | 700… |
+//! | [`traffic`] | operator | coordinator | 701 |
 //! | [`recovery`] | operator | coordinator | 702… |
 //! | [`upkeep`] | operator | coordinator | 720… |
 //! | [`tokens`] | operator, client | coordinator | 760… |
@@ -41,6 +42,7 @@ pub mod orders;
 pub mod recovery;
 pub mod replication;
 pub mod tokens;
+pub mod traffic;
 pub mod upkeep;
 
 /// How long a long poll waits for news before it answers that there is none.

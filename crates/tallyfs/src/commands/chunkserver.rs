@@ -80,7 +80,7 @@ impl Chunkserver {
 }
 
 async fn serve(config: chunkserver::Config) -> Result<()> {
-    let server = chunkserver::Chunkserver::start(config).await?;
+    let server = chunkserver::Chunkserver::start_watched(config, monitor::watch_chunkserver).await?;
     let stop = signals::stop_requested()?;
     tracing::info!(addr = %server.addr(), "the chunkserver is listening");
     tokio::select! {

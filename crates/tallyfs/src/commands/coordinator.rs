@@ -82,7 +82,7 @@ impl Coordinator {
 }
 
 async fn serve(config: coordinator::Config) -> Result<()> {
-    let member = coordinator::Coordinator::start(config).await?;
+    let member = coordinator::Coordinator::start_watched(config, monitor::watch_coordinator).await?;
     let stop = signals::stop_requested()?;
     tracing::info!(addr = %member.addr(), "the coordinator is listening");
     tokio::select! {

@@ -53,6 +53,7 @@ impl Dev {
             () = &mut stop => return Ok(()),
         };
         say!("Ready at {}", cluster.addrs());
+        say!("The status page is at {}", cluster.plan().status_page());
         if let Some(gateway) = cluster.plan().gateway() {
             say!("The HTTP gateway is at {gateway}/v1/files/");
         }

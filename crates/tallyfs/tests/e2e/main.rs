@@ -11,4 +11,5 @@ mod harness;
 mod members;
 mod recovery;
 mod repair;
+mod rolling;
 mod trial;

@@ -35,8 +35,12 @@ impl Trial {
 
     /// Every writer appends flat out while `meanwhile` runs. Then all of it must be acknowledged.
     pub async fn rush(&mut self, in_flight: usize, meanwhile: impl AsyncFnOnce(&mut Cluster, &Window)) {
+        self.offer(Offer::Closed { in_flight }, meanwhile).await;
+    }
+
+    pub async fn offer(&mut self, offer: Offer, meanwhile: impl AsyncFnOnce(&mut Cluster, &Window)) {
         let window = Arc::new(Window::starting_now(Duration::ZERO, PATIENCE));
-        tokio::join!(biased; self.crowd.run(Offer::Closed { in_flight }, &window), async {
+        tokio::join!(biased; self.crowd.run(offer, &window), async {
             meanwhile(&mut self.cluster, &window).await;
             window.cut_short();
         });

@@ -1,0 +1,64 @@
+//! Counting appends, for metrics and for the status page.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::FileId;
+use protocol::messages::heartbeat::DiskHealth;
+use protocol::messages::traffic::{AppendTally, RecentAppends};
+use protocol::vitals::ChunkserverVitals;
+use runtime::Instant;
+
+use crate::server::Server;
+
+const BUSIEST_REPORTED: usize = 8;
+
+pub(crate) struct Meter {
+    total: AppendTally,
+    recent: AppendTally,
+    recent_bytes: BTreeMap<FileId, u64>,
+    recent_since: Instant,
+}
+
+impl Meter {
+    pub fn new(now: Instant) -> Self {
+        let (total, recent, recent_bytes) = Default::default();
+        Self { total, recent, recent_bytes, recent_since: now }
+    }
+
+    pub fn count(&mut self, file: FileId, records: u32, bytes: u64, latency: Duration) {
+        self.total.count(records, bytes, latency);
+        self.recent.count(records, bytes, latency);
+        *self.recent_bytes.entry(file).or_default() += bytes;
+    }
+
+    /// What has been counted since this was last called, if anything has.
+    pub fn take_recent(&mut self, now: Instant) -> Option<Box<RecentAppends>> {
+        let over = now - std::mem::replace(&mut self.recent_since, now);
+        let mut busiest = Vec::from_iter(std::mem::take(&mut self.recent_bytes));
+        busiest.sort_by_key(|(_, bytes)| Reverse(*bytes));
+        busiest.truncate(BUSIEST_REPORTED);
+        let tally = std::mem::take(&mut self.recent);
+        (!busiest.is_empty()).then(|| Box::new(RecentAppends { over, tally, busiest }))
+    }
+}
+
+impl Server {
+    pub fn vitals(&self) -> ChunkserverVitals {
+        let disks = self.disks.reports();
+        let works =
+            disks.iter().filter_map(|(_, report)| report.as_ref()).any(|it| it.health != DiskHealth::Failed);
+        let (primary_seats, secondary_seats) = self.leases.count_seats();
+        ChunkserverVitals {
+            health: if works { self.pulse.health() } else { Err("every disk has failed") },
+            appends: self.meter.lock().total.clone(),
+            primary_seats,
+            secondary_seats,
+            primary_queue_bytes: self.tuning.primary_queue_bytes - self.primary_room.available_permits(),
+            secondary_queue_bytes: self.tuning.secondary_queue_bytes
+                - self.secondary_room.available_permits(),
+            disks,
+        }
+    }
+}

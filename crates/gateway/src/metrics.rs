@@ -1,0 +1,45 @@
+//! Counting requests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::{Method, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use monitor::Sheet;
+use protocol::messages::traffic::AppendTally;
+
+use crate::Shared;
+
+#[derive(Default)]
+pub struct Meter {
+    /// By status.
+    appends: BTreeMap<u16, u64>,
+    reads: BTreeMap<u16, u64>,
+    /// Each request that succeeded counts as one record.
+    latencies: AppendTally,
+}
+
+pub async fn count(State(shared): State<Arc<Shared>>, request: Request, next: Next) -> Response {
+    let (is_append, began) = (request.method() == Method::POST, runtime::now());
+    let response = next.run(request).await;
+    let Meter { appends, reads, latencies } = &mut *shared.meter.lock();
+    *if is_append { appends } else { reads }.entry(response.status().as_u16()).or_default() += 1;
+    if is_append && response.status().is_success() {
+        latencies.count(1, 0, began.elapsed());
+    }
+    response
+}
+
+pub async fn handle(State(shared): State<Arc<Shared>>) -> Response {
+    let mut sheet = Sheet::new("gateway");
+    let meter = shared.meter.lock();
+    sheet.counters(("gateway_appends", "code"), "POSTs, by their answers", meter.appends.clone());
+    sheet.counters(("gateway_reads", "code"), "GETs, by how their answers began", meter.reads.clone());
+    let help = "From the headers of a POST that succeeded to its answer";
+    sheet.latencies("gateway_append_latency_seconds", help, &meter.latencies);
+    let reading = shared.tuning.reads as usize - shared.reads.available_permits();
+    sheet.gauge("gateway_reads_under_way", "Reads and tails", reading);
+    ([(header::CONTENT_TYPE, Sheet::CONTENT_TYPE)], sheet.finish()).into_response()
+}

@@ -1,0 +1,45 @@
+//! A chunkserver's metrics.
+
+use axum::Router;
+use axum::routing::get;
+use protocol::messages::heartbeat::{DiskHealth, DiskReport};
+use protocol::vitals::{ChunkserverVitals, Probe};
+
+use crate::{Sheet, http};
+
+pub fn watch_chunkserver(node: &mut rpc::Router, probe: Probe<ChunkserverVitals>) {
+    let scraped = probe.clone();
+    let metrics = get(move || std::future::ready(http::metrics(sheet(&scraped()))));
+    http::host(node, move || probe().health, Router::new().route("/metrics", metrics));
+}
+
+fn sheet(vitals: &ChunkserverVitals) -> Sheet {
+    let mut sheet = Sheet::new("chunkserver");
+    sheet.gauge("node_healthy", "Whether /health says ok", vitals.health.is_ok());
+    sheet.counter("append_bytes", "Bytes of records acknowledged as primary", vitals.appends.bytes);
+    let help = "From a record's arrival at this primary to its acknowledgement";
+    sheet.latencies("append_latency_seconds", help, &vitals.appends);
+    let seats = [("primary", vitals.primary_seats), ("secondary", vitals.secondary_seats)];
+    sheet.gauges(("leases", "seat"), "Leases that this server is part of", seats);
+    let queues = [("primary", vitals.primary_queue_bytes), ("secondary", vitals.secondary_queue_bytes)];
+    sheet.gauges(("queued_bytes", "seat"), "Appends that are waiting for a disk, under load", queues);
+
+    let disks = || vitals.disks.iter().map(|(dir, report)| (dir.display(), report.as_ref()));
+    let is =
+        |health| disks().map(move |(dir, it)| (dir, it.map_or(DiskHealth::Failed, |it| it.health) == health));
+    sheet.gauges(
+        ("disk_failed", "dir"),
+        "Whether the disk has failed, or can't be opened",
+        is(DiskHealth::Failed),
+    );
+    sheet.gauges(("disk_full", "dir"), "Whether the disk is too full to be written", is(DiskHealth::Full));
+    let open = || disks().filter_map(|(dir, report)| Some((dir, report?)));
+    let each = |figure: fn(&DiskReport) -> u64| open().map(move |(dir, report)| (dir, figure(report)));
+    sheet.gauges(("disk_size_bytes", "dir"), "The size of its file system", each(|it| it.total_bytes));
+    sheet.gauges(("disk_free_bytes", "dir"), "What could still be written there", each(|it| it.free_bytes));
+    let help = "Replicas on it that failed verification";
+    sheet.gauges(("disk_damaged_replicas", "dir"), help, each(|it| it.damaged.len() as u64));
+    let syncs = open().map(|(dir, report)| (dir, report.append_latency));
+    sheet.gauges(("disk_sync_seconds", "dir"), "The 99th percentile of the last second's syncs", syncs);
+    sheet
+}

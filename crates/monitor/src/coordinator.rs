@@ -1,0 +1,104 @@
+//! A coordinator's metrics. Only the leader gives the cluster's, so that no sum counts them five times.
+
+use std::sync::Arc;
+
+use axum::routing::get;
+use protocol::Addr;
+use protocol::messages::admin::ClusterStatus;
+use protocol::messages::members::{Condition, Member};
+use protocol::messages::upkeep::RepairFacts;
+use protocol::vitals::{CoordinatorVitals, Probe};
+use rpc::Identity;
+
+use crate::overview::Observer;
+use crate::{Sheet, http, page};
+
+/// `addr` and `identity` are the coordinator's own, by which it asks whoever leads.
+pub fn watch_coordinator(
+    node: &mut rpc::Router,
+    addr: Addr,
+    identity: Identity,
+    probe: Probe<CoordinatorVitals>,
+) {
+    let observer = Arc::new(Observer::new(addr, identity));
+    let scraped = (probe.clone(), observer.clone());
+    let metrics = get(move || {
+        let (probe, observer) = scraped.clone();
+        async move { http::metrics(sheet(probe(), &observer).await) }
+    });
+    http::host(node, move || probe().health, page::routes(observer).route("/metrics", metrics));
+}
+
+async fn sheet(vitals: CoordinatorVitals, observer: &Observer) -> Sheet {
+    let overview = if vitals.leads { Some(observer.overview().await) } else { None };
+    let mut sheet = Sheet::new("coordinator");
+    sheet.gauge("node_healthy", "Whether /health says ok", vitals.health.is_ok());
+    sheet.gauge("coordinator_leader", "Whether this coordinator leads", vitals.leads);
+    sheet.gauge("coordinator_applied_index", "How much of the log it has applied", vitals.applied.0);
+    if let Some(overview) = overview
+        && let Ok(status) = &overview.status
+    {
+        describe_cluster(&mut sheet, status);
+        describe_members(&mut sheet, &overview.members);
+        sheet.gauge(
+            "history_lost",
+            "Whether the leader has stopped for lost history",
+            overview.is_history_lost,
+        );
+        overview.repair.as_ref().inspect(|repair| describe_repair(&mut sheet, repair));
+    }
+    sheet
+}
+
+fn describe_cluster(sheet: &mut Sheet, status: &ClusterStatus) {
+    sheet.gauge("cluster_healthy", "Whether `tallyfs status` says so", status.healthy);
+    let servers = [("up", status.servers_up), ("down", status.servers - status.servers_up)];
+    sheet.gauges(("servers", "state"), "Chunkservers", servers);
+    for (name, help, value) in [
+        ("cluster_size_bytes", "The size of the disks that are up", status.total_bytes),
+        ("cluster_free_bytes", "What could still be written to them", status.free_bytes),
+        ("files", "Files, those in the trash included", status.files),
+        ("chunks", "Recorded chunks", status.chunks),
+        ("chunk_bytes", "What they hold, counted once", status.chunk_bytes),
+        (
+            "chunks_under_replicated",
+            "Chunks with fewer than three copies within reach",
+            status.under_replicated,
+        ),
+        ("chunks_unavailable", "Chunks with none", status.unavailable),
+        ("leases_open", "Files that are being appended to", status.open_leases),
+        ("leases_unsealed", "Leases that have ended, and whose end isn't known yet", status.unsealed_leases),
+    ] {
+        sheet.gauge(name, help, value);
+    }
+    sheet.counter("failovers", "Leases that have had to be fenced", status.failover_count);
+}
+
+fn describe_members(sheet: &mut Sheet, members: &[Member]) {
+    let up = members.iter().filter(|member| member.condition == Condition::Up).count();
+    sheet.gauges(
+        ("coordinators", "state"),
+        "Members of the group",
+        [("up", up), ("down", members.len() - up)],
+    );
+}
+
+fn describe_repair(
+    sheet: &mut Sheet,
+    RepairFacts { census, totals, stuck, copies_under_way, .. }: &RepairFacts,
+) {
+    sheet.gauge("chunks_with_one_copy", "Chunks with a single copy within reach", census.one_copy);
+    sheet.gauge("chunks_in_grace", "Under-replicated chunks whose servers may yet return", census.in_grace);
+    sheet.gauge("chunks_to_drain", "Chunks on draining servers", census.to_drain);
+    sheet.gauge("repair_copies_under_way", "Copies being made", *copies_under_way);
+    let held_up = stuck.iter().map(|(_, chunks)| chunks).sum::<u64>();
+    sheet.gauge("repair_stuck_chunks", "Chunks that need work and can't get it", held_up);
+    for (name, help, value) in [
+        ("repair_copies", "Copies made under this leader", totals.copies),
+        ("repair_copied_bytes", "Their size", totals.copied_bytes),
+        ("repair_failed_copies", "Copies that failed", totals.failed_copies),
+        ("scrubbed_bytes", "Bytes read back and verified under this leader", totals.scrubbed_bytes),
+    ] {
+        sheet.counter(name, help, value);
+    }
+}

@@ -1,0 +1,93 @@
+//! Answering the connections to a node's port that turn out to be HTTP.
+
+use std::time::Duration;
+
+use axum::extract::Request;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Extension, Router};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use protocol::{Access, Refusal};
+use rpc::{Visit, Visitor};
+
+use crate::Sheet;
+
+/// The most that a connection buffers, and so the limit on a request's headers.
+const BUFFER_BYTES: usize = 16 << 10;
+/// After this a connection is closed between requests, and after twice this in any case.
+const VISIT_TIME: Duration = Duration::from_secs(10);
+/// Even if markup were somehow slipped into the page, it could run nothing and send nothing away.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+                      connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+/// Serves `/health` to anyone, and `guarded` to whoever may observe the cluster.
+pub fn host(
+    node: &mut rpc::Router,
+    health: impl Fn() -> Result<(), &'static str> + Clone + Send + Sync + 'static,
+    guarded: Router,
+) {
+    let health = move || match health() {
+        Ok(()) => (StatusCode::OK, "ok\n".to_owned()),
+        Err(trouble) => (StatusCode::SERVICE_UNAVAILABLE, format!("{trouble}\n")),
+    };
+    let routes = guarded
+        .route_layer(middleware::from_fn(guard))
+        .route("/health", get(move || std::future::ready(health())))
+        .fallback((StatusCode::NOT_FOUND, "there is nothing here; try /health or /metrics\n"))
+        .layer(middleware::map_response(async |response| harden(response)));
+    node.visits(move |visit| serve(visit, routes.clone()));
+}
+
+pub fn metrics(sheet: Sheet) -> Response {
+    ([(header::CONTENT_TYPE, Sheet::CONTENT_TYPE)], sheet.finish()).into_response()
+}
+
+async fn serve(Visit { stream, visitor }: Visit, routes: Router) {
+    let socket = TokioIo::new(tokio::io::join(stream.reader, stream.writer));
+    let service = TowerToHyperService::new(routes.layer(Extension(visitor)));
+    let mut http = http1::Builder::new();
+    http.header_read_timeout(None).max_buf_size(BUFFER_BYTES).half_close(true);
+    let mut connection = Box::pin(http.serve_connection(socket, service));
+    if runtime::timeout(VISIT_TIME, &mut connection).await.is_err() {
+        connection.as_mut().graceful_shutdown();
+        _ = runtime::timeout(VISIT_TIME, connection).await;
+    }
+}
+
+async fn guard(Extension(visitor): Extension<Visitor>, request: Request, next: Next) -> Response {
+    match visitor.check(token(request.headers()).as_deref(), Access::Observer) {
+        Ok(()) => next.run(request).await,
+        Err(refusal @ Refusal::Unauthenticated(_)) => {
+            let prompt = [(header::WWW_AUTHENTICATE, "Basic realm=\"Tallyfs: the password is a token\"")];
+            (StatusCode::UNAUTHORIZED, prompt, format!("{refusal}\n")).into_response()
+        }
+        Err(refusal @ Refusal::Forbidden(_)) => {
+            (StatusCode::FORBIDDEN, format!("{refusal}\n")).into_response()
+        }
+        Err(refusal) => (StatusCode::SERVICE_UNAVAILABLE, format!("{refusal}\n")).into_response(),
+    }
+}
+
+/// A browser can be asked only for a name and a password, so the token may come as the password.
+fn token(headers: &HeaderMap) -> Option<String> {
+    let (scheme, value) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return Some(value.trim().to_owned());
+    }
+    let pair = String::from_utf8(BASE64_STANDARD.decode(value.trim()).ok()?).ok()?;
+    Some(pair.split_once(':')?.1.to_owned())
+}
+
+fn harden(mut response: Response) -> Response {
+    response.headers_mut().extend([
+        (header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY)),
+        (header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+        (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
+    ]);
+    response
+}

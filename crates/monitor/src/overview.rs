@@ -1,0 +1,66 @@
+//! Asking the leader about the cluster, at most once a second however many are looking.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::messages::admin::{ClusterStatus, Status};
+use protocol::messages::members::{ListMembers, Member};
+use protocol::messages::recovery::AskLoss;
+use protocol::messages::traffic::{AskTraffic, Traffic};
+use protocol::messages::upkeep::{AskRepair, ListServers, RepairFacts, ServerFacts};
+use protocol::{Addr, Request};
+use rpc::{CallError, Coordinators, Identity};
+use runtime::Instant;
+use tokio::sync::Mutex;
+
+const FRESH_TIME: Duration = Duration::from_millis(900);
+/// Long enough for an election, and well within a scrape's limit.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Observer {
+    coordinators: Coordinators,
+    latest: Mutex<Option<(Instant, Arc<Overview>)>>,
+}
+
+pub struct Overview {
+    pub status: Result<ClusterStatus, CallError>,
+    pub is_history_lost: bool,
+    pub members: Vec<Member>,
+    pub servers: Vec<ServerFacts>,
+    pub repair: Option<RepairFacts>,
+    pub traffic: Traffic,
+}
+
+impl Observer {
+    pub fn new(addr: Addr, identity: Identity) -> Self {
+        Self { coordinators: Coordinators::new(vec![addr], identity), latest: Mutex::default() }
+    }
+
+    pub async fn ask<R: Request>(&self, request: R) -> Result<R::Reply, CallError> {
+        self.coordinators.call(&request, PATIENCE).await
+    }
+
+    pub async fn overview(&self) -> Arc<Overview> {
+        let mut latest = self.latest.lock().await;
+        if let Some((_, overview)) = latest.as_ref().filter(|(made, _)| made.elapsed() < FRESH_TIME) {
+            return overview.clone();
+        }
+        let (status, loss, members, servers, repair, traffic) = tokio::join!(
+            self.ask(Status),
+            self.ask(AskLoss),
+            self.ask(ListMembers),
+            self.ask(ListServers),
+            self.ask(AskRepair),
+            self.ask(AskTraffic),
+        );
+        let overview = Arc::new(Overview {
+            status,
+            is_history_lost: matches!(loss, Ok(Some(_))),
+            members: members.unwrap_or_default(),
+            servers: servers.unwrap_or_default(),
+            repair: repair.ok(),
+            traffic: traffic.unwrap_or_default(),
+        });
+        latest.insert((runtime::now(), overview)).1.clone()
+    }
+}

@@ -1,0 +1,172 @@
+//! The metrics of one scrape.
+
+use std::fmt;
+use std::time::Duration;
+
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use protocol::messages::traffic::{AppendTally, LATENCY_BOUNDS};
+use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Names are given without `tallyfs_` before them, or a counter's `_total` after.
+pub struct Sheet {
+    registry: Registry,
+}
+
+impl Sheet {
+    pub const CONTENT_TYPE: &str = prometheus_text::CONTENT_TYPE;
+
+    /// Begins with what every node has.
+    pub fn new(role: &str) -> Self {
+        let mut sheet = Self { registry: Registry::default() };
+        let labels = vec![("role", role.to_owned()), ("version", env!("CARGO_PKG_VERSION").to_owned())];
+        sheet.add(
+            "node_info",
+            "The kind of node, and its version",
+            Rows(MetricType::Gauge, vec![(labels, 1.0)]),
+        );
+        sheet.describe_process();
+        sheet
+    }
+
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Number) {
+        self.add(name, help, ConstGauge::new(value.to_f64()));
+    }
+
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.add(name, help, ConstCounter::new(value));
+    }
+
+    /// A gauge for each value of one label.
+    pub fn gauges<K: fmt::Display, V: Number>(
+        &mut self,
+        (name, label): (&str, &'static str),
+        help: &str,
+        values: impl IntoIterator<Item = (K, V)>,
+    ) {
+        self.add(name, help, Rows::new(MetricType::Gauge, label, values));
+    }
+
+    pub fn counters<K: fmt::Display>(
+        &mut self,
+        (name, label): (&str, &'static str),
+        help: &str,
+        values: impl IntoIterator<Item = (K, u64)>,
+    ) {
+        self.add(name, help, Rows::new(MetricType::Counter, label, values));
+    }
+
+    pub fn latencies(&mut self, name: &str, help: &str, tally: &AppendTally) {
+        self.add(name, help, Latencies(tally.clone()));
+    }
+
+    pub fn finish(self) -> String {
+        let mut text = String::new();
+        prometheus_text::encode(&mut text, &self.registry).expect("a string takes anything");
+        text
+    }
+
+    fn add(
+        &mut self,
+        name: &str,
+        help: &str,
+        metric: impl EncodeMetric + fmt::Debug + Send + Sync + 'static,
+    ) {
+        self.registry.register(format!("tallyfs_{name}"), help, metric);
+    }
+
+    fn describe_process(&mut self) {
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        self.registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu.as_secs_f64()));
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let resident_kib = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next()?.parse::<u64>().ok());
+        let open = std::fs::read_dir("/proc/self/fd").ok().map(|entries| entries.count() as u64);
+        for (name, help, value) in [
+            ("process_resident_memory_bytes", "Memory in use", resident_kib.map(|kib| kib << 10)),
+            ("process_open_fds", "Open files and sockets", open),
+            ("process_max_fds", "The limit on those", getrlimit(Resource::Nofile).current),
+        ] {
+            value.inspect(|value| self.registry.register(name, help, ConstGauge::new(*value as f64)));
+        }
+    }
+}
+
+pub trait Number {
+    fn to_f64(self) -> f64;
+}
+
+impl Number for u64 {
+    fn to_f64(self) -> f64 {
+        self as f64
+    }
+}
+
+impl Number for usize {
+    fn to_f64(self) -> f64 {
+        self as f64
+    }
+}
+
+impl Number for bool {
+    fn to_f64(self) -> f64 {
+        self.into()
+    }
+}
+
+impl Number for Duration {
+    fn to_f64(self) -> f64 {
+        self.as_secs_f64()
+    }
+}
+
+type Labels = Vec<(&'static str, String)>;
+
+#[derive(Debug)]
+struct Rows(MetricType, Vec<(Labels, f64)>);
+
+impl Rows {
+    fn new<K: fmt::Display, V: Number>(
+        kind: MetricType,
+        label: &'static str,
+        values: impl IntoIterator<Item = (K, V)>,
+    ) -> Self {
+        // The library writes a label's value just as it is given.
+        let escape = |key: K| key.to_string().replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+        let row = |(key, value): (K, V)| (vec![(label, escape(key))], value.to_f64());
+        Self(kind, values.into_iter().map(row).collect())
+    }
+}
+
+impl EncodeMetric for Rows {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.1.iter().try_for_each(|(labels, value)| match self.0 {
+            MetricType::Counter => ConstCounter::new(*value).encode(encoder.encode_family(labels)?),
+            _ => ConstGauge::new(*value).encode(encoder.encode_family(labels)?),
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        self.0
+    }
+}
+
+#[derive(Debug)]
+struct Latencies(AppendTally);
+
+impl EncodeMetric for Latencies {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let bounds = LATENCY_BOUNDS.iter().map(Duration::as_secs_f64);
+        let buckets: Vec<_> = bounds.zip(self.0.by_latency).collect();
+        encoder.encode_histogram::<NoLabelSet>(self.0.waited.as_secs_f64(), self.0.records(), &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}

@@ -1,0 +1,33 @@
+//! What a node says of itself to whoever watches it from inside its own process.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::LogIndex;
+use crate::messages::heartbeat::DiskReport;
+use crate::messages::traffic::AppendTally;
+
+/// Gives the vitals as they are now, and waits for nothing.
+pub type Probe<V> = Arc<dyn Fn() -> V + Send + Sync>;
+
+#[derive(Clone, Debug)]
+pub struct ChunkserverVitals {
+    /// Whether it could be given a lease, or why not.
+    pub health: Result<(), &'static str>,
+    /// Since the process started.
+    pub appends: AppendTally,
+    pub primary_seats: usize,
+    pub secondary_seats: usize,
+    pub primary_queue_bytes: usize,
+    pub secondary_queue_bytes: usize,
+    /// There is no report for a directory that can't be opened.
+    pub disks: Vec<(PathBuf, Option<DiskReport>)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorVitals {
+    /// Whether it counts toward a quorum that works, or why not.
+    pub health: Result<(), &'static str>,
+    pub leads: bool,
+    pub applied: LogIndex,
+}
