@@ -6,7 +6,7 @@ import { condition, showServers } from "./servers.js";
 import { bar, bytes, count, fill, link, make, name, quiet, row, some, table, time } from "./show.js";
 
 const INTERVAL_MS = 1000;
-const SPANS = [60, 120, 240, 600];
+const SPANS = [30, 60, 120, 240, 600];
 const FAILOVERS_SHOWN = 8;
 
 /** By second. A new leader has no past to tell of, so the page keeps what it has seen. */

@@ -35,7 +35,7 @@ function square(server) {
 
 function rack([rackName, servers], show) {
   const up = servers.filter((server) => server.silent_s == null).length;
-  const tally = make(up < servers.length ? "span.bad" : "span", `${up} of ${servers.length} up`);
+  const tally = make(up < servers.length ? "span.bad" : "span", up < servers.length ? `${servers.length - up} down` : `${up} up`);
   return make("div.rack", make("h3", name(rackName), tally), make("div.servers", servers.map(show)));
 }
 

@@ -6,6 +6,7 @@ mod cluster;
 mod commands;
 mod consent;
 mod exit;
+mod logging;
 mod login;
 mod node;
 mod output;
@@ -15,11 +16,9 @@ mod secrets;
 mod signals;
 mod units;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
 
 use crate::commands::Command;
 use crate::output::say;
@@ -44,13 +43,7 @@ struct Global {
     json: bool,
     /// How to write the log on stderr
     #[arg(long, global = true, env = "TALLYFS_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
+    log_format: logging::Format,
 }
 
 fn main() -> ExitCode {
@@ -58,8 +51,8 @@ fn main() -> ExitCode {
     local::process::die_with_launcher();
     local::process::raise_file_limit();
     let Arguments { command, mut global } = Arguments::parse();
-    let logs_failure = command.is_node() && matches!(global.log_format, LogFormat::Json);
-    start_logging(if command.is_node() { "info,openraft=off" } else { "error" }, global.log_format);
+    let logs_failure = command.is_node() && global.log_format == logging::Format::Json;
+    logging::start(if command.is_node() { "info,openraft=off" } else { "error" }, global.log_format);
     let loaded = if command.logs_in() { global.cluster.login.load() } else { Ok(()) };
     match loaded.and_then(|()| command.run(&global)) {
         Ok(()) => ExitCode::SUCCESS,
@@ -82,15 +75,4 @@ fn abort_on_panic() {
         report(panic);
         std::process::abort();
     }));
-}
-
-fn start_logging(default: &str, format: LogFormat) {
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_env("TALLYFS_LOG").unwrap_or_else(|_| default.into()))
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false);
-    match format {
-        LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
-    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use local::Shape;
@@ -31,12 +31,12 @@ fn back_up(cluster: &Cluster) -> PathBuf {
     file
 }
 
-fn restore_command(cluster: &Cluster, from: &PathBuf) -> String {
+fn restore_command(cluster: &Cluster, from: &Path) -> String {
     let (dir, addr) = (dir(cluster, 0), &cluster.plan().nodes[0].addr);
     format!("restore {} --dir {} --advertise {addr}", from.display(), dir.display())
 }
 
-fn lose_coordinators_and_restore(cluster: &mut Cluster, from: &PathBuf) {
+fn lose_coordinators_and_restore(cluster: &mut Cluster, from: &Path) {
     cluster.kill_together(&COORDINATORS);
     COORDINATORS.iter().for_each(|index| _ = fs::remove_dir_all(dir(cluster, *index)));
     cluster.tallyfs(&restore_command(cluster, from)).run().ok();
