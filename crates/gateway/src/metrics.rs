@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use monitor::Sheet;
+use protocol::messages::recovery::AskLoss;
 use protocol::messages::traffic::AppendTally;
+use protocol::{Access, Role};
 
 use crate::Shared;
+use crate::failure::Failure;
+use crate::session::Session;
 
 #[derive(Default)]
 pub struct Meter {
@@ -32,7 +37,15 @@ pub async fn count(State(shared): State<Arc<Shared>>, request: Request, next: Ne
     response
 }
 
-pub async fn handle(State(shared): State<Arc<Shared>>) -> Response {
+/// A gateway knows no tokens, so it has the cluster judge one, by asking a question that takes the same right.
+pub async fn handle(
+    State(shared): State<Arc<Shared>>,
+    role: Option<Extension<Role>>,
+    session: Result<Session, Failure>,
+) -> Result<Response, Failure> {
+    if shared.certificate.is_some() && !role.is_some_and(|role| role.may(Access::Observer)) {
+        session?.client.call(&AskLoss).await?;
+    }
     let mut sheet = Sheet::new("gateway");
     let meter = shared.meter.lock();
     sheet.counters(("gateway_appends", "code"), "POSTs, by their answers", meter.appends.clone());
@@ -41,5 +54,5 @@ pub async fn handle(State(shared): State<Arc<Shared>>) -> Response {
     sheet.latencies("gateway_append_latency_seconds", help, &meter.latencies);
     let reading = shared.tuning.reads as usize - shared.reads.available_permits();
     sheet.gauge("gateway_reads_under_way", "Reads and tails", reading);
-    ([(header::CONTENT_TYPE, Sheet::CONTENT_TYPE)], sheet.finish()).into_response()
+    Ok(([(header::CONTENT_TYPE, Sheet::CONTENT_TYPE)], sheet.finish()).into_response())
 }

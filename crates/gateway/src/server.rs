@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -76,15 +76,18 @@ async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<Sem
     }
 }
 
-async fn serve(socket: TcpStream, routes: Router, shared: Arc<Shared>) {
+async fn serve(socket: TcpStream, mut routes: Router, shared: Arc<Shared>) {
     _ = socket.set_nodelay(true);
     _ = notice_silence(&socket, shared.tuning.stall_time);
     let (reader, writer) = socket.into_split();
     let mut stream = Stream { reader: Box::new(reader), writer: Box::new(writer) };
     if let Some(certificate) = &shared.certificate {
         let handshake = runtime::timeout(HANDSHAKE_TIME, certificate.credentials.shield.accept(stream));
-        let Ok(Ok((private, _))) = handshake.await else { return };
+        let Ok(Ok((private, role))) = handshake.await else { return };
         stream = private;
+        if let Some(role) = role {
+            routes = routes.layer(Extension(role));
+        }
     }
     let socket = tokio::io::join(stream.reader, stream.writer);
     let mut http = http1::Builder::new();

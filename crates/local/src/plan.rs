@@ -169,16 +169,16 @@ impl Plan {
 
     /// The first coordinator's. Any other serves the same page.
     pub fn status_page(&self) -> String {
-        format!("http://{}", self.nodes[0].addr)
+        self.url(&self.nodes[0])
     }
 
     /// The gateway's URL, if there is one.
     pub fn gateway(&self) -> Option<String> {
-        let scheme = if self.shape().secure { "https" } else { "http" };
-        self.nodes
-            .iter()
-            .find(|node| node.role == Role::Gateway)
-            .map(|node| format!("{scheme}://{}", node.addr))
+        self.nodes.iter().find(|node| node.role == Role::Gateway).map(|node| self.url(node))
+    }
+
+    fn url(&self, node: &PlannedNode) -> String {
+        format!("{}://{}", if self.shape().secure { "https" } else { "http" }, node.addr)
     }
 
     /// Where a secured cluster keeps what `init --new-credentials` wrote, and [`token_file`](Self::token_file).

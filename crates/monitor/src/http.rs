@@ -60,17 +60,17 @@ async fn serve(Visit { stream, visitor }: Visit, routes: Router) {
 }
 
 async fn guard(Extension(visitor): Extension<Visitor>, request: Request, next: Next) -> Response {
-    match visitor.check(token(request.headers()).as_deref(), Access::Observer) {
-        Ok(()) => next.run(request).await,
-        Err(refusal @ Refusal::Unauthenticated(_)) => {
-            let prompt = [(header::WWW_AUTHENTICATE, "Basic realm=\"Tallyfs: the password is a token\"")];
-            (StatusCode::UNAUTHORIZED, prompt, format!("{refusal}\n")).into_response()
-        }
+    let reason = match visitor.check(token(request.headers()).as_deref(), Access::Observer) {
+        Ok(()) => return next.run(request).await,
         Err(refusal @ Refusal::Forbidden(_)) => {
-            (StatusCode::FORBIDDEN, format!("{refusal}\n")).into_response()
+            return (StatusCode::FORBIDDEN, format!("{refusal}\n")).into_response();
         }
-        Err(refusal) => (StatusCode::SERVICE_UNAVAILABLE, format!("{refusal}\n")).into_response(),
-    }
+        // A follower leaves the last word on a token to the leader.
+        Err(Refusal::NotLeader { .. }) => "this coordinator doesn't take that token".to_owned(),
+        Err(refusal) => refusal.to_string(),
+    };
+    let prompt = [(header::WWW_AUTHENTICATE, "Basic realm=\"Tallyfs: the password is a token\"")];
+    (StatusCode::UNAUTHORIZED, prompt, reason + "\n").into_response()
 }
 
 /// A browser can be asked only for a name and a password, so the token may come as the password.

@@ -31,7 +31,8 @@ impl Restore {
             return report("It is sound, and holds", &facts, global);
         };
         backup.machine.mark_restored();
-        backup.restore(&dir, &addr, global.cluster.given(), rpc::Identity::default()).await?;
+        let identity = rpc::Identity::default().with(global.cluster.login.credentials()).to_coordinators();
+        backup.restore(&dir, &addr, global.cluster.given(), identity).await?;
         report("Restored", &facts, global)?;
         say!(
             "Now start this coordinator, and the others with empty directories. Then run `tallyfs accept-loss`."
