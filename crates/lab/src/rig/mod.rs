@@ -149,6 +149,10 @@ impl Rig {
         }
         let rig = Self { nodes, coordinators, servers, workers, stand_ins, crew, cluster, network, needs };
         rig.check_shim()?;
+        // Only now, so that what is at stake is records, and not the formatting of the disks.
+        for server in rig.nodes[rig.servers.clone()].iter().filter(|_| needs.skip_syncs) {
+            server.knobs().set(Knob::SkipSyncs, 1);
+        }
         Ok(rig)
     }
 
@@ -245,7 +249,6 @@ fn equip(mut node: Node, planned: &mut PlannedNode, scenario: &Scenario, needs: 
     }
     if is_server && needs.shim {
         set_disk_speed(&node, scenario.cluster.sync_ms, scenario.cluster.disk_mib_s);
-        node.knobs().set(Knob::SkipSyncs, needs.skip_syncs.into());
     }
     planned.env.extend(node.env());
     Ok(Node {
