@@ -276,10 +276,8 @@ impl<'a> Judge<'a> {
 
     fn spot(&mut self, group: u16, file: FileId, offset: Offset, found: Found, at: Time) {
         let acks = self.ledger.acks_of(file);
-        let Ok(ack) = acks.binary_search_by_key(&offset, |ack| ack.offset).map(|index| &acks[index]) else {
-            let what = format_args!("its name also led to another file, which acknowledged offset {offset}");
-            return self.breach(Breach::Stale, file, at, what);
-        };
+        let index = acks.binary_search_by_key(&offset, |ack| ack.offset);
+        let ack = &acks[index.expect("only acknowledged offsets are read")];
         match found {
             Found::Nothing => self.breach(Breach::Stale, file, at, format_args!("found nothing for {ack}")),
             Found::Record(seen) => {

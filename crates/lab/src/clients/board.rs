@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::Result;
-use protocol::Offset;
+use protocol::{FileId, Offset};
 use runtime::Instant;
 
 use super::Clock;
@@ -23,7 +23,7 @@ const BURST: Duration = Duration::from_millis(50);
 pub struct Board {
     words: SharedWords,
     readers_from: usize,
-    /// Where each set's slots start. There is one for each file.
+    /// Where each set's slots start. Each file has one, of two words.
     sets_from: Vec<usize>,
 }
 
@@ -35,7 +35,7 @@ impl Board {
             words += count;
             words - count
         };
-        let sets_from = scenario.files.iter().map(|set| set.count).map(place).collect();
+        let sets_from = scenario.files.iter().map(|set| 2 * set.count).map(place).collect();
         Ok(Self { words: SharedWords::open(path, words)?, readers_from, sets_from })
     }
 
@@ -65,16 +65,38 @@ impl Board {
         Instant::BOOT + Duration::from_nanos(after(before))
     }
 
-    pub fn post_ack(&self, set: usize, file: usize, generation: usize, offset: Offset) {
-        if offset.0 >> OFFSET_BITS == 0 && generation < u16::MAX.into() {
-            self.words[self.sets_from[set] + file]
-                .store(((generation as u64 + 1) << OFFSET_BITS) | offset.0, SeqCst);
+    pub fn post_ack(&self, set: usize, place: usize, ack: Posted) {
+        if ack.offset.0 >> OFFSET_BITS == 0 && ack.generation < u16::MAX.into() && ack.file.0 >> 32 == 0 {
+            let position = ((ack.generation as u64 + 1) << OFFSET_BITS) | ack.offset.0;
+            let slot = self.sets_from[set] + 2 * place;
+            self.words[slot].store(position, SeqCst);
+            self.words[slot + 1].store(seal(position) | ack.file.0, SeqCst);
         }
     }
 
-    /// The generation and offset of a file's latest acknowledgement.
-    pub fn latest_ack(&self, set: usize, file: usize) -> Option<(usize, Offset)> {
-        let word = self.words[self.sets_from[set] + file].load(SeqCst);
-        Some((((word >> OFFSET_BITS) as usize).checked_sub(1)?, Offset(word & ((1 << OFFSET_BITS) - 1))))
+    /// `None` if there has been none, or if one is being posted just now.
+    pub fn latest_ack(&self, set: usize, place: usize) -> Option<Posted> {
+        let slot = self.sets_from[set] + 2 * place;
+        let position = self.words[slot].load(SeqCst);
+        let file = FileId(self.words[slot + 1].load(SeqCst) ^ seal(position));
+        let generation = ((position >> OFFSET_BITS) as usize).checked_sub(1)?;
+        (file.0 >> 32 == 0).then_some(Posted {
+            file,
+            generation,
+            offset: Offset(position & ((1 << OFFSET_BITS) - 1)),
+        })
     }
+}
+
+/// A file's latest acknowledgement.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Posted {
+    pub file: FileId,
+    pub generation: usize,
+    pub offset: Offset,
+}
+
+/// The top half of a slot's second word ties it to the first.
+fn seal(position: u64) -> u64 {
+    position.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32 << 32
 }

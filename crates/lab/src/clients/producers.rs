@@ -11,6 +11,7 @@ use load::{
     Arrivals, Attempt, Label, Observer, Outcome, Pace, Payloads, Producer, Record, Retry, Route, Zipf,
 };
 
+use super::board::Posted;
 use super::worker::Stage;
 use super::{Draw, Names, Share};
 use crate::history::{Event, PRELOAD, Recorder};
@@ -142,9 +143,9 @@ impl Observer for Script<'_> {
     fn settled(&self, record: &Record, attempt: Option<&Attempt>, outcome: Outcome) -> Retry {
         let retry = record_outcome(&self.stage.recorder, record, attempt, &outcome);
         if let (true, Some(attempt), Ok((offset, _))) = (self.spotted, attempt, outcome) {
-            let (file, generation) =
+            let (place, generation) =
                 self.stage.names[self.set].parse(&attempt.path).expect("the path is ours");
-            self.stage.board.post_ack(self.set, file, generation, offset);
+            self.stage.board.post_ack(self.set, place, Posted { file: attempt.file, generation, offset });
         }
         retry
     }

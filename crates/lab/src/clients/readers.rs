@@ -1,6 +1,5 @@
 //! Readers of each kind, and the lab's own reading back of a file.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,12 +7,11 @@ use std::time::Duration;
 use client::{Client, Error, ReadOptions, Reader, Record, RecordKind, Start};
 use futures::future::join_all;
 use load::Payloads;
-use parking_lot::Mutex;
-use protocol::messages::namespace::Opened;
-use protocol::{FileId, Offset};
+use protocol::{ChunkSize, FileId};
 use rand::RngExt;
 use tokio::task::JoinSet;
 
+use super::board::Posted;
 use super::worker::Stage;
 use super::{Draw, Names};
 use crate::history::{Event, Found, Manner, PRELOAD, PassId, Recorder, Seen, Time};
@@ -27,7 +25,7 @@ const MAX_SPOT_READS: usize = 256;
 /// One reader's journey through one file, as it goes onto a tape.
 struct Pass<'a> {
     id: PassId,
-    opened: Opened,
+    chunk_size: ChunkSize,
     reader: Reader,
     recorder: &'a Recorder,
     payloads: &'a Payloads,
@@ -48,11 +46,11 @@ impl<'a> Pass<'a> {
             ..ReadOptions::default()
         };
         // A tail races the writers to create a new generation, rather than poll for it.
-        let opened = client.open(path, options.follow).await?;
+        let chunk_size = client.open(path, options.follow).await?.chunk_size;
         let reader = client.reader(path, options).await?;
         let (id, took_us) = (recorder.new_pass(), asked.elapsed().as_micros() as u64);
-        recorder.record(&Event::Opened { pass: id, group, file: opened.file, manner, took_us });
-        Ok(Self { id, opened, reader, recorder, payloads })
+        recorder.record(&Event::Opened { pass: id, group, file: reader.cursor().file(), manner, took_us });
+        Ok(Self { id, chunk_size, reader, recorder, payloads })
     }
 
     /// Reads and records one frame, and gives its payload's size. `None` is the end. Safe to cancel.
@@ -63,7 +61,7 @@ impl<'a> Pass<'a> {
             return Ok(None);
         };
         self.recorder.record(&if record.kind == RecordKind::Pad {
-            let size = self.opened.chunk_size;
+            let size = self.chunk_size;
             Event::Padded { pass, gap_bytes: size.bytes() - size.position_of(record.offset) }
         } else {
             Event::Got {
@@ -90,7 +88,7 @@ pub async fn read_back(
 ) -> Result<FileId, Error> {
     let mut pass = Pass::open(client, path, (PRELOAD, Manner::ReadBack), (recorder, payloads)).await?;
     while pass.next().await?.is_some() {}
-    Ok(pass.opened.file)
+    Ok(pass.reader.cursor().file())
 }
 
 pub(super) async fn read(stage: Arc<Stage>, group: usize, reader: usize) {
@@ -99,7 +97,7 @@ pub(super) async fn read(stage: Arc<Stage>, group: usize, reader: usize) {
     let (clock, duration_s) = (stage.clock, stage.scenario.duration_s);
     clock.sleep_until(given.start_s).await;
     let client = stage.new_client();
-    let actor = Arc::new(Actor { stage, client, given, group, set, ids: Mutex::default() });
+    let actor = Arc::new(Actor { stage, client, given, group, set });
     let stop = clock.instant(duration_s);
     match actor.given.kind {
         ReaderKind::Tail => _ = join_all(ranks.iter().map(|&rank| actor.clone().tail(rank))).await,
@@ -114,7 +112,6 @@ struct Actor {
     given: ReaderGroup,
     group: usize,
     set: usize,
-    ids: Mutex<BTreeMap<Arc<str>, FileId>>,
 }
 
 impl Actor {
@@ -250,29 +247,29 @@ impl Actor {
             let choice = if fresh.is_empty() { latest.iter().collect() } else { fresh };
             while reads.try_join_next().is_some() {}
             if !choice.is_empty() && reads.len() < MAX_SPOT_READS {
-                let &(file, (generation, offset)) = choice[rng.random_range(0..choice.len())];
-                reads.spawn(self.clone().read_one(self.names().path(file, generation), offset));
+                let &(file, ack) = choice[rng.random_range(0..choice.len())];
+                reads.spawn(self.clone().read_one(file, ack));
             }
             self.obey_cap(0).await;
         }
     }
 
-    async fn read_one(self: Arc<Self>, path: Arc<str>, offset: Offset) {
-        let (recorder, may_be_removed) = (&self.stage.recorder, self.names().set.keep_generations.is_some());
+    async fn read_one(self: Arc<Self>, place: usize, Posted { file, generation, offset }: Posted) {
+        let (recorder, path) = (&self.stage.recorder, self.names().path(place, generation));
         let found = match self.client.read_at(&path, offset).await {
             Ok(record) => Found::Record(see(&record, &self.stage.payloads)),
-            Err(Error::NotFound(_) | Error::Removed) if may_be_removed => return,
             Err(Error::NoRecord { .. } | Error::NotFound(_) | Error::Removed) => Found::Nothing,
             Err(error) => return recorder.record_failure(error),
         };
-        let known = self.ids.lock().get(&path).copied();
-        let file = match known {
-            Some(file) => file,
-            None => match self.client.open(&path, false).await {
-                Ok(opened) => *self.ids.lock().entry(path).or_insert(opened.file),
+        // The lab may have removed the file, and a late producer made its name again. If the name still leads to
+        // it, it did so all along.
+        if self.names().set.keep_generations.is_some() {
+            match self.client.open(&path, false).await {
+                Ok(opened) if opened.file == file => {}
+                Ok(_) | Err(Error::NotFound(_)) => return,
                 Err(error) => return recorder.record_failure(error),
-            },
-        };
+            }
+        }
         recorder.record(&Event::Spot { group: self.group as u16, file, offset, found });
         if let Found::Record(seen) = found {
             self.obey_cap(seen.bytes as usize).await;
