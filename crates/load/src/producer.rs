@@ -77,13 +77,16 @@ pub struct Producer {
 struct Outlet {
     client: Client,
     payloads: Payloads,
-    /// The lock is fair, which keeps records in order while one waits for its file or for room.
-    appenders: Mutex<BTreeMap<Arc<str>, Appender>>,
+    lanes: parking_lot::Mutex<BTreeMap<Arc<str>, Lane>>,
 }
+
+/// One file's appender, once it is open. The lock is fair, which keeps that file's records in order while one
+/// waits for the file or for room, and holds up no other file's.
+type Lane = Arc<Mutex<Option<Appender>>>;
 
 impl Producer {
     pub fn new(id: u32, client: Client, payloads: Payloads, sizes: Sizes, rng: Rng) -> Self {
-        let outlet = Outlet { client, payloads, appenders: Mutex::default() };
+        let outlet = Outlet { client, payloads, lanes: parking_lot::Mutex::default() };
         Self { next: Label { producer: id, sequence: 0 }, sizes, rng, outlet }
     }
 
@@ -91,7 +94,7 @@ impl Producer {
     pub async fn open(&mut self, path: impl Into<Arc<str>>) -> Result<(), Error> {
         let path = path.into();
         let appender = open(&self.outlet.client, &path).await?;
-        self.outlet.appenders.get_mut().insert(path, appender);
+        *self.outlet.lane(&path).lock().await = Some(appender);
         Ok(())
     }
 
@@ -132,6 +135,10 @@ impl Pace {
 }
 
 impl Outlet {
+    fn lane(&self, path: &Arc<str>) -> Lane {
+        self.lanes.lock().entry(path.clone()).or_default().clone()
+    }
+
     async fn deliver(&self, record: Record, mut path: Arc<str>, observer: &impl Observer) {
         loop {
             let (attempt, queued) = self.queue(&record, &path, observer).await;
@@ -145,7 +152,7 @@ impl Outlet {
             let failure = outcome.as_ref().err().map(|error| error.cause().clone());
             let retry = observer.settled(&record, attempt.as_ref(), outcome);
             if let (Some(Error::Removed), Some(attempt)) = (&failure, attempt) {
-                self.appenders.lock().await.retain(|_, appender| appender.file() != attempt.file);
+                self.lane(&path).lock().await.take_if(|appender| appender.file() == attempt.file);
             }
             if failure.is_some() {
                 runtime::sleep(FAILURE_PAUSE).await;
@@ -163,15 +170,15 @@ impl Outlet {
         path: &Arc<str>,
         observer: &impl Observer,
     ) -> (Option<Attempt>, Result<Ack, Error>) {
-        let mut appenders = self.appenders.lock().await;
-        if !appenders.contains_key(path) {
+        let mut lane = self.lane(path).lock_owned().await;
+        let appender = match &*lane {
+            Some(appender) => appender,
             // Boxed, since it is rare and large, and every record in flight would carry room for it.
-            match Box::pin(open(&self.client, path)).await {
-                Ok(appender) => appenders.insert(path.clone(), appender),
+            None => match Box::pin(open(&self.client, path)).await {
+                Ok(appender) => lane.insert(appender),
                 Err(error) => return (None, Err(error)),
-            };
-        }
-        let appender = &appenders[path];
+            },
+        };
         let attempt = Attempt { path: path.clone(), file: appender.file(), writer: appender.writer() };
         observer.sending(record, &attempt);
         (Some(attempt), appender.append(self.payloads.make(record.label, record.bytes)).await)
