@@ -23,4 +23,40 @@ got no alarm on its sixth seed. Reading the code for why turned up two holes, an
 
 A restored leader can commit for up to a heartbeat before any server shows it the truth, and can serve stale reads for that
 long. The alarm is in the leader's memory, not in the log, and lapses a minute after the last server stops raising it:
-otherwise one bad message would stop a cluster for good. There is no command to accept the loss and carry on.
+otherwise one bad message would stop a cluster for good.
+
+## Carrying on afterwards
+
+An operator whose newest data is a backup needs a way on. The catalog's counters are then behind what is on the servers'
+disks, so the next file or lease would take a name that a lost one has, and a reader could be served the wrong chunk. These
+were thought through, and only the last was built:
+
+| Option | Against |
+|---|---|
+| Have each server report the highest id, and each file's highest version | A server that is down reports nothing, and a deleted chunk leaves no trace, though a client may still hold its name |
+| Add a large constant | A second restore from the same backup lands on the same numbers as the first |
+| Add an amount that grows with the time of day | It would be the only promise that rested on a wall clock |
+| Put an epoch in every handle | It changes every format, and the 40-byte row, for something that may never happen |
+| **Skip the log ahead, and raise each counter by the most that the skipped entries could have** | Every file is touched, in one entry |
+
+An entry raises a file's version by 2 at most, and the last file id by less than 4,096. So along any history, accepted
+losses included, `version − 2 × index` never rises. Skipping to an index that no lost history reached therefore passes every
+version that one used, and that takes a single number from the servers: the newest decision, which they show anyway. The
+index had to leap in any case, since servers ignore a view older than their last. The margin is 2^20 entries, and costs a file
+a two-thousandth of its versions. The test restores one backup twice, and checks that all three histories' names rise.
+
+Reading the code for what else assumed one history found four things, all fixed before the first run:
+
+1. An unknown chunk with a file id below the last counted as purged, and so would have been **deleted**. The skipped ids are
+   now remembered.
+2. Quarantine drops files after 7 days, or beyond a twentieth of the disk. Lost chunks get a name that no sweep takes.
+3. A lease that was open in the backup could never be sealed: its servers had seen it sealed and forgotten it, and a live
+   witness that reports nothing is below the commit mark. Its seats are now asked as restarted ones are, from their disks.
+   That also recovers the records that it took after the backup.
+4. If the new group's log began at term 0, an old member started by mistake would look newer, and its entries could be applied
+   on top of the restored snapshot. The new group's term is the time in seconds. No test starts an old member afterwards.
+
+It assumes that the servers which stay silent saw no more than the margin beyond those that spoke, so the command refuses with
+more than two silent. Offsets have no such bound, since one entry can skip 32,768 chunks of a 32-bit index. They leap a chunk
+for each entry, which is ample and isn't a proof. Lost chunks aren't put back in their files: nothing says where their
+leases were sealed. The simulator doesn't run any of this; `crates/tallyfs/tests/e2e/recovery.rs` does, on real processes.

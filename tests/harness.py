@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -29,6 +30,15 @@ def eventually(what, attempt):
 def missing(what):
     """Skips a test that can't run on this machine, unless that would hide it from CI."""
     (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(f"NOT TESTED: {what}")
+
+
+def tool(*argv, input=None):
+    """The output of somebody else's program, which must succeed."""
+    if not shutil.which(argv[0]):
+        missing(f"{argv[0]} isn't installed")
+    ended = subprocess.run(argv, input=input, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    assert ended.returncode == 0, ended.stdout
+    return ended.stdout
 
 
 @contextlib.contextmanager
@@ -72,15 +82,15 @@ class Gateway:
 
 class Cluster:
     def __init__(self, manifest):
-        self.addrs, self.nodes = manifest["cluster"], manifest["nodes"]
+        self.addrs, self.http, self.nodes = manifest["cluster"], manifest["http"], manifest["nodes"]
         self.gateway = Gateway(manifest["gateway"].removeprefix("http://"))
 
     @classmethod
     @contextlib.contextmanager
-    def start(cls, servers=4, coordinators=1, chunk_size="1MiB", under=None):
+    def start(cls, servers=4, coordinators=1, chunk_size="1MiB", under=None, flags=()):
         with tempfile.TemporaryDirectory(prefix="tallyfs-test-", dir=under) as directory:
             shape = ["--servers", servers, "--coordinators", coordinators, "--chunk-size", chunk_size]
-            with running([BINARY, "dev", "--dir", directory, *shape]) as dev:
+            with running([BINARY, "dev", "--dir", directory, *shape, *flags]) as dev:
                 manifest = Path(directory, "cluster.json")
                 eventually("the cluster is ready", lambda: manifest.exists() or dev.poll() is not None)
                 yield cls(json.loads(manifest.read_text()))
