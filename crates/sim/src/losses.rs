@@ -1,10 +1,13 @@
 //! The data that the nemesis has destroyed, and how much more the promises allow it to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::rc::Rc;
 
 use protocol::{Addr, Handle};
 
 use crate::settings::{NEVER, Settings};
+use crate::{Cluster, Node, Stop};
 
 /// An acknowledged record survives the loss of any two of its three replicas.
 const TOLERATED: usize = 2;
@@ -60,5 +63,27 @@ impl Losses {
             *self.coordinators.entry(addr.clone()).or_default() |= unawares;
         }
         tolerated
+    }
+}
+
+/// Destruction for scripted stories, which is held to the same bounds as a storm's.
+impl Cluster {
+    /// Restarts a server with empty disks.
+    pub fn wipe(&self, server: &Rc<Node>) {
+        assert!(self.losses.borrow_mut().try_lose_server(&server.addr), "no promise survives this loss");
+        server.stop(Stop::PowerCut);
+        server.volumes().for_each(|disk| disk.wipe());
+        server.restart();
+    }
+
+    /// Spoils the first frame of a replica that is still at its lease's version.
+    pub fn rot(&self, server: &Node, handle: Handle) {
+        assert!(
+            self.losses.borrow_mut().try_lose_replica(&server.addr, handle),
+            "no promise survives this loss"
+        );
+        let path = |dir: &PathBuf| store::replica_path(dir, handle, handle.lease.version);
+        assert!(server.disks.iter().any(|(dir, disk)| disk.rot(path(dir), 0)), "there is no such replica");
+        server.volumes().for_each(|disk| disk.evict());
     }
 }

@@ -30,7 +30,7 @@ use protocol::frame::Header;
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register};
 use protocol::messages::layout::Locate;
-use protocol::messages::orders::Discard;
+use protocol::messages::orders::{Adopt, Discard};
 use protocol::messages::replication::Replicate;
 
 use crate::Cluster;
@@ -58,6 +58,8 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
         same_bytes::on_read(cluster, exchange, &read);
     } else if let Some((locate, layout)) = exchange.granted::<Locate>() {
         same_bytes::on_layout(cluster, exchange, &locate, &layout);
+    } else if let Some((adopt, true)) = exchange.granted::<Adopt>() {
+        same_bytes::on_adoption(cluster, exchange, &adopt);
     } else if let Some((discard, ())) = exchange.granted::<Discard>() {
         saved_on_three::copies_are_kept(cluster, discard.replicas.iter().map(|(handle, _)| *handle));
     } else if let Some(refusal) = exchange.refusal::<Heartbeat>().or(exchange.refusal::<Register>()) {

@@ -3,6 +3,7 @@
 
 use protocol::messages::data::Read;
 use protocol::messages::layout::{Beyond, Layout, Locate};
+use protocol::messages::orders::Adopt;
 use protocol::{FileId, LeaseId, Offset};
 
 use crate::Cluster;
@@ -39,6 +40,19 @@ pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { handle, ve
         newest.is_none_or(|newest| newest >= version),
         "{} served version {version} of chunk {handle} from a replica at {newest:?}",
         server.name(),
+    );
+}
+
+/// A replica that takes a seal's version is as long as the seal, so a stale one never passes for current (S11).
+pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt) {
+    let &Adopt { handle, version, summary, .. } = adopt;
+    let server = cluster.node(&exchange.callee).expect("an order goes to a server");
+    let length = server.with_replica(handle, version, <[u8]>::len);
+    require!(
+        length.is_none_or(|length| length == summary.length as usize),
+        "{} took version {version} of chunk {handle} with {length:?} bytes, and the seal has {}",
+        server.name(),
+        summary.length,
     );
 }
 
