@@ -19,6 +19,8 @@ use crate::{Cluster, QueueFile};
 
 /// How long each step of the recovery may take.
 const RECOVERY_TIME: Duration = Duration::from_secs(120);
+/// How long a late reader may go between signs that it is only short of memory.
+const FORGETFUL_TIME: Duration = Duration::from_secs(20);
 
 impl Cluster {
     /// Ends the workload, waits for the cluster to be whole again, and checks every promise.
@@ -90,16 +92,26 @@ impl Calm<'_> {
         Ok(())
     }
 
-    /// A reader that remembers few writers looks back again and again, and may be slow. It may not stand still.
+    /// A reader that remembers fewer writers than it meets looks back again and again. That is the one excuse for
+    /// being late, and only for as long as it keeps both forgetting writers and delivering records.
     async fn await_readers(&self) {
-        let delivered =
-            || self.cluster.history.borrow().readings.iter().map(|it| it.delivered.len()).sum::<usize>();
-        while self.are_done(|_| true).is_err() {
-            let before = delivered();
-            let has_moved = async || {
-                self.are_done(|_| true).or_else(|busy| (delivered() > before).then_some(()).ok_or(busy))
-            };
-            eventually("the end of every client's work", has_moved).await;
+        let progress = || {
+            let delivered: usize =
+                self.cluster.history.borrow().readings.iter().map(|it| it.delivered.len()).sum();
+            (delivered, self.cluster.world.probes().get("a reader forgets writers").copied())
+        };
+        let began = runtime::now();
+        let (mut deadline, mut before) = (began + RECOVERY_TIME, progress());
+        while let Err(busy) = self.are_done(|_| true) {
+            let (now, late) = (progress(), began.elapsed());
+            if now.0 > before.0 && now.1 > before.1 {
+                (deadline, before) = (deadline.max(runtime::now() + FORGETFUL_TIME), now);
+            }
+            assert!(
+                runtime::now() < deadline && late < 10 * RECOVERY_TIME,
+                "recovery: waited {late:?} in the calm for the end of every client's work: {busy}"
+            );
+            runtime::sleep(Duration::from_millis(200) + late.min(FORGETFUL_TIME) / 8).await;
         }
     }
 

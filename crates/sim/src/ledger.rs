@@ -47,8 +47,11 @@ pub(crate) struct FileLedger {
     pub last_doubt: Option<Duration>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
+    /// When a removal returned that no undelete can have undone.
     pub removed_at: Option<Duration>,
-    pub may_be_undeleted: bool,
+    pub undeletes_begun: u32,
+    /// Those that have succeeded. Any other may yet take effect.
+    pub undeletes_done: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

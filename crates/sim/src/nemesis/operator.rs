@@ -44,9 +44,12 @@ async fn remove(cluster: &Cluster, client: &Client, file: &QueueFile, time: Dura
     tracing::info!("removing file {}", file.id);
     cluster.ledger.borrow_mut().file(file.id).released_below = FileLedger::ALL;
     wind_down(cluster, client, file, time).await;
+    let undeletes_done = cluster.ledger.borrow_mut().file(file.id).undeletes_done;
     if client.remove(&file.path, false).await.is_ok() {
         runtime::probe("a file is removed under its writers");
-        cluster.ledger.borrow_mut().file(file.id).removed_at.get_or_insert(cluster.world.now());
+        if cluster.ledger.borrow_mut().file(file.id).undeletes_begun == undeletes_done {
+            cluster.ledger.borrow_mut().file(file.id).removed_at.get_or_insert(cluster.world.now());
+        }
         let _ = client.change(&EmptyTrash { within: FilePath::root() }).await;
     }
 }
@@ -63,8 +66,11 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
             let _ = client.remove(&file.path, false).await;
             let undelete = Undelete { nonce: Nonce(runtime::random()), to: path.clone(), path };
             // An earlier removal no longer stands in the way of appends, from the moment that this may take effect.
-            cluster.ledger.borrow_mut().file(file.id).may_be_undeleted = true;
-            let _ = client.change(&undelete).await;
+            cluster.ledger.borrow_mut().file(file.id).removed_at = None;
+            cluster.ledger.borrow_mut().file(file.id).undeletes_begun += 1;
+            if client.change(&undelete).await.is_ok() {
+                cluster.ledger.borrow_mut().file(file.id).undeletes_done += 1;
+            }
         }
         _ => return,
     }

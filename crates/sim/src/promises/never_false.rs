@@ -29,8 +29,7 @@ pub(crate) fn on_acknowledgement(
     chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
 
     let file = ledger.file(lease.file);
-    let was_removed =
-        !file.may_be_undeleted && file.removed_at.is_some_and(|removed_at| removed_at < exchange.asked_at);
+    let was_removed = file.removed_at.is_some_and(|removed_at| removed_at < exchange.asked_at);
     require!(
         !was_removed,
         "{record} is acknowledged, though it was sent after file {} was removed",
