@@ -36,7 +36,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Six servers and three coordinators much as they are shipped, with one file and no workload, for a script.
+    /// Six servers and three coordinators as they are shipped, with one file and no workload, for a script.
     pub fn plain(chunk_bytes: u32) -> Self {
         let chunk_size = ChunkSize::try_from(chunk_bytes).expect("it is a chunk size");
         Self {
@@ -47,8 +47,7 @@ impl Settings {
             files: 1,
             cluster: coordinator::Settings { chunk_size, ..coordinator::Settings::default() },
             coordinator: coordinator::Tuning::default(),
-            // The calm waits for each file's last lease to be given back, which as shipped can take two minutes.
-            chunkserver: chunkserver::Tuning { idle_time: Duration::from_secs(5), ..Default::default() },
+            chunkserver: chunkserver::Tuning::default(),
             client: client::Tuning::default(),
             network: Conditions::default(),
             disk: Pace::default(),

@@ -37,6 +37,10 @@ fn a_full_cluster_says_so_serves_reads_and_recovers_once_there_is_room() {
         cluster.client.change(&EmptyTrash { within: FilePath::root() }).await.unwrap();
         append(&cluster.appender(20 * SECOND).await, 100).await;
         assert_eq!(replicas(), 0);
+        for server in &cluster.servers {
+            let kept = server.disk().files().into_iter().filter(|(path, _)| !path.ends_with("reserve"));
+            assert!(kept.map(|(_, length)| length).sum::<usize>() < 256 << 10, "they were only moved aside");
+        }
     });
 }
 

@@ -149,6 +149,9 @@ fn a_file_finds_a_trio_without_the_server_that_accuses_everyone() {
         }
         // A hand-over may try it again, once: if it is alone in its rack, nothing else brings back three racks.
         assert!(seconds_seated <= 1);
+        // Even if that was in the last second, the file leaves it again.
+        cluster.append(1).await;
+        assert!(cluster.lease().await.1.iter().all(|seat| seat.name() != deaf.name()));
         assert!(cluster.status().await.failover_count < 10);
     });
 }
