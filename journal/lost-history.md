@@ -43,7 +43,7 @@ An entry raises a file's version by 2 at most, and the last file id by less than
 losses included, `version − 2 × index` never rises. Skipping to an index that no lost history reached therefore passes every
 version that one used, and that takes a single number from the servers: the newest decision, which they show anyway. The
 index had to leap in any case, since servers ignore a view older than their last. The margin is 2^20 entries, and costs a file
-a two-thousandth of its versions. The test restores one backup twice, and checks that all three histories' names rise.
+a two-thousandth of its versions. An idle server used to remember nothing new, so it now does every 2^16 entries. The test restores one backup twice, and checks that all three histories' names rise.
 
 Reading the code for what else assumed one history found four things, all fixed before the first run:
 

@@ -128,6 +128,7 @@ async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
             Ok(mut view) => {
                 server.gate.follow(view.passes.take(), asked);
                 *server.pulse.trusted.lock() = Some(view.decision.reign);
+                server.keep_up_with(view.decision);
                 server.leases.follow(server, &view, asked, chunk_size);
                 *server.pulse.last_view.lock() = Some(runtime::now());
                 server.pulse.view_followed.notify_waiters();

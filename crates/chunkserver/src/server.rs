@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::messages::heartbeat::{Cause, Suspect};
-use protocol::{Addr, Decision, DiskId, Handle, Incarnation, LeaseId, Refusal};
+use protocol::{Addr, Decision, DiskId, Handle, Incarnation, LeaseId, LogIndex, Refusal};
 use rpc::{CallError, Coordinators, Identity};
 use store::Store;
 use tokio::sync::{Notify, Semaphore};
@@ -26,6 +26,9 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Writing down each new lease's decision as it came would cost the appends a sync every time.
 const REMEMBER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Well within the margin that a coordinator adds when it accepts a loss.
+const LAG_ENTRIES: u64 = 1 << 16;
 
 pub(crate) struct Server {
     pub addr: Addr,
@@ -125,6 +128,13 @@ impl Server {
         if self.pulse.trusts(decision.reign) && Some(decision) > *newest {
             *newest = Some(decision);
             self.decision_unsaved.notify_one();
+        }
+    }
+
+    /// So that even an idle server can say about how far a lost history went (S19).
+    pub fn keep_up_with(&self, decision: Decision) {
+        if decision.index >= self.newest_decision().map_or(LogIndex(0), |it| it.index) + LAG_ENTRIES {
+            self.note(decision);
         }
     }
 

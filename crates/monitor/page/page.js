@@ -31,10 +31,12 @@ function showHealth(tone, headline, details) {
 
 function judge({ status, members }) {
   const ailing = servers.filter((server) => ["bad", "warn"].includes(condition(server)[0]));
+  const racks = new Set(ailing.map((server) => server.rack));
   const absent = members.filter((member) => member.condition !== "Up");
   const notes = [
-    ...ailing.slice(0, 3).map((server) => `server ${server.addr}: ${condition(server)[1]}`),
-    ...(ailing.length > 3 ? [`${count(ailing.length - 3)} more servers need attention`] : []),
+    ...(ailing.length > 3
+      ? [`${count(ailing.length)} servers need attention, in ${racks.size === 1 ? [...racks][0] : some(racks.size, "rack")}`]
+      : ailing.map((server) => `server ${server.addr}: ${condition(server)[1]}`)),
     ...absent.map((member) => `coordinator ${member.addr} isn't taking part`),
   ];
   const isOnlyShort = status.alarms.length === 1 && status.under_replicated > 0;
@@ -92,7 +94,7 @@ function showRepair(repair) {
     fact("On draining servers", census.to_drain),
     fact("Copies under way", copies_under_way),
     row("Copied by this leader", `${some(totals.copies, "chunk")}, ${bytes(totals.copied_bytes)}`),
-    yielded_to != null && row("Slowed for appends, to", `${bytes(yielded_to)}/s`),
+    left > 0 && yielded_to != null && row("Slowed for appends, to", `${bytes(yielded_to)}/s`),
     stuck.slice(0, 3).map(([reason, chunks]) => make("p.quiet.reason", name(reason), ` (${count(chunks)})`)),
   ).className = tone;
 }

@@ -4,11 +4,14 @@ import { bytes, count, fill, make, name, quiet, some, table, time } from "./show
 
 const MOST_CARDS = 24;
 const MOST_LISTED = 8;
+/** A shorter silence means only that there has just been an election. */
+const MISSING_S = 3;
 const TONES = ["bad", "warn", "away", "good"];
 
 export function condition({ silent_s, mode, disks }) {
   if (mode === "maintenance") return ["away", "in maintenance"];
-  if (silent_s != null) return ["bad", `down for ${time(Math.max(1, Math.round(silent_s)))}`];
+  if (silent_s != null && silent_s < MISSING_S) return ["away", "finding the leader"];
+  if (silent_s != null) return ["bad", `down for ${time(Math.round(silent_s))}`];
   if (disks.includes("Failed")) return ["bad", "a disk has failed"];
   if (disks.includes("Full")) return ["warn", "a disk is full"];
   return mode === "draining" ? ["away", "draining"] : ["good", "up"];

@@ -15,7 +15,13 @@ const CHUNKS_PER_ENTRY: usize = 8192;
 impl Leader {
     pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
         let known = |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
-        self.confirm_for(known, register.decision).await?;
+        self.confirm_for(known, register.decision).await.inspect_err(|_| {
+            // A leader that has stopped can't register it, but shouldn't tell the operator that it is down.
+            if let Some(number) = self.check_history().err().and(self.read(|it| it.server_at(&register.addr)))
+            {
+                self.roster.write().greet(number, runtime::now());
+            }
+        })?;
         let incarnation = register.incarnation;
         if !self.read(|catalog| catalog.is_registered(&register)) {
             self.propose(Command::Register(register)).await?;

@@ -153,6 +153,46 @@ fn one_surviving_directory_brings_back_every_record_and_a_writer_carries_on() {
 }
 
 #[test]
+fn a_cursor_from_the_lost_history_carries_on_and_what_was_trimmed_since_can_be_trimmed_again() {
+    let mut cluster = cluster();
+    cluster.tallyfs("append /log").feed(lines("trimmed")).ok();
+    eventually("a chunk is recorded", || {
+        (cluster.tallyfs("status --json").run().json()["chunks"] == 1).then_some(())
+    });
+    let backup = back_up(&cluster);
+    end_leases(&mut cluster);
+    cluster.tallyfs("append /log").feed("lost\n").ok();
+    let tail = format!("tail -n 1 --cursor {} /log", cluster.dir.path().join("cursor").display());
+    assert_eq!(cluster.tallyfs(&tail).run().ok(), "lost\n");
+    cluster.tallyfs("trim /log --before 1MiB").run().ok();
+    let holds_it = |index| dir(&cluster, index).join("chunks/1-1-0.v1").exists();
+    eventually("its replicas are deleted", || (!SERVERS.into_iter().any(holds_it)).then_some(()));
+
+    lose_coordinators_and_restore(&mut cluster, &backup);
+    cluster.tallyfs("accept-loss --yes").run().ok();
+    cluster.tallyfs("append /log").feed("after\n").ok();
+    assert_eq!(cluster.tallyfs(&tail).run().ok(), "after\n");
+    await_alarm(&cluster, "no copy within reach");
+    assert!(String::from_utf8_lossy(&cluster.tallyfs("fsck").run().stdout).contains("/log"));
+    cluster.tallyfs("trim /log --before 1MiB").run().ok();
+    accept_loss(&cluster);
+}
+
+#[test]
+fn a_backup_of_many_blocks_comes_back_whole() {
+    let mut cluster = cluster();
+    let deep = format!("/{}", "d".repeat(200)).repeat(19);
+    let (tokio, client) = (tokio::runtime::Runtime::new().unwrap(), cluster.client());
+    let paths = Vec::from_iter((0..200).map(|tree| format!("/{tree}{deep}")));
+    tokio.block_on(futures::future::try_join_all(paths.iter().map(|path| client.open(path, true)))).unwrap();
+    let (listing, backup) = (cluster.tallyfs("ls -R /").run().ok(), back_up(&cluster));
+    assert!(fs::metadata(&backup).unwrap().len() > 768 << 10);
+    lose_coordinators_and_restore(&mut cluster, &backup);
+    accept_loss(&cluster);
+    assert!(cluster.tallyfs("ls -R /").run().ok() == listing);
+}
+
+#[test]
 fn coordinators_on_old_images_stop_until_enough_servers_are_heard_and_the_loss_is_accepted() {
     let mut cluster =
         Cluster::new(Shape { servers: 6, coordinators: 1, chunk_bytes: 1 << 20, ..Shape::default() });
