@@ -77,17 +77,17 @@ enum Appends {
 struct Spell {
     length: Duration,
     had_copies: bool,
-    least_rate: f64,
 }
 
 impl Throttle {
     /// Repair opens gently, since nothing is known yet of what a disk can spare, and grows only into what it uses.
-    fn adjust(&mut self, appends: Appends, opening: f64, spell: &Spell) {
+    fn adjust(&mut self, appends: Appends, least_rate: f64, spell: &Spell) {
         let spent_rate = std::mem::take(&mut self.spent_bytes) as f64 / spell.length.as_secs_f64().max(0.001);
+        let opening = 2.0 * least_rate;
         let rate = self.rate.unwrap_or(opening);
         self.rate = match appends {
             Appends::Absent => None,
-            Appends::Slowed => Some((rate / 2.0).max(spell.least_rate)),
+            Appends::Slowed => Some((rate / 2.0).max(least_rate)),
             Appends::Usual if !spell.had_copies => Some(opening),
             Appends::Usual if spent_rate >= rate / 2.0 => Some(rate * GROWTH),
             Appends::Usual => Some(rate),
@@ -168,9 +168,11 @@ impl Budget {
     pub fn adjust(&mut self, latencies: &BTreeMap<ServerNumber, Duration>, now: Instant) {
         let (least_rate, length) = (self.least_rate, now - std::mem::replace(&mut self.last_adjusted, now));
         let had_copies = self.last_copy.is_some_and(|last| now - last < AFTERMATH);
-        let spell = Spell { length, had_copies, least_rate };
+        let spell = Spell { length, had_copies };
+        // In proportion if the servers' disks are their own, and fixed if they share one. This is between the two.
+        let least_cluster_rate = least_rate * (latencies.len() as f64).sqrt();
         // If appends stay slow with the budget at its least, the cause is elsewhere, and that is the new usual.
-        let is_blameless = !had_copies || self.cluster.rate.is_some_and(|rate| rate <= least_rate);
+        let is_blameless = !had_copies || self.cluster.rate.is_some_and(|rate| rate <= least_cluster_rate);
         // A server that starts taking appends in the middle of a repair can't show what is usual for it.
         let usual_elsewhere = self.pulses.values().map(|pulse| pulse.usual_latency).sum::<Duration>();
         let usual_elsewhere = usual_elsewhere.checked_div(self.pulses.len() as u32).filter(|_| had_copies);
@@ -186,7 +188,7 @@ impl Budget {
             let appends = latency
                 .map_or(Appends::Absent, |it| if it > raised { Appends::Slowed } else { Appends::Usual });
             slowed += usize::from(latency > Some(raised));
-            pulse.throttle.adjust(appends, 2.0 * least_rate, &spell);
+            pulse.throttle.adjust(appends, least_rate, &spell);
             if let Some(latency) = latency.filter(|_| is_blameless) {
                 pulse.usual_latency = (pulse.usual_latency * 7 + latency) / 8;
             }
@@ -196,7 +198,7 @@ impl Budget {
             appending if slowed * SLOWED_ONE_IN >= appending => Appends::Slowed,
             _ => Appends::Usual,
         };
-        self.cluster.adjust(appends, least_rate * (latencies.len() as f64).sqrt().max(4.0), &spell);
+        self.cluster.adjust(appends, least_cluster_rate, &spell);
     }
 
     fn has_credit(&self, scope: Scope, vital: bool, now: Instant) -> bool {
