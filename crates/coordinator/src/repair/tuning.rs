@@ -49,7 +49,7 @@ impl Default for Tuning {
             copies_at_once: 4096,
             queued_chunks: 1 << 18,
             least_bytes_per_second: 8_000_000,
-            harmless_latency: Duration::from_millis(25),
+            harmless_latency: Duration::from_millis(20),
             audit_interval: Duration::from_secs(30),
             audits_at_once: 256,
             chunks_per_entry: 512,

@@ -1,0 +1,78 @@
+# Repair that doesn't hurt appends
+
+The aim: while a rack is repaired, append p99 stays within twice what it was, or 50 ms, and with no appends repair uses at least
+70% of its budget. Every figure here is from one run, on 32 cores with a load average of 60 to 220 from other work. Only large
+differences mean anything.
+
+## Where the budget is kept
+
+A rack's and the cluster's budgets can only be kept by the leader, so all three are, as token buckets that may go into debt. That
+was also why the leader drives scrubbing: a modest 8 MB/s chosen by each of 1,000 servers on one machine is 8 GB/s.
+
+## Each server with a disk of its own
+
+`tallyfs-lab run scenarios/large/repair-on-slow-disks.toml --dir /dev/shm`: 15 servers whose disks flush 50 MiB/s, 10 MB/s of
+appends, and about 1.1 GB to copy. The p99 before was 10 to 18 ms. The time includes 4 s of grace, and the p99 is over the 16 s
+after that, so it flatters the quicker repairs.
+
+| | p99 | Repaired in |
+|---|---|---|
+| No throttle | 313, 306 ms | 8.1, 7.6 s |
+| Budgets that halve when latency rises | 163 ms | 24.0 s |
+| And each copy synced in slices of 10 ms | 83 ms | 14.4 s |
+| And each server opening at 16 MB/s | 45, 39 ms | 13.0, 13.3 s |
+| And a higher floor for the cluster | 55 ms | 11.0 s |
+| And "slowed" from 20 ms, not 25 (**as built**) | 52 ms | 11.8 s |
+| The same, but skipping syncs when behind the pace | 126 ms | 10.9 s |
+
+So as built it misses 50 ms here by a little.
+
+**Wrong guess: that the rate is what matters.** The first version was three times slower than no throttle, and still missed by far.
+A copy synced every 4 MiB, which on this disk is 80 ms that an append waits behind, however seldom it happens. No cut in rate
+could help, so the budget went on falling. Smaller flushes made repair both gentler and quicker.
+
+**Halving from the limit is too slow.** From 100 MB/s it took seconds to get below what the disk could do, and those seconds were
+the p99. Each server now starts low and grows.
+
+**A fixed floor is too low.** With the machine so busy that p99 was 181 ms before any fault, `scenarios/rack-loss.toml` failed: 148 MB
+took 12.9 s, which is about what the cluster's floor of 8 MB/s allows. The floor now grows with the square root of the servers. The
+scenario has passed twice since, in 4.5 and 4.9 s, but the machine wasn't as bad either time.
+
+**Slices cost more where a sync is slow whatever its size.** With 100 ms added to every sync on half of the surviving disks, that
+scenario's repair took 12.1 s, against its 10 s deadline. Skipping a slice's sync when the copy is behind got it to 10.4 s, but is
+the last row above: on a disk short of bandwidth, falling behind is just when flushes must stay small. It was taken out again.
+
+## 200 servers on one disk
+
+A rack of 40 is killed under 20 MB/s of appends.
+
+| | p99 before | p99 during | Repair |
+|---|---|---|---|
+| `scenarios/large/rack-of-40.toml`, on the real disk | 29 ms | 30 ms | 1,243 MB, done 8.6 s after the kill |
+| `scripts/repair-drill rack` | 69, 32 ms | 44, 101 ms | 998 MB at 169 MB/s |
+| `scripts/repair-drill unthrottled` | 13, 25 ms | 206, 362 ms | 570 MB at 950 MB/s |
+| `scripts/repair-drill idle`, in memory, with a budget of 200 MB/s | | | 716 MB at 199 MB/s |
+
+The scenario's window is 23 s, mostly after the repair. The drill's are 3 s each, and with the throttle off the repair was over
+within one. These were before the last two changes to the budgets, and the drill's noise is as large as what it measures.
+
+The drill kills two more servers, so that a few chunks have one copy. Those 2 to 5 were gone from the count within 0.3 s, out of
+repairs of up to 6 s. When the 42 came back on their old disks, the surplus was collected in 2 to 4 s with no further copy, the disks
+held exactly three replicas of each chunk, and `fsck` was clean.
+
+## Restarts, rot and a soak
+
+- `scenarios/rolling-restart.toml` copied 30 MB, with 200 MB preloaded. An end-to-end test checks that no finished chunk moves.
+- `scenarios/rot.toml`: no flipped bit reached a reader, and all were repaired within 14 to 17 s, most of it spent finding them.
+- `scripts/repair-drill soak`, 30 minutes of 6 MB/s with retention by size and by age, and a file purged each second:
+
+| Minute | Disk, MB | Chunkservers' heap, MB | Their descriptors | Coordinators' heap, MB | Their descriptors |
+|---|---|---|---|---|---|
+| 2 | 418 | 101 | 380 | 11 | 118 |
+| 10 | 405 | 116 | 374 | 19 | 119 |
+| 20 | 426 | 119 | 381 | 28 | 118 |
+| 30 | 418 | 121 | 423 | 37 | 118 |
+
+The figures are for all six chunkservers, and all five coordinators. **The coordinators aren't flat**: each gains 0.2 MB a minute.
+That is about what its log and its remembered answers should take. Both are bounded, at 32 MiB of entries and 100,000 answers, but
+this run came nowhere near either, so it hasn't been seen to level off.
