@@ -254,6 +254,12 @@ impl Actor {
         }
     }
 
+    fn may_be_retired(&self, generation: usize) -> bool {
+        let set = &self.names().set;
+        let (Some(every_s), Some(keep)) = (set.rotate_every_s, set.keep_generations) else { return false };
+        self.stage.clock.now() >= (generation + keep as usize) as f64 * every_s
+    }
+
     async fn read_one(self: Arc<Self>, place: usize, Posted { file, generation, offset }: Posted) {
         let (recorder, path) = (&self.stage.recorder, self.names().path(place, generation));
         let found = match self.client.read_at(&path, offset).await {
@@ -263,7 +269,7 @@ impl Actor {
         };
         // The lab may have removed the file, and a late producer made its name again. If the name still leads to
         // it, it did so all along.
-        if self.names().set.keep_generations.is_some() {
+        if self.may_be_retired(generation) {
             match self.client.open(&path, false).await {
                 Ok(opened) if opened.file == file => {}
                 Ok(_) | Err(Error::NotFound(_)) => return,
