@@ -55,6 +55,7 @@ We planted each shortcut by hand, and ran seeds from 0 until four had failed, or
 
 We believe the last is harmless in this code. That replica's old process is dead, so the old primary can commit nothing new
 and confirm no read, and the next lease starts past the old one's limit while the old one stays unsealed.
+[A later, repeatable planting](planting-shortcuts.md) also starts the next lease where that replica's data ends, and is caught.
 
 ## What it found
 
@@ -101,5 +102,5 @@ and now counts voters.
 It counted a stale replica as surplus while its removal was merely unsynced, and it once restored an image onto a server that
 it had destroyed. It also gave readers two minutes to finish, which was a test of speed: one that remembered three writers,
 on 296-byte chunks located one at a time, looked back for nearly every resent record and was still delivering when time ran
-out. Now a reader fails only by standing still for that long. The cost is real, though: with more resending writers than
+out. Now a reader gets longer, but only for that reason: see [the independent check](replaced-tests.md). The cost is real, though: with more resending writers than
 `remembered_writers` (131,072 as shipped), look-backs are repeated.

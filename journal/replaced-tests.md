@@ -1,0 +1,54 @@
+# Fault tests that were replaced
+
+When a fault test fails, we fix the system. A test may be replaced only if it was itself wrong, by one as strict, and with
+an independent check by someone who wrote neither. These are that check's verdicts, on the history up to 5d81274. Some failing forms
+were never committed, and are judged from their authors' accounts.
+
+## Wrong, and replaced by one as strict
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `an_old_image_does_not_help_a_stale_member_to_win`, 258f11e | It supposed that only the leader had a command. A partition only holds bytes back, so a second member got it | Stricter: it asserts that premise, and keeps every other assertion |
+| The referee of consensus, 6dcf351 | It read an empty machine in place of a member that had just stopped | The same assertions, on the member that answered. It skips only a call whose member had stopped before it began |
+| `five_members_ride_out_a_restart_while_another_is_down`, 19482b2 | Nothing: the default of S18 changed, to close a real loss of entries | The old scenario still runs under the old setting. Under the new one it must wait, and go on after `member forget`. The shipped cluster is less available, [by choice](simulator.md#s18-survived-only-one-old-image) |
+| The nemesis, e371292 | It put an old image on a server that it had destroyed, where nothing could collect the replicas | Stricter: they no longer count as good copies |
+| The calm's check for surplus | It counted a replica whose removal was merely unsynced | Any replica that is still listed fails it |
+| syslog-ng's `test_no_line_is_lost_when_the_primary_is_killed`, bb9f0c7 | A draft waited for a backlog on a paused primary's socket, but the lease moves on | Stricter: exact order, no duplicates, and a live tail. Neither form proves that a request was in flight at the kill |
+
+`a_full_cluster_says_so…` failed again later, when a longer handshake moved its timing. The store was fixed, and the test untouched.
+
+## Wrong, but the replacement was weaker, and has been tightened
+
+In each of these the test was changed, not the system.
+
+| Test | What the replacement let through | Now |
+|---|---|---|
+| `a_file_finds_a_trio_without_the_server_that_accuses_everyone`, 818b53f. Its one look could land on a retry that is made by design | A file that went back to the cut-off server in the last second, and stayed | It keeps the 60 looks, and then makes the old assertion after one more append |
+| `a_full_cluster_says_so…`, 25b2277. Its limit on bytes counted the store's reserve | Replicas that were only moved to quarantine | No replicas, *and* the old limit on all but the reserve |
+| Scripted runs, b5b0d28. The calm waited 120 s for a lease that, as shipped, may last that long | They ran with an idle time of 5 s for 60 s. That changed what stories test: the `read-after-expiry` plant stopped being caught | The shipped time again. The calm waits out one idle time first, where two would use up its limit. Random runs are unaffected |
+| The lab's spot reads, c358460. They went by name, after the lab had removed the file and a late producer had made the name again | In a set that rotates, *any* name that led to another file or to none, even the current one's | Only a generation old enough to have been removed is excused. That is stricter than the first form too |
+
+## Still weaker than the test that failed
+
+**Readers must finish within 120 s of calm** (b88b6ce). Two seeds had readers that remembered 3 to 6 writers, on 300-byte chunks, and so looked
+back again and again. That is the price of bounded memory, and nothing promises its speed. But the replacement excused every reader in
+every run, without end, for one record each two minutes. Now the 120 s stand, unless readers have both forgotten writers and delivered records
+in the last 20 s; and 20 minutes is the most. Both seeds pass. For such readers it remains a looser limit.
+
+**`test_ctrl_c_ends_any_wait`, for pyarrow and polars** (bb9f0c7). It expected death by SIGINT, but an engine wraps a stream's error in its own exception.
+It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The other four cases are unchanged. The gap is real, and
+[documented](../docs/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream might close it, and hasn't been tried.
+
+**What the nemesis may destroy of the coordinators** (`losses.rs`). It had destroyed a minority of the *members*, and the promise is of *voters*, so it was
+wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all
+five vote. Two losses are tried only with demotion off, so two losses *during* demotions are promised and untested.
+
+## Changes that nobody had declared
+
+Every commit that changed a test, a scenario, or the nemesis and checkers of the simulator or the lab was listed, and those that changed existing checks,
+limits or faults were read. No seed was dropped, and no scenario's limit raised.
+
+- **bbe017b loosened `never_false`.** Once a file might have been undeleted, appends after its removal were never judged again, even after its last removal.
+  They are now, unless an undelete is in doubt. Such a file's *contents* are still not judged, so the simulator doesn't show that an undelete brings records back.
+- 7a20a9f drew one more setting in the commit that fixed seed 31, which changes what that seed does. `tests/limits.rs` holds the case without a seed.
+- 86d79ff and 7caa5e5 changed tests of look-backs along with the rule that they test. Each covers more than before.
