@@ -83,7 +83,7 @@ class Gateway:
 class Cluster:
     def __init__(self, manifest):
         self.addrs, self.http, self.nodes = manifest["cluster"], manifest["http"], manifest["nodes"]
-        self.gateway = Gateway(manifest["gateway"].removeprefix("http://"))
+        self.gateway = Gateway(manifest["gateway"].partition("://")[2])
 
     @classmethod
     @contextlib.contextmanager

@@ -33,6 +33,7 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 pub fn tallyfs(arguments: &str) -> Invocation {
     let mut command = Command::new(BINARY);
     command.args(arguments.split_whitespace()).env_remove("TALLYFS_CLUSTER");
+    command.env_remove("TALLYFS_TOKEN").env_remove("TALLYFS_TOKEN_FILE").env_remove("TALLYFS_CREDENTIALS");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     Invocation(command)
 }
@@ -40,6 +41,11 @@ pub fn tallyfs(arguments: &str) -> Invocation {
 pub struct Invocation(Command);
 
 impl Invocation {
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.0.env(name, value);
+        self
+    }
+
     pub fn run(self) -> Ended {
         self.feed([])
     }
@@ -119,6 +125,15 @@ impl Running {
         let mut line = String::new();
         self.stdout.as_mut().unwrap().read_line(&mut line).unwrap();
         line.trim_end().to_owned()
+    }
+
+    /// Waits until it says something on stderr.
+    #[track_caller]
+    pub fn await_stderr(&mut self, words: &str) {
+        let stderr = BufReader::new(self.child.as_mut().unwrap().stderr.take().unwrap());
+        let (said, lines) = mpsc::channel();
+        std::thread::spawn(move || stderr.lines().map_while(Result::ok).try_for_each(|line| said.send(line)));
+        while !lines.recv_timeout(PATIENCE).expect("it never said so").contains(words) {}
     }
 
     pub fn close_stdout(&mut self) {

@@ -12,4 +12,5 @@ mod members;
 mod recovery;
 mod repair;
 mod rolling;
+mod security;
 mod trial;

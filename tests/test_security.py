@@ -1,0 +1,87 @@
+"""A secured cluster's gateway, with curl as the client, and Python with a token."""
+
+import json
+import pickle
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+import tallyfs
+from harness import BINARY, PATIENCE, Cluster, eventually
+
+
+@pytest.fixture(scope="module")
+def secured():
+    with Cluster.start(flags=["--secure"]) as cluster:
+        cluster.credentials = Path(cluster.nodes[0]["dir"]).parent / "credentials"
+        yield cluster
+
+
+def operate(cluster, *arguments):
+    return cluster.run("--credentials", cluster.credentials / "operator.pem", *arguments)
+
+
+def create(cluster, *options):
+    return json.loads(operate(cluster, "token", "create", "--json", *options))
+
+
+def curl(cluster, path, token=None, *options, scheme="https"):
+    """The status and the body. The status is 0 if there was no answer."""
+    argv = ["curl", "-s", "--noproxy", "*", "--path-as-is", "--cacert", cluster.credentials / "ca.pem", *options]
+    argv += ["-H", f"Authorization: Bearer {token}"] if token else []
+    argv += ["-w", "%{http_code}", f"{scheme}://{cluster.gateway.addr}/v1/files{path}"]
+    output = subprocess.run(argv, stdout=subprocess.PIPE, timeout=PATIENCE).stdout
+    return int(output[-3:]), output[:-3]
+
+
+def post(cluster, path, token=None, *options):
+    return curl(cluster, path, token, "-H", "Content-Type: text/plain", "--data-binary", "line\n", *options)[0]
+
+
+def test_the_gateway_refuses_every_bad_token_and_path_and_a_node_from_another_cluster(secured):
+    good, revoked, expiring, scoped = (
+        create(secured, "--rights", "read,append", *more) for more in [[], [], ["--expires", "1s"], ["--path", "/log"]]
+    )
+    assert post(secured, "/logs/web", revoked["token"]) == 200
+    operate(secured, "token", "revoke", revoked["id"])
+    eventually("a token expires", lambda: curl(secured, "/logs/web", expiring["token"])[0] != 200)
+    text = good["token"]
+    forged, foreign = (text[:at] + "AB"[text[at] == "A"] + text[at + 1 :] for at in [30, 80])
+
+    for token in [None, "nonsense", revoked["token"], expiring["token"], forged, foreign]:
+        assert (post(secured, "/logs/web", token), curl(secured, "/logs/web", token)[0]) == (401, 401)
+    for path, status in [("/logs/web", 403), ("/log/../logs/web", 400), ("/log/%2e%2e/logs/web", 400)]:
+        assert (post(secured, path, scoped["token"]), curl(secured, path, scoped["token"])[0]) == (status, status)
+    assert post(secured, "/logs/web", create(secured, "--rights", "read")["token"]) == 403
+    assert curl(secured, "/logs/web", create(secured, "--rights", "append")["token"])[0] == 403
+    assert curl(secured, "/logs/web", text, scheme="http")[0] == 0
+    assert post(secured, "/logs/web", None, "--cert", secured.credentials / "chunkserver.pem") == 401
+    with tempfile.TemporaryDirectory() as directory:
+        subprocess.run([BINARY, "init", "--new-credentials", f"{directory}/other"], check=True)
+        assert post(secured, "/logs/web", text, "--cert", f"{directory}/other/coordinator.pem") == 0
+
+    assert curl(secured, "/logs/web", text) == (200, b"line\n")
+
+
+def test_a_gateway_without_credentials_passes_tokens_on_and_has_no_rights_itself(secured):
+    token = create(secured, "--rights", "append")["token"]
+    with secured.another_gateway() as gateway:
+        assert gateway.post("/beside", "line").status == 401
+        assert gateway.post("/beside", "line", headers={"Authorization": f"Bearer {token}"}).status == 200
+
+
+def test_python_takes_a_token(secured, monkeypatch):
+    with pytest.raises(PermissionError):
+        tallyfs.connect(secured.addrs)
+    token = create(secured, "--rights", "read,append", "--path", "/python")["token"]
+    fs = tallyfs.connect(secured.addrs, token=token)
+    with fs.appender("/python/a") as out:
+        out.append(b"one")
+    with pytest.raises(tallyfs.Denied):
+        fs.appender("/elsewhere")
+    (split,) = fs.splits("/python/a")
+    assert [record.data for record in pickle.loads(pickle.dumps(fs)).read(split)] == [b"one"]
+    assert token not in repr(fs)
+    monkeypatch.setenv("TALLYFS_TOKEN_FILE", str(secured.credentials / "admin.token"))
+    tallyfs.connect(secured.addrs).remove("/python/a")
