@@ -8,7 +8,9 @@ use chunkserver::Chunkserver;
 use client::Client;
 use coordinator::Coordinator;
 use futures::FutureExt;
-use protocol::{Addr, ChunkSize, FileId, Lease};
+use protocol::messages::tokens::CreateToken;
+use protocol::{Addr, ChunkSize, FileId, Lease, Rights, Secret, TokenId, TokenKey};
+use rpc::Credentials;
 use tokio::sync::{Notify, oneshot};
 use world::{Image, Machine, Random, World};
 
@@ -17,7 +19,7 @@ use crate::ledger::Ledger;
 use crate::losses::Losses;
 use crate::node::{Node, Program, Role, Stop};
 use crate::wiretap::{Exchange, Wiretap};
-use crate::{Settings, promises};
+use crate::{Settings, promises, secured};
 
 /// How long a node that was asked to stop may take over it.
 const LEAVE_TIME: Duration = Duration::from_secs(3);
@@ -37,6 +39,8 @@ pub struct Cluster {
     pub(crate) is_calm: Cell<bool>,
     /// Has every writer append at once, so that a fault finds work under way.
     pub(crate) flurry: Notify,
+    /// The workload's, in a secured cluster.
+    token: Cell<Option<TokenKey>>,
     eavesdroppers: RefCell<Vec<(u16, oneshot::Sender<Exchange>)>>,
 }
 
@@ -66,6 +70,7 @@ impl Cluster {
             losses: RefCell::default(),
             is_calm: Cell::new(false),
             flurry: Notify::new(),
+            token: Cell::new(None),
             eavesdroppers: RefCell::default(),
             settings,
         });
@@ -87,9 +92,16 @@ impl Cluster {
 
     async fn found(self: Rc<Self>) {
         runtime::sleep(Duration::from_millis(100)).await;
-        coordinator::init(&self.coordinator_addrs(), self.settings.cluster.clone(), None)
-            .await
-            .expect("a cluster forms");
+        coordinator::init(
+            &self.coordinator_addrs(),
+            self.settings.cluster.clone(),
+            self.credentials(protocol::Role::Operator),
+        )
+        .await
+        .expect("a cluster forms");
+        if self.settings.secured {
+            self.token.set(Some(self.create_token(Rights::ADMIN, "/").await));
+        }
         let client = self.patient_client();
         for number in 0..self.settings.files {
             let path = format!("/queues/{number}");
@@ -100,7 +112,7 @@ impl Cluster {
 
     fn coordinator_program(&self, node: &Node) -> Program {
         let config = coordinator::Config {
-            credentials: None,
+            credentials: self.credentials(protocol::Role::Coordinator),
             listen: node.addr.clone(),
             advertise: None,
             dir: node.disks[0].0.clone(),
@@ -116,7 +128,7 @@ impl Cluster {
 
     fn chunkserver_program(&self, node: &Node, rack: usize) -> Program {
         let config = chunkserver::Config {
-            credentials: None,
+            credentials: self.credentials(protocol::Role::Chunkserver),
             listen: node.addr.clone(),
             advertise: None,
             rack: format!("rack{rack}"),
@@ -202,11 +214,30 @@ impl Cluster {
     pub fn client(&self) -> Client {
         let mut addrs = self.coordinator_addrs();
         self.random().shuffle(&mut addrs);
-        Client::new(addrs, self.settings.client.clone())
+        let credentials = self.token.get().map(|token| secured::credentials(None, Some(token)));
+        Client::with_credentials(addrs, self.settings.client.clone(), credentials)
     }
 
     pub fn patient_client(&self) -> Client {
-        Client::new(self.coordinator_addrs(), client::Tuning::default())
+        let credentials = self.credentials(protocol::Role::Operator);
+        Client::with_credentials(self.coordinator_addrs(), client::Tuning::default(), credentials)
+    }
+
+    pub fn client_of(&self, token: TokenKey) -> Client {
+        let credentials = Some(secured::credentials(None, Some(token)));
+        Client::with_credentials(self.coordinator_addrs(), client::Tuning::default(), credentials)
+    }
+
+    pub async fn create_token(&self, rights: Rights, scope: &str) -> TokenKey {
+        let (id, secret) = (TokenId(runtime::random()), Secret::draw(runtime::random));
+        let (name, scope) = (String::new(), scope.parse().expect("it is a path"));
+        let request = CreateToken { id, secret: secret.fingerprint(), name, rights, scope, lasts: None };
+        self.patient_client().change(&request).await.expect("a token can be created");
+        TokenKey { id, secret }
+    }
+
+    pub(crate) fn credentials(&self, role: protocol::Role) -> Option<Credentials> {
+        self.settings.secured.then(|| secured::credentials(Some(role), None))
     }
 }
 

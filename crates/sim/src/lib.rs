@@ -13,6 +13,7 @@ mod losses;
 mod nemesis;
 mod node;
 mod promises;
+mod secured;
 mod settings;
 pub mod sweep;
 mod wiretap;
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 pub use crate::cluster::{Cluster, QueueFile};
 pub use crate::node::{Node, Stop};
+pub use crate::secured::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
 
 /// What a run that kept every promise did.
@@ -39,11 +41,15 @@ pub struct Report {
 /// Runs one seed, and panics if a promise or an invariant is broken. `logs` is a filter such as `debug`.
 pub fn run(seed: u64, logs: Option<&str>) -> Report {
     let logs = logs.map(str::to_owned);
-    world::run(seed, |world| async move {
+    world::run(seed, move |world| async move {
         if let Some(filter) = logs {
             world.show_logs(&filter);
         }
-        let cluster = Cluster::start(&world, Settings::draw(world.random())).await;
+        let mut settings = Settings::draw(world.random());
+        if seed >= FIRST_SECURED_SEED {
+            settings.secure(world.random());
+        }
+        let cluster = Cluster::start(&world, settings).await;
         workload::start(&cluster);
         nemesis::storm(&cluster).await;
         cluster.calm_down().await;

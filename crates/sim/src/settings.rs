@@ -33,6 +33,8 @@ pub struct Settings {
 
     pub storm_time: Duration,
     pub troublemakers: usize,
+    /// Nodes have roles, and the workload has a token.
+    pub secured: bool,
 }
 
 impl Settings {
@@ -58,6 +60,7 @@ impl Settings {
             rest_time: Duration::ZERO,
             storm_time: Duration::ZERO,
             troublemakers: 0,
+            secured: false,
         }
     }
 
@@ -99,6 +102,11 @@ impl Settings {
         dice.tune_store(&mut settings.chunkserver.store, chunk_bytes);
         dice.tune_client(&mut settings.client, chunk_bytes);
         settings
+    }
+
+    pub fn secure(&mut self, random: &Random) {
+        self.secured = true;
+        self.coordinator.pass_time = Dice(random).time_ms(1000, 20_000);
     }
 }
 

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use protocol::wire::{Envelope, Hello, decode_message};
+use protocol::wire::{Envelope, Hello, decode_message, decode_request};
 use protocol::{Refusal, Request};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use world::{Overheard, World};
+
+use crate::secured::{BADGE_BYTES, BADGE_FIRST_BYTE};
 
 /// A request whose reply has just been sent.
 #[derive(Clone)]
@@ -44,7 +46,7 @@ impl Exchange {
 
     fn decode<R: Request>(&self) -> Option<(R, Result<R::Reply, Refusal>)> {
         (self.method == R::METHOD).then(|| {
-            let request = decode_message(&self.request.body).expect("nodes send sound requests");
+            let (request, _) = decode_request(&self.request.body).expect("nodes send sound requests");
             (request, decode_message(&self.reply.body).expect("nodes send sound replies"))
         })
     }
@@ -69,8 +71,10 @@ struct Stream {
 impl Stream {
     fn next(&mut self) -> Option<(Envelope, Message)> {
         if !self.greeted {
-            Hello::decode(self.buffer.first_chunk()?).expect("a connection starts with a hello");
-            self.buffer.advance(Hello::BYTES);
+            let badge_bytes = if *self.buffer.first()? == BADGE_FIRST_BYTE { BADGE_BYTES } else { 0 };
+            let hello = self.buffer.get(badge_bytes..)?.first_chunk()?;
+            Hello::decode(hello).expect("a connection starts with a hello");
+            self.buffer.advance(badge_bytes + Hello::BYTES);
             self.greeted = true;
         }
         let envelope = Envelope::decode(self.buffer.first_chunk()?).expect("nodes send sound envelopes");

@@ -2,6 +2,7 @@
 
 use std::num::NonZero;
 
+use tallyfs_sim::FIRST_SECURED_SEED;
 use tallyfs_sim::sweep::{Totals, sweep};
 
 /// So the time that this takes is the same on any machine.
@@ -20,7 +21,7 @@ fn all_pass(seeds: impl Iterator<Item = u64> + Send) -> Totals {
 
 #[test]
 fn a_seed_run_twice_gives_the_same_trace() {
-    for seed in 0..10 {
+    for seed in (0..10).chain([FIRST_SECURED_SEED]) {
         assert_eq!(tallyfs_sim::run(seed, None), tallyfs_sim::run(seed, None), "seed {seed}");
     }
     assert_ne!(tallyfs_sim::run(0, None).trace, tallyfs_sim::run(1, None).trace);
@@ -36,6 +37,14 @@ fn every_promise_is_kept_through_storms_that_reach_the_rare_branches() {
         "a file holds a duplicate",
         "a reader looks back",
     ] {
+        assert!(totals.probes.contains_key(probe), "no run got as far as: {probe}");
+    }
+}
+
+#[test]
+fn every_promise_is_kept_in_a_secured_cluster() {
+    let totals = all_pass((FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * cores().max(2)));
+    for probe in ["a client renews a pass", "a chunkserver refuses a pass"] {
         assert!(totals.probes.contains_key(probe), "no run got as far as: {probe}");
     }
 }

@@ -2,7 +2,9 @@ use std::collections::BTreeMap;
 
 use consensus::{Machine, PartId};
 use proptest::prelude::*;
+use protocol::messages::tokens::CreateToken;
 use protocol::messages::upkeep::{Keep, Retention};
+use protocol::{Rights, Secret, TokenId};
 use tallyfs_coordinator::catalog::Upkeep;
 
 use super::leases::seal;
@@ -64,6 +66,13 @@ fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
             let handles = log.table().rows(file, ChunkIndex(0)).map(|row| row.handle(file)).collect();
             log.keep_up(Upkeep::Condemn { disk: log.disks().last().unwrap().0, handles })
         }
+        21 => {
+            let (id, secret, scope) = (TokenId(a % 8), Secret::draw(|| b).fingerprint(), path(&name(a)));
+            let (name, rights, lasts) = (name(b), Rights::READ, None);
+            log.apply(Command::CreateToken(CreateToken { id, secret, name, rights, scope, lasts }))
+        }
+        22 => log.apply(Command::RevokeToken(TokenId(a % 8))),
+        23 => log.apply(Command::SetPassKey(Secret::draw(|| a))),
         _ => log.apply(Command::Register(registration(3 + a % 3, 100 + log.entries, &[3 + b % 5]))),
     };
 }
@@ -73,7 +82,7 @@ proptest! {
 
     #[test]
     fn snapshots_taken_one_on_top_of_another_restore_the_catalog(
-        spells in prop::collection::vec(prop::collection::vec((0..21_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
+        spells in prop::collection::vec(prop::collection::vec((0..24_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
     ) {
         let (mut log, mut snapshot) = (Log::new(3, 3), Snapshot::default());
         for spell in spells {

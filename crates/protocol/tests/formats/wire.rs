@@ -3,7 +3,9 @@
 use bytes::BytesMut;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tallyfs_protocol::messages::{admin, data, heartbeat, layout, namespace, orders, replication, upkeep};
+use tallyfs_protocol::messages::{
+    admin, data, heartbeat, layout, namespace, orders, replication, tokens, upkeep,
+};
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
 };
@@ -103,7 +105,8 @@ fn the_wire_is_no_way_round_a_types_rules() {
 }
 
 fn decode_both_ways<R: Request>(bytes: &[u8]) {
-    if let Ok(request) = decode_message::<R>(bytes) {
+    if let Ok((request, _)) = tallyfs_protocol::wire::decode_request::<R>(bytes) {
+        request.access();
         request.reply_bytes();
     }
     let _ = decode_message::<Result<R::Reply, Refusal>>(bytes);
@@ -130,6 +133,7 @@ proptest! {
             replication: Replicate Confirm Fetch;
             heartbeat: Register Heartbeat Suspect Release;
             orders: Nudge Fence Adopt MakeCopy Examine Discard Audit Scrub;
+            tokens: CreateToken RevokeToken ListTokens AskPass;
             admin: Status;
             upkeep: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete;
         } {

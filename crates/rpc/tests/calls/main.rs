@@ -19,5 +19,6 @@ macro_rules! on_both_networks {
 mod failures;
 mod flow;
 mod leader;
+mod limits;
 mod node;
 mod strangers;

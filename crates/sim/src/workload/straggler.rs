@@ -3,15 +3,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use protocol::Offset;
 use protocol::messages::data::Tail;
+use protocol::{Offset, Role};
 use rpc::{Identity, Pool};
 
 use crate::Cluster;
 
 /// Keeps asking deposed primaries where their file ends. The wiretap judges their answers.
 pub(super) async fn run(cluster: Rc<Cluster>) {
-    let pool = Pool::new(Identity::client());
+    let pool = Pool::new(Identity::client().with(cluster.credentials(Role::Operator)));
     while !cluster.is_calm.get() {
         cluster.dawdle(30, 200).await;
         let (file, back) = (cluster.any_file().id, cluster.random().spread(1..=3));

@@ -397,3 +397,31 @@ fn a_token_is_never_sent_to_an_open_cluster() {
     let token = Token { key, authority: protocol::Fingerprint::of(b"any") }.reveal();
     open.tallyfs("ls / --timeout 200ms").env("TALLYFS_TOKEN", &token).run().fails(4, "without credentials");
 }
+
+#[test]
+fn an_open_cluster_keeps_its_data_when_it_is_secured_and_takes_a_server_certified_later() {
+    let mut cluster = Cluster::small();
+    cluster.tallyfs(&format!("append {FILE}")).feed("before\n").ok();
+    let (shape, dir) = (*cluster.plan().shape(), cluster.dir.path().to_owned());
+    cluster.stop();
+    let plan = std::fs::read_to_string(dir.join("plan.json")).unwrap();
+    std::fs::write(dir.join("plan.json"), plan.replace("\"secure\": false", "\"secure\": true")).unwrap();
+    cluster.start(Shape { secure: true, ..shape });
+    let run = |command: &str| {
+        cluster.tallyfs(&format!("{command} --token-file {}", cluster.plan().token_file().display()))
+    };
+    cluster.tallyfs(&format!("cat {FILE}")).run().fails(1, "secured");
+    run(&format!("append {FILE}")).feed("after\n").ok();
+    assert_eq!(run(&format!("cat {FILE}")).run().ok(), "before\nafter\n");
+
+    let dir = dir.display();
+    tallyfs(&format!("certify chunkserver --authority {dir}/credentials/authority.pem --out {dir}/new.pem"))
+        .run()
+        .ok();
+    let _new =
+        run(&format!("chunkserver --listen 127.0.0.1:0 --dir {dir}/new --credentials {dir}/new.pem")).start();
+    eventually("it joins", || {
+        let status: serde_json::Value = serde_json::from_slice(&run("status --json").run().stdout).ok()?;
+        (status["servers_up"] == 4).then_some(())
+    });
+}
