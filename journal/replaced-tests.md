@@ -1,7 +1,7 @@
 # Fault tests that were replaced
 
 When a fault test fails, we fix the system. A test may be replaced only if it was itself wrong, by one as strict, and with
-an independent check by someone who wrote neither. These are that check's verdicts, on the history up to 5d81274. Some failing forms
+an independent check by someone who wrote neither. These are that check's verdicts, on the history up to 30f2fd5. Some failing forms
 were never committed, and are judged from their authors' accounts.
 
 ## Wrong, and replaced by one as strict
@@ -14,8 +14,11 @@ were never committed, and are judged from their authors' accounts.
 | The nemesis, e371292 | It put an old image on a server that it had destroyed, where nothing could collect the replicas | Stricter: they no longer count as good copies |
 | The calm's check for surplus | It counted a replica whose removal was merely unsynced | Any replica that is still listed fails it |
 | syslog-ng's `test_no_line_is_lost_when_the_primary_is_killed`, bb9f0c7 | A draft waited for a backlog on a paused primary's socket, but the lease moves on | Stricter: exact order, no duplicates, and a live tail. Neither form proves that a request was in flight at the kill |
+| `a_cursor_from_the_lost_history_carries_on…`, 30f2fd5 | A draft took its backup before the chunk was in the table | It waits for that, and for the trimmed replicas to go. The assertions are the same |
 
-`a_full_cluster_says_so…` failed again later, when a longer handshake moved its timing. The store was fixed, and the test untouched.
+Two tests failed and were left untouched. `a_full_cluster_says_so…` did when a longer handshake moved its timing, and the store was fixed.
+`scenarios/rack-loss.toml` did once, on a machine at a load of 125, and repair's least budget was raised (5620e79). Its two passes since were on a
+quieter machine, so they don't show that this was the cure: its p99 was 181 ms *before* the fault, against a limit of 50.
 
 ## Wrong, but the replacement was weaker, and has been tightened
 
@@ -43,7 +46,7 @@ It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The othe
 wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all
 five vote. Two losses are tried only with demotion off, so two losses *during* demotions are promised and untested.
 
-## Changes that nobody had declared
+## Other changes to checks
 
 Every commit that changed a test, a scenario, or the nemesis and checkers of the simulator or the lab was listed, and those that changed existing checks,
 limits or faults were read. No seed was dropped, and no scenario's limit raised.
