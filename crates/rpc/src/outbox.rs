@@ -107,6 +107,8 @@ impl Outbox {
     pub async fn drain_into(&self, mut writer: WriteHalf) -> io::Error {
         loop {
             self.filled.notified().await;
+            // Tasks that were woken together each have something to send, and one write can carry it all.
+            runtime::give_way().await;
             let (pieces, _room) = {
                 let mut queue = self.queue.lock();
                 queue.cut_tail();

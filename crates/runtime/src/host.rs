@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::task::Waker;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -17,6 +18,11 @@ pub trait Host: Clock + Net + Disk {
 
     /// Like `spawn`, for a task that is allowed to block its thread.
     fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>);
+
+    /// Has `waker` woken once the tasks that are ready now have had a turn.
+    fn wake_later(&self, waker: &Waker) {
+        waker.wake_by_ref();
+    }
 
     fn random(&self) -> u64;
 

@@ -1,5 +1,7 @@
 //! Concurrency.
 
+use std::future::poll_fn;
+use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -20,6 +22,19 @@ pub fn on_disk_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 
     let (task, body) = Task::around(work);
     host::with(|host| host.spawn_on_disk_thread(body));
     task
+}
+
+/// Lets the tasks that are ready run first. With none, it costs no trip to another thread.
+pub async fn give_way() {
+    let mut given = false;
+    poll_fn(|context| {
+        if mem::replace(&mut given, true) {
+            return Poll::Ready(());
+        }
+        host::with(|host| host.wake_later(context.waker()));
+        Poll::Pending
+    })
+    .await
 }
 
 /// Work running in the background. Awaiting this gives its result, and dropping this cancels it.

@@ -23,6 +23,10 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::output::say;
 
+/// Buffers are made on one thread and freed on another, which glibc's allocator pays for in locks and page faults.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A distributed file system for durable record append. To see it work, try `tallyfs demo`.
 #[derive(Parser)]
 #[command(version, after_help = exit::HELP, max_term_width = 110)]

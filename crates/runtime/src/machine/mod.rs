@@ -5,6 +5,8 @@
 mod disk;
 mod net;
 
+use std::pin::pin;
+use std::task::{Context, Waker};
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
@@ -22,6 +24,11 @@ impl Host for Machine {
 
     fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>) {
         tokio::task::spawn_blocking(move || disk::block_on(task));
+    }
+
+    fn wake_later(&self, waker: &Waker) {
+        // Its first poll hands the waker to the scheduler. Waking it here would rouse another thread.
+        let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(waker));
     }
 
     fn random(&self) -> u64 {
