@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{Append, Appended, CommitMark, MAX_READ_BYTES, Tail};
 use protocol::messages::heartbeat::Progress;
-use protocol::{FileId, Lease, Offset, Refusal};
+use protocol::{Lease, Offset, Refusal};
 use rpc::{InOrder, Responder};
 use runtime::{Instant, Task};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -26,12 +26,12 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use self::flights::{Flights, Round};
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
-use crate::meter::Meter;
-use crate::replica::Replica;
+use crate::replica::{Batch, Replica};
 use crate::server::Server;
 
 pub(crate) struct Primary {
     replica: Arc<Replica>,
+    batches_in_flight: usize,
     state: Mutex<State>,
     room: Arc<Semaphore>,
     /// Wakes the pipeline.
@@ -124,6 +124,7 @@ impl Primary {
         let room = Arc::new(Semaphore::new(server.tuning.lease_queue_bytes));
         let primary = Arc::new(Self {
             replica,
+            batches_in_flight: server.tuning.batches_in_flight,
             state: Mutex::new(state),
             room,
             work: Notify::new(),
@@ -152,6 +153,10 @@ impl Primary {
             Ok(offsets) => {
                 let end = state.sequencer.end();
                 state.unanswered.push_back(Unanswered { end, offsets, payload_bytes, responder, room });
+                if state.flights.len() >= self.batches_in_flight && !state.sequencer.has_full_batch() {
+                    // The next answer wakes the pipeline, and it could send nothing sooner.
+                    return;
+                }
             }
             Err(Rejection::Refused(refusal)) => responder.reply(Err(refusal)),
             Err(Rejection::Exhausted) => {
@@ -161,6 +166,34 @@ impl Primary {
         }
         drop(state);
         self.work.notify_one();
+    }
+
+    /// Answers every append that is at or below the commit mark, and no other (S5).
+    fn acknowledge(&self, server: &Server) {
+        let mut state = self.state.lock();
+        let commit = state.flights.commit();
+        let committed = state.unanswered.partition_point(|append| append.end <= commit);
+        let committed: Vec<_> = state.unanswered.drain(..committed).collect();
+        drop(state);
+        if committed.is_empty() {
+            return;
+        }
+        let (file, now, mut meter) = (self.replica.lease.file, runtime::now(), server.meter.lock());
+        for append in &committed {
+            meter.count(file, append.offsets.len() as u32, append.payload_bytes, now - append.room.asked);
+        }
+        drop(meter);
+        for append in committed {
+            append.responder.reply(Ok(Appended { offsets: append.offsets, commit }));
+        }
+    }
+
+    /// The next batch that is worth sending, with its round and the commit mark to send along.
+    fn launch(&self) -> Option<(Batch, Round, Offset)> {
+        let State { sequencer, flights, .. } = &mut *self.state.lock();
+        let batch = sequencer.next_batch(flights.len() >= self.batches_in_flight)?;
+        let round = flights.launch(&batch, runtime::now());
+        Some((batch, round, flights.commit()))
     }
 
     /// The commit mark, once it is known to have been the file's end at some moment after this call (S15).
@@ -237,14 +270,8 @@ impl State {
         }
     }
 
-    /// Answers every append that is at or below the commit mark, and no other (S5).
-    fn acknowledge(&mut self, file: FileId, meter: &Mutex<Meter>) {
-        let commit = self.flights.commit();
-        while let Some(append) = self.unanswered.pop_front_if(|append| append.end <= commit) {
-            let (records, latency) = (append.offsets.len() as u32, append.room.asked.elapsed());
-            append.responder.reply(Ok(Appended { offsets: append.offsets, commit }));
-            meter.lock().count(file, records, append.payload_bytes, latency);
-        }
+    fn is_drained(&self) -> bool {
+        self.flights.commit() == self.sequencer.end() && self.unanswered.is_empty()
     }
 }
 

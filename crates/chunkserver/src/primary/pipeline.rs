@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::messages::heartbeat::{Cause, Release};
 use protocol::messages::replication::{Confirm, Replicate};
-use protocol::{Incarnation, Lease, LeaseId, Refusal};
+use protocol::{Incarnation, Lease, LeaseId, Offset, Refusal};
 use rpc::{CallError, Connection};
 
 use super::flights::Round;
@@ -86,23 +86,21 @@ impl Pipeline {
                 Some(answer) = self.answers.next() => self.hear(answer, &mut primary.state.lock())?,
                 () = primary.work.notified() => {}
             }
-            self.advance(&mut primary.state.lock())?;
+            self.advance(&primary)?;
         }
     }
 
-    /// Does whatever has become possible.
-    fn advance(&mut self, state: &mut State) -> Result<(), End> {
-        state.acknowledge(self.lease.file, &self.server.meter);
+    /// Does whatever has become possible. Replies and batches go out without the lock, which appends are waiting for.
+    fn advance(&mut self, primary: &Primary) -> Result<(), End> {
+        primary.acknowledge(&self.server);
+        while let Some((batch, round, commit)) = primary.launch() {
+            self.send(batch, round, commit)?;
+        }
+        let state = &mut *primary.state.lock();
         match state.stage {
             Stage::Stopped => return Err(End::Fenced),
-            Stage::HandingOver { idle } if state.flights.commit() == state.sequencer.end() => {
-                return Err(End::Drained { idle });
-            }
+            Stage::HandingOver { idle } if state.is_drained() => return Err(End::Drained { idle }),
             Stage::Serving | Stage::HandingOver { .. } => {}
-        }
-        let most_in_flight = self.server.tuning.batches_in_flight;
-        while let Some(batch) = state.sequencer.next_batch(state.flights.len() >= most_in_flight) {
-            self.send(batch, state)?;
         }
         if !self.confirming && state.round_wanted > state.flights.last_confirmed.max(self.last_confirm) {
             self.confirm(state)?;
@@ -110,11 +108,11 @@ impl Pipeline {
         Ok(())
     }
 
-    fn send(&mut self, batch: Batch, state: &mut State) -> Result<(), End> {
+    fn send(&mut self, mut batch: Batch, round: Round, commit: Offset) -> Result<(), End> {
         let replica = &self.primary.replica;
         let offset = replica.chunk_size.start_of(batch.index) + u64::from(batch.position);
-        let request = Replicate { lease: self.lease, offset, commit: state.flights.commit() };
-        let round = state.flights.launch(&batch, runtime::now());
+        let request = Replicate { lease: self.lease, offset, commit };
+        batch.compact();
         let frames = batch.frames.clone();
 
         let own = replica.write(batch, request.commit).map_err(|_| End::Fenced)?;

@@ -135,6 +135,10 @@ impl Sequencer {
         self.unsent.pop_front_if(|batch| !only_full || is_full(batch, self.batch_bytes))
     }
 
+    pub fn has_full_batch(&self) -> bool {
+        self.unsent.front().is_some_and(|batch| is_full(batch, self.batch_bytes))
+    }
+
     /// There must always be room left for the pad.
     fn fits(&self, length: u32, record: &Header) -> bool {
         length as usize + record.frame_bytes() + HEADER_BYTES <= self.chunk_size.bytes() as usize

@@ -8,6 +8,8 @@ use protocol::{ChunkIndex, ChunkSize, Offset, Refusal, Summary};
 
 use crate::prefix::Prefix;
 
+const SMALL_FRAME_BYTES: usize = 2 << 10;
+
 /// Consecutive stamped frames of one chunk.
 #[derive(Clone, Debug)]
 pub(crate) struct Batch {
@@ -21,6 +23,13 @@ pub(crate) struct Batch {
 impl Batch {
     pub fn bytes(&self) -> usize {
         (self.summary.length - self.position) as usize
+    }
+
+    /// Copies a batch of small frames into one piece, once, to spare two sockets and a disk from gathering them.
+    pub fn compact(&mut self) {
+        if self.frames.len() > 1 && self.bytes() < self.frames.len() * SMALL_FRAME_BYTES {
+            self.frames = vec![self.frames.concat().into()];
+        }
     }
 }
 
