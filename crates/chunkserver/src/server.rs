@@ -19,6 +19,7 @@ use crate::leases::Leases;
 use crate::maintenance::Maintenance;
 use crate::meter::Meter;
 use crate::peers::Peers;
+use crate::primary::Intake;
 use crate::{Config, Tuning};
 
 /// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
@@ -44,6 +45,7 @@ pub(crate) struct Server {
     pub pulse: Pulse,
     pub maintenance: Maintenance,
     pub meter: Mutex<Meter>,
+    pub intake: Intake,
     pub primary_room: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,
     /// For the bytes that go along with the answers to tails.
@@ -65,6 +67,7 @@ impl Server {
             pulse: Pulse::default(),
             maintenance: Maintenance::new(identity.clone(), &config.tuning),
             meter: Mutex::new(Meter::new(runtime::now())),
+            intake: Intake::new(&config.tuning),
             primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
             secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
             tail_room: Semaphore::new(config.tuning.tail_bytes),

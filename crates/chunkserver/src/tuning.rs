@@ -12,6 +12,11 @@ pub struct Tuning {
     pub lease_queue_bytes: usize,
     /// The same for all of a primary's leases together. A lease with nothing queued is exempt.
     pub primary_queue_bytes: usize,
+    /// A server that is behind takes from writers what it commits in this time, plus `least_intake_bytes`.
+    pub queue_time: Duration,
+    pub least_intake_bytes: usize,
+    /// A lease with no more than this queued doesn't wait its turn behind other leases.
+    pub quiet_bytes: usize,
     /// What a server may have taken as a secondary and not yet synced.
     pub secondary_queue_bytes: usize,
     /// How many writers, and how many of their records, a primary remembers before it hands over (S8).
@@ -48,6 +53,9 @@ impl Default for Tuning {
             batches_in_flight: 4,
             lease_queue_bytes: 16 << 20,
             primary_queue_bytes: 64 << 20,
+            queue_time: Duration::from_millis(50),
+            least_intake_bytes: 2 << 20,
+            quiet_bytes: 64 << 10,
             secondary_queue_bytes: 192 << 20,
             writer_table_entries: 1 << 18,
             idle_time: Duration::from_secs(60),

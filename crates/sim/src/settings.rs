@@ -162,6 +162,9 @@ impl Dice<'_> {
         self.vary(&mut tuning.batches_in_flight, 1, 8);
         self.vary(&mut tuning.lease_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.primary_queue_bytes, 100, 4 * chunk_bytes);
+        self.vary_ms(&mut tuning.queue_time, 1, 200);
+        self.vary(&mut tuning.least_intake_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut tuning.quiet_bytes, 1, chunk_bytes);
         self.vary(&mut tuning.secondary_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.writer_table_entries, 8, 200);
         self.vary_ms(&mut tuning.keepalive_interval, 100, 500);

@@ -57,6 +57,8 @@ pub(super) struct Flights {
     lagged: Duration,
     /// How long batches have waited since the last commit.
     waited: Duration,
+    /// How long the last batch took to commit.
+    last_took: Duration,
 }
 
 impl Flights {
@@ -68,6 +70,7 @@ impl Flights {
             last_confirmed: Round::default(),
             lagged: Duration::ZERO,
             waited: Duration::ZERO,
+            last_took: Duration::ZERO,
         }
     }
 
@@ -78,6 +81,11 @@ impl Flights {
     /// The offset up to which all three replicas have synced.
     pub fn commit(&self) -> Offset {
         self.committed.end()
+    }
+
+    /// How long batches are taking, by the last that was committed and the oldest that isn't.
+    pub fn delay(&self, now: Instant) -> Duration {
+        self.last_took.max(self.flights.front().map_or(Duration::ZERO, |oldest| now - oldest.sent))
     }
 
     pub fn begin_round(&mut self) -> Round {
@@ -106,7 +114,7 @@ impl Flights {
         {
             self.committed.grow(flight.index, flight.summary);
             self.confirmed(flight.round);
-            self.waited = Duration::ZERO;
+            (self.waited, self.last_took) = (Duration::ZERO, now - flight.sent);
             if flight.laggard(now).is_none() {
                 self.lagged = Duration::ZERO;
             }

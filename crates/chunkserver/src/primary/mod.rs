@@ -1,9 +1,11 @@
 //! The primary's part: order appends, replicate them, and acknowledge what all three replicas have synced.
 //!
 //! [`sequencer`] picks offsets and [`flights`] moves the commit mark. Neither does any IO. [`pipeline`] is the
-//! task that carries batches between them and the replicas, and this file is where requests come in.
+//! task that carries batches between them and the replicas, and this file is where requests come in, as fast as
+//! [`intake`] lets them.
 
 mod flights;
+mod intake;
 mod pipeline;
 mod sequencer;
 #[cfg(test)]
@@ -24,6 +26,7 @@ use runtime::{Instant, Task};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use self::flights::{Flights, Round};
+pub(crate) use self::intake::Intake;
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
 use crate::replica::{Batch, Replica};
@@ -75,6 +78,8 @@ struct Unanswered {
 /// An append's share of its lease's queue, and of the server's.
 pub(crate) struct Room {
     asked: Instant,
+    bytes: usize,
+    _in_intake: Option<OwnedSemaphorePermit>,
     _in_lease: OwnedSemaphorePermit,
     _in_server: Option<OwnedSemaphorePermit>,
 }
@@ -88,11 +93,28 @@ impl InOrder<Append> for Server {
         let acquire = |room: &Arc<Semaphore>, most: usize| {
             room.clone().acquire_many_owned(payload_bytes.min(most) as u32)
         };
-        // A quiet file doesn't queue behind a flood.
-        let is_quiet = primary.room.available_permits() == lease_bytes;
+        // A quiet file doesn't queue behind a flood, nor one with prompt disks behind one whose disks are stuck.
+        let queued_bytes = lease_bytes - primary.room.available_permits();
+        let is_quiet = queued_bytes + payload_bytes <= self.tuning.quiet_bytes;
+        let is_prompt = || primary.state.lock().flights.delay(asked) < self.tuning.queue_time / 2;
+        let in_intake =
+            if is_quiet || is_prompt() { None } else { Some(self.intake.enter(payload_bytes).await) };
         let in_lease = acquire(&primary.room, lease_bytes).await.map_err(|_| Refusal::NoLease)?;
-        let in_server = if is_quiet { None } else { acquire(&self.primary_room, server_bytes).await.ok() };
-        Ok((primary, Room { asked, _in_lease: in_lease, _in_server: in_server }))
+        let in_server = if is_quiet || queued_bytes == 0 {
+            None
+        } else {
+            acquire(&self.primary_room, server_bytes).await.ok()
+        };
+        Ok((
+            primary,
+            Room {
+                asked,
+                bytes: payload_bytes,
+                _in_intake: in_intake,
+                _in_lease: in_lease,
+                _in_server: in_server,
+            },
+        ))
     }
 
     fn take(
@@ -178,6 +200,7 @@ impl Primary {
         if committed.is_empty() {
             return;
         }
+        server.intake.note_committed(committed.iter().map(|append| append.room.bytes).sum());
         let (file, now, mut meter) = (self.replica.lease.file, runtime::now(), server.meter.lock());
         for append in &committed {
             meter.count(file, append.offsets.len() as u32, append.payload_bytes, now - append.room.asked);
