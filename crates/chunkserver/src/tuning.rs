@@ -8,6 +8,8 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// With this many batches in flight, a primary sends only full ones.
     pub batches_in_flight: usize,
+    /// With any batch in flight, a smaller one than this is left to grow.
+    pub eager_bytes: usize,
     /// What one lease may have taken from writers and not yet committed.
     pub lease_queue_bytes: usize,
     /// The same for all of a primary's leases together. A lease with nothing queued is exempt.
@@ -51,6 +53,7 @@ impl Default for Tuning {
         Self {
             batch_bytes: 1 << 20,
             batches_in_flight: 4,
+            eager_bytes: 32 << 10,
             lease_queue_bytes: 16 << 20,
             primary_queue_bytes: 64 << 20,
             queue_time: Duration::from_millis(50),

@@ -160,6 +160,7 @@ impl Dice<'_> {
         tuning.idle_time = self.time_ms(300, 5000);
         self.vary(&mut tuning.batch_bytes, 1, chunk_bytes);
         self.vary(&mut tuning.batches_in_flight, 1, 8);
+        self.vary(&mut tuning.eager_bytes, 1, chunk_bytes / 8);
         self.vary(&mut tuning.lease_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.primary_queue_bytes, 100, 4 * chunk_bytes);
         self.vary_ms(&mut tuning.queue_time, 1, 200);

@@ -34,7 +34,6 @@ use crate::server::Server;
 
 pub(crate) struct Primary {
     replica: Arc<Replica>,
-    batches_in_flight: usize,
     state: Mutex<State>,
     room: Arc<Semaphore>,
     /// Wakes the pipeline.
@@ -146,7 +145,6 @@ impl Primary {
         let room = Arc::new(Semaphore::new(server.tuning.lease_queue_bytes));
         let primary = Arc::new(Self {
             replica,
-            batches_in_flight: server.tuning.batches_in_flight,
             state: Mutex::new(state),
             room,
             work: Notify::new(),
@@ -175,7 +173,7 @@ impl Primary {
             Ok(offsets) => {
                 let end = state.sequencer.end();
                 state.unanswered.push_back(Unanswered { end, offsets, payload_bytes, responder, room });
-                if state.flights.len() >= self.batches_in_flight && !state.sequencer.has_full_batch() {
+                if state.flights.len() > 0 && !state.sequencer.is_worth_sending(state.flights.len()) {
                     // The next answer wakes the pipeline, and it could send nothing sooner.
                     return;
                 }
@@ -214,7 +212,7 @@ impl Primary {
     /// The next batch that is worth sending, with its round and the commit mark to send along.
     fn launch(&self) -> Option<(Batch, Round, Offset)> {
         let State { sequencer, flights, .. } = &mut *self.state.lock();
-        let batch = sequencer.next_batch(flights.len() >= self.batches_in_flight)?;
+        let batch = sequencer.next_batch(!sequencer.is_worth_sending(flights.len()))?;
         let round = flights.launch(&batch, runtime::now());
         Some((batch, round, flights.commit()))
     }

@@ -64,6 +64,8 @@ pub(super) struct Sequencer {
     chunk_size: ChunkSize,
     limit: ChunkIndex,
     batch_bytes: usize,
+    batches_in_flight: usize,
+    eager_bytes: usize,
     writer_table_entries: usize,
     writers: Writers,
     /// The open chunk.
@@ -79,6 +81,8 @@ impl Sequencer {
             chunk_size,
             limit: lease.limit,
             batch_bytes: tuning.batch_bytes,
+            batches_in_flight: tuning.batches_in_flight,
+            eager_bytes: tuning.eager_bytes,
             writer_table_entries: tuning.writer_table_entries,
             writers: Writers::default(),
             index: lease.first,
@@ -135,8 +139,13 @@ impl Sequencer {
         self.unsent.pop_front_if(|batch| !only_full || is_full(batch, self.batch_bytes))
     }
 
-    pub fn has_full_batch(&self) -> bool {
-        self.unsent.front().is_some_and(|batch| is_full(batch, self.batch_bytes))
+    /// Whether the next batch should go now, with this many ahead of it. A batch costs three servers far more than a
+    /// small record does, so a small one waits for company, but never while the disks have nothing to do.
+    pub fn is_worth_sending(&self, in_flight: usize) -> bool {
+        self.unsent.front().is_some_and(|batch| {
+            let is_eager = in_flight < self.batches_in_flight && batch.bytes() >= self.eager_bytes;
+            in_flight == 0 || is_eager || is_full(batch, self.batch_bytes)
+        })
     }
 
     /// There must always be room left for the pad.
