@@ -2,10 +2,12 @@
 
 use std::io::{self, IoSlice};
 use std::mem;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use protocol::wire::Envelope;
+use runtime::Instant;
 use runtime::net::WriteHalf;
 use serde::Serialize;
 use tokio::io::AsyncWriteExt;
@@ -13,6 +15,8 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 /// Copying a piece shorter than this costs less than having the kernel gather it.
 const COPY_BELOW_BYTES: usize = 2 << 10;
+/// A message that follows the last write this closely is part of a burst. A lone one goes at once.
+const BURST_TIME: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -105,10 +109,13 @@ impl Outbox {
 
     /// Writes whatever is pushed, until that fails.
     pub async fn drain_into(&self, mut writer: WriteHalf) -> io::Error {
+        let mut last_written = Instant::BOOT;
         loop {
             self.filled.notified().await;
-            // Tasks that were woken together each have something to send, and one write can carry it all.
-            runtime::give_way().await;
+            if last_written.elapsed() < BURST_TIME {
+                // Tasks that were woken together each have something to send, and one write can carry it all.
+                runtime::give_way().await;
+            }
             let (pieces, _room) = {
                 let mut queue = self.queue.lock();
                 queue.cut_tail();
@@ -118,6 +125,7 @@ impl Outbox {
             if let Err(error) = write_all(&mut writer, &pieces).await {
                 return error;
             }
+            last_written = runtime::now();
         }
     }
 }
