@@ -29,6 +29,8 @@ pub(crate) struct Shared {
     passes: Option<Arc<Passes>>,
     /// A server pushes back on appends by not reading them, so nothing else may queue behind them.
     pub appends: Pool,
+    /// The appends of files that are being pushed back on.
+    pub floods: Pool,
     pub reads: Pool,
     /// Tails and pings, which must not wait behind bulk data.
     pub probes: Pool,
@@ -86,6 +88,7 @@ impl Client {
             coordinators,
             passes,
             appends: Pool::new(identity.clone()),
+            floods: Pool::new(identity.clone()),
             reads: Pool::new(identity.clone()),
             probes: Pool::new(identity),
             outlets: Outlets::default(),

@@ -25,6 +25,8 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// A writer with this many requests unanswered sends only full batches.
     pub eager_requests: usize,
+    /// A file is busy if it grows by this much in a second, or has this much unanswered.
+    pub flood_bytes: usize,
     /// A commit mark older than this is refreshed before it bounds a record, to keep look-backs short (S9).
     pub mark_time: Duration,
 
@@ -59,6 +61,7 @@ impl Default for Tuning {
             wire_bytes: 4 << 20,
             batch_bytes: 512 << 10,
             eager_requests: 16,
+            flood_bytes: 1 << 20,
             mark_time: Duration::from_secs(2),
             read_bytes: 1 << 20,
             reads_ahead: 8,

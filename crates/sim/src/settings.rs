@@ -200,6 +200,7 @@ impl Dice<'_> {
         self.vary(&mut tuning.wire_bytes, 1, 4 * chunk_bytes);
         self.vary(&mut tuning.batch_bytes, 1, chunk_bytes);
         self.vary(&mut tuning.eager_requests, 1, 4);
+        self.vary(&mut tuning.flood_bytes, 1, chunk_bytes);
         self.vary_ms(&mut tuning.mark_time, 100, 10_000);
         self.vary(&mut tuning.read_bytes, chunk_bytes / 8, chunk_bytes);
         self.vary(&mut tuning.reads_ahead, 1, 8);

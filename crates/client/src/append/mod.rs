@@ -1,5 +1,6 @@
 //! Appending. [`writer`] and [`route`] decide, [`outlet`] moves the bytes, and [`supervisor`] keeps the time.
 
+mod flood;
 mod outlet;
 mod receipts;
 mod route;

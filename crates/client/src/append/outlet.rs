@@ -18,6 +18,7 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
+use super::flood::Flood;
 use super::receipts::{Receipt, Receipts};
 use super::route::{Advice, Route};
 use super::supervisor::supervise;
@@ -40,6 +41,9 @@ struct State {
     route: Route,
     /// To the route's primary.
     connection: Option<Connection>,
+    flood: Flood,
+    /// `connection` is the one for floods.
+    set_apart: bool,
     slots: FxHashMap<WriterId, Slot>,
     /// Writers that take turns to send, a batch each.
     turns: VecDeque<WriterId>,
@@ -60,6 +64,14 @@ struct Slot {
     has_turn: bool,
     /// Its appender is gone. The slot stays until its records have their outcomes.
     detached: bool,
+}
+
+/// A request that awaits its answer.
+#[derive(Clone, Copy)]
+struct Sent {
+    writer: WriterId,
+    flight: FlightId,
+    at: Instant,
 }
 
 pub enum Duty {
@@ -139,6 +151,15 @@ impl Outlet {
     /// Sends batches until there are none, or the file has had its share of the connection.
     fn send(self: &Arc<Self>, state: &mut State, now: Instant) {
         let tuning = self.client.tuning();
+        if state.flood.is_on(now) != state.set_apart {
+            // Requests on two connections could overtake each other (S8).
+            if state.wire_bytes > 0 {
+                return;
+            }
+            runtime::probe("a flooded file changes connections");
+            (state.connection, state.set_apart) = (None, !state.set_apart);
+        }
+        let pool = if state.set_apart { &self.client.shared.floods } else { &self.client.shared.appends };
         while state.wire_bytes < tuning.wire_bytes
             && let Some((lease, mark)) = state.route.poll_open(now, tuning)
             && let Some(id) = state.turns.pop_front()
@@ -148,8 +169,7 @@ impl Outlet {
             let Some(batch) = slot.writer.poll_batch(mark, tuning) else { continue };
             state.wire_bytes += batch.bytes;
             state.connection.take_if(|connection| connection.is_closed());
-            let connection =
-                state.connection.get_or_insert_with(|| self.client.shared.appends.get(&lease.primary().addr));
+            let connection = state.connection.get_or_insert_with(|| pool.get(&lease.primary().addr));
 
             let request =
                 Append { lease: lease.id, writer: id, oldest_outstanding: batch.oldest_outstanding };
@@ -159,16 +179,16 @@ impl Outlet {
                     out.share(payload);
                 }
             };
-            let (outlet, flight) = (Arc::downgrade(self), batch.flight);
+            let (outlet, sent) = (Arc::downgrade(self), Sent { writer: id, flight: batch.flight, at: now });
             let then = move |reply| {
                 let Some(outlet) = outlet.upgrade() else { return };
                 let (now, mut state) = (runtime::now(), outlet.state.lock());
-                outlet.handle_reply(&mut state, id, flight, reply, now);
+                outlet.handle_reply(&mut state, sent, reply, now);
                 outlet.send(&mut state, now);
             };
             match connection.send_then(&request, batch.bytes, write, then) {
                 Ok(()) => self.take_turn(state, id),
-                Err(error) => self.handle_reply(state, id, flight, Err(error), now),
+                Err(error) => self.handle_reply(state, sent, Err(error), now),
             }
         }
     }
@@ -176,8 +196,7 @@ impl Outlet {
     fn handle_reply(
         &self,
         state: &mut State,
-        id: WriterId,
-        flight: FlightId,
+        Sent { writer: id, flight, at }: Sent,
         reply: Result<Appended, CallError>,
         now: Instant,
     ) {
@@ -187,6 +206,7 @@ impl Outlet {
         let answer = match reply {
             Ok(Appended { offsets, commit }) => {
                 state.route.handle_mark(commit, now);
+                state.flood.handle_answer(commit, at, state.wire_bytes, now, self.client.tuning());
                 if !offsets.is_empty() {
                     state.route.handle_progress(now);
                     (state.coordinator_trouble, state.primary_trouble) = (None, None);
@@ -218,6 +238,7 @@ impl Outlet {
         if !reply.ok().flatten().is_some_and(|lease| state.route.handle_lease(lease, runtime::now())) {
             return false;
         }
+        state.flood.handle_lease();
         let abandons_requests = state.wire_bytes > 0;
         (state.connection, state.primary_trouble) = (None, None);
         for id in state.writers() {
@@ -276,6 +297,8 @@ impl State {
         Self {
             route,
             connection: None,
+            flood: Flood::default(),
+            set_apart: false,
             slots: FxHashMap::default(),
             turns: VecDeque::new(),
             outstanding_records: 0,

@@ -1,0 +1,55 @@
+//! Whether a file is being held back because it is busy.
+//!
+//! A server pushes back by not reading a connection, which holds up every file on it. So a file that is both busy and
+//! slow moves to another connection, and leaves the usual one to the quiet files.
+
+use std::time::Duration;
+
+use protocol::Offset;
+use runtime::Instant;
+
+use crate::Tuning;
+
+const SAMPLE_TIME: Duration = Duration::from_secs(1);
+/// Each move waits for the file's requests to be answered, so moves are kept rare.
+const STAY_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Flood {
+    /// The commit mark shows what all of the file's writers are sending, in any client.
+    sample_began: Option<(Offset, Instant)>,
+    grew_fast: bool,
+    last_seen: Option<Instant>,
+}
+
+impl Flood {
+    pub fn is_on(&self, now: Instant) -> bool {
+        self.last_seen.is_some_and(|seen| now - seen < STAY_TIME)
+    }
+
+    /// The gap between two leases isn't growth.
+    pub fn handle_lease(&mut self) {
+        self.sample_began = None;
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        commit: Offset,
+        sent: Instant,
+        wire_bytes: usize,
+        now: Instant,
+        tuning: &Tuning,
+    ) {
+        let (from, since) = *self.sample_began.get_or_insert((commit, now));
+        let samples = (now - since).div_duration_f64(SAMPLE_TIME);
+        let grows_fast =
+            commit.0.saturating_sub(from.0) as f64 > tuning.flood_bytes as f64 * samples.max(1.0);
+        if samples >= 1.0 {
+            (self.sample_began, self.grew_fast) = (Some((commit, now)), grows_fast);
+        }
+        let is_busy = grows_fast || self.grew_fast || wire_bytes > tuning.flood_bytes;
+        if is_busy && now - sent >= tuning.stall_time {
+            self.last_seen = Some(now);
+        }
+    }
+}
