@@ -38,7 +38,7 @@ pub(crate) struct Primary {
     room: Arc<Semaphore>,
     /// Wakes the pipeline.
     work: Notify,
-    /// Wakes reads: the commit mark moved, a round was confirmed, or the primary stopped.
+    /// Wakes reads and admissions: the commit mark moved, a round was confirmed, room was freed, or the primary stopped.
     news: Notify,
 }
 
@@ -93,17 +93,17 @@ impl InOrder<Append> for Server {
             room.clone().acquire_many_owned(payload_bytes.min(most) as u32)
         };
         // A quiet file doesn't queue behind a flood, nor one with prompt disks behind one whose disks are stuck.
-        let queued_bytes = lease_bytes - primary.room.available_permits();
-        let is_quiet = queued_bytes + payload_bytes <= self.tuning.quiet_bytes;
-        let is_prompt = || primary.state.lock().flights.delay(asked) < self.tuning.queue_time / 2;
-        let in_intake =
-            if is_quiet || is_prompt() { None } else { Some(self.intake.enter(payload_bytes).await) };
-        let in_lease = acquire(&primary.room, lease_bytes).await.map_err(|_| Refusal::NoLease)?;
-        let in_server = if is_quiet || queued_bytes == 0 {
-            None
-        } else {
-            acquire(&self.primary_room, server_bytes).await.ok()
+        let queued_bytes = || lease_bytes - primary.room.available_permits();
+        let is_quiet = || queued_bytes() + payload_bytes <= self.tuning.quiet_bytes;
+        let is_prompt = |state: &State| state.flights.delay(runtime::now()) < self.tuning.queue_time / 2;
+        let in_intake = tokio::select! {
+            biased;
+            () = primary.until(|state| is_quiet() || is_prompt(state)) => None,
+            share = self.intake.enter(payload_bytes) => Some(share),
         };
+        let is_exempt = is_quiet() || queued_bytes() == 0;
+        let in_lease = acquire(&primary.room, lease_bytes).await.map_err(|_| Refusal::NoLease)?;
+        let in_server = if is_exempt { None } else { acquire(&self.primary_room, server_bytes).await.ok() };
         Ok((
             primary,
             Room {
@@ -207,6 +207,7 @@ impl Primary {
         for append in committed {
             append.responder.reply(Ok(Appended { offsets: append.offsets, commit }));
         }
+        self.news.notify_waiters();
     }
 
     /// The next batch that is worth sending, with its round and the commit mark to send along.
