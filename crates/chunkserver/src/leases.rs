@@ -9,10 +9,9 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use protocol::messages::heartbeat::{Assignment, Phase, Progress, View};
 use protocol::{ChunkSize, Lease, LeaseId, LogIndex, Refusal};
-use rpc::Connection;
 use runtime::{Instant, Task};
 
-use crate::peers::{self, Peer};
+use crate::peers;
 use crate::primary::Primary;
 use crate::replica::Replica;
 use crate::server::Server;
@@ -34,8 +33,6 @@ struct Table {
 pub(crate) struct Held {
     pub replica: Arc<Replica>,
     pub primary: Option<Arc<Primary>>,
-    /// Where the middle of a chain passes batches on.
-    pub onward: Option<(Arc<Peer>, Connection)>,
     _tasks: Vec<Task>,
 }
 
@@ -45,16 +42,11 @@ impl Held {
         let replica = Arc::new(Replica::new(lease, chunk_size, server.disk(seat.disk).ok()?.clone()));
         let watch = |seat| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(seat)));
         if seat != lease.primary() {
-            let onward = (server.tuning.chain && *seat == lease.seats[1]).then(|| {
-                let peer = server.peers.get(&lease.seats[2]);
-                let lane = peer.lane(lease.id);
-                (peer, lane)
-            });
-            return Some(Self { _tasks: vec![watch(lease.primary())], replica, primary: None, onward });
+            return Some(Self { _tasks: vec![watch(lease.primary())], replica, primary: None });
         }
         let (primary, pipeline) = Primary::start(server, lease, replica.clone());
         let tasks = lease.secondaries().map(watch).into_iter().chain([pipeline]).collect();
-        Some(Self { replica, primary: Some(primary), onward: None, _tasks: tasks })
+        Some(Self { replica, primary: Some(primary), _tasks: tasks })
     }
 
     fn update(&self, assignment: &Assignment, live_until: Instant) {

@@ -27,28 +27,17 @@ impl InOrder<Replicate> for Server {
         room: OwnedSemaphorePermit,
         responder: Responder<Replicate>,
     ) {
-        let frames = frames.freeze();
         let writing = self.leases.secondary(request.lease).and_then(|replica| {
-            let batch = check_batch(&replica, request.offset, frames.clone())?;
+            let batch = check_batch(&replica, request.offset, frames.freeze())?;
             replica.write(batch, request.commit)
         });
-        let synced = match writing {
-            Ok(synced) => synced,
-            Err(refusal) => return responder.reply(Err(refusal)),
-        };
-        let held = self.leases.get(request.lease);
-        let passed_on =
-            held.as_ref().map(|held| held.onward.as_ref().map(|(_, lane)| lane.send(&request, &[frames])));
-        runtime::spawn(async move {
-            let own = synced.await;
-            drop(room);
-            let onward = match passed_on {
-                None => Err(Refusal::NoLease),
-                Some(None) => Ok(()),
-                Some(Some(reply)) => reply.await.map(drop).map_err(|_| Refusal::InDoubt),
-            };
-            responder.reply(own.and(onward));
-        });
+        match writing {
+            Ok(synced) => runtime::spawn(async move {
+                responder.reply(synced.await);
+                drop(room);
+            }),
+            Err(refusal) => responder.reply(Err(refusal)),
+        }
     }
 }
 

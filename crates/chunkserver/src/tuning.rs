@@ -10,8 +10,6 @@ pub struct Tuning {
     pub batches_in_flight: usize,
     /// With any batch in flight, a smaller one than this is left to grow.
     pub eager_bytes: usize,
-    /// The first secondary passes batches on to the second, which halves what a primary sends.
-    pub chain: bool,
     /// What one lease may have taken from writers and not yet committed.
     pub lease_queue_bytes: usize,
     /// The same for all of a primary's leases together. A lease with nothing queued is exempt.
@@ -56,7 +54,6 @@ impl Default for Tuning {
             batch_bytes: 1 << 20,
             batches_in_flight: 4,
             eager_bytes: 32 << 10,
-            chain: true,
             lease_queue_bytes: 16 << 20,
             primary_queue_bytes: 64 << 20,
             queue_time: Duration::from_millis(50),

@@ -118,14 +118,6 @@ impl Pipeline {
         let own = replica.write(batch, request.commit).map_err(|_| End::Fenced)?;
         let synced = move |seat, outcome| Answer::Synced { round, seat, outcome };
         self.answers.push(own.map(move |outcome| synced(OWN, outcome.map_err(Into::into))).boxed());
-        if self.server.tuning.chain {
-            // One answer speaks for both secondaries, so a failure of either is laid at the first one's door.
-            let both = self.lanes[0].send(&request, &frames).map(|reply| reply.map(drop)).shared();
-            for seat in [OWN + 1, OWN + 2] {
-                self.answers.push(both.clone().map(move |outcome| synced(seat, outcome)).boxed());
-            }
-            return Ok(());
-        }
         for (seat, lane) in (OWN + 1..).zip(&self.lanes) {
             self.answers
                 .push(lane.send(&request, &frames).map(move |reply| synced(seat, reply.map(drop))).boxed());
