@@ -17,6 +17,7 @@ pub mod report;
 mod retire;
 pub mod rig;
 pub mod run;
+pub mod scale;
 pub mod scenario;
 pub mod supervise;
 pub mod watch;

@@ -14,7 +14,7 @@ use tallyfs_lab::clients::{Share, worker};
 use tallyfs_lab::report::Report;
 use tallyfs_lab::rig::workspace;
 use tallyfs_lab::scenario::{Place, Scenario};
-use tallyfs_lab::{mix, remote, run, supervise};
+use tallyfs_lab::{mix, remote, run, scale, supervise};
 
 /// Runs scenarios of load and faults on real processes, and checks every promise.
 ///
@@ -36,6 +36,13 @@ enum Cli {
     Load(LoadArgs),
     /// Merges the histories that `load` wrote, reads the cluster back, and judges both
     Check(CheckArgs),
+    /// Takes the figures of docs/scale.md. It judges nothing
+    Scale {
+        #[command(flatten)]
+        machine: Machine,
+        #[command(subcommand)]
+        measurement: scale::Measurement,
+    },
     /// Brings the binary under test up to date, and prints its path
     Build(Machine),
     #[command(hide = true)]
@@ -155,6 +162,9 @@ fn main() -> ExitCode {
             let report =
                 remote::check(&args.histories, addrs(&args.cluster), Duration::from_millis(args.skew_ms));
             args.output.show(&args.histories[0], report)
+        }
+        Cli::Scale { machine, measurement } => {
+            machine.binary().and_then(|binary| measurement.take(&binary, &machine.dir())).map(|()| true)
         }
         Cli::Build(machine) => machine.binary().map(|path| println!("{}", path.display())).map(|()| true),
         Cli::Work { orders } => worker::work(&orders).map(|()| true),

@@ -20,14 +20,17 @@ use protocol::messages::admin::Status;
 use protocol::messages::heartbeat::{Progress, Release};
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::upkeep::{Mode, SetMode};
-use protocol::{Addr, ChunkIndex, ChunkSize, Summary, Version};
+use protocol::{Addr, ChunkIndex, ChunkSize, Lease, Summary, Version};
 use tokio::runtime::Runtime;
 
 use crate::rig::Rig;
 use crate::scenario::Cluster;
-use manifest::{Manifest, Run};
+pub use manifest::Manifest;
+use manifest::Run;
 use stand_in::Orders;
 
+/// Its name in the scratch directory.
+pub const MANIFEST: &str = "ballast";
 /// Each takes a few file descriptors.
 const STAND_INS_PER_PROCESS: usize = 500;
 /// What a server holds at the brief's size.
@@ -39,6 +42,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 #[derive(Default)]
 pub struct Ballast {
     processes: Vec<Child>,
+    pub addrs: Vec<Addr>,
 }
 
 fn stand_ins(cluster: &Cluster) -> usize {
@@ -64,27 +68,23 @@ impl Ballast {
         }
         rig.kill(&Vec::from_iter(rig.servers.clone()));
         tokio.block_on(until_up(client, 0))?;
-        let manifest = Manifest::create(&scratch.join("ballast"), cluster.ballast_chunks)?;
-        let mut addrs = Vec::new();
+        let manifest = Manifest::create(&scratch.join(MANIFEST), cluster.ballast_chunks)?;
         for (process, node) in rig.nodes[rig.stand_ins.clone()].iter().enumerate() {
             let orders = Orders {
                 numbers: process * STAND_INS_PER_PROCESS..count.min((process + 1) * STAND_INS_PER_PROCESS),
                 racks: (count / 40).max(3),
                 ip: node.ip,
                 cluster: rig.addrs(rig.coordinators.clone()),
-                manifest: scratch.join("ballast"),
+                manifest: scratch.join(MANIFEST),
             };
-            addrs.extend(ballast.start(
-                &orders,
-                node.env(),
-                &rig.logs().join(format!("{}.log", node.name)),
-            )?);
+            let addrs = ballast.start(&orders, node.env(), &rig.logs().join(format!("{}.log", node.name)))?;
+            ballast.addrs.extend(addrs);
         }
         tokio.block_on(until_up(client, count))?;
         tokio.block_on(fill(client, &manifest, cluster.ballast_chunks, count))?;
         rig.servers.clone().try_for_each(|server| rig.restart(server))?;
         tokio.block_on(until_up(client, count + cluster.servers))?;
-        tokio.block_on(close(client, addrs))?;
+        tokio.block_on(close(client, &ballast.addrs))?;
         let chunks = tokio.block_on(client.call(&Status))?.chunks;
         ensure!(chunks == cluster.ballast_chunks, "the table has {chunks} chunks of ballast");
         eprintln!("{chunks} chunks of ballast on {count} stand-ins in {:.1?}", began.elapsed());
@@ -119,7 +119,7 @@ impl Drop for Ballast {
     }
 }
 
-async fn until_up(client: &Client, servers: usize) -> Result<()> {
+pub async fn until_up(client: &Client, servers: usize) -> Result<()> {
     let deadline = runtime::now() + PATIENCE;
     loop {
         let up = client.call(&Status).await?.servers_up;
@@ -146,15 +146,21 @@ async fn fill_file(client: &Client, manifest: &Manifest, number: u64, chunks: u6
     while let left @ 1.. = chunks - client.stat(&path).await?.file.context("it is a file")?.chunks {
         let Some(lease) = client.call(&AwaitLease { file, past }).await? else { continue };
         let count = left.min((lease.limit.0 - lease.first.0).into()) as u32;
-        let holders = lease.seats.each_ref().map(|seat| stand_in::number_of(seat.disk));
-        manifest.add(Run { lease: lease.id, first: lease.first, count, holders })?;
-        let (commit, chunks) =
-            (size.start_of(ChunkIndex(lease.first.0 + count)), vec![summary(size); count as usize]);
-        let progress = Progress { lease: lease.id, commit, first: lease.first, chunks };
-        client.call(&Release { progress, idle: true }).await?;
+        client.call(&Release { progress: finish(manifest, &lease, count, size)?, idle: true }).await?;
         past = lease.id.version;
     }
     Ok(())
+}
+
+/// Has a lease's stand-ins hold `count` full chunks of it, and gives what its primary would then report.
+pub fn finish(manifest: &Manifest, lease: &Lease, count: u32, size: ChunkSize) -> Result<Progress> {
+    let holders = lease.seats.each_ref().map(|seat| stand_in::number_of(seat.disk));
+    if count > 0 {
+        manifest.add(Run { lease: lease.id, first: lease.first, count, holders })?;
+    }
+    let (commit, chunks) =
+        (size.start_of(ChunkIndex(lease.first.0 + count)), vec![summary(size); count as usize]);
+    Ok(Progress { lease: lease.id, commit, first: lease.first, chunks })
 }
 
 /// Every chunk is nearly full of 64 KiB records.
@@ -164,8 +170,13 @@ fn summary(size: ChunkSize) -> Summary {
     Summary { length: records * frame_bytes + HEADER_BYTES as u32, checksum: 0, records, padded: true }
 }
 
-async fn close(client: &Client, stand_ins: Vec<Addr>) -> Result<()> {
-    let mode = Mode::Maintenance { until: SystemTime::now() + Duration::from_secs(100 * 365 * 24 * 3600) };
-    let close = |addr| async move { client.call(&SetMode { addr, mode }).await };
-    Ok(stream::iter(stand_ins).map(close).buffer_unordered(FILES_AT_ONCE).try_collect().await?)
+/// Keeps new leases and copies off these servers.
+pub async fn close(client: &Client, servers: &[Addr]) -> Result<()> {
+    let until = SystemTime::now() + Duration::from_secs(100 * 365 * 24 * 3600);
+    set_mode(client, servers, Mode::Maintenance { until }).await
+}
+
+pub async fn set_mode(client: &Client, servers: &[Addr], mode: Mode) -> Result<()> {
+    let set = |addr| async move { client.call(&SetMode { addr, mode }).await };
+    Ok(stream::iter(servers.to_vec()).map(set).buffer_unordered(FILES_AT_ONCE).try_collect().await?)
 }

@@ -1,6 +1,6 @@
 //! A chunkserver as the coordinator sees one, with its own address and connections, but no bytes.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Register, View};
-use protocol::messages::orders::{Adopt, Audit, Discard, Fence, Nudge, Scrub, Scrubbed, Testimony};
+use protocol::messages::orders::{Adopt, Audit, Discard, Fence, MakeCopy, Nudge, Scrub, Scrubbed, Testimony};
 use protocol::{Addr, ChunkIndex, ChunkSize, Decision, DiskId, Handle, Incarnation, Offset, Refusal};
 use rpc::{CallError, Coordinators, Identity, Router};
 use serde::{Deserialize, Serialize};
@@ -53,14 +53,14 @@ pub fn serve(orders: &str) -> Result<()> {
                 println!("{}", listener.addr());
                 let stand_in = Arc::new(StandIn {
                     addr: listener.addr().into(),
-                    rack: format!("ballast{}", number % orders.racks),
+                    rack: number % orders.racks,
                     disk: DiskId(FIRST_DISK + number as u64),
                     incarnation: Incarnation(runtime::random()),
                     coordinators: Coordinators::new(orders.cluster.clone(), identity.clone()),
                     manifest: manifest.clone(),
                     chunk_size: OnceLock::new(),
                     decision: Mutex::default(),
-                    discarded: Mutex::default(),
+                    changes: Mutex::default(),
                 });
                 runtime::spawn(rpc::serve(listener, identity, stand_in.router()));
                 runtime::spawn(stand_in.keep_in_touch());
@@ -71,14 +71,15 @@ pub fn serve(orders: &str) -> Result<()> {
 
 struct StandIn {
     addr: Addr,
-    rack: String,
+    rack: usize,
     disk: DiskId,
     incarnation: Incarnation,
     coordinators: Coordinators,
     manifest: Arc<Manifest>,
     chunk_size: OnceLock<ChunkSize>,
     decision: Mutex<Option<Decision>>,
-    discarded: Mutex<BTreeSet<Handle>>,
+    /// What it has copied or discarded, which overrides the manifest.
+    changes: Mutex<BTreeMap<Handle, Option<Item>>>,
 }
 
 impl StandIn {
@@ -88,6 +89,7 @@ impl StandIn {
             .call(self, Self::nudge)
             .call(self, Self::audit)
             .call(self, Self::discard)
+            .call(self, Self::copy)
             .call(self, Self::adopt);
         router.call(self, |_, _: Fence| async {
             Ok(Testimony::Live { commit: Offset(0), chunks: Vec::new() })
@@ -112,7 +114,8 @@ impl StandIn {
     }
 
     async fn register(&self) -> Result<(), CallError> {
-        let (addr, rack, decision) = (self.addr.clone(), self.rack.clone(), *self.decision.lock());
+        let (addr, rack, decision) =
+            (self.addr.clone(), format!("ballast{}", self.rack), *self.decision.lock());
         let register =
             Register { addr, rack, incarnation: self.incarnation, disks: vec![self.disk], decision };
         let registered = self.coordinators.call(&register, PATIENCE).await?;
@@ -121,6 +124,9 @@ impl StandIn {
     }
 
     async fn beat(&self) -> Result<View, CallError> {
+        if self.manifest.is_dead(self.rack) {
+            return Err(Refusal::InDoubt.into());
+        }
         let report = DiskReport {
             disk: self.disk,
             health: DiskHealth::Healthy,
@@ -156,12 +162,13 @@ impl StandIn {
 
     fn items(&self) -> Vec<Item> {
         let length = self.chunk_size.get().map_or(0, |&size| super::summary(size).length);
-        let discarded = self.discarded.lock();
+        let changes = self.changes.lock().clone();
         let runs = self.manifest.runs().filter(|run| run.holders.contains(&number_of(self.disk)));
         let handles = runs
             .flat_map(|run| (0..run.count).map(move |nth| run.lease.handle(ChunkIndex(run.first.0 + nth))));
-        let held = handles.filter(|handle| !discarded.contains(handle));
-        held.map(|handle| Item { handle, version: handle.lease.version, length }).collect()
+        let held = handles.filter(|handle| !changes.contains_key(handle));
+        let items = held.map(|handle| Item { handle, version: handle.lease.version, length });
+        items.chain(changes.values().flatten().copied()).collect()
     }
 
     async fn audit(self: Arc<Self>, order: Audit) -> Result<Listing, Refusal> {
@@ -176,8 +183,15 @@ impl StandIn {
         Ok(self.items().iter().any(|item| (item.handle, item.version) == (order.handle, order.version)))
     }
 
+    async fn copy(self: Arc<Self>, order: MakeCopy) -> Result<(), Refusal> {
+        let Adopt { handle, version, summary, .. } = order.adopt;
+        runtime::sleep(order.spread_over).await;
+        self.changes.lock().insert(handle, Some(Item { handle, version, length: summary.length }));
+        Ok(())
+    }
+
     async fn discard(self: Arc<Self>, order: Discard) -> Result<(), Refusal> {
-        self.discarded.lock().extend(order.replicas.iter().map(|replica| replica.0));
+        self.changes.lock().extend(order.replicas.iter().map(|replica| (replica.0, None)));
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Fires a scenario's faults: each on a thread of its own, since one may have to wait for its target.
 
 mod aim;
-mod disks;
+pub(crate) mod disks;
 mod injuries;
 
 use std::sync::OnceLock;

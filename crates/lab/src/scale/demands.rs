@@ -1,0 +1,146 @@
+//! Steady work for a cluster to do while something else happens to it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use client::Client;
+use futures::future::try_join_all;
+use protocol::messages::heartbeat::{Cause, Release, Suspect};
+use protocol::messages::layout::{AwaitLease, Locate};
+use protocol::messages::namespace::Opened;
+use protocol::{ChunkIndex, FileId, Lease, Version};
+use tokio::task::JoinHandle;
+
+use super::gauge::Gauge;
+use crate::ballast::{self, Manifest};
+
+const CHUNKS_PER_LOOK_UP: u32 = 16;
+
+/// Workers that each take a turn on a schedule, and catch up if they fall behind.
+#[derive(Default)]
+pub struct Demands {
+    workers: Vec<JoinHandle<Result<()>>>,
+    over: Arc<AtomicBool>,
+}
+
+impl Demands {
+    fn add<F>(&mut self, per_second: f64, turn: impl Fn() -> F + Send + 'static)
+    where
+        F: Future<Output = Result<()>> + Send,
+    {
+        let (over, interval) = (self.over.clone(), Duration::from_secs_f64(1.0 / per_second));
+        self.workers.push(tokio::spawn(async move {
+            let mut due = runtime::now() + interval.mul_f64(runtime::random_below(1000) as f64 / 1e3);
+            while !over.load(Ordering::Relaxed) {
+                runtime::sleep_until(due).await;
+                turn().await?;
+                due = due + interval;
+            }
+            Ok(())
+        }));
+    }
+
+    /// Waits for the turns that are under way, so that the slowest are counted too.
+    pub async fn stop(self) -> Result<()> {
+        self.over.store(true, Ordering::Relaxed);
+        try_join_all(self.workers).await?.into_iter().collect()
+    }
+
+    /// Small records to real servers, 50 a second to each file.
+    pub async fn append(&mut self, client: &Client, paths: &[String]) -> Result<Gauge> {
+        let gauge = Gauge::default();
+        for path in paths {
+            let (appender, gauge) = (Arc::new(client.appender(path).await?), gauge.clone());
+            appender.append(vec![0; 1024]).await?.await?;
+            self.add(50.0, move || {
+                let (appender, gauge) = (appender.clone(), gauge.clone());
+                async move {
+                    gauge.time(async { Ok(appender.append(vec![0; 1024]).await?.await?) }).await.map(drop)
+                }
+            });
+        }
+        Ok(gauge)
+    }
+
+    /// Has each file given a lease on stand-ins, and then accuses its primary, five times a second.
+    ///
+    /// Gives how long a client waits for the first lease, and for the one that follows the fence and the seal.
+    pub fn lease_and_seal(
+        &mut self,
+        client: &Client,
+        manifest: &Arc<Manifest>,
+        files: &[Opened],
+    ) -> [Gauge; 2] {
+        let gauges = <[Gauge; 2]>::default();
+        for &Opened { file, chunk_size } in files {
+            let shared = (client.clone(), manifest.clone(), gauges.clone());
+            self.add(5.0, move || {
+                let (client, manifest, [leases, seals]) = shared.clone();
+                async move {
+                    let lease = leases.time(next_lease(&client, file, Version(0))).await?;
+                    let [accused, accuser, _] = lease.seats.each_ref().map(|seat| seat.incarnation);
+                    let failing_over = async {
+                        client
+                            .call(&Suspect { lease: lease.id, accuser, accused, cause: Cause::Gone })
+                            .await?;
+                        next_lease(&client, file, lease.id.version).await
+                    };
+                    let progress =
+                        ballast::finish(&manifest, &seals.time(failing_over).await?, 0, chunk_size)?;
+                    Ok(client.call(&Release { progress, idle: true }).await?)
+                }
+            });
+        }
+        gauges
+    }
+
+    /// Has each file hand over twice a second, with so many finished chunks each time.
+    pub fn hand_over(
+        &mut self,
+        client: &Client,
+        manifest: &Arc<Manifest>,
+        files: &[Opened],
+        chunks: u32,
+    ) -> Gauge {
+        let gauge = Gauge::default();
+        for &Opened { file, chunk_size } in files {
+            let shared = (client.clone(), manifest.clone(), gauge.clone());
+            self.add(2.0, move || {
+                let (client, manifest, gauge) = shared.clone();
+                async move {
+                    let lease = next_lease(&client, file, Version(0)).await?;
+                    let progress = ballast::finish(&manifest, &lease, chunks, chunk_size)?;
+                    gauge.time(async { Ok(client.call(&Release { progress, idle: false }).await?) }).await
+                }
+            });
+        }
+        gauge
+    }
+
+    /// Asks where chunks are, anywhere in files of at least `chunks` each: 1,000 times a second for each client.
+    pub fn look_up(&mut self, clients: &[Client], files: &Arc<[FileId]>, chunks: u64) -> Gauge {
+        let gauge = Gauge::default();
+        for client in clients.iter().flat_map(|client| [client; 50]) {
+            let shared = (client.clone(), files.clone(), gauge.clone());
+            self.add(20.0, move || {
+                let (client, files, gauge) = shared.clone();
+                let file = files[runtime::random_below(files.len() as u64) as usize];
+                let from = ChunkIndex(runtime::random_below(chunks) as u32);
+                let locate = Locate { file, from, limit: CHUNKS_PER_LOOK_UP };
+                async move { gauge.time(async { Ok(client.call(&locate).await?) }).await.map(drop) }
+            });
+        }
+        gauge
+    }
+}
+
+pub async fn next_lease(client: &Client, file: FileId, past: Version) -> Result<Lease> {
+    loop {
+        if let Some(lease) = client.call(&AwaitLease { file, past }).await?.filter(|it| it.id.version > past)
+        {
+            return Ok(lease);
+        }
+    }
+}

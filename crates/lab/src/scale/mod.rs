@@ -1,0 +1,110 @@
+//! `tallyfs-lab scale`: the figures of `docs/scale.md` that a scenario can't give.
+
+mod demands;
+mod gauge;
+mod outages;
+mod servers;
+mod strains;
+mod table;
+
+use std::fmt::Display;
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use client::Client;
+use runtime::Instant;
+use tokio::runtime::Runtime;
+
+use crate::clients::{Crew, Share};
+use crate::rig::workspace::Workspace;
+use crate::rig::{Needs, NodeId, Rig};
+use crate::scenario::Scenario;
+
+const POLL: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+#[derive(clap::Subcommand)]
+pub enum Measurement {
+    /// How soon many real chunkservers are ready, and what they cost when idle
+    Idle(servers::Idle),
+    /// How soon a real chunkserver with many replicas serves again
+    Restart(servers::Restart),
+    /// Real coordinators with a full table, through failures and under load
+    Table(table::Options),
+}
+
+impl Measurement {
+    pub fn take(&self, binary: &Path, under: &Path) -> Result<()> {
+        let start = |cluster: String| Bench::start(&cluster, binary, under);
+        match self {
+            Self::Idle(idle) => idle.measure(&start(idle.cluster())?),
+            Self::Restart(restart) => restart.measure(&start(restart.cluster())?),
+            Self::Table(table) => table.measure(&start(table.cluster())?),
+        }
+    }
+}
+
+/// A running cluster, and what it takes to talk to it. Fields are dropped in order, so the disks go last.
+struct Bench {
+    tokio: Runtime,
+    client: Client,
+    rig: Rig,
+    scenario: Scenario,
+    space: Workspace,
+}
+
+impl Bench {
+    /// `cluster` has the keys of a scenario's `[cluster]`.
+    fn start(cluster: &str, binary: &Path, under: &Path) -> Result<Self> {
+        let scenario =
+            Scenario::parse(&format!("name = 'scale'\nduration_s = 1\ncluster = {{ {cluster} }}"))?;
+        let (space, began) = (Workspace::create(under, false)?, runtime::now());
+        let crew = Crew::new(&scenario, Share::WHOLE, crate::run::ROOT, &space.dirs.scratch)?;
+        let rig = Rig::start(&scenario, Needs::of(&scenario, false), binary, &space.dirs, crew)?;
+        show("ready", format!("{} processes in {:.1?}", rig.servers.end, began.elapsed()));
+        Ok(Self { tokio: Runtime::new()?, client: new_client(&rig), rig, scenario, space })
+    }
+
+    /// The CPU time that some nodes' present processes have used.
+    fn cpu(&self, nodes: Range<NodeId>) -> Duration {
+        nodes.filter_map(|node| local::process::usage(self.rig.pid(node)?)).map(|usage| usage.cpu).sum()
+    }
+
+    /// The most that any of the nodes has of one line in `/proc/PID/status`, in bytes.
+    fn memory(&self, nodes: Range<NodeId>, key: &str) -> u64 {
+        let of = |node| {
+            let status = std::fs::read_to_string(format!("/proc/{}/status", self.rig.pid(node)?)).ok()?;
+            let line = status.lines().find_map(|line| line.strip_prefix(key))?;
+            line.trim_matches(|it: char| !it.is_ascii_digit()).parse::<u64>().ok()
+        };
+        nodes.filter_map(of).max().unwrap_or(0) << 10
+    }
+}
+
+/// One with nothing cached, that outwaits any outage.
+fn new_client(rig: &Rig) -> Client {
+    let tuning = client::Tuning { patience: PATIENCE, ..Default::default() };
+    Client::new(rig.addrs(rig.coordinators.clone()), tuning)
+}
+
+/// A figure means little without knowing what else the machine was doing.
+fn show(what: &str, figure: impl Display) {
+    let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    println!("{what:<24} {figure}  [load {}]", load.split(' ').next().unwrap_or_default());
+}
+
+/// Gives how long after `since` the condition held.
+async fn until(since: Instant, what: &str, holds: impl AsyncFn() -> Result<bool>) -> Result<Duration> {
+    while !holds().await? {
+        ensure!(since.elapsed() < PATIENCE, "gave up waiting until {what}");
+        runtime::sleep(POLL).await;
+    }
+    Ok(since.elapsed())
+}
+
+/// Returns once it is acknowledged.
+async fn append_one(client: &Client, path: &str, bytes: usize) -> Result<protocol::Offset> {
+    Ok(client.appender(path).await?.append(vec![7; bytes]).await?.await?)
+}
