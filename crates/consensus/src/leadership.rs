@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
@@ -75,11 +76,22 @@ impl<M: Machine> Leadership<M> {
     /// before the call is applied. One round serves all who are waiting.
     pub async fn confirm(&self) -> Result<(), Refusal> {
         let term = &self.0;
-        let needed = term.rounds_begun.load(Ordering::SeqCst) + 1;
+        let needed = term.next_round();
         term.round_wanted.notify_one();
-        let mut confirmed = term.rounds_confirmed.subscribe();
-        let waiting = async { drop(confirmed.wait_for(|round| *round >= needed).await) };
-        term.unless_lost(waiting).await.ok_or_else(|| term.not_leader())
+        term.confirmed(needed).await
+    }
+
+    /// Like [`confirm`](Self::confirm), but first waits for up to `leisure` to share a round with somebody else.
+    pub async fn confirm_at_leisure(&self, leisure: Duration) -> Result<(), Refusal> {
+        let term = &self.0;
+        let needed = term.next_round();
+        if let Ok(confirmed) = runtime::timeout(leisure, term.confirmed(needed)).await {
+            return confirmed;
+        }
+        if term.next_round() == needed {
+            term.round_wanted.notify_one();
+        }
+        term.confirmed(needed).await
     }
 
     pub async fn lost(&self) {
@@ -98,6 +110,16 @@ impl<M: Machine> Term<M> {
             done = work => Some(done),
             _ = self.lost.wait() => None,
         }
+    }
+
+    fn next_round(&self) -> u64 {
+        self.rounds_begun.load(Ordering::SeqCst) + 1
+    }
+
+    async fn confirmed(&self, needed: u64) -> Result<(), Refusal> {
+        let mut confirmed = self.rounds_confirmed.subscribe();
+        let waiting = async { drop(confirmed.wait_for(|round| *round >= needed).await) };
+        self.unless_lost(waiting).await.ok_or_else(|| self.not_leader())
     }
 
     fn not_leader(&self) -> Refusal {

@@ -48,13 +48,12 @@ impl Alarm {
 }
 
 impl Leader {
-    /// Confirms, and checks that what a server has acted on is in our history.
-    pub(super) async fn confirm_for(
+    /// Checks that what a server has acted on is in our history. The caller has confirmed since it heard of that.
+    pub(super) fn check_decision(
         &self,
         server: impl FnOnce(&Catalog) -> Option<Addr>,
         has_seen: Option<Decision>,
     ) -> Result<(), Refusal> {
-        self.leadership.confirm().await?;
         if let Some(decision) = has_seen.filter(|it| !self.read(|catalog| catalog.has_made(*it))) {
             runtime::probe("a server shows a decision that the leader never made");
             let mut alarm = self.alarm.lock();

@@ -11,11 +11,14 @@ use crate::catalog::{Catalog, Command, Grant, ServerNumber, Stage};
 
 /// Keeps an entry of the log small, so that no seal waits long behind it.
 const CHUNKS_PER_ENTRY: usize = 8192;
+/// Routine heartbeats share this many quorum rounds in each interval, however many servers there are.
+const ROUTINE_ROUNDS: u32 = 50;
 
 impl Leader {
     pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
         let known = |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
-        self.confirm_for(known, register.decision).await.inspect_err(|_| {
+        self.leadership.confirm().await?;
+        self.check_decision(known, register.decision).inspect_err(|_| {
             // A leader that has stopped can't register it, but shouldn't tell the operator that it is down.
             if let Some(number) = self.check_history().err().and(self.read(|it| it.server_at(&register.addr)))
             {
@@ -45,7 +48,12 @@ impl Leader {
             self.chronicle.lock().note(appends, self.began.elapsed());
         }
         let known = |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
-        let checked = self.confirm_for(known, heartbeat.decision).await;
+        let confirmed = if is_known && self.is_routine(&heartbeat) {
+            self.leadership.confirm_at_leisure(self.tuning.heartbeat_interval / ROUTINE_ROUNDS).await
+        } else {
+            self.leadership.confirm().await
+        };
+        let checked = confirmed.and_then(|()| self.check_decision(known, heartbeat.decision));
         if is_known || self.check_history().is_ok() {
             // A stranger to a leader that has stopped is told to register, and so says who it is.
             checked?;
@@ -67,6 +75,13 @@ impl Leader {
                 passes: self.identity.credentials().and_then(|_| catalog.pass_rules(runtime::wall_time())),
             })
         })
+    }
+
+    /// Whether nobody is waiting for this server to hear of anything.
+    fn is_routine(&self, heartbeat: &Heartbeat) -> bool {
+        let is_settled = |grant: &Grant| grant.stage == Stage::Active && self.is_announced(grant.lease.id);
+        !heartbeat.leaving
+            && self.read(|catalog| catalog.leases_naming(heartbeat.incarnation).all(is_settled))
     }
 
     /// What to do about a lease, given what one of its servers says of itself.
