@@ -35,7 +35,7 @@ pub const MANIFEST: &str = "ballast";
 const STAND_INS_PER_PROCESS: usize = 500;
 /// What a server holds at the brief's size.
 const REPLICAS_PER_STAND_IN: u64 = 35_000;
-const FILES_AT_ONCE: usize = 64;
+const FILES_AT_ONCE: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// The processes that run the stand-ins. They die with this.

@@ -114,8 +114,8 @@ impl Table<'_> {
         let Bench { rig, client, .. } = self.bench;
         let (real, stand_ins) = (&rig.addrs(rig.servers.clone()), &self.ballast.addrs);
         let (open, closed) = if to_real { (real, stand_ins) } else { (stand_ins, real) };
-        ballast::close(client, closed).await?;
-        ballast::set_mode(client, open, Mode::InService).await
+        ballast::set_mode(client, open, Mode::InService).await?;
+        ballast::close(client, closed).await
     }
 
     async fn show_memory(&self) -> Result<()> {
