@@ -1,10 +1,10 @@
 //! A file's chunks: putting them in the table, and describing them to readers.
 
 use protocol::messages::layout::{Beyond, Layout, Locate};
-use protocol::{Chunk, ChunkIndex, FileId, LeaseId, Offset, Refusal, Version};
+use protocol::{Chunk, ChunkIndex, FileId, Holder, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, DiskNumber, Row, Stage};
+use super::{Catalog, DiskNumber, Holders, Row, Stage};
 
 /// A seal that three holders have yet to confirm, with what it would take to seal it again (S13).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,14 +28,38 @@ impl Catalog {
 
     /// A row as a reader needs it. `is_up` says which holders go first.
     pub fn chunk(&self, file: FileId, row: &Row, is_up: impl Fn(DiskNumber) -> bool) -> Chunk {
+        self.chunk_on(file, row, self.in_order(row.holders, is_up))
+    }
+
+    /// The same for many. Neighbours mostly share their holders, and looking those up is most of the work.
+    fn chunks<'a>(
+        &self,
+        file: FileId,
+        rows: impl Iterator<Item = &'a Row>,
+        is_up: impl Fn(DiskNumber) -> bool,
+    ) -> Vec<Chunk> {
+        let (mut disks, mut holders) = (Holders::default(), Vec::new());
+        let describe = |row: &Row| {
+            if row.holders != disks {
+                (disks, holders) = (row.holders, self.in_order(row.holders, &is_up));
+            }
+            self.chunk_on(file, row, holders.clone())
+        };
+        rows.map(describe).collect()
+    }
+
+    fn in_order(&self, holders: Holders, is_up: impl Fn(DiskNumber) -> bool) -> Vec<Holder> {
+        let (up, down): (Vec<_>, Vec<_>) = holders.iter().partition(|disk| is_up(*disk));
+        up.into_iter().chain(down).filter_map(|disk| self.holder(disk)).collect()
+    }
+
+    fn chunk_on(&self, file: FileId, row: &Row, holders: Vec<Holder>) -> Chunk {
         let handle = row.handle(file);
-        let up = row.holders.iter().filter(|disk| is_up(*disk));
-        let down = row.holders.iter().filter(|disk| !is_up(*disk));
         Chunk {
             handle,
             version: row.version,
             summary: row.summary(),
-            holders: up.chain(down).filter_map(|disk| self.holder(disk)).collect(),
+            holders,
             provisional: self.provisional(handle.lease).is_some_and(|seal| row.index >= seal.first),
         }
     }
@@ -49,8 +73,7 @@ impl Catalog {
         let until = unsealed.map_or(ChunkIndex(u32::MAX), |grant| grant.lease.unrecorded);
 
         let mut rows = self.table.rows(locate.file, from).take_while(|row| row.index < until);
-        let listed = rows.by_ref().take(locate.limit as usize);
-        let chunks = listed.map(|row| self.chunk(locate.file, row, &is_up)).collect();
+        let chunks = self.chunks(locate.file, rows.by_ref().take(locate.limit as usize), is_up);
         let beyond = match unsealed {
             _ if rows.next().is_some() => Beyond::More,
             None => Beyond::End { next: file.next },
