@@ -8,6 +8,7 @@ mod history;
 mod leases;
 mod loss;
 mod namespace;
+mod page;
 mod servers;
 mod snapshot;
 mod table;

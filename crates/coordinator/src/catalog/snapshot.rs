@@ -8,7 +8,7 @@ use protocol::{FileId, LeaseId, LogIndex, TokenId, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalog, DiskNumber, Indices, Outcome, Proposal, ServerNumber};
+use super::{Catalog, DiskNumber, Indices, Outcome, Proposal, ServerNumber, page};
 
 const HEAD: u8 = 0;
 const REIGN: u8 = 1;
@@ -44,12 +44,9 @@ impl Machine for Catalog {
             .chain(changed(self, earlier, |it| &it.answers, |index| PartId(ANSWER, index.0, 0)))
             .chain(changed(self, earlier, |it| &it.leases, of_lease(LEASE)))
             .chain(changed(self, earlier, |it| &it.provisional, of_lease(PROVISIONAL)))
-            .chain(changed(
-                self,
-                earlier,
-                |it| &it.table.pages,
-                |(file, nth)| PartId(PAGE, file.0, (*nth).into()),
-            ))
+            .chain(differences(self, earlier, |it| &it.table.pages).map(|((file, nth), rows)| {
+                (PartId(PAGE, file.0, (*nth).into()), rows.map(|rows| page::encode(rows)))
+            }))
             .chain(changed(self, earlier, |it| &it.evictions, |disk| PartId(EVICTION, disk.slot() as u64, 0)))
             .chain(changed(self, earlier, |it| &it.retentions, |id| PartId(RETENTION, id.0, 0)))
             .chain(changed(self, earlier, |it| &it.tokens, |id| PartId(TOKEN, id.0, 0)))
@@ -69,7 +66,7 @@ impl Machine for Catalog {
             ANSWER => _ = self.answers.insert(LogIndex(major), decode(bytes)?),
             LEASE => _ = self.leases.insert(lease, decode(bytes)?),
             PROVISIONAL => _ = self.provisional.insert(lease, decode(bytes)?),
-            PAGE => self.table.restore_page((FileId(major), minor as u32), decode(bytes)?),
+            PAGE => self.table.restore_page((FileId(major), minor as u32), page::decode(bytes)?),
             EVICTION => _ = self.evictions.insert(disk()?, decode(bytes)?),
             RETENTION => _ = self.retentions.insert(FileId(major), decode(bytes)?),
             TOKEN => _ = self.tokens.insert(TokenId(major), decode(bytes)?),
@@ -89,7 +86,6 @@ impl Machine for Catalog {
     }
 }
 
-/// The entries of one map that differ between two catalogs. What the two still share isn't visited.
 fn changed<'a, K, V>(
     now: &'a Catalog,
     earlier: Option<&'a Catalog>,
@@ -100,13 +96,22 @@ where
     K: Ord + Send + Sync + 'a,
     V: PartialEq + Serialize + Send + Sync + 'a,
 {
+    differences(now, earlier, map).map(move |(key, value)| (id(key), value.map(encode)))
+}
+
+/// The entries of one map that differ between two catalogs. What the two still share isn't visited.
+fn differences<'a, K: Ord + Send + Sync + 'a, V: PartialEq + Send + Sync + 'a>(
+    now: &'a Catalog,
+    earlier: Option<&'a Catalog>,
+    map: fn(&Catalog) -> &OrdMap<K, V>,
+) -> impl Iterator<Item = (&'a K, Option<&'a V>)> + Send + 'a {
     let everything = earlier.is_none().then(|| map(now).iter().map(|(key, value)| (key, Some(value))));
     let differences =
         earlier.into_iter().flat_map(move |earlier| map(earlier).diff(map(now))).map(|item| match item {
             DiffItem::Add(key, value) | DiffItem::Update { new: (key, value), .. } => (key, Some(value)),
             DiffItem::Remove(key, _) => (key, None),
         });
-    everything.into_iter().flatten().chain(differences).map(move |(key, value)| (id(key), value.map(encode)))
+    everything.into_iter().flatten().chain(differences)
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -22,7 +22,7 @@ pub(super) type Page = Arc<Vec<Row>>;
 
 /// Up to three different disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holders([Option<DiskNumber>; 3]);
+pub struct Holders(pub(super) [Option<DiskNumber>; 3]);
 
 impl Holders {
     pub fn iter(self) -> impl Iterator<Item = DiskNumber> + Clone {
@@ -57,10 +57,10 @@ pub struct Row {
     pub lease: Version,
     pub version: Version,
     pub holders: Holders,
-    length_and_padded: u32,
-    checksum: u32,
-    records: u32,
-    finished_unix_seconds: u32,
+    pub(super) length_and_padded: u32,
+    pub(super) checksum: u32,
+    pub(super) records: u32,
+    pub(super) finished_unix_seconds: u32,
 }
 
 const _: () = assert!(size_of::<Row>() == 40);
@@ -107,9 +107,9 @@ pub struct Holding {
 }
 
 impl Holding {
-    fn count(&mut self, row: &Row, sign: i64) {
-        self.chunks = self.chunks.strict_add_signed(sign);
-        self.bytes = self.bytes.strict_add_signed(sign * i64::from(row.summary().length));
+    fn count(&mut self, chunks: i64, bytes: i64) {
+        self.chunks = self.chunks.strict_add_signed(chunks);
+        self.bytes = self.bytes.strict_add_signed(bytes);
     }
 }
 
@@ -132,18 +132,20 @@ impl Ledger {
     /// `sign` is 1 for rows that come, and -1 for rows that go.
     fn count(&mut self, file: FileId, rows: &[Row], sign: i64) {
         let by_disk = Arc::make_mut(&mut self.by_disk);
-        for row in rows {
-            self.total.count(row, sign);
-            for disk in row.holders.iter() {
+        for rows in rows.chunk_by(|a, b| a.holders == b.holders) {
+            let (holders, chunks) = (rows[0].holders, sign * rows.len() as i64);
+            let bytes = sign * rows.iter().map(|row| i64::from(row.summary().length)).sum::<i64>();
+            self.total.count(chunks, bytes);
+            for disk in holders.iter() {
                 if by_disk.len() <= disk.slot() {
                     by_disk.resize(disk.slot() + 1, Holding::default());
                 }
-                by_disk[disk.slot()].count(row, sign);
+                by_disk[disk.slot()].count(chunks, bytes);
             }
-            match (row.holders.count(), sign) {
+            match (holders.count(), sign) {
                 (3, _) => {}
-                (_, 1) => _ = self.short.insert((file, row.index)),
-                _ => _ = self.short.remove(&(file, row.index)),
+                (_, 1) => self.short.extend(rows.iter().map(|row| (file, row.index))),
+                _ => rows.iter().for_each(|row| _ = self.short.remove(&(file, row.index))),
             }
         }
     }

@@ -96,6 +96,21 @@ proptest! {
 }
 
 #[test]
+fn a_page_that_is_cut_short_anywhere_is_refused() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/file");
+    let lease = log.grant(file);
+    log.report(progress(lease, 0, 5 * CHUNK));
+    let (id, page) = log.parts(None).last().and_then(|(id, bytes)| Some((id, bytes?))).unwrap();
+    let restore = |bytes| {
+        let mut catalog = Catalog::default();
+        catalog.restore_part(id, bytes).ok().map(|()| catalog.table().total().chunks)
+    };
+    assert_eq!(restore(&page), Some(5));
+    assert!((0..page.len()).all(|length| restore(&page[..length]).is_none()));
+}
+
+#[test]
 fn a_snapshot_rewrites_only_what_changed() {
     let (mut log, mut snapshot) = (Log::new(3, 3), Snapshot::default());
     for nth in 0..500 {

@@ -1,0 +1,66 @@
+//! A page of the chunk table as a snapshot has it. `docs/coordinator-format.md` has the layout.
+//!
+//! Pages are nearly all of a snapshot, and a cold start waits for every one to be decoded. So they are in
+//! fixed-width words, and what a lease's chunks have in common is written once.
+
+use std::num::NonZeroU32;
+
+use consensus::BadPart;
+use protocol::{ChunkIndex, Version};
+
+use super::{DiskNumber, Holders, Row};
+
+type Word = [u8; 4];
+
+const WORDS_PER_ROW: usize = 4;
+
+pub fn encode(rows: &[Row]) -> Vec<u8> {
+    let follows = |a: &Row, b: &Row| {
+        (a.index.0 + 1, a.lease, a.version, a.holders) == (b.index.0, b.lease, b.version, b.holders)
+    };
+    let mut words: Vec<Word> = Vec::with_capacity(2 * WORDS_PER_ROW * rows.len());
+    words.push((rows.len() as u32).to_le_bytes());
+    for stretch in rows.chunk_by(follows) {
+        let Row { index, lease, version, holders, .. } = stretch[0];
+        let [a, b, c] = holders.0.map(|disk| disk.map_or(0, |disk| disk.0.get()));
+        words.extend([stretch.len() as u32, index.0, lease.0, version.0, a, b, c].map(u32::to_le_bytes));
+        for row in stretch {
+            let own = [row.length_and_padded, row.checksum, row.records, row.finished_unix_seconds];
+            words.extend_from_slice(&own.map(u32::to_le_bytes));
+        }
+    }
+    words.into_flattened()
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Vec<Row>, BadPart> {
+    try_decode(bytes).ok_or_else(|| BadPart("a page of the chunk table is malformed".to_owned()))
+}
+
+fn try_decode(bytes: &[u8]) -> Option<Vec<Row>> {
+    let (words, []) = bytes.as_chunks() else { return None };
+    let (count, mut words) = words.split_first()?;
+    let count = u32::from_le_bytes(*count) as usize;
+    let mut rows = Vec::with_capacity(count.min(words.len()));
+    while let Some((shared, rest)) = words.split_first_chunk() {
+        let [length, first, lease, version, a, b, c] = shared.map(u32::from_le_bytes);
+        let holders = Holders([a, b, c].map(|disk| NonZeroU32::new(disk).map(DiskNumber)));
+        let (stretch, rest) = rest.split_at_checked(length as usize * WORDS_PER_ROW)?;
+        let indices = first..first.checked_add(length)?;
+        rows.extend(indices.zip(stretch.as_chunks().0).map(|(index, own)| {
+            let [length_and_padded, checksum, records, finished_unix_seconds] = own.map(u32::from_le_bytes);
+            let (index, lease, version) = (ChunkIndex(index), Version(lease), Version(version));
+            Row {
+                index,
+                lease,
+                version,
+                holders,
+                length_and_padded,
+                checksum,
+                records,
+                finished_unix_seconds,
+            }
+        }));
+        words = rest;
+    }
+    (words.is_empty() && rows.len() == count).then_some(rows)
+}
