@@ -84,4 +84,4 @@ def test_python_takes_a_token(secured, monkeypatch):
     assert [record.data for record in pickle.loads(pickle.dumps(fs)).read(split)] == [b"one"]
     assert token not in repr(fs)
     monkeypatch.setenv("TALLYFS_TOKEN_FILE", str(secured.credentials / "admin.token"))
-    tallyfs.connect(secured.addrs).remove("/python/a")
+    tallyfs.connect(secured.addrs).appender("/elsewhere")
