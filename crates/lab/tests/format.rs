@@ -51,7 +51,7 @@ fn refuses_whatever_it_cannot_honour() {
 
 #[test]
 fn every_shipped_scenario_and_every_mix_is_valid() {
-    for dir in ["", "/large"] {
+    for dir in ["", "/large", "/speed"] {
         let files =
             std::fs::read_dir(format!("{}/../../scenarios{dir}", env!("CARGO_MANIFEST_DIR"))).unwrap();
         files

@@ -74,13 +74,11 @@ struct Unanswered {
     room: Room,
 }
 
-/// An append's share of its lease's queue, and of the server's.
+/// An append's share of the intake, of its lease's queue, and of the server's.
 pub(crate) struct Room {
     asked: Instant,
     bytes: usize,
-    _in_intake: Option<OwnedSemaphorePermit>,
-    _in_lease: OwnedSemaphorePermit,
-    _in_server: Option<OwnedSemaphorePermit>,
+    _permits: [Option<OwnedSemaphorePermit>; 3],
 }
 
 impl InOrder<Append> for Server {
@@ -104,16 +102,8 @@ impl InOrder<Append> for Server {
         let is_exempt = is_quiet() || queued_bytes() == 0;
         let in_lease = acquire(&primary.room, lease_bytes).await.map_err(|_| Refusal::NoLease)?;
         let in_server = if is_exempt { None } else { acquire(&self.primary_room, server_bytes).await.ok() };
-        Ok((
-            primary,
-            Room {
-                asked,
-                bytes: payload_bytes,
-                _in_intake: in_intake,
-                _in_lease: in_lease,
-                _in_server: in_server,
-            },
-        ))
+        let permits = [in_intake, Some(in_lease), in_server];
+        Ok((primary, Room { asked, bytes: payload_bytes, _permits: permits }))
     }
 
     fn take(

@@ -149,3 +149,12 @@ fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
     assert_eq!(suspect_after_a_second(Some(200)), None);
     assert_eq!(suspect_after_a_second(None), None);
 }
+
+#[test]
+fn a_small_batch_waits_for_company_only_while_another_is_in_flight() {
+    let mut sequencer = sequencer(9, &Tuning { eager_bytes: 200, ..Tuning::default() });
+    append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
+    assert!(sequencer.is_worth_sending(0) && !sequencer.is_worth_sending(1));
+    append(&mut sequencer, 1, 0, 1, &[100]).unwrap();
+    assert!(sequencer.is_worth_sending(1) && !sequencer.is_worth_sending(usize::MAX));
+}

@@ -53,3 +53,26 @@ impl Flood {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a file is set apart after two seconds of answers that each took `took_ms`.
+    fn is_flood(bytes_per_second: u64, took_ms: u64) -> bool {
+        let at = |millis| Instant::BOOT + Duration::from_millis(millis);
+        let mut flood = Flood::default();
+        for sent_ms in (0..2000).step_by(100) {
+            let commit = Offset(bytes_per_second * sent_ms / 1000);
+            flood.handle_answer(commit, at(sent_ms), 0, at(sent_ms + took_ms), &Tuning::default());
+        }
+        flood.is_on(at(2000 + took_ms))
+    }
+
+    #[test]
+    fn only_a_file_that_is_both_busy_and_slow_is_set_apart() {
+        assert!(is_flood(5_000_000, 500));
+        assert!(!is_flood(5_000_000, 5));
+        assert!(!is_flood(200_000, 500));
+    }
+}
