@@ -8,7 +8,7 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// With this many batches in flight, a primary sends only full ones.
     pub batches_in_flight: usize,
-    /// With any batch in flight, a smaller one than this is left to grow.
+    /// With any batch in flight, a file of small records lets the next grow to this size.
     pub eager_bytes: usize,
     /// What one lease may have taken from writers and not yet committed.
     pub lease_queue_bytes: usize,

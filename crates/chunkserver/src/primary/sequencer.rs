@@ -140,10 +140,11 @@ impl Sequencer {
     }
 
     /// Whether the next batch should go now, with this many ahead of it. A batch costs three servers far more than a
-    /// small record does, so a small one waits for company, but never while the disks have nothing to do.
+    /// small record does, so a file of those lets them gather, but never while the disks have nothing to do.
     pub fn is_worth_sending(&self, in_flight: usize) -> bool {
         self.unsent.front().is_some_and(|batch| {
-            let is_eager = in_flight < self.batches_in_flight && batch.bytes() >= self.eager_bytes;
+            let expects_company = batch.bytes() < self.eager_bytes && batch.follows_small_records();
+            let is_eager = in_flight < self.batches_in_flight && !expects_company;
             in_flight == 0 || is_eager || is_full(batch, self.batch_bytes)
         })
     }

@@ -25,6 +25,11 @@ impl Batch {
         (self.summary.length - self.position) as usize
     }
 
+    /// Whether the records of its chunk have been small, on average.
+    pub fn follows_small_records(&self) -> bool {
+        (self.summary.length as usize) < self.summary.records as usize * SMALL_FRAME_BYTES
+    }
+
     /// Copies a batch of small frames into one piece, once, to spare two sockets and a disk from gathering them.
     pub fn compact(&mut self) {
         if self.frames.len() > 1 && self.bytes() < self.frames.len() * SMALL_FRAME_BYTES {
