@@ -94,7 +94,10 @@ fn lease_every_file(catalog: &mut Catalog, roster: &mut Roster) {
 }
 
 fn apply(catalog: &mut Catalog, command: Command) {
-    catalog.apply(LogIndex(1), Proposal::new(runtime::wall_time(), command)).answer.unwrap();
+    catalog
+        .apply(LogIndex(1), Proposal::new(runtime::wall_time(), Default::default(), command))
+        .answer
+        .unwrap();
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {

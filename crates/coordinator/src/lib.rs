@@ -25,7 +25,7 @@ use rpc::{Credentials, Identity, Router};
 use runtime::Task;
 
 pub use crate::catalog::Settings;
-use crate::catalog::{Catalog, Command, Proposal};
+use crate::catalog::{Catalog, Command, Proposal, Uptime};
 use crate::office::Office;
 pub use crate::repair::Tuning as RepairTuning;
 pub use crate::tuning::Tuning;
@@ -136,7 +136,7 @@ pub async fn init(
 ) -> Result<ClusterId, InitError> {
     consensus::init::<Catalog>(
         members,
-        Proposal::new(runtime::wall_time(), Command::Found(settings)),
+        Proposal::new(runtime::wall_time(), Uptime::ZERO, Command::Found(settings)),
         credentials,
     )
     .await

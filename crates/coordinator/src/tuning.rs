@@ -11,6 +11,8 @@ pub struct Tuning {
     pub missing_time: Duration,
     /// Progress is gathered for this long, and proposed as one entry.
     pub progress_interval: Duration,
+    /// An idle log gets an entry this often, so an election sets ages back by no more than twice this.
+    pub uptime_interval: Duration,
 
     /// How far a lease's limit is kept beyond its finished chunks, so that appends outlast an election.
     pub reach_bytes: u64,
@@ -45,6 +47,7 @@ impl Default for Tuning {
             heartbeat_interval: Duration::from_secs(1),
             missing_time: Duration::from_secs(3),
             progress_interval: Duration::from_millis(100),
+            uptime_interval: Duration::from_secs(30),
             reach_bytes: 32 << 30,
             tenure: Duration::from_secs(60),
             nudge_time: Duration::from_millis(300),

@@ -15,19 +15,20 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, ServerNumber, Settings, Upkeep};
+use super::{Catalog, ServerNumber, Settings, Upkeep, Uptime};
 use crate::seal::Verdict;
 
-/// A command, and its proposer's time of day, which is for people and for retention.
+/// A command, and when it was proposed: the time of day for people, and the uptime for ages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     since_epoch: Duration,
+    uptime: Uptime,
     command: Command,
 }
 
 impl Proposal {
-    pub fn new(at: SystemTime, command: Command) -> Self {
-        Self { since_epoch: at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(), command }
+    pub fn new(at: SystemTime, uptime: Uptime, command: Command) -> Self {
+        Self { since_epoch: at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(), uptime, command }
     }
 }
 
@@ -85,6 +86,8 @@ pub enum Command {
     RevokeToken(TokenId),
     /// Gives up a lost history, in which servers acted on entries up to this one (S19).
     AcceptLoss(LogIndex),
+    /// Only brings the uptime up to date.
+    MarkTime,
 }
 
 /// Where a new lease is to be, and how many chunks it covers at first.
@@ -124,6 +127,7 @@ impl Catalog {
     pub fn apply(&mut self, index: LogIndex, proposal: Proposal) -> Outcome {
         let previous = std::mem::replace(&mut self.head.applied, index + self.head.losses.skipped);
         self.head.clock = proposal.since_epoch;
+        self.head.uptime = self.head.uptime.max(proposal.uptime);
         let answer = self.obey(proposal.command, previous);
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
     }
@@ -155,6 +159,7 @@ impl Catalog {
             Command::CreateToken(request) => self.create_token(request)?,
             Command::RevokeToken(id) => self.revoke_token(id)?,
             Command::AcceptLoss(newest_shown) => self.accept_loss(newest_shown)?,
+            Command::MarkTime => {}
         }
         Ok(Answer::Done)
     }

@@ -152,7 +152,7 @@ impl Catalog {
         let (first, holders) = (grant.lease.unrecorded, grant.disks.into_iter().collect());
         grant.lease.unrecorded = first + chunks.len() as u32;
         for (index, summary) in (first.0..).map(ChunkIndex).zip(chunks) {
-            let row = Row::new(id.handle(index), id.version, *summary, holders, self.now());
+            let row = Row::new(id.handle(index), id.version, *summary, holders, self.uptime());
             self.set_row(id.file, index, Some(row));
         }
     }
@@ -218,7 +218,7 @@ impl Catalog {
         for (index, kept) in (from.0..).map(ChunkIndex).zip(&verdict.chunks) {
             let version = if kept.finished { id.version } else { sealed };
             let holders = disks.into_iter().zip(kept.held).filter(|(_, held)| *held).map(|(disk, _)| disk);
-            let row = Row::new(id.handle(index), version, kept.summary, holders.collect(), self.now());
+            let row = Row::new(id.handle(index), version, kept.summary, holders.collect(), self.uptime());
             self.set_row(id.file, index, Some(row));
         }
         if let Some(nth) = verdict.chunks.iter().position(|kept| !kept.finished) {

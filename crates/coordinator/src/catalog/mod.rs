@@ -14,6 +14,7 @@ mod snapshot;
 mod table;
 mod tokens;
 mod upkeep;
+mod uptime;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ pub use protocol::messages::upkeep::Mode;
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use table::{Holders, Holding, Row, Table};
 pub use upkeep::{Proof, Replica, Reseal, Revision, Upkeep};
+pub use uptime::Uptime;
 
 /// What all members must agree on. Given to `init`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +90,7 @@ struct Head {
     reign: Option<Reign>,
     /// The proposer's time of day at the last command, since the Unix epoch.
     clock: Duration,
+    uptime: Uptime,
     last_file: FileId,
     file_count: u64,
     last_server: ServerNumber,
@@ -106,8 +109,8 @@ struct Head {
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Indices {
     children: OrdMap<(FileId, Arc<str>), FileId>,
-    /// By time of removal.
-    trash: OrdSet<(SystemTime, FileId)>,
+    /// By when each expires.
+    trash: OrdSet<(Uptime, FileId)>,
     nonces: OrdMap<Nonce, LogIndex>,
     addrs: OrdMap<protocol::Addr, ServerNumber>,
     incarnations: OrdMap<Incarnation, ServerNumber>,
@@ -126,6 +129,11 @@ impl Catalog {
 
     pub fn table(&self) -> &Table {
         &self.table
+    }
+
+    /// At the last command.
+    pub fn uptime(&self) -> Uptime {
+        self.head.uptime
     }
 
     fn now(&self) -> SystemTime {

@@ -9,7 +9,7 @@ use protocol::messages::namespace::{Entry, FileFacts, List, Page, Remove, Rename
 use protocol::{ChunkIndex, FileId, FilePath, LeaseId, Offset, Refusal, Summary, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Catalog, Change, Settings};
+use super::{Answer, Catalog, Change, Settings, Uptime};
 
 /// Directories draw their ids from the same counter as files.
 pub const ROOT: FileId = FileId(0);
@@ -33,6 +33,7 @@ pub enum Place {
     Trash {
         path: FilePath,
         removed: SystemTime,
+        expires: Uptime,
     },
 }
 
@@ -90,8 +91,8 @@ impl Catalog {
         self.head.file_count
     }
 
-    /// What has been removed, oldest first.
-    pub fn trash(&self) -> impl DoubleEndedIterator<Item = (SystemTime, FileId)> {
+    /// What has been removed, oldest first, and when each expires.
+    pub fn trash(&self) -> impl DoubleEndedIterator<Item = (Uptime, FileId)> {
         self.indices.trash.iter().copied()
     }
 
@@ -254,7 +255,8 @@ impl Catalog {
             // One that is ending already is no less on its way out.
             let _ = self.end(*lease, Reason::Removed, None);
         }
-        self.move_node(id, Place::Trash { path: path.clone(), removed: self.now() });
+        let expires = self.uptime() + self.settings().trash_time;
+        self.move_node(id, Place::Trash { path: path.clone(), removed: self.now(), expires });
         self.changes.push(Change::File(id));
         Answer::Outlast(leases)
     }
@@ -274,7 +276,7 @@ impl Catalog {
         match std::mem::replace(&mut node.place, place) {
             Place::Root => unreachable!("the root stays where it is"),
             Place::In { directory, name } => _ = self.indices.children.remove(&(directory, name)),
-            Place::Trash { removed, .. } => _ = self.indices.trash.remove(&(removed, id)),
+            Place::Trash { expires, .. } => _ = self.indices.trash.remove(&(expires, id)),
         }
     }
 
@@ -295,7 +297,7 @@ impl super::Indices {
         match place {
             Place::Root => {}
             Place::In { directory, name } => _ = self.children.insert((*directory, name.clone()), id),
-            Place::Trash { removed, .. } => _ = self.trash.insert((*removed, id)),
+            Place::Trash { expires, .. } => _ = self.trash.insert((*expires, id)),
         }
     }
 }

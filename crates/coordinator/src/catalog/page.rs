@@ -25,7 +25,7 @@ pub fn encode(rows: &[Row]) -> Vec<u8> {
         let [a, b, c] = holders.0.map(|disk| disk.map_or(0, |disk| disk.0.get()));
         words.extend([stretch.len() as u32, index.0, lease.0, version.0, a, b, c].map(u32::to_le_bytes));
         for row in stretch {
-            let own = [row.length_and_padded, row.checksum, row.records, row.finished_unix_seconds];
+            let own = [row.length_and_padded, row.checksum, row.records, row.finished_uptime_seconds];
             words.extend_from_slice(&own.map(u32::to_le_bytes));
         }
     }
@@ -47,7 +47,7 @@ fn try_decode(bytes: &[u8]) -> Option<Vec<Row>> {
         let (stretch, rest) = rest.split_at_checked(length as usize * WORDS_PER_ROW)?;
         let indices = first..first.checked_add(length)?;
         rows.extend(indices.zip(stretch.as_chunks().0).map(|(index, own)| {
-            let [length_and_padded, checksum, records, finished_unix_seconds] = own.map(u32::from_le_bytes);
+            let [length_and_padded, checksum, records, finished_uptime_seconds] = own.map(u32::from_le_bytes);
             let (index, lease, version) = (ChunkIndex(index), Version(lease), Version(version));
             Row {
                 index,
@@ -57,7 +57,7 @@ fn try_decode(bytes: &[u8]) -> Option<Vec<Row>> {
                 length_and_padded,
                 checksum,
                 records,
-                finished_unix_seconds,
+                finished_uptime_seconds,
             }
         }));
         words = rest;

@@ -1,13 +1,13 @@
 //! The chunk table: 40 bytes for each finished or sealed chunk, in copy-on-write pages.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Summary, Version};
 use serde::{Deserialize, Serialize};
 
-use super::DiskNumber;
+use super::{DiskNumber, Uptime};
 
 /// A page has the rows of one file that fall in one run of this many indices. An index without a chunk takes
 /// no room, and nor does a page without any.
@@ -60,14 +60,13 @@ pub struct Row {
     pub(super) length_and_padded: u32,
     pub(super) checksum: u32,
     pub(super) records: u32,
-    pub(super) finished_unix_seconds: u32,
+    pub(super) finished_uptime_seconds: u32,
 }
 
 const _: () = assert!(size_of::<Row>() == 40);
 
 impl Row {
-    pub fn new(handle: Handle, version: Version, summary: Summary, holders: Holders, at: SystemTime) -> Self {
-        let seconds = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    pub fn new(handle: Handle, version: Version, summary: Summary, holders: Holders, at: Uptime) -> Self {
         Self {
             index: handle.index,
             lease: handle.lease.version,
@@ -76,7 +75,7 @@ impl Row {
             length_and_padded: summary.length & !PADDED | if summary.padded { PADDED } else { 0 },
             checksum: summary.checksum,
             records: summary.records,
-            finished_unix_seconds: seconds.try_into().unwrap_or(u32::MAX),
+            finished_uptime_seconds: at.0.as_secs().try_into().unwrap_or(u32::MAX),
         }
     }
 
@@ -94,8 +93,8 @@ impl Row {
     }
 
     /// When it entered the table. Every record in it is older.
-    pub fn finished(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_secs(self.finished_unix_seconds.into())
+    pub fn finished(&self) -> Uptime {
+        Uptime(Duration::from_secs(self.finished_uptime_seconds.into()))
     }
 }
 

@@ -8,7 +8,7 @@ use protocol::{Addr, Decision, Refusal};
 use runtime::Instant;
 
 use super::Leader;
-use crate::catalog::{Catalog, Command, Proposal};
+use crate::catalog::{Catalog, Command};
 
 /// With no more servers silent than this, one of every lease's three has spoken.
 const SILENT_TOLERATED: usize = 2;
@@ -114,7 +114,7 @@ impl Leader {
         }
         self.alarm.lock().get_or_insert_with(|| Alarm::new(true)).is_latched = true;
         let command = Command::AcceptLoss(newest_shown.unwrap_or_default());
-        let outcome = self.leadership.propose(Proposal::new(runtime::wall_time(), command)).await;
+        let outcome = self.leadership.propose(self.clock.stamp(command)).await;
         // All that this reign has in memory is about the catalog as it was. The next begins at once, and the
         // caller hears from that one that there is nothing left to accept.
         if outcome.as_ref().is_ok_and(|outcome| outcome.answer.is_err()) {

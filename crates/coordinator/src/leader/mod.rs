@@ -6,6 +6,7 @@
 //! Locks are taken in this order: the catalog, then the roster, then any other.
 
 mod backups;
+mod clock;
 mod complaints;
 mod failover;
 mod grants;
@@ -31,10 +32,11 @@ use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, SetOnce, broadcast, oneshot};
 
+use self::clock::Clock;
 use self::complaints::Complaints;
 use self::news::News;
 use crate::Tuning;
-use crate::catalog::{Answer, Catalog, Change, Command, Proposal};
+use crate::catalog::{Answer, Catalog, Change, Command};
 use crate::repair::{self, Repair};
 use crate::roster::Roster;
 use crate::traffic::Chronicle;
@@ -50,6 +52,7 @@ pub(crate) struct Leader {
     pub repair: Repair,
     pub identity: Identity,
     pub began: Instant,
+    pub clock: Clock,
     addr: Addr,
     consensus: Consensus<Catalog>,
     leadership: Leadership<Catalog>,
@@ -93,13 +96,14 @@ impl Leader {
         identity: &Identity,
         tuning: &Tuning,
     ) -> Result<Arc<Self>, Refusal> {
+        let clock = consensus.read(Clock::carry_on);
         let reign = Command::BeginReign(Reign(runtime::random()));
-        leadership.propose(Proposal::new(runtime::wall_time(), reign)).await?;
+        leadership.propose(clock.stamp(reign)).await?;
         if identity.credentials().is_some()
             && consensus.read(|it| it.pass_rules(runtime::wall_time()).is_none())
         {
             let key = Command::SetPassKey(Secret::draw(runtime::random));
-            leadership.propose(Proposal::new(runtime::wall_time(), key)).await?;
+            leadership.propose(clock.stamp(key)).await?;
         }
         let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
         let leader = Arc::new(Self {
@@ -109,6 +113,7 @@ impl Leader {
             identity: identity.clone(),
             repair: Repair::new(identity.clone(), catalog.limits(), &tuning.repair),
             began,
+            clock,
             addr: addr.clone(),
             consensus,
             leadership,
@@ -137,6 +142,7 @@ impl Leader {
         tracing::info!("leading the cluster");
         self.spawn(self.clone().keep_watch());
         self.spawn(self.clone().record_progress());
+        self.spawn(self.clone().mark_time());
         repair::start(self);
         self.during_reign(self.leadership.lost()).await;
         self.abdicate();
@@ -181,7 +187,7 @@ impl Leader {
         self.check_history()?;
         let (leader, (reply, answer)) = (self.clone(), oneshot::channel());
         self.spawn(async move {
-            let outcome = leader.leadership.propose(Proposal::new(runtime::wall_time(), command)).await;
+            let outcome = leader.leadership.propose(leader.clock.stamp(command)).await;
             match &outcome {
                 Ok(outcome) => outcome.changes.iter().for_each(|change| leader.notice(*change)),
                 // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.

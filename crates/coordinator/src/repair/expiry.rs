@@ -1,13 +1,12 @@
 //! What runs out with time: chunks past their retention, the trash, and spells of maintenance.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use protocol::messages::upkeep::Mode;
 use protocol::{FileId, Refusal};
 
 use super::{REST_FACTOR, errands, propose};
-use crate::catalog::{Catalog, Upkeep};
+use crate::catalog::{Catalog, Upkeep, Uptime};
 use crate::leader::Leader;
 
 const TICKS_PER_ROUND: u32 = 4;
@@ -16,13 +15,13 @@ const ENTRIES_PER_ROUND: usize = 32;
 
 pub async fn keep_expiring(leader: Arc<Leader>) {
     loop {
-        let (catalog, now, began) = (leader.read(Catalog::clone), runtime::wall_time(), runtime::now());
-        let is_over = |mode| matches!(mode, Mode::Maintenance { until } if until <= now);
+        let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
+        let is_over = |mode| matches!(mode, Mode::Maintenance { until } if until <= runtime::wall_time());
         let back: Vec<_> =
             catalog.servers().filter(|(_, it)| is_over(it.mode)).map(|(_, it)| it.addr.clone()).collect();
         let (overgrown, expired) = runtime::on_disk_thread(async move {
-            let expired = catalog.recoverable().take_while(|(_, trashed)| trashed.expires <= now);
-            (catalog.overgrown_files(now), expired.map(|(id, trashed)| (trashed.removed, id)).collect())
+            let entries = catalog.recoverable().map(|(entry, _)| entry);
+            (catalog.overgrown_files(now), entries.take_while(|(expires, _)| *expires <= now).collect())
         })
         .await;
         let rest = began.elapsed() * REST_FACTOR;
@@ -38,7 +37,7 @@ pub async fn keep_expiring(leader: Arc<Leader>) {
 
 async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusal> {
     let at_most = leader.tuning.repair.chunks_per_entry;
-    let now = runtime::wall_time();
+    let now = leader.clock.uptime();
     for batch in overgrown.chunks(at_most as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_ROUND {
@@ -52,8 +51,8 @@ async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusa
     Ok(())
 }
 
-/// Dooms what went to the trash at these times, and frees some of what is doomed. The next round goes on with it.
-pub async fn purge(leader: &Arc<Leader>, trash: Vec<(SystemTime, FileId)>) -> Result<(), Refusal> {
+/// Dooms these entries of the trash, and frees some of what is doomed. The next round goes on with it.
+pub async fn purge(leader: &Arc<Leader>, trash: Vec<(Uptime, FileId)>) -> Result<(), Refusal> {
     let at_most = leader.tuning.repair.chunks_per_entry;
     for batch in trash.chunks(at_most as usize) {
         errands::discard(leader, Upkeep::Purge { trash: batch.to_vec(), at_most }).await?;

@@ -145,7 +145,7 @@ pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Answer<Offs
     let entries =
         leader.read(|catalog| catalog.live_file(file).map(|it| it.totals.chunks))?.div_ceil(at_most.into());
     for _ in 0..entries {
-        if leader.read(|catalog| catalog.can_trim(file, keep, runtime::wall_time())) {
+        if leader.read(|catalog| catalog.can_trim(file, keep, leader.clock.uptime())) {
             errands::discard(&leader, Upkeep::Trim { file, keep, at_most }).await?;
         }
     }
@@ -169,9 +169,10 @@ pub async fn ask_retention(leader: Arc<Leader>, ask: AskRetention) -> Answer<Opt
 
 pub async fn list_trash(leader: Arc<Leader>, ListTrash { within }: ListTrash) -> Answer<Vec<Trashed>> {
     let (catalog, limit) = (current_catalog(&leader).await?, leader.tuning.entries_per_page);
+    let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
     let listing = runtime::on_disk_thread(async move {
-        let trash = catalog.recoverable().rev().map(|(_, trashed)| trashed);
-        trash.filter(|trashed| trashed.path.is_within(&within)).take(limit).collect()
+        let named = catalog.recoverable().rev().filter(|(_, path)| path.is_within(&within));
+        named.filter_map(|((_, id), _)| catalog.trashed(id, now, time_of_day)).take(limit).collect()
     });
     Ok(listing.await)
 }
@@ -189,8 +190,8 @@ pub async fn undelete(leader: Arc<Leader>, Undelete { nonce, path, to }: Undelet
 pub async fn empty_trash(leader: Arc<Leader>, EmptyTrash { within }: EmptyTrash) -> Answer<()> {
     let catalog = current_catalog(&leader).await?;
     let listing = runtime::on_disk_thread(async move {
-        let named = catalog.recoverable().filter(|(_, trashed)| trashed.path.is_within(&within));
-        named.map(|(id, trashed)| (trashed.removed, id)).collect()
+        let named = catalog.recoverable().filter(|(_, path)| path.is_within(&within));
+        named.map(|(entry, _)| entry).collect()
     });
     expiry::purge(&leader, listing.await).await
 }

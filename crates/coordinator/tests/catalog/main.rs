@@ -20,7 +20,7 @@ use protocol::{
     Seat, Summary,
 };
 use tallyfs_coordinator::Settings;
-use tallyfs_coordinator::catalog::{Answer, Catalog, Command, Proposal, Terms};
+use tallyfs_coordinator::catalog::{Answer, Catalog, Command, Proposal, Terms, Uptime};
 
 /// So that offset 2300 reads as position 300 of chunk 2.
 const CHUNK: u64 = 1000;
@@ -59,8 +59,10 @@ impl Log {
 
     fn apply(&mut self, command: Command) -> Result<Answer, Refusal> {
         self.entries += 1;
-        let at = SystemTime::UNIX_EPOCH + Duration::from_secs(self.entries);
-        self.catalog.apply(LogIndex(self.entries), Proposal::new(at, command)).answer
+        let uptime = Uptime(Duration::from_secs(self.entries));
+        self.catalog
+            .apply(LogIndex(self.entries), Proposal::new(SystemTime::UNIX_EPOCH + uptime.0, uptime, command))
+            .answer
     }
 
     fn try_create(&mut self, name: &str) -> Result<Answer, Refusal> {

@@ -30,7 +30,7 @@ impl Log {
     }
 
     fn expire(&mut self) {
-        let files = self.overgrown_files(SystemTime::UNIX_EPOCH + Duration::from_secs(self.entries + 1));
+        let files = self.overgrown_files(Uptime(Duration::from_secs(self.entries + 1)));
         self.discards(Upkeep::Expire { files, at_most: 100 });
     }
 

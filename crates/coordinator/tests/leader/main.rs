@@ -1,5 +1,6 @@
 //! What the leader does about each kind of trouble, as a script.
 
+mod ages;
 mod cluster;
 
 use std::time::Duration;

@@ -6,8 +6,6 @@ mod retention;
 mod service;
 mod trash;
 
-use std::time::SystemTime;
-
 use protocol::messages::upkeep::{Keep, Limits, Mode, Retention};
 use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
@@ -15,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use holders::{Proof, Replica, Revision};
 pub use reseal::Reseal;
 
-use super::{Answer, Catalog, DiskNumber, Row};
+use super::{Answer, Catalog, DiskNumber, Row, Uptime};
 
 /// Variants are stored by position, so new ones go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,9 +43,9 @@ pub enum Upkeep {
         files: Vec<FileId>,
         at_most: u32,
     },
-    /// Dooms what went to the trash at these times, and goes on freeing all that is doomed.
+    /// Dooms these entries of the trash, and goes on freeing all that is doomed.
     Purge {
-        trash: Vec<(SystemTime, FileId)>,
+        trash: Vec<(Uptime, FileId)>,
         at_most: u32,
     },
     Undelete {

@@ -1,12 +1,12 @@
 //! Dropping a file's oldest chunks, on request or by a standing rule.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use protocol::messages::orders::Fate;
 use protocol::messages::upkeep::{Keep, Retention};
 use protocol::{ChunkIndex, FileId, FilePath, Handle, Refusal};
 
-use crate::catalog::{Answer, Catalog, DiskNumber, ROOT, Row};
+use crate::catalog::{Answer, Catalog, DiskNumber, ROOT, Row, Uptime};
 
 /// A row's time is rounded down to this.
 const TIME_GRAIN: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ impl Catalog {
     }
 
     /// The files that have chunks past their retention. This walks the namespace, so it belongs on a clone.
-    pub fn overgrown_files(&self, now: SystemTime) -> Vec<FileId> {
+    pub fn overgrown_files(&self, now: Uptime) -> Vec<FileId> {
         let mut overgrown = Vec::new();
         for (top, retention) in self.retentions.iter().filter(|(top, _)| self.is_within(**top, ROOT)) {
             let mut unvisited = vec![*top];
@@ -46,16 +46,16 @@ impl Catalog {
         overgrown
     }
 
-    pub fn is_overgrown(&self, file: FileId, now: SystemTime) -> bool {
+    pub fn is_overgrown(&self, file: FileId, now: Uptime) -> bool {
         let retention = self.retention_of(file).filter(|_| self.live_file(file).is_ok());
         retention.is_some_and(|(_, retention)| self.can_trim(file, Keep::Within(retention), now))
     }
 
-    pub fn can_trim(&self, file: FileId, keep: Keep, now: SystemTime) -> bool {
+    pub fn can_trim(&self, file: FileId, keep: Keep, now: Uptime) -> bool {
         self.oldest_unkept(file, keep, now).is_some()
     }
 
-    fn oldest_unkept(&self, file: FileId, keep: Keep, now: SystemTime) -> Option<Row> {
+    fn oldest_unkept(&self, file: FileId, keep: Keep, now: Uptime) -> Option<Row> {
         let row = *self.table.rows(file, ChunkIndex(0)).next()?;
         // A lease that was skipped may yet put chunks before this one, and the start mustn't pass them (S12).
         let is_first = self.leases_of(file).all(|grant| row.index < grant.lease.unrecorded);
@@ -63,7 +63,7 @@ impl Catalog {
             // The file will start at the next chunk, and a reader at `offset` mustn't find itself before that.
             Keep::From(offset) => self.chunk_size().start_of(row.index + 1) <= offset,
             Keep::Within(Retention { age, bytes }) => {
-                let least_age = now.duration_since(row.finished() + TIME_GRAIN).ok();
+                let least_age = now.since(row.finished() + TIME_GRAIN);
                 let rest = self.file(file)?.totals.payload_bytes - row.summary().payload_bytes();
                 age.is_some_and(|age| least_age >= Some(age)) || bytes.is_some_and(|bytes| rest >= bytes)
             }
@@ -90,7 +90,7 @@ impl Catalog {
 
     pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut Dropped) {
         while dropped.room > 0
-            && let Some(row) = self.oldest_unkept(file, keep, self.now())
+            && let Some(row) = self.oldest_unkept(file, keep, self.uptime())
         {
             self.set_row(file, row.index, None);
             self.file_mut(file).start = self.chunk_size().start_of(row.index + 1);

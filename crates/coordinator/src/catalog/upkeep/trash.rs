@@ -7,27 +7,33 @@ use protocol::messages::upkeep::{Keep, Trashed};
 use protocol::{ChunkIndex, FileId, FilePath, Offset, Refusal};
 
 use super::retention::Dropped;
-use crate::catalog::{Answer, Catalog, Change, Place};
+use crate::catalog::{Answer, Catalog, Change, Place, Uptime};
 
-/// The time of removal of what can no longer be brought back, and is being freed a little at a time.
-const DOOMED: SystemTime = SystemTime::UNIX_EPOCH;
+/// The expiry of what can no longer be brought back, and is being freed a little at a time.
+const DOOMED: Uptime = Uptime::ZERO;
 
 impl Catalog {
-    /// What can still be brought back, oldest first.
-    pub fn recoverable(&self) -> impl DoubleEndedIterator<Item = (FileId, Trashed)> {
-        self.trash().filter(|(removed, _)| *removed != DOOMED).filter_map(|(removed, id)| {
-            let node = self.node(id)?;
-            let Place::Trash { path, .. } = &node.place else { return None };
-            let expires = removed.checked_add(self.settings().trash_time)?;
-            Some((id, Trashed { path: path.clone(), removed, expires, directory: node.file.is_none() }))
+    /// What can still be brought back, oldest first: its entry in the trash, and the path that it had.
+    pub fn recoverable(&self) -> impl DoubleEndedIterator<Item = ((Uptime, FileId), &FilePath)> {
+        self.trash().filter(|(expires, _)| *expires != DOOMED).filter_map(|entry| {
+            let Place::Trash { path, .. } = &self.node(entry.1)?.place else { return None };
+            Some((entry, path))
         })
+    }
+
+    /// An entry of the trash for people, given the present by both clocks.
+    pub fn trashed(&self, id: FileId, now: Uptime, time_of_day: SystemTime) -> Option<Trashed> {
+        let node = self.node(id)?;
+        let Place::Trash { path, removed, expires } = &node.place else { return None };
+        let expires = time_of_day.checked_add(expires.since(now).unwrap_or_default())?;
+        Some(Trashed { path: path.clone(), removed: *removed, expires, directory: node.file.is_none() })
     }
 
     /// What was last removed from `path`, by itself or along with a directory above it.
     pub fn find_in_trash(&self, path: &FilePath) -> Option<FileId> {
-        let mut candidates = self.recoverable().rev().filter(|(_, trashed)| path.is_within(&trashed.path));
-        candidates.find_map(|(top, trashed)| {
-            path.names().skip(trashed.path.names().count()).try_fold(top, |id, name| self.child(id, name))
+        let mut candidates = self.recoverable().rev().filter(|(_, removed)| path.is_within(removed));
+        candidates.find_map(|((_, top), removed)| {
+            path.names().skip(removed.names().count()).try_fold(top, |id, name| self.child(id, name))
         })
     }
 
@@ -37,17 +43,17 @@ impl Catalog {
     }
 
     fn doomed(&self) -> impl Iterator<Item = FileId> {
-        self.trash().take_while(|(removed, _)| *removed == DOOMED).map(|(_, id)| id)
+        self.trash().take_while(|(expires, _)| *expires == DOOMED).map(|(_, id)| id)
     }
 
     /// A file stays until its leases are sealed, though it loses its chunks before that.
     fn is_ready_for_purge(&self, id: FileId) -> bool {
-        self.leases_of(id).next().is_none() || self.can_trim(id, Keep::From(Offset(u64::MAX)), self.now())
+        self.leases_of(id).next().is_none() || self.can_trim(id, Keep::From(Offset(u64::MAX)), self.uptime())
     }
 
     pub(super) fn undelete(&mut self, id: FileId, to: &FilePath) -> Result<Answer, Refusal> {
         let top = self.lineage(id).last().and_then(|top| self.node(top));
-        if !top.is_some_and(|top| matches!(top.place, Place::Trash { removed, .. } if removed != DOOMED)) {
+        if !top.is_some_and(|top| matches!(top.place, Place::Trash { expires, .. } if expires != DOOMED)) {
             return Err(Refusal::Invalid("it is no longer in the trash".to_owned()));
         }
         let (above, name) = to.split_last().ok_or_else(|| Refusal::Exists(to.clone()))?;
@@ -60,9 +66,9 @@ impl Catalog {
         Ok(Answer::Done)
     }
 
-    pub(super) fn purge(&mut self, trash: &[(SystemTime, FileId)], at_most: u32) -> Answer {
-        for entry @ (removed, id) in trash {
-            if *removed != DOOMED && self.indices.trash.contains(entry) {
+    pub(super) fn purge(&mut self, trash: &[(Uptime, FileId)], at_most: u32) -> Answer {
+        for entry @ (expires, id) in trash {
+            if *expires != DOOMED && self.indices.trash.contains(entry) {
                 self.doom(*id);
             }
         }
@@ -76,7 +82,7 @@ impl Catalog {
 
     fn doom(&mut self, id: FileId) {
         let path = self.path_of(id).parse().unwrap_or_else(|_| FilePath::root());
-        self.move_node(id, Place::Trash { path, removed: DOOMED });
+        self.move_node(id, Place::Trash { path, removed: self.now(), expires: DOOMED });
     }
 
     fn free_some_of(&mut self, id: FileId, dropped: &mut Dropped) {
