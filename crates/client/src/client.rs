@@ -194,8 +194,8 @@ impl Client {
     }
 
     /// Whether a lease's primary answers a ping. If it doesn't, the coordinator is told.
-    pub(crate) async fn check_primary(&self, lease: &Lease) -> bool {
-        let (primary, limit) = (lease.primary(), self.tuning().ping_time);
+    pub(crate) async fn check_primary(&self, lease: &Lease, limit: Duration) -> bool {
+        let primary = lease.primary();
         let answers = self.call_server(&primary.addr, &Ping, limit).await == Ok(primary.incarnation);
         if !answers {
             runtime::probe("a client can't reach a primary");

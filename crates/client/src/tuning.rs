@@ -14,7 +14,9 @@ pub struct Tuning {
 
     /// After this long without an answer from a primary, also ask the coordinator for its successor.
     pub stall_time: Duration,
-    /// After this long, ping the primary, and give the ping as long again.
+    /// After this long, an appender pings the primary, and gives the ping twice as long.
+    pub doubt_time: Duration,
+    /// A reader is in less of a hurry, and allows this long for each. It is also the time between pings.
     pub ping_time: Duration,
     /// A connection that brings no answers for this long is replaced, even though its server answers pings.
     pub silence_time: Duration,
@@ -56,6 +58,7 @@ impl Default for Tuning {
             shortest_backoff: Duration::from_millis(5),
             longest_backoff: Duration::from_millis(250),
             stall_time: Duration::from_millis(100),
+            doubt_time: Duration::from_millis(250),
             ping_time: Duration::from_secs(1),
             silence_time: Duration::from_secs(8),
             wire_bytes: 4 << 20,

@@ -36,7 +36,8 @@ pub struct Tuning {
     pub survey_time: Duration,
     /// A voter that has been silent for this long becomes a learner until it returns (S18).
     pub demote_after: Duration,
-    /// A snapshot is taken after at most this much log. As much again is kept, for members that are a little behind.
+    /// A snapshot is taken after at most this much log, or less if the last was smaller than this. As much again is
+    /// kept, for members that are a little behind.
     pub snapshot_after_bytes: u64,
     /// When a snapshot has more layers than this, those above the first are merged.
     pub snapshot_layers: usize,

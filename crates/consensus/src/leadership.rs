@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::impls::ProgressResponder;
 use openraft::{EntryPayload, Precondition, ReadPolicy};
-use protocol::Refusal;
+use protocol::{Addr, Refusal};
 use runtime::Instant;
 use tokio::sync::{Notify, SetOnce, watch};
 
@@ -254,9 +254,11 @@ impl<M: Machine> Member<M> {
     }
 
     /// Hands over to the voter that has the most of the log, among those that are answering.
-    pub async fn step_down(&self) {
+    pub async fn step_down(&self, only_to: Option<&Addr>) {
         let Some(Leadership(term)) = self.leadership() else { return };
-        let voters: Ids = self.peers.log.roster().map(|dated| dated.roster.voters()).unwrap_or_default();
+        let Some(DatedRoster { roster, .. }) = self.peers.log.roster() else { return };
+        let mut voters: Ids = roster.voters();
+        voters.retain(|id| only_to.is_none_or(|addr| roster.id_at(addr) == Some(*id)));
         let followers = self.followers(&term).into_iter().filter(|(id, follower)| {
             voters.contains(id)
                 && follower.answered.is_some_and(|at| at.elapsed() < self.tuning().shortest_election_wait)

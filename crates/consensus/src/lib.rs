@@ -107,7 +107,12 @@ impl<M: Machine> Consensus<M> {
 
     /// If this member leads, hands over to another, which spares the cluster a timeout.
     pub async fn step_down(&self) {
-        self.member.step_down().await;
+        self.member.step_down(None).await;
+    }
+
+    /// Like [`step_down`](Self::step_down), but only if that member can take over.
+    pub async fn hand_over_to(&self, member: &Addr) {
+        self.member.step_down(Some(member)).await;
     }
 
     /// Waits for this member to stop by itself, as it does when its disk fails.

@@ -21,6 +21,9 @@ use crate::storage::{self, Badge, Directory, Snapshots, Storage};
 use crate::survey::{Findings, Surveyor};
 use crate::{Config, Leadership, Machine, StartError, Tuning};
 
+/// A small machine's log is this many times shorter than a large one's.
+const SMALL_LOG_DIVISOR: u64 = 32;
+
 pub struct Member<M: Machine> {
     pub config: Config,
     pub started: Instant,
@@ -136,10 +139,10 @@ impl<M: Machine> Member<M> {
 
     /// Keeps the log short, by taking snapshots and dropping what they cover.
     async fn compact(&self, raft: &Raft<M>) -> Infallible {
-        let (log, limit_bytes) = (&self.peers.log, self.tuning().snapshot_after_bytes);
+        let (log, most_bytes) = (&self.peers.log, self.tuning().snapshot_after_bytes);
         // Members that all took their snapshots at once would slow every quorum.
-        let draw_due_bytes = || limit_bytes - runtime::random_below(limit_bytes / 2);
-        let (mut purged_for, mut due_bytes) = (None, draw_due_bytes());
+        let draw_due_bytes = |limit_bytes| limit_bytes - runtime::random_below(limit_bytes / 2);
+        let (mut purged_for, mut due_bytes) = (None, draw_due_bytes(most_bytes / SMALL_LOG_DIVISOR));
         loop {
             runtime::sleep(self.tuning().heartbeat_interval).await;
             if self.state.unsaved_bytes.load(Ordering::Relaxed) >= due_bytes {
@@ -147,7 +150,11 @@ impl<M: Machine> Member<M> {
             }
             let snapshot = raft.metrics().borrow_watched().snapshot;
             if snapshot != purged_for {
-                (purged_for, due_bytes) = (snapshot, draw_due_bytes());
+                // The log is kept in memory, and there is little use in its being longer than the snapshot.
+                let Ok(disk) = self.disk() else { continue };
+                let limit_bytes =
+                    disk.snapshots.bytes().await.clamp(most_bytes / SMALL_LOG_DIVISOR, most_bytes);
+                (purged_for, due_bytes) = (snapshot, draw_due_bytes(limit_bytes));
                 if let Some(index) = log.purgeable(limit_bytes) {
                     drop(raft.trigger().purge_log(index).await);
                 }

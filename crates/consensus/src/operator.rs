@@ -89,7 +89,7 @@ async fn remove<M: Machine>(
         )));
     }
     if id == member.peers.me {
-        member.step_down().await;
+        member.step_down(None).await;
         return Err(member.not_leader());
     }
     if voters != staying {

@@ -1,9 +1,11 @@
 //! Who answers at this member: its leader of the moment, or a pointer to somebody else's.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use consensus::Consensus;
 use parking_lot::RwLock;
+use protocol::messages::members::{Callers, CountCallers};
 use protocol::vitals::CoordinatorVitals;
 use protocol::{Access, Addr, Refusal, Request, Warrant};
 use rpc::{Guard, Identity, Router};
@@ -17,14 +19,24 @@ pub(crate) struct Office {
     /// `None` once the coordinator is dropped. Connections outlive it, and mustn't keep the member running.
     consensus: RwLock<Option<Consensus<Catalog>>>,
     leader: RwLock<Option<Arc<Leader>>>,
+    server_calls: AtomicU64,
+    client_calls: AtomicU64,
 }
 
 impl Office {
     pub fn new(consensus: Consensus<Catalog>) -> Self {
-        Self { consensus: RwLock::new(Some(consensus)), leader: RwLock::default() }
+        Self {
+            consensus: RwLock::new(Some(consensus)),
+            leader: RwLock::default(),
+            server_calls: 0.into(),
+            client_calls: 0.into(),
+        }
     }
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        router.call(self, |office, CountCallers| async move { Ok(office.count_callers()) });
+        self.route(router, Leader::who_leads);
+
         self.route(router, Leader::open);
         self.route(router, Leader::stat);
         self.route(router, Leader::list);
@@ -74,10 +86,25 @@ impl Office {
         router: &mut Router,
         answer: impl Fn(Arc<Leader>, R) -> F + Copy + Send + Sync + 'static,
     ) {
-        router.call(self, move |office, request| async move {
+        router.call(self, move |office, request: R| async move {
+            office.note_caller(request.access());
             let leader = office.leader()?;
             leader.during_reign(answer(leader.clone(), request)).await.unwrap_or(Err(Refusal::InDoubt))
         });
+    }
+
+    fn note_caller(&self, access: Access) {
+        let calls = match access {
+            Access::Chunkserver => &self.server_calls,
+            Access::Path(..) | Access::Move(..) | Access::File(..) => &self.client_calls,
+            _ => return,
+        };
+        calls.fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn count_callers(&self) -> Callers {
+        let count = |calls: &AtomicU64| calls.load(Ordering::Relaxed);
+        Callers { servers: count(&self.server_calls), clients: count(&self.client_calls) }
     }
 
     pub fn leader(&self) -> Result<Arc<Leader>, Refusal> {
@@ -104,6 +131,8 @@ impl Office {
             match Leader::begin(consensus.clone(), leadership, &addr, &identity, &tuning).await {
                 Ok(leader) => {
                     *self.leader.write() = Some(leader.clone());
+                    let office = self.clone();
+                    leader.spawn(leader.clone().stay_within_reach(move || office.count_callers()));
                     leader.reign().await;
                     *self.leader.write() = None;
                 }

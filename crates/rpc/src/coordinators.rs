@@ -1,20 +1,27 @@
 //! Finding the coordinators' leader, and following it as it moves.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::{Addr, Refusal, Request};
+use protocol::messages::layout::AwaitLease;
+use protocol::messages::members::WhoLeads;
+use protocol::{Access, Addr, Refusal, Request};
 
-use crate::{CallError, Identity, Pool};
+use crate::{CallError, Connection, Identity, Pool};
 
 /// How long a first try may take. Each one that runs out gives the next longer, in case the leader is just slow.
 const FIRST_TRY_TIME: Duration = Duration::from_secs(1);
+/// How long an answer may take before the other members are asked whether there is a new leader.
+const DOUBT_TIME: Duration = Duration::from_millis(400);
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(150);
 
 pub struct Coordinators {
     pool: Pool,
     members: Mutex<Members>,
+    /// One overdue call looks for a new leader on behalf of all.
+    scouting: tokio::sync::Mutex<()>,
 }
 
 struct Members {
@@ -46,6 +53,7 @@ impl Coordinators {
         Self {
             pool: Pool::new(identity.to_coordinators()),
             members: Mutex::new(Members { known: seeds, likely_leader: 0 }),
+            scouting: Default::default(),
         }
     }
 
@@ -63,7 +71,7 @@ impl Coordinators {
             let addr = self.likely_leader();
             let began = runtime::now();
             let limit = try_time.min((deadline - began).max(FIRST_TRY_TIME));
-            let error = match self.pool.call(&addr, request, limit).await {
+            let error = match self.try_once(&addr, request, limit).await {
                 Ok(reply) => return Ok(reply),
                 Err(error) => error,
             };
@@ -97,6 +105,69 @@ impl Coordinators {
                 backoff = LONGEST_BACKOFF.min(backoff * 2);
             }
         }
+    }
+
+    async fn try_once<R: Request>(
+        &self,
+        addr: &Addr,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Reply, CallError> {
+        let doubt_time = match request.access() {
+            // A new leader gives a server only a moment to take up a lease, which it does by a heartbeat.
+            Access::Chunkserver => DOUBT_TIME / 4,
+            // Appends are stalled for as long as this long poll lasts. Others may be held with nothing wrong.
+            _ if R::METHOD == AwaitLease::METHOD => DOUBT_TIME,
+            _ => R::HOLD + DOUBT_TIME,
+        };
+        let connection = self.pool.get(addr);
+        let doubting = async {
+            runtime::sleep(doubt_time).await;
+            Box::pin(self.scout(&connection)).await
+        };
+        tokio::select! {
+            biased;
+            outcome = connection.call(request, limit) => outcome,
+            never = doubting => match never {},
+        }
+    }
+
+    /// A leader that is paused or cut off says nothing. This breaks off the calls to it as soon as it has a
+    /// successor, and no sooner, since it may only be slow.
+    async fn scout(&self, silent: &Connection) -> Infallible {
+        let scouting = self.scouting.lock().await;
+        let mut asked = self.any_member_but(silent.addr());
+        while let Some(member) = asked.filter(|_| !silent.is_closed()) {
+            let began = runtime::now();
+            let answer = runtime::timeout(DOUBT_TIME / 2, self.pool.get(&member).send(&WhoLeads, &[])).await;
+            asked = match answer {
+                // By any other name, it might be the silent one itself.
+                Ok(Ok((leader, _))) if leader == member => {
+                    runtime::probe("a caller leaves a silent leader for its successor");
+                    self.members.lock().move_on(silent.addr(), Some(&leader));
+                    silent.close("another coordinator now leads");
+                    break;
+                }
+                Ok(Err(CallError::Refused(Refusal::NotLeader { leader: Some(leader), .. })))
+                    if leader != *silent.addr() =>
+                {
+                    runtime::sleep(SHORTEST_BACKOFF).await;
+                    Some(leader)
+                }
+                _ => {
+                    runtime::sleep_until(began + runtime::jitter(DOUBT_TIME / 4)).await;
+                    self.any_member_but(silent.addr())
+                }
+            };
+        }
+        drop(scouting);
+        std::future::pending().await
+    }
+
+    fn any_member_but(&self, addr: &Addr) -> Option<Addr> {
+        let members = self.members.lock();
+        let others: Vec<_> = members.known.iter().filter(|known| *known != addr).collect();
+        others.get(runtime::random_below(others.len().max(1) as u64) as usize).copied().cloned()
     }
 
     pub fn likely_leader(&self) -> Addr {

@@ -195,6 +195,7 @@ impl Dice<'_> {
     fn tune_client(&self, tuning: &mut client::Tuning, chunk_bytes: usize) {
         self.vary_ms(&mut tuning.patience, 500, 20_000);
         self.vary_ms(&mut tuning.stall_time, 50, 2000);
+        self.vary_ms(&mut tuning.doubt_time, 150, 1500);
         self.vary_ms(&mut tuning.ping_time, 300, 3000);
         self.vary_ms(&mut tuning.silence_time, 1000, 8000);
         self.vary(&mut tuning.wire_bytes, 1, 4 * chunk_bytes);

@@ -94,7 +94,7 @@ impl Route {
         let release = self.held_until.filter(|_| self.is_held(now));
         Advice {
             seek_lease: self.lease.is_none() || self.failures > 0 || release.is_some() || stalled,
-            check_primary: self.lease.is_some() && waited >= tuning.ping_time,
+            check_primary: self.lease.is_some() && waited >= tuning.doubt_time,
             ask_again: release.map_or(next_look, |release| release.min(next_look)),
         }
     }

@@ -65,7 +65,7 @@ async fn check_primary(outlet: &Outlet) {
     let before = outlet.connection().map(|connection| (connection.answered(), connection));
     let began = runtime::now();
     loop {
-        let answers = client.check_primary(&lease).await;
+        let answers = client.check_primary(&lease, 2 * tuning.doubt_time).await;
         let silent = before.as_ref().filter(|(answered, connection)| connection.answered() == *answered);
         if let Some((_, connection)) = silent
             && (!answers || began.elapsed() >= tuning.silence_time)

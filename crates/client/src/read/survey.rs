@@ -194,7 +194,7 @@ impl Survey {
             && self.checking_primary.as_ref().is_none_or(|(began, _)| began.elapsed() >= ping_time * 3)
         {
             let (client, lease) = (self.source.client.clone(), lease.clone());
-            let check = Task::spawn(async move { client.check_primary(&lease).await });
+            let check = Task::spawn(async move { client.check_primary(&lease, ping_time).await });
             self.checking_primary = Some((runtime::now(), check));
         }
         Error::Unavailable(format!("the file's primary can't say where it ends: {error}"))

@@ -107,6 +107,10 @@ impl<M: Machine> Snapshots<M> {
         Ok(image)
     }
 
+    pub async fn bytes(&self) -> u64 {
+        self.layers.lock().await.iter().map(|layer| layer.length).sum()
+    }
+
     pub(super) async fn layers(&self) -> Vec<Layer> {
         self.layers.lock().await.clone()
     }

@@ -14,6 +14,7 @@ mod history;
 mod layout;
 mod namespace;
 mod news;
+mod reach;
 mod servers;
 mod status;
 mod steward;
@@ -26,6 +27,7 @@ use std::time::SystemTime;
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
 use protocol::messages::heartbeat::Progress;
+use protocol::messages::members::WhoLeads;
 use protocol::{Addr, Chunk, ClusterId, FileId, LeaseId, Refusal, Reign, Secret};
 use rpc::{Identity, Pool};
 use runtime::Instant;
@@ -150,6 +152,10 @@ impl Leader {
 
     pub fn cluster(&self) -> ClusterId {
         self.identity.cluster().expect("only a member of a cluster leads")
+    }
+
+    pub async fn who_leads(self: Arc<Self>, WhoLeads: WhoLeads) -> Result<Addr, Refusal> {
+        self.leadership.confirm().await.map(|()| self.addr.clone())
     }
 
     pub fn abdicate(&self) {

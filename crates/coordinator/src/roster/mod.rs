@@ -47,6 +47,8 @@ pub struct Member {
     pub leaving: bool,
     /// Accused, and not heard from since.
     doubted: bool,
+    /// Its rack seems to have failed, and it has not been heard from since.
+    in_failed_rack: bool,
     record: Record,
     benched_until: Instant,
     standing: Standing,
@@ -157,7 +159,7 @@ impl Roster {
             if std::mem::take(&mut member.missing) {
                 tracing::info!(server = %member.server.addr, "a missing server is back");
             }
-            (member.last_heard, member.doubted) = (Some(now), false);
+            (member.last_heard, member.doubted, member.in_failed_rack) = (Some(now), false, false);
             self.review(number, now);
         }
     }
@@ -222,7 +224,28 @@ impl Roster {
             if accused {
                 bench(&mut member.record.accusations, 0);
             }
+            let is_news = accused && !member.doubted && !member.in_failed_rack;
             member.doubted |= accused;
+            self.review(number, now);
+            if is_news {
+                self.suspect_rack_of(number, now);
+            }
+        }
+    }
+
+    /// Nobody accuses a dead server that holds no lease, and being idle it would be the first choice for the next.
+    /// So when two of a rack are in doubt at once, the rest sit out until their next heartbeats.
+    fn suspect_rack_of(&mut self, accused: ServerNumber, now: Instant) {
+        let rack = self.members[&accused].server.rack.clone();
+        let mates: Vec<_> = self.members.iter().filter(|(_, member)| member.server.rack == rack).collect();
+        let in_doubt = mates.iter().filter(|(_, member)| member.doubted && !member.missing).count();
+        // New chunks must still be able to span two racks.
+        if in_doubt < 2 || self.copysets.racks() <= 2 {
+            return;
+        }
+        runtime::probe("a whole rack is suspected");
+        for number in mates.into_iter().map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.members.get_mut(&number).expect("it was just listed").in_failed_rack = true;
             self.review(number, now);
         }
     }
@@ -269,7 +292,7 @@ impl Roster {
             Standing::Out
         } else if !disks().any(|disk| self.has_room(disk)) {
             Standing::Cramped
-        } else if now < member.benched_until {
+        } else if now < member.benched_until || member.in_failed_rack {
             Standing::Benched
         } else {
             Standing::Fit
@@ -302,6 +325,7 @@ impl Member {
             missing: false,
             leaving: false,
             doubted: false,
+            in_failed_rack: false,
             record,
             benched_until: Instant::BOOT,
             standing: Standing::Out,

@@ -252,3 +252,16 @@ fn a_further_copy_goes_to_another_rack_or_failing_that_another_server() {
         assert_eq!(target(&|server| server <= 1), None);
     });
 }
+
+#[test]
+fn a_rack_with_two_accused_gets_no_leases_until_its_servers_are_heard_from() {
+    with_fleet(50, 5, |fleet| {
+        let everyone: Vec<_> = (0..50).collect();
+        fleet.pass(1, &everyone);
+        fleet.fail([0, 1, 2], 0);
+        fleet.fail([5, 6, 7], 5);
+        assert!((0..100).flat_map(|file| fleet.place(file)).all(|server| server % 5 != 0));
+        fleet.beat(10, TERABYTE, Vec::new());
+        assert!((100..200).any(|file| fleet.place(file).contains(&10)));
+    });
+}

@@ -2,6 +2,7 @@
 
 mod ages;
 mod cluster;
+mod partitions;
 
 use std::time::Duration;
 

@@ -1,0 +1,80 @@
+//! Cuts that leave someone waiting on silence. The times are simulated.
+
+use std::time::Duration;
+
+use world::Machine;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, scripted};
+
+impl Cluster {
+    async fn time_an_append(&self) -> Duration {
+        let began = self.world.now();
+        self.append(1).await;
+        self.world.now() - began
+    }
+
+    fn isolate(&self, side: &[Machine]) {
+        let everyone = self.members.iter().chain(&self.servers).chain([&self.client_machine]);
+        let rest: Vec<_> =
+            everyone.filter(|it| side.iter().all(|other| other.name() != it.name())).cloned().collect();
+        self.world.network().partition(side, &rest);
+    }
+}
+
+#[test]
+fn a_client_that_is_cut_off_from_its_primary_gets_another_within_a_second() {
+    scripted(6, |cluster| async move {
+        let (_, [primary, ..]) = cluster.lease().await;
+        cluster.world.network().partition(&[primary], std::slice::from_ref(&cluster.client_machine));
+        let stall = cluster.time_an_append().await;
+        assert!(stall < SECOND, "{stall:?}");
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn losing_the_leader_along_with_the_primary_costs_little_more_than_an_election() {
+    scripted(6, |cluster| async move {
+        let ((leader, _), (_, [primary, ..])) = (cluster.leader().await, cluster.lease().await);
+        cluster.isolate(&[leader, primary]);
+        let stall = cluster.time_an_append().await;
+        assert!(stall < SECOND * 3 / 2, "{stall:?}");
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_leader_that_only_one_server_can_reach_gives_way() {
+    scripted(6, |cluster| async move {
+        cluster.world.network().partition(&[cluster.leader().await.0], &cluster.servers[1..]);
+        for _ in 0..30 {
+            runtime::sleep(SECOND).await;
+            let stall = cluster.time_an_append().await;
+            assert!(stall < 5 * SECOND, "{stall:?}");
+        }
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_leader_that_no_client_can_reach_gives_way() {
+    scripted(6, |cluster| async move {
+        let ((leader, _), (_, [primary, ..])) = (cluster.leader().await, cluster.lease().await);
+        cluster.world.network().partition(&[leader], std::slice::from_ref(&cluster.client_machine));
+        primary.crash();
+        let stall = cluster.time_an_append().await;
+        assert!(stall < 15 * SECOND, "{stall:?}");
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_leader_stays_when_the_servers_are_down_for_everyone() {
+    scripted(3, |cluster| async move {
+        let reign = cluster.leader().await.1.decision().reign;
+        cluster.servers.iter().for_each(Machine::crash);
+        runtime::sleep(30 * SECOND).await;
+        assert_eq!(cluster.leader().await.1.decision().reign, reign);
+    });
+}
