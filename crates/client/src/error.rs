@@ -47,7 +47,7 @@ pub enum Error {
     /// The file may go on past `offset`, and nobody can yet say how far (S10).
     #[error(
         "the file can't be read past offset {offset} yet: the servers that were writing there have failed; \
-         bring them back, or declare their disks destroyed with `tallyfs server forget`"
+         bring them back, or see `tallyfs status` for how to go on without them"
     )]
     Unsealed { offset: Offset },
     #[error("the frame at offset {offset} is damaged on every replica; run `tallyfs fsck`")]

@@ -48,7 +48,12 @@ async fn list<M: Machine>(member: Arc<Member<M>>, _: ListMembers) -> Result<Vec<
 
 async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) -> Result<(), Refusal> {
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
-    let found = member.surveyor.pool.call(&addr, &Survey, member.peers.call_time()).await;
+    let survey = || member.surveyor.pool.call(&addr, &Survey, member.peers.call_time());
+    // The pool's connection may be to an earlier process at that address.
+    let found = match survey().await {
+        Err(_) => survey().await,
+        found => found,
+    };
     let _changing = term.changing_roster.lock().await;
     let current = settled_roster(&member)?;
     if current.roster.id_at(&addr).is_some() {

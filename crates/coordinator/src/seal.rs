@@ -44,6 +44,8 @@ pub struct Evidence {
     /// The highest commit mark that the coordinator had been told of.
     pub commit: Offset,
     pub witnesses: [Witness; 3],
+    /// Each chunk as far as the witnesses hold it between them, frame by frame, if that has been looked into.
+    pub pieced: Vec<Summary>,
 }
 
 /// The decision.
@@ -76,9 +78,7 @@ pub fn choose_end(evidence: &Evidence) -> Option<Verdict> {
     let shortest_live = live()
         .map(|(_, chunks)| unbroken(chunks.iter().copied()))
         .min_by_key(|chunks| evidence.end_of(chunks));
-    let all_final = !witnesses.contains(&Witness::Silent);
-    let any_heard = witnesses.iter().any(|witness| matches!(witness, Witness::Heard(_)));
-    let chunks = shortest_live.or_else(|| (all_final && any_heard).then(|| longest(witnesses)))?;
+    let chunks = shortest_live.or_else(|| evidence.rests_on_disks().then(|| longest(evidence)))?;
 
     let commit = live().map(|(commit, _)| commit).fold(evidence.commit, Offset::max);
     let end = evidence.end_of(&chunks);
@@ -87,15 +87,11 @@ pub fn choose_end(evidence: &Evidence) -> Option<Verdict> {
 
 /// What the witnesses heard so far have verified between them, for readers of a lease whose seal is overdue.
 pub fn verified(evidence: &Evidence) -> Vec<Kept> {
-    evidence.keep(longest(&evidence.witnesses), Offset(0))
+    evidence.keep(longest(&Evidence { pieced: Vec::new(), ..evidence.clone() }), Offset(0))
 }
 
-/// The longest replica of each chunk in turn.
-fn longest(witnesses: &[Witness; 3]) -> Vec<Summary> {
-    unbroken((0..).map_while(|nth| {
-        let replicas = witnesses.iter().filter_map(|witness| witness.chunks().get(nth));
-        replicas.max_by_key(|summary| summary.length).copied()
-    }))
+fn longest(evidence: &Evidence) -> Vec<Summary> {
+    unbroken((0..).map_while(|nth| evidence.longest_of(nth)))
 }
 
 /// Stops at the first chunk that isn't whole. Keeping a later one would put a hole in a writer's order, and
@@ -108,7 +104,19 @@ fn unbroken(chunks: impl Iterator<Item = Summary>) -> Vec<Summary> {
 }
 
 impl Evidence {
-    fn index(&self, nth: usize) -> ChunkIndex {
+    /// Whether there is no live witness, and nobody left to wait for.
+    pub fn rests_on_disks(&self) -> bool {
+        let is_final = |witness: &Witness| *witness != Witness::Silent && witness.live().is_none();
+        self.witnesses.iter().all(is_final) && self.witnesses.iter().any(|it| *it != Witness::Destroyed)
+    }
+
+    /// The most that is known to be left of the `nth` chunk.
+    pub fn longest_of(&self, nth: usize) -> Option<Summary> {
+        let replicas = self.witnesses.iter().filter_map(|witness| witness.chunks().get(nth));
+        replicas.chain(self.pieced.get(nth)).max_by_key(|summary| summary.length).copied()
+    }
+
+    pub fn index(&self, nth: usize) -> ChunkIndex {
         ChunkIndex(self.from.0.saturating_add(nth as u32))
     }
 
@@ -120,8 +128,12 @@ impl Evidence {
     }
 
     fn keep(&self, chunks: Vec<Summary>, commit: Offset) -> Vec<Kept> {
+        // A chunk that only exists in pieces has to be mended, and provisional chunks are consecutive.
+        let mut all_held = true;
         let keep = |(nth, summary): (usize, Summary)| {
-            let finished = summary.padded && self.chunk_size.end_of(self.index(nth), &summary) <= commit;
+            all_held &= self.witnesses.iter().any(|seat| seat.covers(nth, &summary));
+            let finished =
+                all_held && summary.padded && self.chunk_size.end_of(self.index(nth), &summary) <= commit;
             // A silent seat synced every finished chunk too, and has said nothing to the contrary.
             let holds = |seat: &Witness| seat.covers(nth, &summary) || (finished && *seat == Witness::Silent);
             Kept { summary, finished, held: self.witnesses.each_ref().map(holds) }

@@ -27,7 +27,7 @@ fn restarted(lengths: &[u64]) -> Witness {
 
 fn evidence(commit: u64, witnesses: [Witness; 3]) -> Evidence {
     let chunk_size = ChunkSize::try_from(CHUNK as u32).unwrap();
-    Evidence { chunk_size, from: ChunkIndex(0), commit: Offset(commit), witnesses }
+    Evidence { chunk_size, from: ChunkIndex(0), commit: Offset(commit), witnesses, pieced: Vec::new() }
 }
 
 fn end(witnesses: [Witness; 3]) -> Option<u64> {
@@ -74,6 +74,14 @@ fn rotten_replicas_make_up_a_whole_between_them() {
     assert_eq!(verdict.end, Offset(2300));
     let (first, second) = ([true, false, false], [false, true, false]);
     assert_eq!(holders(&verdict), [(true, first), (false, second), (false, first)]);
+}
+
+#[test]
+fn a_chunk_that_exists_only_in_pieces_is_kept_and_left_to_be_mended() {
+    let witnesses = [restarted(&[100, 1000, 300]), restarted(&[500, 1000]), Destroyed];
+    let verdict = choose_end(&Evidence { pieced: vec![chunk(1000)], ..evidence(2000, witnesses) }).unwrap();
+    assert_eq!(verdict.end, Offset(2300));
+    assert_eq!(holders(&verdict)[..2], [(false, [false; 3]), (false, [true, true, false])]);
 }
 
 #[test]

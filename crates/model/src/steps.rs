@@ -236,6 +236,7 @@ impl Scope {
             from: ChunkIndex(state.finished.into()),
             commit: self.log.offset(state.known_commit),
             witnesses: state.heard.map(|heard| self.witness(state, heard)),
+            pieced: Vec::new(),
         })?;
         let (finished, sealed) = state.table.split_at_mut(state.finished.into());
         finished.fill(Row { frames: self.log.whole(), holders: [true; 3], ..Row::default() });

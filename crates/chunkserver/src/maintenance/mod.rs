@@ -11,8 +11,10 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use protocol::frame::{self, BadFrame};
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::orders::{Adopt, Audit, Discard, Examine, Fate};
+use protocol::messages::data::MAX_READ_BYTES;
+use protocol::messages::orders::{Adopt, Audit, Discard, Examine, ExamineRest, Fate};
 use protocol::{DiskId, Handle, Refusal, Summary};
 use rpc::{Identity, Pool, Router};
 use tokio::sync::Semaphore;
@@ -50,6 +52,7 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
     router
         .call(server, adopt)
         .call(server, examine)
+        .call(server, examine_rest)
         .call(server, discard)
         .call(server, audit)
         .call(server, copy::make_copy)
@@ -84,6 +87,25 @@ async fn examine(server: Arc<Server>, order: Examine) -> Result<Summary, Refusal
     let _ = server.leases.fence(order.handle.lease, order.decision.index);
     store.drain(order.handle).await;
     Ok(store.examine(order.handle, order.at_most).await?)
+}
+
+async fn examine_rest(server: Arc<Server>, order: ExamineRest) -> Result<Summary, Refusal> {
+    let (store, handle, mut verified) = (server.disk(order.disk)?, order.handle, order.after);
+    let Some(replica) = store.replica(handle) else { return Ok(verified) };
+    let end = replica.length.min(order.at_most);
+    while verified.length < end {
+        // Any frame fits in one read, so a read that gets no further has met the last.
+        let (position, length) = (verified.length, MAX_READ_BYTES.min(end - verified.length));
+        let bytes = match store.read(handle, replica.version, position, length).await.map_err(Refusal::from) {
+            Err(Refusal::DiskFailed(_)) => break,
+            bytes => bytes?,
+        };
+        let fault = frame::verify_all(&bytes, handle, &mut verified).err();
+        if verified.length == position || fault.is_some_and(|fault| fault != BadFrame::Incomplete) {
+            break;
+        }
+    }
+    Ok(verified)
 }
 
 async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {

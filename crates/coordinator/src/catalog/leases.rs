@@ -237,6 +237,12 @@ impl Catalog {
         Ok(())
     }
 
+    /// Forgets a skipped lease that has been trimmed away. Audits find whatever is left of its replicas.
+    pub(super) fn give_up(&mut self, id: LeaseId) {
+        self.raise_version(id.file);
+        self.close(id, self.leases[&id].lease.limit, None);
+    }
+
     /// Forgets a sealed lease whose chunks stop short of `until`, and grants the next.
     fn close(&mut self, id: LeaseId, until: ChunkIndex, next: Option<Terms>) {
         let grant = self.leases.remove(&id).expect("it was just sealed");

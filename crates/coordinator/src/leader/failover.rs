@@ -67,10 +67,11 @@ impl Leader {
                 () = runtime::sleep_until(wait_ends.unwrap_or(look_again)) => {}
             }
 
-            let Some((stage, evidence)) = self.read(|catalog| gather(catalog, grant, &hearing)) else {
+            let Some((stage, mut evidence)) = self.read(|catalog| gather(catalog, grant, &hearing)) else {
                 return;
             };
-            match seal::choose_end(&evidence) {
+            let is_complete = self.add_pieces(grant, &mut evidence).await.is_some();
+            match seal::choose_end(&evidence).filter(|_| is_complete) {
                 Some(_) if hearing.is_waiting(runtime::now()) => {}
                 Some(verdict) => {
                     let next = self.place_successor(id);
@@ -88,6 +89,20 @@ impl Leader {
                 None => {}
             }
         }
+    }
+
+    /// A seal that rests on disks alone mustn't stop at a bad frame which another of them has whole.
+    async fn add_pieces(&self, grant: &Grant, evidence: &mut Evidence) -> Option<()> {
+        let heard = (0..3).filter(|seat| matches!(evidence.witnesses[*seat], Witness::Heard(_)));
+        let disks: Vec<_> = heard.map(|seat| grant.disks[seat]).collect();
+        while evidence.rests_on_disks()
+            && evidence.pieced.last().is_none_or(|chunk| chunk.padded)
+            && let Some(prefix) = evidence.longest_of(evidence.pieced.len())
+        {
+            let handle = grant.lease.id.handle(evidence.index(evidence.pieced.len()));
+            evidence.pieced.push(self.piece_together(handle, &disks, prefix, u32::MAX).await?);
+        }
+        Some(())
     }
 
     /// Asks one seat for its testimony, after a delay that is handed back for the next try to double.
@@ -180,5 +195,5 @@ fn gather(catalog: &Catalog, grant: &Grant, hearing: &Hearing) -> Option<(Stage,
         }
     });
     let (chunk_size, from) = (catalog.chunk_size(), now.lease.unrecorded);
-    Some((now.stage, Evidence { chunk_size, from, commit: now.commit, witnesses }))
+    Some((now.stage, Evidence { chunk_size, from, commit: now.commit, witnesses, pieced: Vec::new() }))
 }

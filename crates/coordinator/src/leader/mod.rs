@@ -14,6 +14,7 @@ mod history;
 mod layout;
 mod namespace;
 mod news;
+mod piecing;
 mod reach;
 mod servers;
 mod status;
@@ -61,6 +62,8 @@ pub(crate) struct Leader {
     over: SetOnce<()>,
     /// Set while history is known to be lost (S19).
     alarm: Mutex<Option<history::Alarm>>,
+    /// When a server was last refused for having a copy of another's disk, and what it was told.
+    last_clone: Mutex<Option<(Instant, String)>>,
     accepting_loss: tokio::sync::Mutex<()>,
     backup: tokio::sync::Mutex<Option<backups::Outgoing>>,
 
@@ -121,6 +124,7 @@ impl Leader {
             leadership,
             over: SetOnce::new(),
             alarm: Mutex::new(history::Alarm::inherited_with(&catalog)),
+            last_clone: Mutex::default(),
             accepting_loss: Default::default(),
             backup: Default::default(),
             news: News::default(),

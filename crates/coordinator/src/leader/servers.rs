@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use protocol::messages::admin::Reason;
+use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{DiskHealth, Heartbeat, Progress, Register, Registered, View};
 use protocol::{Handle, Refusal};
 
@@ -27,6 +28,7 @@ impl Leader {
         })?;
         let incarnation = register.incarnation;
         if !self.read(|catalog| catalog.is_registered(&register)) {
+            self.check_for_clones(&register).await?;
             self.propose(Command::Register(register)).await?;
         }
         self.read(|catalog| {
@@ -35,6 +37,34 @@ impl Leader {
             }
             Ok(Registered { cluster: self.cluster(), chunk_size: catalog.chunk_size() })
         })
+    }
+
+    /// A disk may move to another server. But if the last one is still running it, this is a copy, and each would
+    /// take the disk from the other for ever.
+    async fn check_for_clones(&self, register: &Register) -> Result<(), Refusal> {
+        for id in &register.disks {
+            let rival = self.read(|catalog| {
+                let disk = catalog.disk_number(*id).filter(|disk| self.roster.read().is_up(*disk))?;
+                catalog.server(catalog.disk(disk).server).filter(|it| it.addr != register.addr).cloned()
+            });
+            let Some(rival) = rival.filter(|rival| rival.incarnation != register.incarnation) else {
+                continue;
+            };
+            if self.fences.call(&rival.addr, &Ping, self.tuning.nudge_time).await == Ok(rival.incarnation) {
+                let complaint = format!(
+                    "{} can't join: its disk {id} is a copy of one that {} is running; empty its directory",
+                    register.addr, rival.addr
+                );
+                *self.last_clone.lock() = Some((runtime::now(), complaint.clone()));
+                return Err(Refusal::Invalid(complaint));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn clone_alarm(&self) -> Option<String> {
+        let (refused, complaint) = self.last_clone.lock().clone()?;
+        (refused.elapsed() < self.tuning.missing_time).then_some(complaint)
     }
 
     /// Answers after one quorum round. What the heartbeat calls for is committed in the background.

@@ -9,7 +9,7 @@ use protocol::messages::traffic::{AskTraffic, Traffic};
 use protocol::messages::upkeep::Census;
 
 use super::Leader;
-use crate::catalog::{Catalog, Stage};
+use crate::catalog::{Catalog, DiskState, Grant, Stage};
 use crate::repair;
 use crate::roster::Roster;
 
@@ -36,12 +36,23 @@ impl Leader {
 
         let refusals = [self.check_history(), roster.can_place()].into_iter().filter_map(Result::err);
         let mut alarms: Vec<_> = refusals.map(|refusal| refusal.to_string()).collect();
-        let overdue = catalog.leases().filter(|grant| grant.stage == Stage::Skipped);
+        alarms.extend(self.clone_alarm());
+        let is_lost =
+            |it: &Grant| it.disks.iter().all(|disk| catalog.disk(*disk).state == DiskState::Destroyed);
+        let overdue = catalog.leases().filter(|grant| grant.stage == Stage::Skipped || is_lost(grant));
         for grant in overdue.take(10) {
             let ([a, b, c], path) = (&grant.lease.seats, catalog.path_of(grant.lease.id.file));
+            let (a, b, c, end) =
+                (&a.addr, &b.addr, &c.addr, catalog.chunk_size().start_of(grant.lease.limit));
+            let trouble = match is_lost(grant) {
+                true => format!("is lost, with the disks of {a}, {b} and {c}"),
+                false => {
+                    format!("can't be sealed until {a}, {b} and {c} are back with their data, or forgotten")
+                }
+            };
             alarms.push(format!(
-                "part of {path} can't be sealed until {}, {} and {} are back with their data, or forgotten",
-                a.addr, b.addr, c.addr
+                "part of {path} {trouble}; what follows it can be read with `--from {end}`, and \
+                 `tallyfs trim {path} --before {end}` gives up on it and on all before it"
             ));
         }
         if unavailable > 0 {

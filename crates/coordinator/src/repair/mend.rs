@@ -232,13 +232,23 @@ impl Chunk {
 
     /// Seals the chunk again from its stale replicas, if all its holders are destroyed. Either way the mending
     /// has to start over, and this says why.
-    async fn reseal(&self, leader: &Arc<Leader>, row: &Row) -> String {
+    async fn reseal(&mut self, leader: &Arc<Leader>, row: &Row) -> String {
         if leader.read(|catalog| catalog.surviving(row).next().is_some()) {
             return "no holder of a sealed chunk answers; bring one back, or `server forget` them".to_owned();
         }
         let [a, b, c] = self.originals.map(|disk| self.examine(leader, disk, row));
-        let reseal =
-            Reseal { handle: self.handle, version: self.version, verified: tokio::join!(a, b, c).into() };
+        let verified: [_; 3] = tokio::join!(a, b, c).into();
+        let disks: Vec<_> = (0..3).filter_map(|seat| verified[seat].map(|_| self.originals[seat])).collect();
+        let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
+        let Some(pieced) = leader.piece_together(self.handle, &disks, longest, row.summary().length).await
+        else {
+            return "a disk that has part of a sealed chunk doesn't answer".to_owned();
+        };
+        if pieced != longest && pieced == row.summary() {
+            self.may_be_salvaged = true;
+            return "a sealed chunk has yet to be copied from its pieces".to_owned();
+        }
+        let reseal = Reseal { handle: self.handle, version: self.version, verified, pieced };
         if let Err(refusal) = leader.read(|catalog| catalog.choose_new_end(&reseal)) {
             return refusal.to_string();
         }

@@ -142,9 +142,9 @@ pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Answer<Offs
         runtime::sleep(leader.tuning.progress_interval).await;
     }
     let at_most = leader.tuning.repair.chunks_per_entry;
-    let entries =
-        leader.read(|catalog| catalog.live_file(file).map(|it| it.totals.chunks))?.div_ceil(at_most.into());
-    for _ in 0..entries {
+    let count =
+        |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
+    for _ in 0..leader.read(count)?.div_ceil(at_most.into()) {
         if leader.read(|catalog| catalog.can_trim(file, keep, leader.clock.uptime())) {
             errands::discard(&leader, Upkeep::Trim { file, keep, at_most }).await?;
         }

@@ -54,6 +54,7 @@ impl Log {
             handle,
             version: self.row_of(handle).unwrap().version,
             verified,
+            pieced: Summary::default(),
         }))
     }
 }

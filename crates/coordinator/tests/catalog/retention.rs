@@ -55,7 +55,7 @@ fn a_trim_drops_whole_chunks_and_orders_their_replicas_gone() {
 }
 
 #[test]
-fn a_trim_stops_at_a_lease_whose_end_is_unknown() {
+fn a_trim_stops_at_a_lease_whose_end_is_unknown_unless_it_takes_all_of_it() {
     let mut log = Log::new(3, 3);
     let file = log.fill("/file", 1);
     let skipped = log.grant(file);
@@ -63,8 +63,15 @@ fn a_trim_stops_at_a_lease_whose_end_is_unknown() {
     log.apply(Command::Skip(skipped)).unwrap();
     let later = log.grant(file);
     log.report(progress(later, 501, 503 * CHUNK));
-    log.discards(Upkeep::Trim { file, keep: Keep::From(Offset(u64::MAX)), at_most: 100 });
+    log.discards(Upkeep::Trim { file, keep: Keep::From(Offset(500_999)), at_most: 100 });
     assert_eq!((log.locate(file, 0).start, log.indices(file)), (Offset(1000), vec![501, 502]));
+    log.retain("/file", Retention { age: None, bytes: Some(5000) });
+    log.expire();
+    assert!(log.lease(skipped).is_some());
+
+    log.discards(Upkeep::Trim { file, keep: Keep::From(Offset(501_000)), at_most: 100 });
+    assert_eq!((log.locate(file, 0).start, log.indices(file)), (Offset(501_000), vec![501, 502]));
+    assert_eq!(log.judge(log.number(0), skipped.handle(ChunkIndex(1))), Replica::Dead);
 }
 
 #[test]
@@ -131,5 +138,5 @@ fn a_purged_file_waits_for_its_lease_to_be_sealed() {
     log.remove("/file", false).unwrap();
     assert_eq!((log.purge(100), log.can_purge()), (3, false));
     log.apply(seal(lease, 1, 1000, 1500, None)).unwrap();
-    assert_eq!((log.purge(100), log.file_count()), (2, 0));
+    assert_eq!((log.purge(100), log.file_count()), (3, 0));
 }

@@ -2,6 +2,7 @@
 
 mod ages;
 mod cluster;
+mod losses;
 mod partitions;
 
 use std::time::Duration;

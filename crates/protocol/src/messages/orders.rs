@@ -18,6 +18,7 @@ requests! {
     605: Discard => (), |_| Coordinator;
     606: Audit => Listing, |_| Coordinator;
     607: Scrub => Scrubbed, |_| Coordinator;
+    608: ExamineRest => Summary, |_| Coordinator;
 }
 
 /// Has the server send a heartbeat now, and succeeds once it holds `lease`.
@@ -81,6 +82,15 @@ pub struct Examine {
     pub decision: Decision,
     pub disk: DiskId,
     pub handle: Handle,
+    pub at_most: u32,
+}
+
+/// Asks a disk that has testified, or been examined, how far its replica verifies beyond a prefix that others hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExamineRest {
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub after: Summary,
     pub at_most: u32,
 }
 

@@ -132,7 +132,7 @@ proptest! {
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch;
             heartbeat: Register Heartbeat Suspect Release;
-            orders: Nudge Fence Adopt MakeCopy Examine Discard Audit Scrub;
+            orders: Nudge Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens AskPass;
             admin: Status;
             upkeep: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete;

@@ -16,6 +16,7 @@ use crate::progress::Progress;
 use crate::units::{self, show_bytes, show_count};
 
 const CHECK_TIME: Duration = Duration::from_secs(20);
+const SEAL_TIME: Duration = Duration::from_millis(500);
 
 /// Read every replica from its disk, and compare them with each other and with the coordinator
 ///
@@ -82,7 +83,7 @@ impl Fsck {
     ) -> Result<()> {
         let mut chunks = unless_removed(client.locate(path.as_str()).await)?;
         // An open chunk has no replicas until something is appended to it.
-        chunks.retain(|chunk| chunk.length > 0);
+        chunks.retain(|chunk| chunk.length > 0 || chunk.state == ChunkState::Unsealed);
         let checks = chunks.iter().map(|chunk| async move { (chunk, check_chunk(client, chunk).await) });
         let (mut checks, mut faulty) = (stream::iter(checks).buffered(self.jobs), Vec::new());
         while let Some((chunk, faults)) = checks.next().await {
@@ -96,11 +97,15 @@ impl Fsck {
         if faulty.is_empty() {
             return Ok(());
         }
-        // A chunk may have been trimmed, moved or sealed since it was listed.
+        // A chunk may have been trimmed, moved or sealed since it was listed, and any failover takes a moment.
+        if faulty.iter().any(|(chunk, _)| chunk.state == ChunkState::Unsealed) {
+            runtime::sleep(SEAL_TIME).await;
+        }
         let chunks_now = unless_removed(client.locate(path.as_str()).await)?;
         for (chunk, faults) in faulty {
             let Some(now) = chunks_now.iter().find(|now| now.handle == chunk.handle) else { continue };
             let is_same = now.version == chunk.version
+                && now.state == chunk.state
                 && now.holders.len() == chunk.holders.len()
                 && now.holders.iter().all(|holder| chunk.holders.contains(holder));
             let faults = if is_same { faults } else { check_chunk(client, now).await };
@@ -136,7 +141,7 @@ async fn check_chunk(client: &Client, chunk: &Location) -> Vec<Fault> {
         faults.push((None, "its replicas have different bytes".to_owned()));
     }
     if chunk.state == ChunkState::Unsealed {
-        faults.push((None, "its lease can't be sealed until more of its servers are back".to_owned()));
+        faults.push((None, "its lease has failed, and can't be sealed yet; see `tallyfs status`".to_owned()));
     } else if chunk.holders.len() < 3 {
         faults.push((None, format!("it has {} of its three replicas", chunk.holders.len())));
     }

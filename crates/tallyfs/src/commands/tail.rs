@@ -86,7 +86,7 @@ async fn print_for_a_while(reader: &mut Reader, printer: &mut Printer) -> Result
 fn load(path: &Path) -> Result<Option<Cursor>> {
     let load = || match std::fs::read_to_string(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Ok(text) if text.trim().is_empty() => Ok(None),
+        Ok(text) if text.trim().is_empty() => anyhow::bail!("it is empty; remove it to start afresh"),
         text => anyhow::Ok(Some(text?.trim().parse()?)),
     };
     load().with_context(|| format!("can't resume from {}", path.display()))

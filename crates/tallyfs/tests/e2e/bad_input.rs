@@ -67,6 +67,8 @@ fn a_cursor_that_is_garbage_or_for_another_file_is_refused_and_left_alone() {
     std::fs::write(&cursor, "garbage").unwrap();
     tail("/one").fails(1, "can't resume from");
     assert_eq!(std::fs::read(&cursor).unwrap(), b"garbage");
+    std::fs::write(&cursor, "").unwrap();
+    tail("/one").fails(1, "it is empty");
 }
 
 #[test]

@@ -13,6 +13,8 @@ pub struct Reseal {
     pub version: Version,
     /// What each of the lease's three disks has verified. `None` only for one that is destroyed.
     pub verified: [Option<Summary>; 3],
+    /// What they hold between them, frame by frame.
+    pub pieced: Summary,
 }
 
 impl Catalog {
@@ -28,7 +30,7 @@ impl Catalog {
 
     /// What the chunk would be cut to, by the rule for a seal with no live witness (S10).
     pub fn choose_new_end(&self, reseal: &Reseal) -> Result<Summary, Refusal> {
-        let Reseal { handle, version, verified } = reseal;
+        let Reseal { handle, version, verified, pieced } = reseal;
         let row = self.row_at(*handle, *version)?;
         let seal = self.provisional(handle.lease).filter(|_| self.is_provisional(*handle));
         let seal = seal.ok_or_else(|| overtaken("the seal is no longer provisional"))?;
@@ -43,6 +45,7 @@ impl Catalog {
         }
         let longest = verified.iter().flatten().max_by_key(|summary| summary.length);
         let longest = *longest.ok_or_else(|| overtaken("all three of the chunk's disks are destroyed"))?;
+        let longest = if pieced.length > longest.length { *pieced } else { longest };
         let is_shorter = longest.length < row.summary().length;
         if is_shorter && self.chunk_size().end_of(handle.index, &longest) < seal.commit {
             return Err(overtaken("no disk that is left has all of the chunk's acknowledged records"));

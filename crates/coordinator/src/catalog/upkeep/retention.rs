@@ -6,7 +6,7 @@ use protocol::messages::orders::Fate;
 use protocol::messages::upkeep::{Keep, Retention};
 use protocol::{ChunkIndex, FileId, FilePath, Handle, Refusal};
 
-use crate::catalog::{Answer, Catalog, DiskNumber, ROOT, Row, Uptime};
+use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
 
 /// A row's time is rounded down to this.
 const TIME_GRAIN: Duration = Duration::from_secs(1);
@@ -22,6 +22,12 @@ impl Dropped {
     pub fn at_most(room: u32) -> Self {
         Self { room, replicas: Vec::new() }
     }
+}
+
+/// Whether something that is no newer than `row`, and is followed by `rest_bytes`, can go.
+fn is_past(Retention { age, bytes }: Retention, row: &Row, rest_bytes: u64, now: Uptime) -> bool {
+    let least_age = now.since(row.finished() + TIME_GRAIN);
+    age.is_some_and(|age| least_age >= Some(age)) || bytes.is_some_and(|bytes| rest_bytes >= bytes)
 }
 
 impl Catalog {
@@ -52,7 +58,18 @@ impl Catalog {
     }
 
     pub fn can_trim(&self, file: FileId, keep: Keep, now: Uptime) -> bool {
-        self.oldest_unkept(file, keep, now).is_some()
+        self.oldest_unkept(file, keep, now).is_some() || self.unkept_lease(file, keep, now).is_some()
+    }
+
+    /// A skipped lease at the front of the file goes whole or not at all, since its end isn't known (S12).
+    fn unkept_lease(&self, file: FileId, keep: Keep, now: Uptime) -> Option<&Grant> {
+        let grant = self.leases_of(file).next().filter(|grant| grant.stage == Stage::Skipped)?;
+        let next = self.table.rows(file, ChunkIndex(0)).next();
+        let is_unkept = match keep {
+            Keep::From(offset) => self.chunk_size().start_of(grant.lease.limit) <= offset,
+            Keep::Within(retention) => is_past(retention, next?, self.file(file)?.totals.payload_bytes, now),
+        };
+        (is_unkept && next.is_none_or(|row| row.index >= grant.lease.limit)).then_some(grant)
     }
 
     fn oldest_unkept(&self, file: FileId, keep: Keep, now: Uptime) -> Option<Row> {
@@ -62,10 +79,9 @@ impl Catalog {
         let is_unkept = match keep {
             // The file will start at the next chunk, and a reader at `offset` mustn't find itself before that.
             Keep::From(offset) => self.chunk_size().start_of(row.index + 1) <= offset,
-            Keep::Within(Retention { age, bytes }) => {
-                let least_age = now.since(row.finished() + TIME_GRAIN);
-                let rest = self.file(file)?.totals.payload_bytes - row.summary().payload_bytes();
-                age.is_some_and(|age| least_age >= Some(age)) || bytes.is_some_and(|bytes| rest >= bytes)
+            Keep::Within(retention) => {
+                let rest_bytes = self.file(file)?.totals.payload_bytes - row.summary().payload_bytes();
+                is_past(retention, &row, rest_bytes, now)
             }
         };
         (is_first && is_unkept).then_some(row)
@@ -89,12 +105,23 @@ impl Catalog {
     }
 
     pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut Dropped) {
-        while dropped.room > 0
-            && let Some(row) = self.oldest_unkept(file, keep, self.uptime())
-        {
-            self.set_row(file, row.index, None);
-            self.file_mut(file).start = self.chunk_size().start_of(row.index + 1);
-            dropped.replicas.extend(row.holders.iter().map(|disk| (disk, row.handle(file), Fate::Delete)));
+        while dropped.room > 0 {
+            let until = if let Some(row) = self.oldest_unkept(file, keep, self.uptime()) {
+                // A chunk that is still provisional has stale replicas too.
+                let (handle, mut disks) = (row.handle(file), Vec::from_iter(row.holders.iter()));
+                let seats = self.provisional(handle.lease).into_iter().flat_map(|seal| seal.disks);
+                disks.extend(seats.filter(|disk| !row.holders.contains(*disk)));
+                dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, Fate::Delete)));
+                self.set_row(file, row.index, None);
+                row.index + 1
+            } else if let Some(grant) = self.unkept_lease(file, keep, self.uptime()) {
+                let (id, limit) = (grant.lease.id, grant.lease.limit);
+                self.give_up(id);
+                limit
+            } else {
+                break;
+            };
+            self.file_mut(file).start = self.chunk_size().start_of(until);
             dropped.room -= 1;
         }
     }

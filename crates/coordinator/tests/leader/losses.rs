@@ -1,0 +1,84 @@
+//! Disks that rot, vanish or are cloned under an open lease.
+
+use client::ReadOptions;
+use protocol::messages::upkeep::{Keep, Trim};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, FILE, scripted};
+
+impl Cluster {
+    async fn has_alarm(&self, words: &str) -> bool {
+        self.status().await.alarms.iter().any(|alarm| alarm.contains(words))
+    }
+}
+
+/// Cuts the power of the lease's servers, and spoils each one's replicas in a different frame.
+async fn rot_everywhere(cluster: &Cluster) {
+    let (lease, seats) = cluster.lease().await;
+    for (nth, seat) in seats.iter().enumerate() {
+        seat.cut_power();
+        for (path, length) in seat.disk().files() {
+            if path.starts_with("/data/chunks") && length > 5000 {
+                assert!(seat.disk().rot(&path, 500 + 2000 * nth));
+            }
+        }
+    }
+    seats.iter().for_each(|seat| cluster.restart(seat));
+    cluster.until_catalog(|it| it.lease(lease.id).is_none() && it.provisional(lease.id).is_none()).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[test]
+fn an_open_lease_survives_rot_in_another_frame_of_each_replica() {
+    scripted(3, |cluster| async move {
+        cluster.append(14).await;
+        rot_everywhere(&cluster).await;
+    });
+}
+
+#[test]
+fn rot_below_a_reported_commit_mark_does_not_hold_up_the_seal() {
+    scripted(6, |cluster| async move {
+        cluster.append(14).await;
+        runtime::sleep(3 * SECOND).await;
+        rot_everywhere(&cluster).await;
+    });
+}
+
+#[test]
+fn a_lease_whose_disks_are_all_gone_raises_an_alarm_until_it_is_trimmed_away() {
+    scripted(6, |cluster| async move {
+        let (lease, seats) = cluster.lease().await;
+        seats.iter().for_each(|seat| seat.crash());
+        seats.iter().for_each(|seat| seat.disk().wipe());
+        seats.iter().for_each(|seat| cluster.restart(seat));
+        runtime::sleep(SECOND).await;
+        assert!(cluster.has_alarm("is lost").await);
+
+        cluster.append(1).await;
+        let (_, catalog) = cluster.leader().await;
+        let end = catalog.chunk_size().start_of(catalog.lease(lease.id).unwrap().lease.limit);
+        assert!(cluster.has_alarm(&format!("--before {end}")).await);
+        let reading = cluster.with_client(|client| async move {
+            client.change(&Trim { path: FILE.parse().unwrap(), keep: Keep::From(end) }).await.unwrap();
+            client.reader(FILE, ReadOptions::default()).await.unwrap().next().await.unwrap()
+        });
+        assert_eq!(reading.await.unwrap().offset, end);
+        assert!(!cluster.has_alarm("is lost").await);
+    });
+}
+
+#[test]
+fn a_clone_of_a_running_disk_is_refused_by_name() {
+    scripted(6, |cluster| async move {
+        let (_, seats) = cluster.lease().await;
+        let mut idle = cluster.servers.iter().filter(|it| seats.iter().all(|seat| seat.name() != it.name()));
+        let clone = idle.next().unwrap();
+        clone.crash();
+        clone.disk().restore(&seats[0].disk().image());
+        cluster.restart(clone);
+        runtime::sleep(10 * SECOND).await;
+        assert!(cluster.has_alarm("is a copy of").await);
+        assert_eq!(cluster.status().await.failover_count, 0);
+    });
+}
