@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat};
-use protocol::{LeaseId, Nonce, Refusal};
+use protocol::{FilePath, LeaseId, Nonce, Refusal};
 
 use super::Leader;
 use crate::catalog::{Answer, Catalog, Command, Stage};
@@ -46,7 +46,13 @@ impl Leader {
     }
 
     pub async fn remove(self: Arc<Self>, remove: Remove) -> Result<(), Refusal> {
-        self.change_once(remove.nonce, Command::Remove(remove)).await
+        let path = remove.path.clone();
+        let outcome = self.clone().change_once(remove.nonce, Command::Remove(remove)).await;
+        if let Ok(()) | Err(Refusal::NotFound(_)) = outcome {
+            // An earlier removal may have been given up on, and this caller will take the files to be gone (S3).
+            self.outlast_all(self.read(|catalog| leases_removed_from(catalog, &path))).await?;
+        }
+        outcome
     }
 
     /// Succeeds only once no file that the change removed can take another append (S3).
@@ -56,6 +62,10 @@ impl Leader {
             None => self.propose(command).await?,
         };
         let Answer::Outlast(leases) = answer else { return Ok(()) };
+        self.outlast_all(leases).await
+    }
+
+    async fn outlast_all(&self, leases: Vec<LeaseId>) -> Result<(), Refusal> {
         let outlasting = async {
             for lease in leases {
                 self.outlast(lease).await;
@@ -74,4 +84,12 @@ impl Leader {
             news.await;
         }
     }
+}
+
+/// Those that may still be live, of files in the trash that were at `path` or under it.
+fn leases_removed_from(catalog: &Catalog, path: &FilePath) -> Vec<LeaseId> {
+    let was_within = |file| catalog.path_of(file).parse().is_ok_and(|was: FilePath| was.is_within(path));
+    let ending = catalog.leases().filter(|grant| matches!(grant.stage, Stage::Ending { .. }));
+    let ids = ending.map(|grant| grant.lease.id);
+    ids.filter(|id| catalog.live_file(id.file).is_err() && was_within(id.file)).collect()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use world::Machine;
 
 use crate::SECOND;
-use crate::cluster::{Cluster, scripted};
+use crate::cluster::{Cluster, FILE, scripted};
 
 impl Cluster {
     async fn time_an_append(&self) -> Duration {
@@ -76,5 +76,19 @@ fn a_leader_stays_when_the_servers_are_down_for_everyone() {
         cluster.servers.iter().for_each(Machine::crash);
         runtime::sleep(30 * SECOND).await;
         assert_eq!(cluster.leader().await.1.decision().reign, reign);
+    });
+}
+
+#[test]
+fn a_second_removal_waits_for_the_lease_that_the_first_left_running() {
+    scripted(6, |cluster| async move {
+        let (_, seats) = cluster.lease().await;
+        cluster.world.network().partition(&seats, &cluster.members);
+        let removing = cluster.with_client(|client| async move {
+            assert!(runtime::timeout(SECOND, client.remove(FILE, false)).await.is_err());
+            client.remove(FILE, false).await
+        });
+        assert!(matches!(removing.await, Err(client::Error::NotFound(_))));
+        assert!(cluster.try_append().await.is_err());
     });
 }
