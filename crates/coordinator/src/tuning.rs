@@ -33,6 +33,8 @@ pub struct Tuning {
     pub reserve_bytes: u64,
     pub entries_per_page: usize,
     pub chunks_per_layout: u32,
+    /// Look-ups beyond this wait their turn, so that a flood of them never queues ahead of a seal.
+    pub look_ups_at_once: usize,
 
     /// How long a pass lasts: how long clients outlast an election, and keep a file that has left their scope.
     pub pass_time: Duration,
@@ -58,6 +60,7 @@ impl Default for Tuning {
             reserve_bytes: 2 << 30,
             entries_per_page: 1000,
             chunks_per_layout: 1024,
+            look_ups_at_once: 256,
             pass_time: Duration::from_secs(60),
             connections: rpc::Limits::default(),
             repair: crate::RepairTuning::default(),

@@ -127,6 +127,7 @@ impl Dice<'_> {
         self.vary(&mut tuning.reserve_bytes, 1, 4096);
         self.vary(&mut tuning.entries_per_page, 1, 4);
         self.vary(&mut tuning.chunks_per_layout, 1, 16);
+        self.vary(&mut tuning.look_ups_at_once, 2, 16);
     }
 
     fn tune_repair(&self, tuning: &mut coordinator::RepairTuning) {

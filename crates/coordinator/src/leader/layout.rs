@@ -10,9 +10,11 @@ use super::Leader;
 
 impl Leader {
     pub async fn locate(self: Arc<Self>, locate: Locate) -> Result<Layout, Refusal> {
+        let turn = self.look_ups.acquire().await;
         self.confirm().await?;
         let locate = Locate { limit: locate.limit.min(self.tuning.chunks_per_layout), ..locate };
         let mut layout = self.layout(&locate)?;
+        drop(turn);
         // A reader would find that the primary hasn't heard of the lease. Its steward settles that within a nudge.
         while let Beyond::Open(lease) = &layout.beyond
             && !self.is_announced(lease.id)

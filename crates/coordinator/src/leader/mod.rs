@@ -33,7 +33,7 @@ use protocol::{Addr, Chunk, ClusterId, FileId, LeaseId, Refusal, Reign, Secret};
 use rpc::{Identity, Pool};
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Notify, SetOnce, broadcast, oneshot};
+use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot};
 
 use self::clock::Clock;
 use self::complaints::Complaints;
@@ -67,6 +67,7 @@ pub(crate) struct Leader {
     accepting_loss: tokio::sync::Mutex<()>,
     backup: tokio::sync::Mutex<Option<backups::Outgoing>>,
 
+    look_ups: Semaphore,
     news: News,
     /// One for each lease that has a steward.
     wards: Mutex<FxHashMap<LeaseId, Ward>>,
@@ -127,6 +128,7 @@ impl Leader {
             last_clone: Mutex::default(),
             accepting_loss: Default::default(),
             backup: Default::default(),
+            look_ups: Semaphore::new(tuning.look_ups_at_once),
             news: News::default(),
             wards: Mutex::default(),
             granting: Mutex::default(),

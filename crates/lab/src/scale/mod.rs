@@ -72,6 +72,20 @@ impl Bench {
         nodes.filter_map(|node| local::process::usage(self.rig.pid(node)?)).map(|usage| usage.cpu).sum()
     }
 
+    /// How long a node's present threads have been ready to run, with no core to run on.
+    fn time_kept_waiting(&self, node: NodeId) -> Duration {
+        let threads = self.rig.pid(node).and_then(|pid| std::fs::read_dir(format!("/proc/{pid}/task")).ok());
+        let waited = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("schedstat"))
+                .ok()?
+                .split(' ')
+                .nth(1)?
+                .parse::<u64>()
+                .ok()
+        };
+        Duration::from_nanos(threads.into_iter().flatten().flatten().filter_map(waited).sum())
+    }
+
     /// The most that any of the nodes has of one line in `/proc/PID/status`, in bytes.
     fn memory(&self, nodes: Range<NodeId>, key: &str) -> u64 {
         let of = |node| {

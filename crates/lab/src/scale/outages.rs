@@ -43,9 +43,9 @@ impl Table<'_> {
         let (members, written) = (Vec::from_iter(rig.coordinators.clone()), new_path());
         let offset = append_one(client, &written, 1024).await?;
         let (demands, appends) = self.begin_appending().await?;
+        members.iter().filter(|_| is_cold).for_each(|&member| disks::drop_cache(&rig.nodes[member].dir));
         let killed = runtime::now();
         rig.kill(&members);
-        members.iter().filter(|_| is_cold).for_each(|&member| disks::drop_cache(&rig.nodes[member].dir));
         show("restarted", format!("{:.2?} after the kill", killed.elapsed()));
         members.iter().try_for_each(|&member| rig.restart(member))?;
         let (appended, read) =

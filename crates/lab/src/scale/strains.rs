@@ -19,7 +19,7 @@ use crate::faults::disks;
 
 const SPELL: Duration = Duration::from_secs(15);
 const PROBED_FILES: usize = 20;
-const BUSY_FILES: usize = 250;
+const BUSY_FILES: usize = 50;
 
 type Spans = Vec<Range<Instant>>;
 
@@ -29,15 +29,17 @@ impl Table<'_> {
         let (mut demands, files) = (Demands::default(), self.open("/probes", PROBED_FILES).await?);
         let gauges = demands.lease_and_seal(&new_client(&self.bench.rig), &self.manifest, &files);
         let leader = self.leader().await?;
-        let (began, cpu) = (runtime::now(), self.bench.cpu(leader..leader + 1));
+        let usage = || [self.bench.cpu(leader..leader + 1), self.bench.time_kept_waiting(leader)];
+        let (began, before) = (runtime::now(), usage());
         let spans = work.await;
-        let cores = self.bench.cpu(leader..leader + 1).saturating_sub(cpu).div_duration_f64(began.elapsed());
+        let [cores, waiting] =
+            [0, 1].map(|nth| usage()[nth].saturating_sub(before[nth]).div_duration_f64(began.elapsed()));
         demands.stop().await?;
         let spans = spans?;
         for (what, gauge) in ["lease", "seal and next lease"].into_iter().zip(gauges) {
             show(what, spans.as_ref().map_or_else(|| gauge.all(), |spans| gauge.during(spans)));
         }
-        show("leader", format!("{cores:.2} cores"));
+        show("leader", format!("{cores:.2} cores, with {waiting:.2} threads waiting for one"));
         Ok(())
     }
 
@@ -80,7 +82,7 @@ impl Table<'_> {
         let (busy, clients) = (self.open("/busy", BUSY_FILES).await?, [(); 55].map(|()| new_client(rig)));
         self.probe(async {
             let (mut demands, before) = (Demands::default(), client.call(&Status).await?.chunks);
-            let hand_overs = demands.hand_over(client, &self.manifest, &busy, 11);
+            let hand_overs = demands.hand_over(client, &self.manifest, &busy, 55);
             let look_ups =
                 demands.look_up(&clients, &ballast, scenario.cluster.ballast_chunks / ballast.len() as u64);
             let began = runtime::now();
@@ -102,7 +104,7 @@ impl Table<'_> {
     }
 
     pub async fn snapshot(&self) -> Result<()> {
-        let (busy, leader) = (self.open("/busy", BUSY_FILES).await?, self.leader().await?);
+        let (busy, leader) = (self.open("/busy", 5 * BUSY_FILES).await?, self.leader().await?);
         self.probe(async {
             let mut demands = Demands::default();
             demands.hand_over(&self.bench.client, &self.manifest, &busy, 500);
