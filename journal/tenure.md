@@ -1,0 +1,27 @@
+# How long a lease stays put
+
+## The problem
+
+All the chunks of a lease are on the same three servers. Short leases spread a file over the cluster, for its readers and for repair.
+But at a hand-over the primary drains, an entry goes through Raft, three servers take up the new lease, and the writers must find it. The
+open chunk is also closed short.
+
+## What was measured
+
+`tenure` in the coordinator's `Tuning` was varied, under orchard on 30 files with 4 MiB chunks. A lease that has finished no chunk stays ten
+times as long. One run of five seconds each, at 60 MB/s on slow disks (`scripts/bench-slow-disk`), on a busy VM:
+
+| Tenure | p50 | p99 | Longest |
+|---|---|---|---|
+| 0.25 s | 32 ms | 94 ms | 150 ms |
+| 2 s | 23 ms | 50 ms | 81 ms |
+| 60 s, so no hand-over | 24 ms | 53 ms | 73 ms |
+
+`scenarios/speed/hand-overs.toml` runs the shipped minute, in which every lease moves once between 45 and 75 s. On a busy VM its p99 was
+24.6 ms before that time and 25.1 ms during it, and no record was stored twice.
+
+## The choice
+
+A minute. An append meets a hand-over about as often as the pause is a fraction of the tenure, so pauses of some tens of milliseconds
+reach the p99 when leases last about a second or less. A minute keeps them out of it on a loaded cluster too, and costs 300 files only five
+hand-overs a second. The price is that a file taking 300 MB/s leaves 18 GB on each trio, and one at the mean rate, 7 MB/s, about six chunks.
