@@ -6,7 +6,7 @@ use futures::future::join_all;
 use protocol::messages::members::{
     self, AddMember, Condition, ForgetMember, ListMembers, RemoveMember, Role,
 };
-use protocol::{Addr, LogIndex, Refusal};
+use protocol::{Addr, LogIndex, Refusal, Request};
 use rpc::Router;
 
 use crate::history::{DatedRoster, RaftId};
@@ -49,11 +49,12 @@ async fn list<M: Machine>(member: Arc<Member<M>>, _: ListMembers) -> Result<Vec<
 async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) -> Result<(), Refusal> {
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
     let survey = || member.surveyor.pool.call(&addr, &Survey, member.peers.call_time());
-    // The pool's connection may be to an earlier process at that address.
-    let found = match survey().await {
-        Err(_) => survey().await,
-        found => found,
-    };
+    // One that was started a moment ago turns callers away until its directory is ready.
+    let (mut found, deadline) = (survey().await, runtime::now() + AddMember::HOLD / 2);
+    while found.is_err() && runtime::now() < deadline {
+        runtime::sleep(member.tuning().heartbeat_interval).await;
+        found = survey().await;
+    }
     let _changing = term.changing_roster.lock().await;
     let current = settled_roster(&member)?;
     if current.roster.id_at(&addr).is_some() {

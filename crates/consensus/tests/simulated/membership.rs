@@ -66,3 +66,18 @@ fn a_directory_of_another_member_or_cluster_is_refused() {
         assert!(matches!(start_on(&own_image).await, StartError::OtherCluster { .. }));
     });
 }
+
+#[test]
+fn a_member_that_is_still_starting_can_be_added() {
+    world::run(1, |world| async move {
+        let mut cluster = Cluster::new(&world, 3).await;
+        let node = Node::new(&world, "late");
+        cluster.nodes.push(node.clone());
+        let starting = async {
+            runtime::sleep(crate::cluster::millis(500)).await;
+            cluster.start(&node);
+        };
+        let add = AddMember { addr: node.addr.clone() };
+        futures::future::join(cluster.call(&add), starting).await.0.unwrap();
+    });
+}

@@ -17,6 +17,11 @@ use super::propose;
 use crate::catalog::{Catalog, DiskNumber, Replica, Revision, Row, Upkeep};
 use crate::leader::Leader;
 
+/// A disk is told to delete at most this much at once.
+const SURPLUS_STEP_BYTES: u32 = 256 << 20;
+/// Deleting this many bytes takes as much of the budget as copying one.
+const DELETIONS_PER_COPY: u64 = 3;
+
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Differences {
     /// As the table has them. The disk has nothing under these handles.
@@ -62,9 +67,29 @@ pub async fn settle_strays(leader: &Arc<Leader>, disk: DiskNumber, strays: &[Ite
                 Stray::Unwanted => unwanted.push(stray.handle),
             }
         }
-        is_clean &= collect(leader, disk, &unwanted).await;
+        let per_step = SURPLUS_STEP_BYTES / leader.read(Catalog::chunk_size).bytes();
+        for step in unwanted.chunks(per_step.max(1) as usize) {
+            yield_to_appends(leader, disk, step).await;
+            is_clean &= collect(leader, disk, step).await;
+        }
     }
     is_clean
+}
+
+/// Freeing blocks holds up a disk's syncs, and a server that returns after a repair has all of its own to free.
+async fn yield_to_appends(leader: &Leader, disk: DiskNumber, unwanted: &[Handle]) {
+    let (catalog, fleet) = leader.repair.glance(leader);
+    let surplus_bytes = |handle: &Handle| match catalog.judge(disk, *handle) {
+        Replica::Spare(row) if can_go(leader, &catalog, &fleet, disk, *handle) => row.summary().length.into(),
+        _ => 0,
+    };
+    let bytes: u64 = unwanted.iter().map(surplus_bytes).sum();
+    drop(catalog);
+    // A full cluster has no appends, so this never keeps it full.
+    if bytes > 0 && leader.repair.budget.lock().yielded_to().is_some() {
+        let flow = Flow { from: fleet.site(disk).place, to: None, vital: false };
+        leader.repair.wait_for_budget(leader, &flow, bytes / DELETIONS_PER_COPY).await;
+    }
 }
 
 enum Stray {
