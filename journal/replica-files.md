@@ -18,8 +18,8 @@ The price is that a file doesn't say how long it should be. One that loses whole
 and only the coordinator's summary shows it up. Nor is "damaged" written down: a restart forgets it, until a reader or a
 scrub finds it again.
 
-The write path is the plain one on purpose: a buffered write and an `fdatasync` for each replica, with whatever queued
-during one sync going in the next. It is all in `store/src/append.rs`, so that others can be measured against it.
+The first write path was the plain one on purpose: a buffered write and an `fdatasync` for each replica, with whatever
+queued during one sync going in the next. The figures below are its. [write-path.md](write-path.md) measures others against it.
 
 ## Figures
 

@@ -123,6 +123,8 @@ impl Chunkserver {
     /// That needs the coordinator, so callers set a deadline.
     pub async fn leave(&self) {
         heartbeat::leave(&self.server).await;
+        // If this fails, the next start replays the journal.
+        futures::future::join_all(self.server.disks.iter().map(store::Store::checkpoint)).await;
     }
 }
 

@@ -12,4 +12,4 @@ mod task;
 
 pub use clock::{Clock, Elapsed, Instant, now, sleep, sleep_until, timeout, timeout_at, wall_time};
 pub use host::{Entered, Host, enter, jitter, probe, random, random_below};
-pub use task::{Task, give_way, on_disk_thread, spawn};
+pub use task::{Task, give_way, on_disk_thread, spawn, spawn_on_disk_thread};

@@ -15,6 +15,11 @@ pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
     host::with(|host| host.spawn(Box::pin(task)));
 }
 
+/// Runs `task` until it ends by itself, [on a disk thread](on_disk_thread).
+pub fn spawn_on_disk_thread(task: impl Future<Output = ()> + Send + 'static) {
+    host::with(|host| host.spawn_on_disk_thread(Box::pin(task)));
+}
+
 /// Runs `work` on a thread of its own, where disk calls block in place.
 ///
 /// A disk call is correct anywhere, but elsewhere each one costs a trip to another thread and back.

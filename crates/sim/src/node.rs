@@ -1,7 +1,9 @@
 //! A machine with its program, kept running as an init system would.
 
+use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -112,10 +114,11 @@ impl Node {
 
     /// Shows `visit` each replica that would outlast a power cut, and those of its bytes that would.
     pub(crate) fn durable_replicas(&self, mut visit: impl FnMut(Handle, Version, &[u8])) {
-        for volume in self.volumes() {
+        for (dir, volume) in &self.disks {
+            let journal = durable_journal(dir, volume, |_| true);
             volume.any_durable(|path, bytes| {
                 if let Some((handle, version)) = store::replica_at(path.as_ref()) {
-                    visit(handle, version, bytes);
+                    visit(handle, version, &replayed(&journal, handle, version, bytes));
                 }
                 false
             });
@@ -124,7 +127,46 @@ impl Node {
 
     /// Looks at what is durable of one replica.
     pub fn with_replica<T>(&self, handle: Handle, version: Version, look: impl Fn(&[u8]) -> T) -> Option<T> {
+        self.disks.iter().find_map(|(dir, volume)| {
+            let journal = durable_journal(dir, volume, |other| other == handle);
+            let path = store::replica_path(dir, handle, version);
+            volume.with_durable(path, |bytes| look(&replayed(&journal, handle, version, bytes)))
+        })
+    }
+
+    /// Looks at what is durable of one replica's own file, whatever the journal holds.
+    pub fn with_file<T>(&self, handle: Handle, version: Version, look: impl Fn(&[u8]) -> T) -> Option<T> {
         let path = |dir: &PathBuf| store::replica_path(dir, handle, version);
         self.disks.iter().find_map(|(dir, volume)| volume.with_durable(path(dir), &look))
     }
+}
+
+/// For each replica, the bytes that a start would write to it, and where.
+type Journal = BTreeMap<Handle, Vec<(usize, Vec<u8>)>>;
+
+fn durable_journal(dir: &Path, volume: &Volume, is_wanted: impl Fn(Handle) -> bool) -> Journal {
+    let mut journal = Journal::new();
+    for path in store::segment_paths(dir) {
+        volume.with_durable(path, |segment| {
+            for entry in store::journal_entries(segment).filter(|entry| is_wanted(entry.handle)) {
+                journal
+                    .entry(entry.handle)
+                    .or_default()
+                    .push((entry.position as usize, entry.bytes.to_vec()));
+            }
+        });
+    }
+    journal
+}
+
+fn replayed<'a>(journal: &Journal, handle: Handle, version: Version, file: &'a [u8]) -> Cow<'a, [u8]> {
+    let mut file = Cow::from(file);
+    for (position, bytes) in
+        journal.get(&handle).filter(|_| version == handle.lease.version).into_iter().flatten()
+    {
+        let (end, file) = (position + bytes.len(), file.to_mut());
+        file.resize(file.len().max(end), 0);
+        file[*position..end].copy_from_slice(bytes);
+    }
+    file
 }

@@ -182,6 +182,10 @@ impl Dice<'_> {
     fn tune_store(&self, tuning: &mut store::Tuning, chunk_bytes: usize) {
         tuning.reserve_bytes = self.0.spread(1..=2048) as u64;
         self.vary(&mut tuning.concurrent_syncs, 1, 4);
+        self.vary(&mut tuning.journal_below_bytes, 1, chunk_bytes);
+        tuning.journal_segment_bytes = self.0.spread(4096..=65_536) as u64;
+        self.vary_ms(&mut tuning.journal_segment_time, 50, 5000);
+        self.vary_ms(&mut tuning.journal_idle_time, 10, 2000);
         self.vary(&mut tuning.concurrent_reads, 1, 4);
         self.vary(&mut tuning.concurrent_scans, 1, 4);
         self.vary(&mut tuning.open_files, 1, 8);

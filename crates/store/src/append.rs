@@ -1,8 +1,12 @@
-//! The write path: a buffered write and an `fdatasync` of the replica's own file.
+//! The write path: each replica's queue of appends, and the two ways that they become durable.
 //!
-//! Whatever queues for a replica during one sync goes in its next. A replica with nothing queued has no task and
-//! no thread. The rest of the store sees only `append`, `close` and `drain`, and a replica's length rising.
+//! Whatever queues for a replica during one sync goes in its next, as a group. A large group is worth a sync of the
+//! replica's own file, and is written once. A small one isn't, and shares a sync of the journal with those of other
+//! replicas. The busier the disk, the longer a sync takes and the larger the groups grow, so the less is written twice.
+//!
+//! The rest of the store sees only `append`, `close` and `drain`, and a replica's length rising.
 
+use std::collections::VecDeque;
 use std::io;
 use std::mem;
 use std::pin::Pin;
@@ -10,15 +14,17 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use protocol::Handle;
 use runtime::Instant;
-use runtime::disk::Mode;
+use runtime::disk::{File, Mode};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::store::Shared;
 use crate::{StoreError, Tuning};
+
+const MAX_TURN_BYTES: u32 = 4 << 20;
 
 type Waiter = oneshot::Sender<Result<(), StoreError>>;
 
@@ -35,10 +41,19 @@ impl Future for Syncing {
 }
 
 pub(crate) struct WritePath {
-    /// One for each open replica. Locked before the table.
-    queues: Mutex<FxHashMap<Handle, Queue>>,
+    /// Locked before the table.
+    queues: Mutex<Queues>,
     queue_ended: Notify,
     sync_slots: Semaphore,
+}
+
+#[derive(Default)]
+struct Queues {
+    open: FxHashMap<Handle, Queue>,
+    /// The replicas whose groups are waiting for the journal's next turn.
+    for_journal: VecDeque<Handle>,
+    /// A task is taking those turns.
+    journaling: bool,
 }
 
 #[derive(Default)]
@@ -46,7 +61,7 @@ struct Queue {
     /// Where the next append must start.
     end: u32,
     waiting: Option<Group>,
-    /// A task is taking groups from this queue.
+    /// One of its groups has been dispatched, and hasn't been settled.
     flushing: bool,
     closed: bool,
     failure: Option<StoreError>,
@@ -72,13 +87,12 @@ impl Shared {
     pub fn append(self: &Arc<Self>, handle: Handle, position: u32, frames: Vec<Bytes>) -> Syncing {
         let (waiter, outcome) = oneshot::channel();
         let mut queues = self.write_path.queues.lock();
-        match self.queue_for(&mut queues, handle, position) {
+        match self.queue_for(&mut queues.open, handle, position) {
             Err(error) => drop(waiter.send(Err(error))),
             Ok(queue) => {
                 queue.push(frames, waiter);
                 if !mem::replace(&mut queue.flushing, true) {
-                    drop(queues);
-                    runtime::spawn(self.clone().flush(handle));
+                    self.dispatch(queues, handle);
                 }
             }
         }
@@ -87,10 +101,10 @@ impl Shared {
 
     pub fn close(&self, handle: Handle) {
         let mut queues = self.write_path.queues.lock();
-        if let Some(queue) = queues.get_mut(&handle) {
+        if let Some(queue) = queues.open.get_mut(&handle) {
             queue.closed = true;
             if !queue.flushing {
-                self.end_queue(&mut queues, handle);
+                self.end_queue(queues, handle);
             }
         }
     }
@@ -100,7 +114,7 @@ impl Shared {
         self.close(handle);
         loop {
             let ended = self.write_path.queue_ended.notified();
-            if !self.write_path.queues.lock().contains_key(&handle) {
+            if !self.write_path.queues.lock().open.contains_key(&handle) {
                 return;
             }
             ended.await;
@@ -117,6 +131,7 @@ impl Shared {
         if position == 0
             && !queues.contains_key(&handle)
             && let Some(_claim) = self.claims.try_claim(handle)
+            && !self.journal.mentions(handle)
             && let mut table = self.table.lock()
             && table.get(handle).is_none()
         {
@@ -130,30 +145,37 @@ impl Shared {
         }
     }
 
-    fn end_queue(&self, queues: &mut FxHashMap<Handle, Queue>, handle: Handle) {
-        queues.remove(&handle);
+    fn end_queue(&self, mut queues: MutexGuard<'_, Queues>, handle: Handle) {
+        queues.open.remove(&handle);
         self.table.lock().update(handle, |replica| replica.open = false);
         self.write_path.queue_ended.notify_waiters();
     }
 
-    async fn flush(self: Arc<Self>, handle: Handle) {
-        loop {
-            let slot = self.write_path.sync_slots.acquire().await.expect("it is never closed");
-            let mut group = self.take_group(handle);
-            let mut outcome = self.write_and_sync(handle, group.position, mem::take(&mut group.frames)).await;
-            drop(slot);
-            if group.position == 0 && outcome.is_ok() {
-                outcome = self.sync_directory().await;
-            }
-            if !self.settle(handle, group, outcome) {
-                return;
-            }
+    /// Sees to it that the group waiting for a replica is taken up.
+    fn dispatch(self: &Arc<Self>, mut queues: MutexGuard<'_, Queues>, handle: Handle) {
+        if !self.suits_journal(queues.waiting(handle)) {
+            drop(queues);
+            return runtime::spawn(self.clone().flush_alone(handle, None));
+        }
+        queues.for_journal.push_back(handle);
+        if !mem::replace(&mut queues.journaling, true) {
+            drop(queues);
+            runtime::spawn_on_disk_thread(self.clone().flush_together());
         }
     }
 
-    fn take_group(&self, handle: Handle) -> Group {
-        let mut queues = self.write_path.queues.lock();
-        queues.get_mut(&handle).and_then(|queue| queue.waiting.take()).expect("a flush has a group waiting")
+    /// A replay creates no file, so a replica's first group never does.
+    fn suits_journal(&self, group: &Group) -> bool {
+        group.position > 0 && (group.bytes as usize) < self.tuning.journal_below_bytes
+    }
+
+    /// Writes one group, and syncs its replica's file. A group that isn't taken yet grows while it waits for a slot.
+    async fn flush_alone(self: Arc<Self>, handle: Handle, taken: Option<Group>) {
+        let slot = self.write_path.sync_slots.acquire().await.expect("it is never closed");
+        let mut group = taken.unwrap_or_else(|| self.write_path.queues.lock().take(handle));
+        let outcome = self.write_and_sync(handle, group.position, mem::take(&mut group.frames)).await;
+        drop(slot);
+        self.settle(handle, group, outcome);
     }
 
     async fn write_and_sync(
@@ -163,23 +185,74 @@ impl Shared {
         frames: Vec<Bytes>,
     ) -> Result<(), StoreError> {
         self.check_writable()?;
-        let shared = self.clone();
-        let written: io::Result<()> = runtime::on_disk_thread(async move {
-            let replica = shared.table.lock().get(handle).expect("an open replica stays");
-            let mode = if position == 0 { Mode::Create } else { Mode::Update };
-            let file = shared.file(handle, replica, mode).await?;
+        let failed = |error| self.write_failed(&error);
+        if let Some(borrower) = self.journal.borrower(handle) {
+            let writing = async move { borrower.write_and_sync(position, frames).await };
+            return runtime::on_disk_thread(writing).await.map_err(failed);
+        }
+        let mode = if position == 0 { Mode::Create } else { Mode::Update };
+        let file = self.open_replica(handle, mode).await.map_err(failed)?;
+        let writing = runtime::on_disk_thread(async move {
             file.write_at(position.into(), frames).await?;
             file.sync().await
-        })
-        .await;
-        written.map_err(|error| self.write_failed(&error))
+        });
+        let named = if position == 0 { self.sync_directory().await } else { Ok(()) };
+        writing.await.map_err(failed).and(named)
     }
 
-    /// Tells a group's waiters how it went, and returns whether another group is waiting.
-    fn settle(&self, handle: Handle, group: Group, outcome: Result<(), StoreError>) -> bool {
+    pub async fn open_replica(&self, handle: Handle, mode: Mode) -> io::Result<Arc<dyn File>> {
+        let replica = self.table.lock().get(handle).expect("an open replica stays");
+        self.file(handle, replica, mode).await
+    }
+
+    /// Takes turns at the journal, for as long as any group is waiting for one.
+    async fn flush_together(self: Arc<Self>) {
+        while let Some(groups) = self.take_small_groups() {
+            let bytes = groups.iter().map(|(_, group)| group.bytes as usize).sum();
+            let writable = self.check_writable().is_ok() && !groups.is_empty();
+            let mut turn = if writable { self.take_turn(groups.len(), bytes).await } else { None };
+            let mut written = Vec::with_capacity(groups.len());
+            for (handle, mut group) in groups {
+                match turn.as_mut().filter(|turn| turn.has_room_for(handle)) {
+                    None => runtime::spawn(self.clone().flush_alone(handle, Some(group))),
+                    Some(turn) => {
+                        match turn.append(handle, group.position, mem::take(&mut group.frames)).await {
+                            Ok(()) => written.push((handle, group)),
+                            Err(error) => self.settle(handle, group, Err(self.write_failed(&error))),
+                        }
+                    }
+                }
+            }
+            if let Some(turn) = turn {
+                let outcome = turn.sync().await;
+                written.into_iter().for_each(|(handle, group)| self.settle(handle, group, outcome.clone()));
+            }
+        }
+    }
+
+    fn take_small_groups(self: &Arc<Self>) -> Option<Vec<(Handle, Group)>> {
+        let mut queues = self.write_path.queues.lock();
+        queues.journaling = !queues.for_journal.is_empty();
+        let (mut groups, mut bytes) = (Vec::new(), 0);
+        while bytes < MAX_TURN_BYTES
+            && let Some(handle) = queues.for_journal.pop_front()
+        {
+            if self.suits_journal(queues.waiting(handle)) {
+                let group = queues.take(handle);
+                bytes += group.bytes;
+                groups.push((handle, group));
+            } else {
+                runtime::spawn(self.clone().flush_alone(handle, None));
+            }
+        }
+        queues.journaling.then_some(groups)
+    }
+
+    /// Tells a group's waiters how it went, and dispatches the next if there is one.
+    fn settle(self: &Arc<Self>, handle: Handle, group: Group, outcome: Result<(), StoreError>) {
         let mut waiters = group.waiters;
         let mut queues = self.write_path.queues.lock();
-        let queue = queues.get_mut(&handle).expect("a queue stays while it is flushing");
+        let queue = queues.open.get_mut(&handle).expect("a queue stays while it is flushing");
         match &outcome {
             Ok(()) => {
                 self.table.lock().update(handle, |replica| replica.length = group.position + group.bytes)
@@ -191,19 +264,31 @@ impl Shared {
                 waiters.extend(queue.waiting.take().into_iter().flat_map(|later| later.waiters));
             }
         }
-        let more = queue.waiting.is_some();
-        queue.flushing = more;
-        if queue.closed && !more {
-            self.end_queue(&mut queues, handle);
+        queue.flushing = queue.waiting.is_some();
+        if queue.flushing {
+            self.dispatch(queues, handle);
+        } else if queue.closed {
+            self.end_queue(queues, handle);
+        } else {
+            drop(queues);
         }
-        drop(queues);
-        let now = runtime::now();
-        self.meter.lock().record(now, group.bytes.into(), now - group.first_queued);
-        self.note_activity();
         for waiter in waiters {
             let _ = waiter.send(outcome.clone());
         }
-        more
+        let now = runtime::now();
+        self.meter.lock().record(now, group.bytes.into(), now - group.first_queued);
+        self.note_activity();
+    }
+}
+
+impl Queues {
+    fn waiting(&self, handle: Handle) -> &Group {
+        self.open[&handle].waiting.as_ref().expect("a dispatched replica has a group waiting")
+    }
+
+    fn take(&mut self, handle: Handle) -> Group {
+        let waiting = self.open.get_mut(&handle).and_then(|queue| queue.waiting.take());
+        waiting.expect("a dispatched replica has a group waiting")
     }
 }
 

@@ -160,13 +160,17 @@ impl Shared {
 
     /// Shows that this is still the same disk, and that it can be written.
     async fn probe(&self) -> io::Result<()> {
+        self.check_identity().await?;
+        // Writing over the old one would take no new blocks, and so would pass on a full disk.
+        self.release_reserve().await;
+        self.fill_reserve().await?;
+        self.check_identity().await
+    }
+
+    async fn check_identity(&self) -> io::Result<()> {
         let ours = self.identity.lock().disk;
         match Identity::load(&self.dir).await.map_err(io::Error::other)? {
-            Some((found, _)) if found.disk == ours => {
-                // Writing over the old one would take no new blocks, and so would pass on a full disk.
-                self.release_reserve().await;
-                self.fill_reserve().await
-            }
+            Some((found, _)) if found.disk == ours => Ok(()),
             _ => Err(io::Error::other("its identity file is gone, or is another disk's; restart the server")),
         }
     }

@@ -3,12 +3,14 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use futures::TryStreamExt;
 use protocol::frame::{BadFrame, Header};
 use protocol::{ClusterId, Decision, DiskId, Handle, Summary, Version};
 use runtime::disk::{self, Mode};
 
 use crate::identity::Identity;
-use crate::layout::{CHUNKS, QUARANTINE, parse_replica_name};
+use crate::journal::{journal_entries, read_segments};
+use crate::layout::{CHUNKS, JOURNAL, QUARANTINE, parse_replica_name};
 use crate::verify::{Scan, scan};
 use crate::{OpenError, Tuning};
 
@@ -25,6 +27,9 @@ pub struct DiskInspection {
     pub decision: Option<Decision>,
     /// In order of handle.
     pub replicas: Vec<ReplicaInspection>,
+    /// What the journal holds, after a stop that wasn't clean. If the power was cut, the replicas' files may lack
+    /// these bytes until a server has started on the disk.
+    pub journaled_bytes: u64,
     /// Oldest first.
     pub quarantined: Vec<PathBuf>,
 }
@@ -88,12 +93,19 @@ async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
         replicas.push(inspect_frames(path, |_, _, _| ()).await?);
     }
     replicas.sort_by_key(|replica| (replica.handle, replica.version));
+    let mut journaled_bytes = 0;
+    let mut segments = read_segments(dir);
+    let unreadable = |error| InspectError::Io { path: dir.join(JOURNAL), error };
+    while let Some((_, segment)) = segments.try_next().await.map_err(unreadable)? {
+        journaled_bytes += journal_entries(&segment).map(|entry| entry.bytes.len() as u64).sum::<u64>();
+    }
     let Identity { disk, cluster, decision } = identity;
     Ok(DiskInspection {
         disk,
         cluster,
         decision,
         replicas,
+        journaled_bytes,
         quarantined: paths_in(&dir.join(QUARANTINE)).await?,
     })
 }

@@ -8,7 +8,11 @@ pub(crate) const LOCK: &str = "lock";
 pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const RESERVE: &str = "reserve";
 pub const CHUNKS: &str = "chunks";
+pub(crate) const JOURNAL: &str = "journal";
 pub const QUARANTINE: &str = "quarantine";
+
+/// The journal's files: one being filled, one whose replicas are being synced, and room to fall behind.
+pub(crate) const SEGMENTS: usize = 4;
 
 /// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.
 pub const INCOMING: &str = "incoming-";
@@ -22,6 +26,15 @@ pub fn replica_path(dir: &Path, handle: Handle, version: Version) -> PathBuf {
 pub fn replica_at(path: &Path) -> Option<(Handle, Version)> {
     path.parent().filter(|dir| dir.ends_with(CHUNKS))?;
     parse_replica_name(path.file_name()?.to_str()?)
+}
+
+/// Every file that the journal of the disk at `dir` may have.
+pub fn segment_paths(dir: &Path) -> Vec<PathBuf> {
+    (0..SEGMENTS).map(|number| segment_path(dir, number)).collect()
+}
+
+pub(crate) fn segment_path(dir: &Path, number: usize) -> PathBuf {
+    dir.join(JOURNAL).join(number.to_string())
 }
 
 pub(crate) fn replica_name(handle: Handle, version: Version) -> String {

@@ -2,7 +2,8 @@
 //!
 //! A replica is one file that holds exactly its chunk's frames, with its handle and version in its name. The
 //! store knows nothing of leases or of other servers: it is told what to append, which version to take and what
-//! to delete, and it says that a thing is done only once a power cut could no longer undo it.
+//! to delete, and it says that a thing is done only once a power cut could no longer undo it. Small appends get
+//! there by way of a journal, which all the replicas share.
 //!
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
@@ -13,6 +14,7 @@ mod error;
 mod health;
 mod identity;
 mod inspect;
+mod journal;
 mod layout;
 mod meter;
 mod open;
@@ -28,7 +30,8 @@ mod verify;
 pub use append::Syncing;
 pub use error::{OpenError, StoreError};
 pub use inspect::{DiskInspection, InspectError, Inspection, ReplicaInspection, inspect, inspect_frames};
-pub use layout::{CHUNKS, INCOMING, QUARANTINE, parse_replica_name, replica_at, replica_path};
+pub use journal::{JournalEntry, journal_entries};
+pub use layout::{CHUNKS, INCOMING, QUARANTINE, parse_replica_name, replica_at, replica_path, segment_paths};
 pub use receive::Incoming;
 pub use store::Store;
 pub use table::ReplicaInfo;

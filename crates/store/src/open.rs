@@ -1,6 +1,6 @@
 //! Start-up: taking a directory, and finding out what it holds.
 //!
-//! No replica is read, and none is cut. A tail that doesn't verify may be torn or may be rotten, and only a
+//! The journal is replayed. No replica is read, and none is cut. A tail that doesn't verify may be torn or may be rotten, and only a
 //! seal can say which (S11).
 
 use std::io;
@@ -12,13 +12,14 @@ use protocol::DiskId;
 use runtime::disk::{self, Entry, File, Mode};
 
 use crate::identity::Identity;
-use crate::layout::{CHUNKS, IDENTITY, INCOMING, LOCK, QUARANTINE, RESERVE, parse_replica_name};
+use crate::layout::{CHUNKS, IDENTITY, INCOMING, JOURNAL, LOCK, QUARANTINE, RESERVE, parse_replica_name};
 use crate::receive::discard;
 use crate::store::Shared;
 use crate::{OpenError, Tuning};
 
-/// What an empty file system holds, and what is left of a format that was cut short.
-const BLANK_NAMES: [&str; 3] = ["lost+found", LOCK, "identity.draft"];
+/// What an empty file system holds, what is left of a format that was cut short, and what a probe may leave
+/// on a disk that was swapped beneath it.
+const BLANK_NAMES: [&str; 4] = ["lost+found", LOCK, "identity.draft", RESERVE];
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Shared, OpenError> {
@@ -34,7 +35,7 @@ pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Shared, OpenError
     let entries = disk::list(dir).await.map_err(failed)?;
     let length_of = |name| entries.iter().find(|entry| entry.name == name).map(|entry| entry.length);
     let identity = establish_identity(dir, length_of(CHUNKS).is_some()).await?;
-    for name in [CHUNKS, QUARANTINE] {
+    for name in [CHUNKS, JOURNAL, QUARANTINE] {
         if length_of(name).is_none() {
             disk::create_dir_all(&dir.join(name)).await.map_err(failed)?;
         }
@@ -94,6 +95,7 @@ impl Shared {
     async fn find_replicas(&self) -> io::Result<()> {
         let chunks = self.dir.join(CHUNKS);
         disk::sync_dir(&chunks).await?;
+        self.replay_journal().await?;
         for entry in disk::list(&chunks).await? {
             let Some((handle, version)) = parse_replica_name(&entry.name).filter(|_| !entry.is_dir) else {
                 let path = chunks.join(&entry.name);

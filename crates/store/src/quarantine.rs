@@ -50,7 +50,11 @@ impl Shared {
         if let Removal::Quarantine | Removal::Preserve = removal {
             self.sync_quarantine().await.map_err(|error| self.write_failed(&error))?;
         }
-        self.sync_directory().await.map(|()| true)
+        self.sync_directory().await?;
+        if let Some(last_use) = self.journal.forget(handle) {
+            runtime::on_disk_thread(async move { drop(last_use) }).await;
+        }
+        Ok(true)
     }
 
     pub async fn quarantine_file(&self, handle: Handle, named: Version) -> io::Result<()> {

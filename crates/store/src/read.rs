@@ -52,11 +52,15 @@ impl Shared {
 
     /// A replica's file, which is kept open for the next append or read.
     pub async fn file(&self, handle: Handle, replica: Replica, mode: Mode) -> io::Result<Arc<dyn File>> {
+        if let Some(borrower) = self.journal.borrower(handle) {
+            return Ok(borrower.file.clone());
+        }
         if let Some(file) = self.table.lock().file(handle, mode) {
             return Ok(file);
         }
         let file = disk::open(&self.path_of(handle, replica.named), mode).await?;
-        self.table.lock().keep_open(handle, replica.serial, file.clone(), mode, self.tuning.open_files);
+        let limit = self.tuning.open_files.saturating_sub(self.journal.open_files());
+        self.table.lock().keep_open(handle, replica.serial, file.clone(), mode, limit);
         Ok(file)
     }
 }

@@ -94,6 +94,9 @@ impl Incoming {
         let _claim = shared.claims.claim(handle).await;
         shared.check_not_superseded(handle, version)?;
         shared.drain(handle).await;
+        if version == handle.lease.version {
+            shared.rule_out_replay(handle).await?;
+        }
         let old = shared.table.lock().get(handle).map(|old| old.named);
         let path = shared.path_of(handle, version);
         let draft_path = self.draft_path.as_deref().expect("it is installed once");
@@ -111,7 +114,7 @@ impl Incoming {
             return Err(error);
         }
         // Closing a file that has lost its name frees its blocks, which is too slow to do under the lock.
-        let old_file = shared.table.lock().close_file(handle);
+        let old_file = (shared.journal.forget(handle), shared.table.lock().close_file(handle));
         shared.table.lock().insert(handle, version, self.expected.length);
         drop(old_file);
         if let Some(old) = old.filter(|old| *old != version) {

@@ -33,6 +33,11 @@ impl Shared {
             }
             return Ok(false);
         }
+        // Failed appends too, or a later checkpoint could write them again, past the cut.
+        self.catch_up(handle, u32::MAX).await?;
+        if version == handle.lease.version {
+            self.rule_out_replay(handle).await?;
+        }
         let shared = self.clone();
         runtime::on_disk_thread(async move {
             shared.cut(handle, replica.named, sealed.length).await?;

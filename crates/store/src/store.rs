@@ -17,6 +17,7 @@ use crate::claims::{Claim, Claims};
 use crate::directory::DirectorySyncs;
 use crate::health::{Health, is_out_of_space};
 use crate::identity::Identity;
+use crate::journal::Journal;
 use crate::meter::Meter;
 use crate::quarantine::Removal;
 use crate::table::{Damage, Replica, Table};
@@ -29,7 +30,7 @@ const MAX_REPORTED_DAMAGED: usize = 1024;
 #[derive(Clone)]
 pub struct Store {
     shared: Arc<Shared>,
-    _watcher: Arc<Task>,
+    _keepers: Arc<[Task; 2]>,
 }
 
 pub(crate) struct Shared {
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub table: Mutex<Table>,
     pub claims: Claims,
     pub write_path: WritePath,
+    pub journal: Journal,
     pub directory_syncs: DirectorySyncs,
     pub read_slots: Semaphore,
     pub scan_slots: Semaphore,
@@ -58,7 +60,8 @@ impl Store {
     /// Locks `dir`, and formats it as a new disk if it is empty or missing.
     pub async fn open(dir: &Path, tuning: Tuning) -> Result<Self, OpenError> {
         let shared = Arc::new(crate::open::open(dir, tuning).await?);
-        Ok(Self { _watcher: Arc::new(Task::spawn(shared.clone().watch())), shared })
+        let keepers = [Task::spawn(shared.clone().watch()), Task::spawn(shared.clone().keep_journal())];
+        Ok(Self { _keepers: Arc::new(keepers), shared })
     }
 
     pub fn dir(&self) -> &Path {
@@ -112,6 +115,12 @@ impl Store {
     /// No more appends will come. Those queued still complete. Closing twice, or what was never open, does nothing.
     pub fn close(&self, handle: Handle) {
         self.shared.close(handle);
+    }
+
+    /// Leaves all that has been appended durable in the replicas' own files, and none of it in the journal. This
+    /// happens by itself soon after appends stop.
+    pub async fn checkpoint(&self) -> Result<(), StoreError> {
+        to_the_end(self.shared.clone().checkpoint()).await
     }
 
     /// Unverified bytes of the replica at exactly `version` (S14). They stop short only where the replica does.
@@ -235,6 +244,7 @@ impl Shared {
             table: Mutex::default(),
             claims: Claims::default(),
             write_path: WritePath::new(&tuning),
+            journal: Journal::default(),
             directory_syncs: DirectorySyncs::default(),
             read_slots: Semaphore::new(tuning.concurrent_reads),
             scan_slots: Semaphore::new(tuning.concurrent_scans),

@@ -6,6 +6,14 @@ use std::time::Duration;
 pub struct Tuning {
     /// How many replicas may be writing and syncing at once. Each takes a thread while it does.
     pub concurrent_syncs: usize,
+    /// A group of appends smaller than this costs the disk less to write twice than to sync by itself.
+    pub journal_below_bytes: usize,
+    /// The journal grows, as it is used, to four segments at most. Each is at most 1/200 of the disk.
+    pub journal_segment_bytes: u64,
+    /// A segment is closed at this age, however little it holds.
+    pub journal_segment_time: Duration,
+    /// The journal is emptied once nothing has been added for this long.
+    pub journal_idle_time: Duration,
     pub concurrent_reads: usize,
     /// How many replicas may be being read from end to end, to verify them.
     pub concurrent_scans: usize,
@@ -33,9 +41,13 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             concurrent_syncs: 64,
+            journal_below_bytes: 48 << 10,
+            journal_segment_bytes: 64 << 20,
+            journal_segment_time: Duration::from_secs(20),
+            journal_idle_time: Duration::from_secs(1),
             concurrent_reads: 32,
             concurrent_scans: 8,
-            open_files: 256,
+            open_files: 4096,
             idle_file_time: Duration::from_secs(30),
             scan_piece_bytes: 1 << 20,
             copy_sync_bytes: 4 << 20,

@@ -112,10 +112,8 @@ impl Shared {
 
     pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<Summary, StoreError> {
         let (_claim, replica) = self.claim_replica(handle).await.ok_or(StoreError::NoReplica)?;
-        let source = match self.table.lock() {
-            table if table.is_hot(handle) && !table.is_damaged(handle) => Source::Cache,
-            _ => Source::Disk,
-        };
+        let is_damaged = self.table.lock().is_damaged(handle);
+        let source = if self.is_hot(handle) && !is_damaged { Source::Cache } else { Source::Disk };
         let Scan { summary, fault } = self.scan_replica(handle, replica, u32::MAX, source).await?;
         let Some(fault) = fault else {
             if source == Source::Disk {
@@ -132,6 +130,10 @@ impl Shared {
         Err(error)
     }
 
+    fn is_hot(&self, handle: Handle) -> bool {
+        self.journal.borrower(handle).is_some() || self.table.lock().is_hot(handle)
+    }
+
     /// Verifies up to `at_most` bytes of a claimed replica.
     pub async fn scan_replica(
         self: &Arc<Self>,
@@ -144,6 +146,7 @@ impl Shared {
         if length == 0 {
             return Ok(Scan { summary: Summary::default(), fault: None });
         }
+        self.catch_up(handle, replica.length).await?;
         let _slot = self.scan_slots.acquire().await.expect("it is never closed");
         let shared = self.clone();
         runtime::on_disk_thread(async move { shared.scan_file(handle, replica, length, source).await }).await
@@ -169,7 +172,7 @@ impl Shared {
         }
         let piece_bytes = self.tuning.scan_piece_bytes;
         let scan = scan(&*file, handle, length, piece_bytes, |_, _, _| ()).await.map_err(unreadable)?;
-        if source == Source::Disk && !self.table.lock().is_hot(handle) {
+        if source == Source::Disk && !self.is_hot(handle) {
             // Otherwise a scrub would push everything that is wanted out of the cache.
             file.evict().await.map_err(unreadable)?;
         }

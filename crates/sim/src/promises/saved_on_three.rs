@@ -75,7 +75,7 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
     let mut replicas = BTreeSet::new();
     for addr in servers {
         let server = cluster.node(addr).expect("a holder is a server");
-        let bytes = server.with_replica(chunk.handle, chunk.version, <[u8]>::to_vec);
+        let bytes = server.with_file(chunk.handle, chunk.version, <[u8]>::to_vec);
         let bytes = bytes.ok_or_else(|| format!("{addr} lacks a replica"))?;
         let mut summary = Summary::default();
         if frame::verify_all(&bytes, chunk.handle, &mut summary).is_err() || summary != chunk.summary {

@@ -155,6 +155,9 @@ fn tuning(random: &Random) -> Tuning {
         copy_sync_bytes: random.between(500..=9000),
         reserve_bytes: 100,
         check_interval: Duration::from_millis(random.between(1..=20) as u64),
+        journal_below_bytes: random.between(0..=4000),
+        journal_segment_bytes: random.between(1..=20_000) as u64,
+        journal_idle_time: Duration::from_millis(random.between(1..=40) as u64),
         ..Tuning::default()
     }
 }
@@ -249,6 +252,9 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
         "a read raced with a rename",
         "a crash left two versions of a replica",
         "a disk recovered",
+        "a start replays the journal",
+        "a replica is rewritten from the journal",
+        "the journal is full",
     ] {
         assert!(reached.contains(probe), "no seed reached {probe:?}");
     }

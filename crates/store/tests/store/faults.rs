@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::{Decision, LogIndex, Reign};
-use tallyfs_store::{Store, StoreError, Tuning, replica_path};
+use tallyfs_store::{Store, StoreError, Tuning, journal_entries, replica_path, segment_paths};
 use world::Volume;
 
 use crate::sample::{LEASED, SEALED, Sample, until};
@@ -60,9 +60,23 @@ fn bytes_are_not_readable_before_they_are_durable() {
             {
                 runtime::sleep(Duration::from_micros(10)).await;
             }
-            assert_eq!(disk.with_durable(path_of(&sample), <[u8]>::to_vec), Some(sample.bytes(frame + 1)));
+            assert!(durable_bytes(&disk, &sample) == sample.bytes(frame + 1), "{frame} isn't durable");
         }
     });
+}
+
+/// What a replica's file would hold after a power cut, and a replay of the journal.
+fn durable_bytes(disk: &Volume, sample: &Sample) -> Vec<u8> {
+    let mut file = disk.with_durable(path_of(sample), <[u8]>::to_vec).unwrap();
+    for path in segment_paths(Path::new(DIR)) {
+        let segment = disk.with_durable(path, <[u8]>::to_vec).unwrap_or_default();
+        for entry in journal_entries(&segment).filter(|entry| entry.handle == sample.handle) {
+            let (start, end) = (entry.position as usize, entry.position as usize + entry.bytes.len());
+            file.resize(file.len().max(end), 0);
+            file[start..end].copy_from_slice(entry.bytes);
+        }
+    }
+    file
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod faults;
+mod journal;
 mod replicas;
 mod sample;
 mod start_up;

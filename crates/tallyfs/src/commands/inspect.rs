@@ -57,6 +57,12 @@ fn print_disk(disk: &DiskInspection) -> Result<()> {
         ("size", show_bytes(disk.replicas.iter().map(|replica| replica.file_bytes).sum())),
         ("quarantined", show_count(disk.quarantined.len() as u64)),
     ])?;
+    if disk.journaled_bytes > 0 {
+        show!(
+            "The journal holds {}. After a power cut these replicas may lack that, until a server has started here.",
+            show_bytes(disk.journaled_bytes)
+        )?;
+    }
     show!("")?;
     print_replicas(&disk.replicas)
 }
@@ -110,6 +116,7 @@ fn disk_to_json(disk: &DiskInspection) -> Value {
         "disk": disk.disk.to_string(),
         "cluster": disk.cluster.map(|cluster| cluster.to_string()),
         "chunks": Value::from_iter(disk.replicas.iter().map(replica_to_json)),
+    "journaled_bytes": disk.journaled_bytes,
         "quarantined": Value::from_iter(disk.quarantined.iter().map(|path| path.to_string_lossy())),
     })
 }

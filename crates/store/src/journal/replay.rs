@@ -1,0 +1,69 @@
+//! Writing what the journal holds to the replicas' files again.
+//!
+//! A chunk only ever has one run of bytes, so entries can be replayed in any order, and any number of times.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use protocol::Handle;
+use runtime::disk::{self, File, Mode};
+
+use super::journal_entries;
+use crate::layout::{JOURNAL, segment_paths};
+use crate::store::Shared;
+
+/// The path and contents of each segment's file, read one at a time.
+pub(crate) fn read_segments(dir: &Path) -> impl Stream<Item = io::Result<(PathBuf, Bytes)>> + Unpin + use<> {
+    let read =
+        |path: PathBuf| async move { disk::read(&path).await.transpose().map(|read| Ok((path, read?))) };
+    Box::pin(stream::iter(segment_paths(dir)).filter_map(read))
+}
+
+impl Shared {
+    /// Leaves the journal empty. It comes before anything looks at a replica.
+    pub async fn replay_journal(&self) -> io::Result<()> {
+        let mut segments = read_segments(&self.dir);
+        while let Some((path, segment)) = segments.try_next().await? {
+            let mut replicas = BTreeMap::<Handle, Vec<(u32, Bytes)>>::new();
+            for entry in journal_entries(&segment) {
+                replicas
+                    .entry(entry.handle)
+                    .or_default()
+                    .push((entry.position, segment.slice_ref(entry.bytes)));
+            }
+            let replays = stream::iter(replicas).map(|(handle, entries)| {
+                runtime::on_disk_thread(replay(self.path_of(handle, handle.lease.version), entries))
+            });
+            replays.buffer_unordered(self.tuning.concurrent_syncs).try_collect::<()>().await?;
+            disk::remove(&path).await?;
+        }
+        disk::sync_dir(&self.dir.join(JOURNAL)).await
+    }
+
+    pub(super) async fn replay_into(&self, handle: Handle, file: &dyn File) -> io::Result<()> {
+        let mut segments = read_segments(&self.dir);
+        while let Some((_, segment)) = segments.try_next().await? {
+            let entries: Vec<_> = journal_entries(&segment).filter(|entry| entry.handle == handle).collect();
+            for entry in entries {
+                file.write_at(entry.position.into(), vec![segment.slice_ref(entry.bytes)]).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn replay(path: PathBuf, entries: Vec<(u32, Bytes)>) -> io::Result<()> {
+    let file = match disk::open(&path, Mode::Update).await {
+        // Its name was durable before its first entry was written, so it has since been removed or sealed.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        other => other?,
+    };
+    runtime::probe("a start replays the journal");
+    for (position, bytes) in entries {
+        file.write_at(position.into(), vec![bytes]).await?;
+    }
+    file.sync().await
+}
