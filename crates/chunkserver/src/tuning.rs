@@ -52,7 +52,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_bytes: 1 << 20,
-            batches_in_flight: 4,
+            batches_in_flight: 32,
             eager_bytes: 32 << 10,
             lease_queue_bytes: 16 << 20,
             primary_queue_bytes: 64 << 20,
