@@ -32,6 +32,7 @@ pub(crate) struct Replica {
     /// This process synced it, or has since emptied the page cache of it. Otherwise the cache may show bytes
     /// that an earlier process wrote, and that the disk never got.
     pub trusted: bool,
+    pub allocated: u32,
 }
 
 impl Replica {
@@ -75,7 +76,8 @@ impl Table {
         self.remove(handle);
         self.last_serial += 1;
         let serial = self.last_serial;
-        let replica = Replica { serial, version, named: version, length, open: false, trusted: true };
+        let replica =
+            Replica { serial, version, named: version, length, open: false, trusted: true, allocated: 0 };
         self.replicas.entry(handle).or_insert(replica)
     }
 
