@@ -35,16 +35,6 @@ pub trait File: Send + Sync {
     /// `fdatasync`. After a failure the written bytes may still read back, yet never reach the disk.
     fn sync(&self) -> Io<()>;
 
-    /// Starts writing dirty pages, and promises nothing.
-    fn start_writeback(&self) -> Io<()> {
-        Box::pin(async { Ok(()) })
-    }
-
-    /// Sets blocks aside, without changing the file's length.
-    fn preallocate(&self, _position: u64, _length: u64) -> Io<()> {
-        Box::pin(async { Ok(()) })
-    }
-
     fn length(&self) -> Io<u64>;
 
     fn set_length(&self, length: u64) -> Io<()>;

@@ -24,7 +24,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use crate::store::Shared;
 use crate::{StoreError, Tuning};
 
-const MAX_TURN_BYTES: u32 = 64 << 20;
+const MAX_TURN_BYTES: u32 = 4 << 20;
 
 type Waiter = oneshot::Sender<Result<(), StoreError>>;
 
@@ -186,15 +186,6 @@ impl Shared {
     ) -> Result<(), StoreError> {
         self.check_writable()?;
         let failed = |error| self.write_failed(&error);
-        let step = self.tuning.preallocate_bytes;
-        if step > 0
-            && self.table.lock().get(handle).is_some_and(|replica| position + (1 << 20) > replica.allocated)
-        {
-            let mode = if position == 0 { Mode::Create } else { Mode::Update };
-            let file = self.open_replica(handle, mode).await.map_err(failed)?;
-            file.preallocate(position.into(), step.into()).await.map_err(failed)?;
-            self.table.lock().update(handle, |replica| replica.allocated = position + step);
-        }
         if let Some(borrower) = self.journal.borrower(handle) {
             let writing = async move { borrower.write_and_sync(position, frames).await };
             return runtime::on_disk_thread(writing).await.map_err(failed);
@@ -217,10 +208,6 @@ impl Shared {
     /// Takes turns at the journal, for as long as any group is waiting for one.
     async fn flush_together(self: Arc<Self>) {
         while let Some(groups) = self.take_small_groups() {
-            if self.tuning.sync_in_rounds {
-                self.sync_in_one_round(groups).await;
-                continue;
-            }
             let bytes = groups.iter().map(|(_, group)| group.bytes as usize).sum();
             let writable = self.check_writable().is_ok() && !groups.is_empty();
             let mut turn = if writable { self.take_turn(groups.len(), bytes).await } else { None };
@@ -241,28 +228,6 @@ impl Shared {
                 written.into_iter().for_each(|(handle, group)| self.settle(handle, group, outcome.clone()));
             }
         }
-    }
-
-    /// Starts the writeback of every file, and only then syncs them all.
-    async fn sync_in_one_round(self: &Arc<Self>, groups: Vec<(Handle, Group)>) {
-        let mut written = Vec::new();
-        for (handle, mut group) in groups {
-            let writing = async {
-                let file = self.open_replica(handle, Mode::Update).await?;
-                file.write_at(group.position.into(), mem::take(&mut group.frames)).await?;
-                file.start_writeback().await.map(|()| file)
-            };
-            let file = writing.await;
-            written.push((handle, group, file));
-        }
-        let syncs = written.into_iter().map(|(handle, group, file)| {
-            let shared = self.clone();
-            runtime::on_disk_thread(async move {
-                let synced = async { file?.sync().await }.await;
-                shared.settle(handle, group, synced.map_err(|error| shared.write_failed(&error)));
-            })
-        });
-        futures::future::join_all(syncs).await;
     }
 
     fn take_small_groups(self: &Arc<Self>) -> Option<Vec<(Handle, Group)>> {

@@ -32,7 +32,6 @@ pub(crate) struct Replica {
     /// This process synced it, or has since emptied the page cache of it. Otherwise the cache may show bytes
     /// that an earlier process wrote, and that the disk never got.
     pub trusted: bool,
-    pub allocated: u32,
 }
 
 impl Replica {
@@ -76,8 +75,7 @@ impl Table {
         self.remove(handle);
         self.last_serial += 1;
         let serial = self.last_serial;
-        let replica =
-            Replica { serial, version, named: version, length, open: false, trusted: true, allocated: 0 };
+        let replica = Replica { serial, version, named: version, length, open: false, trusted: true };
         self.replicas.entry(handle).or_insert(replica)
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct Tuning {
     /// How many replicas may be writing and syncing at once. Each takes a thread while it does.
     pub concurrent_syncs: usize,
-    /// Fewer bytes than this cost the disk less to write twice than to sync by themselves.
+    /// A group of appends smaller than this costs the disk less to write twice than to sync by itself.
     pub journal_below_bytes: usize,
     /// The journal grows, as it is used, to four segments at most. Each is at most 1/200 of the disk.
     pub journal_segment_bytes: u64,
@@ -14,8 +14,6 @@ pub struct Tuning {
     pub journal_segment_time: Duration,
     /// The journal is emptied once nothing has been added for this long.
     pub journal_idle_time: Duration,
-    pub sync_in_rounds: bool,
-    pub preallocate_bytes: u32,
     pub concurrent_reads: usize,
     /// How many replicas may be being read from end to end, to verify them.
     pub concurrent_scans: usize,
@@ -42,13 +40,11 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            concurrent_syncs: knob("C", 64),
-            journal_below_bytes: knob("T", 48) << 10,
-            journal_segment_bytes: (knob("S", 64) as u64) << 20,
+            concurrent_syncs: 64,
+            journal_below_bytes: 48 << 10,
+            journal_segment_bytes: 64 << 20,
             journal_segment_time: Duration::from_secs(20),
             journal_idle_time: Duration::from_secs(1),
-            sync_in_rounds: knob("R", 0) == 1,
-            preallocate_bytes: (knob("F", 0) as u32) << 20,
             concurrent_reads: 32,
             concurrent_scans: 8,
             open_files: 4096,
@@ -63,9 +59,4 @@ impl Default for Tuning {
             lock_patience: Duration::from_secs(1),
         }
     }
-}
-/// A switch in the environment: `K_T` is the threshold in KiB, `K_R=1` syncs in rounds, `K_F` preallocates MiB.
-#[allow(clippy::disallowed_methods)]
-fn knob(n: &str, d: usize) -> usize {
-    std::env::var(format!("K_{n}")).map_or(d, |v| v.parse().unwrap())
 }

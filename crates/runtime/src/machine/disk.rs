@@ -141,23 +141,6 @@ impl File for OpenFile {
         self.call(|file| file.sync_data())
     }
 
-    #[allow(unsafe_code)]
-    fn start_writeback(&self) -> Io<()> {
-        unsafe extern "C" {
-            safe fn sync_file_range(fd: i32, position: i64, length: i64, flags: u32) -> i32;
-        }
-        const WRITE: u32 = 2;
-        self.call(|file| match sync_file_range(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, WRITE) {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        })
-    }
-
-    fn preallocate(&self, position: u64, length: u64) -> Io<()> {
-        let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
-        self.call(move |file| Ok(rustix::fs::fallocate(file, flags, position, length)?))
-    }
-
     fn length(&self) -> Io<u64> {
         self.call(|file| Ok(file.metadata()?.len()))
     }
