@@ -1,13 +1,14 @@
 //! The primary's part: order appends, replicate them, and acknowledge what all three replicas have synced.
 //!
 //! [`sequencer`] picks offsets and [`flights`] moves the commit mark. Neither does any IO. [`pipeline`] is the
-//! task that carries batches between them and the replicas, and this file is where requests come in, as fast as
-//! [`intake`] lets them.
+//! task that carries batches between them and the replicas, and this file is where appends come in, as fast as
+//! [`intake`] lets them. Readers come in through [`mod@tail`].
 
 mod flights;
 mod intake;
 mod pipeline;
 mod sequencer;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod writers;
@@ -15,10 +16,9 @@ mod writers;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use parking_lot::Mutex;
-use protocol::messages::LONG_POLL;
-use protocol::messages::data::{Append, Appended, CommitMark, MAX_READ_BYTES, Tail};
+use protocol::messages::data::{Append, Appended};
 use protocol::messages::heartbeat::Progress;
 use protocol::{Lease, Offset, Refusal};
 use rpc::{InOrder, Responder};
@@ -29,6 +29,7 @@ use self::flights::{Flights, Round};
 pub(crate) use self::intake::Intake;
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
+pub(crate) use self::tail::tail;
 use crate::replica::{Batch, Replica};
 use crate::server::Server;
 
@@ -208,28 +209,6 @@ impl Primary {
         Some((batch, round, flights.commit()))
     }
 
-    /// The commit mark, once it is known to have been the file's end at some moment after this call (S15).
-    async fn fresh_commit_mark(&self, wait_past: Option<Offset>) -> Result<Offset, Refusal> {
-        let round = self.state.lock().flights.last_begun + 1;
-        if let Some(from) = wait_past {
-            // The batch that ends this wait usually began after it, and so is the round too.
-            let _ = runtime::timeout(LONG_POLL, self.until(|state| state.flights.commit() > from)).await;
-        }
-        let confirmed = self.until(|state| {
-            if state.flights.last_confirmed < round && state.round_wanted < round {
-                state.round_wanted = round;
-                self.work.notify_one();
-            }
-            state.flights.last_confirmed >= round
-        });
-        runtime::timeout(LONG_POLL, confirmed).await.map_err(|_| Refusal::NoLease)?;
-        let state = self.state.lock();
-        if state.stage == Stage::Stopped || runtime::now() >= state.live_until {
-            return Err(Refusal::NoLease);
-        }
-        Ok(state.flights.commit())
-    }
-
     /// Waits for a condition, or for the primary to stop.
     async fn until(&self, holds: impl Fn(&mut State) -> bool) {
         let done = |state: &mut State| state.stage == Stage::Stopped || holds(state);
@@ -285,21 +264,4 @@ impl State {
     fn is_drained(&self) -> bool {
         self.flights.commit() == self.sequencer.end() && self.unanswered.is_empty()
     }
-}
-
-pub(crate) async fn tail(server: Arc<Server>, request: Tail) -> Result<(CommitMark, Bytes), Refusal> {
-    let Tail { lease, from, max_bytes, wait } = request;
-    let primary = server.leases.primary(lease)?;
-    let commit = primary.fresh_commit_mark(wait.then_some(from)).await?;
-    let Replica { chunk_size, store, .. } = &*primary.replica;
-    let length = commit.0.saturating_sub(from.0).min(max_bytes.min(MAX_READ_BYTES).into()) as u32;
-    let room = server.tail_room.try_acquire_many(length);
-    if length == 0 || room.is_err() {
-        return Ok((CommitMark(commit), Bytes::new()));
-    }
-    let handle = lease.handle(chunk_size.index_of(from));
-    // The mark is good even if this disk isn't: the reader can fetch the bytes from a secondary.
-    let bytes =
-        store.read(handle, lease.version, chunk_size.position_of(from), length).await.unwrap_or_default();
-    Ok((CommitMark(commit), bytes))
 }
