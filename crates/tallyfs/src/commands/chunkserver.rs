@@ -63,10 +63,7 @@ impl Chunkserver {
             advertise,
             rack: self.rack.or(file.rack).unwrap_or_else(|| "default".to_owned()),
             disks: if self.dir.is_empty() { file.dir } else { self.dir },
-            coordinators: match global.cluster.given() {
-                [] if !file.cluster.is_empty() => file.cluster,
-                _ => global.cluster.addrs(),
-            },
+            coordinators: global.cluster.addrs_or(file.cluster),
             tuning: chunkserver::Tuning {
                 connections: node::connection_limits(self.max_connections.or(file.max_connections)),
                 ..chunkserver::Tuning::default()

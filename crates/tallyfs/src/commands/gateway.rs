@@ -74,10 +74,7 @@ impl Gateway {
         let config = gateway::Config {
             certificate,
             listen,
-            coordinators: match global.cluster.given() {
-                [] if !file.cluster.is_empty() => file.cluster,
-                _ => global.cluster.addrs(),
-            },
+            coordinators: global.cluster.addrs_or(file.cluster),
             tuning,
         };
         node::block_on(self.threads.or(file.threads), serve(config))
