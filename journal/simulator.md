@@ -12,7 +12,7 @@ The design named turmoil. We didn't build on it, and so have no measurement of i
 
 | We need | turmoil 0.7 |
 |---|---|
-| A paused process whose kernel goes on accepting: the brief's first failure | No pause |
+| A paused process whose kernel goes on accepting, as in `scenarios/paused-primary.toml` | No pause |
 | Clocks at different rates, since a lease's margin is for that | No skew |
 | TCP that holds bytes through a partition and delivers them late | Its partitions drop them |
 | Data durable only when the sync returns | Durable before it returns, which hides an early acknowledgement |

@@ -1,4 +1,4 @@
-//! Three members in one process, on real sockets and disks, with a machine of the brief's size.
+//! Three members in one process, on real sockets and disks, with a machine the size of a full table.
 //!
 //! `cargo run --release --example measure_consensus -- DIR [STATE_MIB]` needs room for four copies of the state.
 

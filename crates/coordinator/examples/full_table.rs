@@ -1,4 +1,4 @@
-//! Measures the catalog alone at the brief's size: 47 million chunks in 300 files, on 4,000 servers.
+//! Measures the catalog alone at full size: 47 million chunks in 300 files, on 4,000 servers.
 //!
 //! `cargo run --release -p tallyfs-coordinator --example full_table`
 

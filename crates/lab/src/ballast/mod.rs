@@ -33,7 +33,7 @@ use stand_in::Orders;
 pub const MANIFEST: &str = "ballast";
 /// Each takes a few file descriptors.
 const STAND_INS_PER_PROCESS: usize = 500;
-/// What a server holds at the brief's size.
+/// What a server holds when 4,000 share 47 million chunks.
 const REPLICAS_PER_STAND_IN: u64 = 35_000;
 const FILES_AT_ONCE: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(120);
