@@ -37,7 +37,7 @@ struct Outstanding<T> {
     look_back_to: Option<Offset>,
     /// Some send of it was not refused.
     may_be_stored: bool,
-    token: T,
+    receipt: T,
 }
 
 impl<T> Outstanding<T> {
@@ -137,7 +137,7 @@ impl<T> Writer<T> {
         self.wire_bytes
     }
 
-    pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadline: Instant, token: T) -> Sequence {
+    pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadline: Instant, receipt: T) -> Sequence {
         let sequence = Sequence(self.outstanding().end);
         let record = Outstanding {
             payload,
@@ -145,7 +145,7 @@ impl<T> Writer<T> {
             deadline,
             look_back_to: None,
             may_be_stored: false,
-            token,
+            receipt,
         };
         self.unsent_bytes += record.frame_bytes();
         self.records.push_back(record);
@@ -208,7 +208,7 @@ impl<T> Writer<T> {
             match flight.answer {
                 Some(Answer::Stored(offsets)) if flight.sequences.start <= self.oldest => {
                     for offset in offsets.into_iter().skip((self.oldest - flight.sequences.start) as usize) {
-                        settle(self.pop().token, Outcome::Acknowledged(offset));
+                        settle(self.pop().receipt, Outcome::Acknowledged(offset));
                     }
                 }
                 Some(Answer::Refused) => {}
@@ -242,7 +242,7 @@ impl<T> Writer<T> {
             let on_its_way = flight.is_some_and(|flight| flight.answer != Some(Answer::Refused));
             let record = self.pop();
             settle(
-                record.token,
+                record.receipt,
                 if record.may_be_stored || on_its_way { Outcome::Unknown } else { Outcome::Refused },
             );
         }

@@ -129,8 +129,8 @@ impl Leader {
         self.read(|catalog| {
             let (roster, primary) =
                 (self.roster.read(), catalog.server_run_by(grant.lease.primary().incarnation));
-            let renewed = match primary.and_then(|primary| roster.member(primary)) {
-                Some(member) => member.last_heard.unwrap_or(self.began),
+            let renewed = match primary.and_then(|primary| roster.presence(primary)) {
+                Some(presence) => presence.last_heard.unwrap_or(self.began),
                 None => runtime::now(),
             };
             // The margin is for a primary whose clock runs slow.

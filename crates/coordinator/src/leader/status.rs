@@ -96,15 +96,15 @@ impl Leader {
 
 fn racks(roster: &Roster) -> Vec<RackStatus> {
     let mut racks = BTreeMap::new();
-    for (_, member) in roster.members() {
-        let name = &member.server.rack;
+    for (_, presence) in roster.presences() {
+        let name = &presence.server.rack;
         let rack = racks.entry(name).or_insert_with(|| RackStatus {
             name: name.to_string(),
             servers: 0,
             servers_up: 0,
         });
         rack.servers += 1;
-        rack.servers_up += usize::from(member.is_up());
+        rack.servers_up += usize::from(presence.is_up());
     }
     racks.into_values().collect()
 }

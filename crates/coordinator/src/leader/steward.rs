@@ -100,7 +100,7 @@ impl Leader {
     /// sending them, or still waiting for us, is only busy, and accusing it would bench a sound server.
     async fn until_silent(&self, seat: &Seat, time: Duration) {
         let server = self.read(|catalog| catalog.server_run_by(seat.incarnation));
-        let last_heard = || self.roster.read().member(server?)?.last_heard;
+        let last_heard = || self.roster.read().presence(server?)?.last_heard;
         loop {
             let before = last_heard();
             runtime::sleep(time).await;

@@ -248,9 +248,9 @@ pub async fn keep_yielding(leader: Arc<Leader>) {
 /// The worst of each server's disks, for the servers that are taking appends.
 fn latencies(leader: &Leader) -> BTreeMap<crate::catalog::ServerNumber, Duration> {
     let roster = leader.roster.read();
-    let up = roster.members().filter(|(_, member)| member.is_up());
-    let worst = up.filter_map(|(server, member)| {
-        let reports = member.server.disks.iter().filter_map(|disk| roster.report(*disk));
+    let up = roster.presences().filter(|(_, presence)| presence.is_up());
+    let worst = up.filter_map(|(server, presence)| {
+        let reports = presence.server.disks.iter().filter_map(|disk| roster.report(*disk));
         Some((server, reports.map(|report| report.append_latency).max()?))
     });
     worst.filter(|(_, latency)| !latency.is_zero()).collect()

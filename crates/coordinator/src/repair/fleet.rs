@@ -132,15 +132,15 @@ impl Fleet {
 }
 
 fn standing(catalog: &Catalog, roster: &Roster, disk: DiskNumber, clocks: &Clocks) -> Standing {
-    let Some(member) = roster.member(catalog.disk(disk).server) else { return Standing::Unheard };
-    let mode = member.server.mode;
+    let Some(presence) = roster.presence(catalog.disk(disk).server) else { return Standing::Unheard };
+    let mode = presence.server.mode;
     if roster.is_up(disk) {
         return if mode == Mode::Draining { Standing::Draining } else { Standing::Up };
     }
     let has_failed = roster.report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
-    let silence = clocks.now - member.last_heard.unwrap_or(clocks.elected);
+    let silence = clocks.now - presence.last_heard.unwrap_or(clocks.elected);
     match mode {
-        _ if member.last_heard.is_none() && silence < clocks.roll_call_time => Standing::Unheard,
+        _ if presence.last_heard.is_none() && silence < clocks.roll_call_time => Standing::Unheard,
         Mode::Maintenance { until } if clocks.wall < until => Standing::Away,
         _ if has_failed || catalog.disk(disk).state == DiskState::Absent => Standing::Lost,
         _ if mode != Mode::Draining && silence < catalog.settings().repair_delay => Standing::Away,

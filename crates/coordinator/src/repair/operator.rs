@@ -35,12 +35,12 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Answ
         }
     };
     let facts = catalog.servers().map(|(number, server)| {
-        let down = roster.member(number).filter(|member| !member.is_up());
+        let down = roster.presence(number).filter(|presence| !presence.is_up());
         ServerFacts {
             addr: server.addr.clone(),
             rack: server.rack.to_string(),
             mode: server.mode,
-            silent_for: down.map(|member| member.last_heard.unwrap_or(leader.began).elapsed()),
+            silent_for: down.map(|presence| presence.last_heard.unwrap_or(leader.began).elapsed()),
             leases: catalog.leases_naming(server.incarnation).count() as u64,
             disks: server.disks.iter().map(disk_facts).collect(),
         }
@@ -75,7 +75,7 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Answe
     let (asked, tuning) = (runtime::now(), &leader.tuning);
     while is_working() {
         let number = catalog.disk(disks[0]).server;
-        let last_heard = leader.roster.read().member(number).and_then(|member| member.last_heard);
+        let last_heard = leader.roster.read().presence(number).and_then(|presence| presence.last_heard);
         if last_heard > Some(asked + tuning.repair.tick) {
             return Err(Refusal::Invalid(format!(
                 "{addr} is running; drain it, stop it, and then forget it"

@@ -26,7 +26,7 @@ const FAILURES_FORGIVEN: u32 = 2;
 pub struct Roster {
     tuning: Tuning,
     chunk_bytes: u64,
-    members: BTreeMap<ServerNumber, Member>,
+    presences: BTreeMap<ServerNumber, Presence>,
     /// The disks that are present.
     shelves: FxHashMap<DiskNumber, Shelf>,
     /// Silence before this says nothing about a server, since nobody was listening.
@@ -39,7 +39,8 @@ pub struct Roster {
     bookings: Bookings,
 }
 
-pub struct Member {
+/// One chunkserver, as this leader has found it.
+pub struct Presence {
     pub server: Arc<Server>,
     /// `None` if not since the election, which isn't the same as missing.
     pub last_heard: Option<Instant>,
@@ -87,7 +88,7 @@ impl Roster {
             last_tick: now,
             tuning,
             chunk_bytes: catalog.chunk_size().bytes().into(),
-            members: BTreeMap::new(),
+            presences: BTreeMap::new(),
             shelves: FxHashMap::default(),
             copysets: Copysets::default(),
             benched: BTreeSet::new(),
@@ -99,12 +100,12 @@ impl Roster {
         roster
     }
 
-    pub fn member(&self, number: ServerNumber) -> Option<&Member> {
-        self.members.get(&number)
+    pub fn presence(&self, number: ServerNumber) -> Option<&Presence> {
+        self.presences.get(&number)
     }
 
-    pub fn members(&self) -> impl Iterator<Item = (ServerNumber, &Member)> {
-        self.members.iter().map(|(number, member)| (*number, member))
+    pub fn presences(&self) -> impl Iterator<Item = (ServerNumber, &Presence)> {
+        self.presences.iter().map(|(number, presence)| (*number, presence))
     }
 
     /// From the last heartbeat of the process that now runs the disk.
@@ -116,62 +117,64 @@ impl Roster {
     pub fn is_up(&self, disk: DiskNumber) -> bool {
         self.shelves.get(&disk).is_some_and(|shelf| {
             let failed = shelf.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
-            !failed && !self.members[&shelf.server].missing
+            !failed && !self.presences[&shelf.server].missing
         })
     }
 
     /// Whether the disk is up, and its server hasn't been accused since it was last heard from.
     pub fn is_answering(&self, disk: DiskNumber) -> bool {
-        self.is_up(disk) && !self.members[&self.shelves[&disk].server].doubted
+        self.is_up(disk) && !self.presences[&self.shelves[&disk].server].doubted
     }
 
     /// Takes in what the catalog now says about a server.
     pub fn follow_server(&mut self, catalog: &Catalog, number: ServerNumber, now: Instant) {
         self.set_standing(number, Standing::Out);
-        let before = self.members.remove(&number);
+        let before = self.presences.remove(&number);
         let mut reports = BTreeMap::new();
-        for disk in before.iter().flat_map(|member| &member.server.disks) {
+        for disk in before.iter().flat_map(|presence| &presence.server.disks) {
             if self.shelves.get(disk).is_some_and(|shelf| shelf.server == number) {
                 reports.extend(self.shelves.remove(disk).and_then(|shelf| Some((*disk, shelf.report?))));
             }
         }
         let Some(server) = catalog.server(number).cloned() else { return };
-        let member = match before {
-            Some(same) if same.server.incarnation == server.incarnation => Member { server, ..same },
+        let presence = match before {
+            Some(same) if same.server.incarnation == server.incarnation => Presence { server, ..same },
             // A restart is a fresh chance, but a server that keeps failing is benched for longer each time.
             earlier => {
                 reports.clear();
-                Member::new(server, earlier.map(|member| member.record).unwrap_or_default())
+                Presence::new(server, earlier.map(|presence| presence.record).unwrap_or_default())
             }
         };
-        for disk in member.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
+        for disk in
+            presence.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
         {
             let shelf = Shelf { id: catalog.disk(*disk).id, server: number, report: reports.remove(disk) };
             self.shelves.insert(*disk, shelf);
         }
-        self.members.insert(number, member);
+        self.presences.insert(number, presence);
         self.review(number, now);
     }
 
     /// Notes a sign of life.
     pub fn greet(&mut self, number: ServerNumber, now: Instant) {
-        if let Some(member) = self.members.get_mut(&number) {
-            if std::mem::take(&mut member.missing) {
-                tracing::info!(server = %member.server.addr, "a missing server is back");
+        if let Some(presence) = self.presences.get_mut(&number) {
+            if std::mem::take(&mut presence.missing) {
+                tracing::info!(server = %presence.server.addr, "a missing server is back");
             }
-            (member.last_heard, member.doubted, member.in_failed_rack) = (Some(now), false, false);
+            (presence.last_heard, presence.doubted, presence.in_failed_rack) = (Some(now), false, false);
             self.review(number, now);
         }
     }
 
     /// `false` if the heartbeat is from a process that the roster doesn't know.
     pub fn hear(&mut self, number: ServerNumber, heartbeat: &Heartbeat, now: Instant) -> bool {
-        let member = self.members.get_mut(&number);
-        let Some(member) = member.filter(|member| member.server.incarnation == heartbeat.incarnation) else {
+        let presence = self.presences.get_mut(&number);
+        let Some(presence) = presence.filter(|presence| presence.server.incarnation == heartbeat.incarnation)
+        else {
             return false;
         };
-        member.leaving = heartbeat.leaving;
-        for disk in &member.server.disks {
+        presence.leaving = heartbeat.leaving;
+        for disk in &presence.server.disks {
             if let Some(shelf) = self.shelves.get_mut(disk) {
                 shelf.report = heartbeat.disks.iter().find(|report| report.disk == shelf.id).cloned();
             }
@@ -193,10 +196,10 @@ impl Roster {
         }
         self.last_tick = now;
         let mut gone = Vec::new();
-        for (number, member) in self.members.iter_mut().filter(|(_, member)| !member.missing) {
-            let silence = now - self.listening_since.max(member.last_heard.unwrap_or(Instant::BOOT));
-            member.missing = silence > self.tuning.missing_time;
-            gone.extend(member.missing.then_some(*number));
+        for (number, presence) in self.presences.iter_mut().filter(|(_, presence)| !presence.missing) {
+            let silence = now - self.listening_since.max(presence.last_heard.unwrap_or(Instant::BOOT));
+            presence.missing = silence > self.tuning.missing_time;
+            gone.extend(presence.missing.then_some(*number));
         }
         for number in self.benched.iter().chain(&gone).copied().collect::<Vec<_>>() {
             self.review(number, now);
@@ -212,20 +215,20 @@ impl Roster {
     /// between them. Leases that fail together count once.
     pub fn blame(&mut self, seats: &[(ServerNumber, bool)], granted: Instant, now: Instant) {
         for &(number, accused) in seats {
-            let Some(member) = self.members.get_mut(&number) else { continue };
+            let Some(presence) = self.presences.get_mut(&number) else { continue };
             let mut bench = |record: &mut Backoff, forgiven| {
                 if record.last().is_none_or(|last| last <= granted) {
                     record.strike(now, &self.tuning);
-                    member.benched_until =
-                        member.benched_until.max(now + record.wait(forgiven, &self.tuning));
+                    presence.benched_until =
+                        presence.benched_until.max(now + record.wait(forgiven, &self.tuning));
                 }
             };
-            bench(&mut member.record.failures, FAILURES_FORGIVEN);
+            bench(&mut presence.record.failures, FAILURES_FORGIVEN);
             if accused {
-                bench(&mut member.record.accusations, 0);
+                bench(&mut presence.record.accusations, 0);
             }
-            let is_news = accused && !member.doubted && !member.in_failed_rack;
-            member.doubted |= accused;
+            let is_news = accused && !presence.doubted && !presence.in_failed_rack;
+            presence.doubted |= accused;
             self.review(number, now);
             if is_news {
                 self.suspect_rack_of(number, now);
@@ -236,16 +239,17 @@ impl Roster {
     /// Nobody accuses a dead server that holds no lease, and being idle it would be the first choice for the next.
     /// So when two of a rack are in doubt at once, the rest sit out until their next heartbeats.
     fn suspect_rack_of(&mut self, accused: ServerNumber, now: Instant) {
-        let rack = self.members[&accused].server.rack.clone();
-        let mates: Vec<_> = self.members.iter().filter(|(_, member)| member.server.rack == rack).collect();
-        let in_doubt = mates.iter().filter(|(_, member)| member.doubted && !member.missing).count();
+        let rack = self.presences[&accused].server.rack.clone();
+        let mates: Vec<_> =
+            self.presences.iter().filter(|(_, presence)| presence.server.rack == rack).collect();
+        let in_doubt = mates.iter().filter(|(_, presence)| presence.doubted && !presence.missing).count();
         // New chunks must still be able to span two racks.
         if in_doubt < 2 || self.copysets.racks() <= 2 {
             return;
         }
         runtime::probe("a whole rack is suspected");
         for number in mates.into_iter().map(|(number, _)| *number).collect::<Vec<_>>() {
-            self.members.get_mut(&number).expect("it was just listed").in_failed_rack = true;
+            self.presences.get_mut(&number).expect("it was just listed").in_failed_rack = true;
             self.review(number, now);
         }
     }
@@ -253,17 +257,18 @@ impl Roster {
     /// A lease with this disk in it has committed appends since `since`. Without this, in a small cluster that
     /// loses a server now and then, everyone would end up benched for having been nearby.
     fn acquit(&mut self, disk: DiskNumber, since: Instant) {
-        if let Some(member) = self.shelves.get(&disk).and_then(|shelf| self.members.get_mut(&shelf.server))
-            && member.record.failures.last().is_some_and(|last| last < since)
+        if let Some(presence) =
+            self.shelves.get(&disk).and_then(|shelf| self.presences.get_mut(&shelf.server))
+            && presence.record.failures.last().is_some_and(|last| last < since)
         {
-            member.record.failures = Backoff::default();
+            presence.record.failures = Backoff::default();
         }
     }
 
     /// Whether benching this server too would leave a lease nowhere better to go.
     pub fn cannot_spare(&self, number: ServerNumber) -> bool {
         let fit = self.copysets.len();
-        self.members.get(&number).is_some_and(|member| member.standing == Standing::Fit)
+        self.presences.get(&number).is_some_and(|presence| presence.standing == Standing::Fit)
             && (fit <= 3 || 2 * self.benched.len() >= fit)
     }
 
@@ -271,7 +276,7 @@ impl Roster {
     pub fn should_vacate(&self, disk: DiskNumber) -> bool {
         self.shelves.get(&disk).is_some_and(|shelf| {
             let nearly_full = shelf.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve(it) / 2);
-            nearly_full || self.members[&shelf.server].wants_out()
+            nearly_full || self.presences[&shelf.server].wants_out()
         })
     }
 
@@ -286,13 +291,13 @@ impl Roster {
     }
 
     fn review(&mut self, number: ServerNumber, now: Instant) {
-        let member = &self.members[&number];
-        let disks = || member.server.disks.iter().copied();
-        let standing = if member.doubted || member.wants_out() || !disks().any(|disk| self.is_up(disk)) {
+        let presence = &self.presences[&number];
+        let disks = || presence.server.disks.iter().copied();
+        let standing = if presence.doubted || presence.wants_out() || !disks().any(|disk| self.is_up(disk)) {
             Standing::Out
         } else if !disks().any(|disk| self.has_room(disk)) {
             Standing::Cramped
-        } else if now < member.benched_until || member.in_failed_rack {
+        } else if now < presence.benched_until || presence.in_failed_rack {
             Standing::Benched
         } else {
             Standing::Fit
@@ -301,15 +306,17 @@ impl Roster {
     }
 
     fn set_standing(&mut self, number: ServerNumber, standing: Standing) {
-        let Some(member) = self.members.get_mut(&number).filter(|it| it.standing != standing) else { return };
-        match std::mem::replace(&mut member.standing, standing) {
-            Standing::Fit => self.copysets.remove(number, &member.server.rack),
+        let Some(presence) = self.presences.get_mut(&number).filter(|it| it.standing != standing) else {
+            return;
+        };
+        match std::mem::replace(&mut presence.standing, standing) {
+            Standing::Fit => self.copysets.remove(number, &presence.server.rack),
             Standing::Benched => _ = self.benched.remove(&number),
             Standing::Cramped => _ = self.cramped.remove(&number),
             Standing::Out => {}
         }
         match standing {
-            Standing::Fit => self.copysets.insert(number, &member.server.rack),
+            Standing::Fit => self.copysets.insert(number, &presence.server.rack),
             Standing::Benched => _ = self.benched.insert(number),
             Standing::Cramped => _ = self.cramped.insert(number),
             Standing::Out => {}
@@ -317,7 +324,7 @@ impl Roster {
     }
 }
 
-impl Member {
+impl Presence {
     fn new(server: Arc<Server>, record: Record) -> Self {
         Self {
             server,

@@ -21,7 +21,7 @@ impl Roster {
             able if able + self.cramped.len() >= 3 => Err(Refusal::Full),
             able => Err(Refusal::Unavailable(format!(
                 "appends need three healthy servers, and the cluster has {able} (of {} in all); start more",
-                self.members.len()
+                self.presences.len()
             ))),
         }
     }
@@ -91,7 +91,7 @@ impl Roster {
             let first = runtime::random_below(RINGS as u64) as usize;
             let fit = [first, (first + 1) % RINGS].into_iter().filter_map(neighbour).min_by_key(cost);
             let benched =
-                self.benched.iter().filter(|server| rack_will_do(&self.members[server].server.rack));
+                self.benched.iter().filter(|server| rack_will_do(&self.presences[server].server.rack));
             fit.or_else(|| benched.copied().find_map(disk_on))
         };
         pick(&|rack| !racks.contains(&rack)).or_else(|| pick(&|_| true))
@@ -105,19 +105,19 @@ impl Roster {
         let mut racks = Vec::new();
         std::array::from_fn(|_| {
             let suspicion = |nth: &usize| {
-                let member = &self.members[&able[*nth]];
-                let same_rack = racks.contains(&&member.server.rack);
-                let strikes = member.record.failures.strikes(now, &self.tuning) + 2 * u32::from(same_rack);
+                let presence = &self.presences[&able[*nth]];
+                let same_rack = racks.contains(&&presence.server.rack);
+                let strikes = presence.record.failures.strikes(now, &self.tuning) + 2 * u32::from(same_rack);
                 (1 + u64::from(strikes)) * (1 + runtime::random_below(1000))
             };
             let chosen = able.swap_remove((0..able.len()).min_by_key(suspicion).expect("there are three"));
-            racks.push(&self.members[&chosen].server.rack);
+            racks.push(&self.presences[&chosen].server.rack);
             chosen
         })
     }
 
     fn disks_with_room(&self, server: ServerNumber) -> impl Iterator<Item = DiskNumber> {
-        self.members[&server].server.disks.iter().copied().filter(|disk| self.has_room(*disk))
+        self.presences[&server].server.disks.iter().copied().filter(|disk| self.has_room(*disk))
     }
 
     fn best_disk(&self, server: ServerNumber, weight: u64) -> DiskNumber {
@@ -125,7 +125,7 @@ impl Roster {
     }
 
     fn led_by(&self, server: ServerNumber) -> u64 {
-        self.members[&server].server.disks.iter().map(|disk| self.bookings.load(*disk).led).sum()
+        self.presences[&server].server.disks.iter().map(|disk| self.bookings.load(*disk).led).sum()
     }
 
     /// A primary has its clients to serve, and sends every byte twice, so its share of that counts as well.
@@ -133,7 +133,7 @@ impl Roster {
     fn cost_of(&self, trio: &Trio, weight: u64, now: Instant) -> u64 {
         let seat_cost = |disk: &DiskNumber| {
             let failures =
-                self.members[&self.shelves[disk].server].record.failures.strikes(now, &self.tuning);
+                self.presences[&self.shelves[disk].server].record.failures.strikes(now, &self.tuning);
             self.cost(*disk, weight * (1 + u64::from(failures.min(8))))
         };
         trio.iter().map(seat_cost).sum::<u64>() + self.led_by(self.shelves[&trio[0]].server)
@@ -150,7 +150,7 @@ impl Roster {
 
     fn seat(&self, disk: DiskNumber) -> Seat {
         let shelf = &self.shelves[&disk];
-        let server = &self.members[&shelf.server].server;
+        let server = &self.presences[&shelf.server].server;
         Seat { addr: server.addr.clone(), disk: shelf.id, incarnation: server.incarnation }
     }
 }
