@@ -20,7 +20,7 @@ use crate::identity::Identity;
 use crate::journal::Journal;
 use crate::meter::Meter;
 use crate::quarantine::Removal;
-use crate::table::{Damage, Replica, Table};
+use crate::table::{Replica, Table};
 use crate::{Incoming, OpenError, ReplicaInfo, StoreError, Syncing, Tuning, replica_path};
 
 /// The rest wait for a later report, by when these have been repaired.
@@ -167,11 +167,6 @@ impl Store {
     /// A replica that lost whole frames from its end still verifies: compare the summary with the coordinator's.
     pub async fn verify(&self, handle: Handle) -> Result<Summary, StoreError> {
         to_the_end(self.shared.clone().verify(handle)).await
-    }
-
-    /// Lists a replica as damaged, on the caller's evidence.
-    pub fn mark_damaged(&self, handle: Handle) {
-        self.shared.table.lock().note_damage(handle, Damage::Mismatched);
     }
 
     /// Replicas that this process found damaged, until each is replaced, removed or shown to be sound.
