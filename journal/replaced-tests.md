@@ -46,6 +46,20 @@ It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The othe
 wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all
 five vote. Two losses are tried only with demotion off, so two losses *during* demotions are promised and untested.
 
+## A second reading
+
+The tightenings above were new tests too, so a third person read them against the tests that had first failed.
+
+| Change | Verdict |
+|---|---|
+| `never_false` after an undelete, 31ebdf4 | **As strict.** A removal is judged unless an undelete was in doubt at any time during it, and an undelete lifts the bar only from when it is sent. A refused undelete counts as in doubt for good, which excuses a little more than it must |
+| Late readers, 31ebdf4 | **Stricter than b88b6ce, and still looser than the test that failed**, as said above. Forgetting and delivering are summed over all readers, so one forgetful reader's progress extends every client's time, until it finishes. The deadline is looked at after a sleep, which adds up to 2.7 s |
+| `a_full_cluster_says_so…`, 46d2638 | **Stricter**: the old limit, less the reserve, on every server, and no replicas too |
+| `a_file_finds_a_trio…`, 46d2638 | **As strict**, but for the one retry that is made by design. The old assertion comes one append later, and 60 looks come before it |
+| Scripted runs, 46d2638 | **The stories are as they first were, but one limit is looser.** The calm sleeps for 60 s before a wait of 120 s, so a story has 180 s to reach three good copies. The old limit was wrong, since an idle lease can last 120 s by design. No safety check changed, and random runs draw idle times of 5 s at most, so they keep the 120 s |
+| The lab's spot reads, 99e1bab | **As strict**, and stricter on names that are missing. The excuse begins 1 s before the lab may remove that generation, and only if the name no longer leads to the file |
+| The black box's `operators` probe, which now waits for a coordinator's port before `member add` | **Weaker, and the probe had been right**: it had found a race that an operator's script would meet too. The system was fixed (ce216d7), with `a_member_that_is_still_starting_can_be_added`. With the wait taken out again, the probe passed 6 times of 6 |
+
 ## Other changes to checks
 
 Every commit that changed a test, a scenario, or the nemesis and checkers of the simulator or the lab was listed, and those that changed existing checks,
