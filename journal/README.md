@@ -1,0 +1,58 @@
+# The journal
+
+A file for each key decision: the problem, the options with their numbers, what went wrong, and the choice. Many figures were
+taken on a busy machine, and say so. [docs/](../docs/README.md) describes what was built.
+
+## Leases and failover
+
+- [How servers learn of leases](how-servers-learn-of-leases.md): only through views, so a late grant can't revive a sealed lease.
+- [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
+- [Suspicion time](suspicion-time.md): 250 ms of silence, just over one TCP retransmission.
+- [Blame and patience](blame-and-patience.md): a failure counts against all three servers, and lateness is heeded less each time.
+- [Waiting on silence](waiting-on-silence.md): four waits in a partition, each sized for something else.
+- [Tenure](tenure.md): a lease stays put for a minute.
+- [Placement](placement.md): hashed rings for few copysets, and bookings for even load.
+
+## Appending and reading
+
+- [The baseline](baseline.md): the first commit that worked, which every gain is measured against.
+- [Replica files](replica-files.md): one plain file for each, with its version in its name.
+- [Fan-out or a chain](fan-out-or-chain.md): both were built, and fan-out stayed.
+- [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
+- [Floods](floods.md): a server takes only what it will commit soon, so a quiet file isn't stuck behind a loud one.
+- [The appender](appender.md): no task and no timer for a record.
+- [Duplicates](duplicates.md): a reader looks back, and would sooner repeat a record than lose one.
+- [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.
+- [The table of files](file-table.md): a rush of connections that stalled in the kernel.
+
+## The coordinators
+
+- [The chunk table](chunk-table.md): forty bytes a chunk, locations included.
+- [Raft's storage](raft-storage.md): a log of our own, and snapshots in layers.
+- [Raft's timing](raft-timing.md): quick elections on slow disks.
+- [Old images](raft-old-images.md): a member whose disk forgets, and three holes in S18.
+- [Lost history](lost-history.md): noticing that all the coordinators have gone back in time, and carrying on.
+
+## Repair and retention
+
+- [Repair's budgets](repair-budgets.md): take the slack, and give it back when appends slow down.
+- [Discards and copies](discards-and-copies.md): two races between deleting a replica and making it again.
+- [Ages](ages.md): counted in the cluster's uptime, so that no wall clock can expire data early.
+
+## The edges
+
+- [The gateway](gateway.md): what it can promise a shipper that only knows how to retry or drop.
+- [Python](python.md): a Rust client in a process that forks and expects Ctrl-C.
+- [What those two cost](edge-costs.md), beside the Rust client.
+- [TLS and tokens](tls-and-tokens.md): certificates name roles, and chunkservers check passes.
+- [Monitoring](monitoring.md): HTTP on a node's own port, and metrics that cost nothing until asked for.
+
+## Testing and measuring
+
+- [The simulator](simulator.md): why it is our own, and what it found.
+- [Planting shortcuts](planting-shortcuts.md), to see that the checkers can fail.
+- [Making faults from outside](making-faults-from-outside.md), since the binary has no switches for them.
+- [Judging a history](judging-a-history.md) without trusting any server, and what the first runs found.
+- [Measuring load](measuring-load.md) in a way that can be put beside Kafka's and BookKeeper's.
+- [An independent check](independent-check.md): eight findings, from the documents and the binary alone.
+- [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
