@@ -187,7 +187,9 @@ fn what_a_failed_checkpoint_dropped_is_written_again_from_the_journal() {
 #[test]
 fn a_failed_append_does_not_come_back_after_a_seal() {
     let fail_seal_and_fail = async |disk: Volume| {
-        let (store, sample) = (open().await, Sample::small(0));
+        // A checkpoint begins with the first replica, and so leaves the second for later.
+        let (store, [first, sample]) = (open().await, [0, 1].map(Sample::small));
+        append_each(&store, &first).await;
         sample.append(&store, 0).await.unwrap();
         sample.append(&store, 1).await.unwrap();
         store.examine(sample.handle, u32::MAX).await.unwrap();
@@ -199,4 +201,32 @@ fn a_failed_append_does_not_come_back_after_a_seal() {
         assert_eq!(disk.read(replica_path(Path::new(DIR), sample.handle, SEALED)).unwrap().len(), 2072);
     };
     across_a_power_cut(fail_seal_and_fail, async |_| ());
+}
+
+#[test]
+fn rounds_left_from_a_files_earlier_use_do_not_count() {
+    let use_twice = async |disk: Volume| {
+        let (store, [earlier, later]) = (open().await, [0, 1].map(Sample::small));
+        append_each(&store, &earlier).await;
+        store.checkpoint().await.unwrap();
+        later.append(&store, 0).await.unwrap();
+        later.append(&store, 1).await.unwrap();
+        assert_eq!(durable_entries(&disk), 1);
+    };
+    across_a_power_cut(use_twice, all_is_there);
+}
+
+#[test]
+fn appends_after_a_failed_round_outlast_a_power_cut() {
+    let fail_and_go_on = async |disk: Volume| {
+        let tuning = Tuning { journal_idle_time: Duration::from_secs(60), ..Tuning::default() };
+        let (store, unlucky) = (Store::open(Path::new(DIR), tuning).await.unwrap(), Sample::small(1));
+        unlucky.append(&store, 0).await.unwrap();
+        unlucky.append(&store, 1).await.unwrap();
+        disk.fail_syncs(1);
+        assert!(unlucky.append(&store, 2).await.is_err());
+        until("the disk has recovered", || store.report().health == DiskHealth::Healthy).await;
+        append_each(&store, &Sample::small(0)).await;
+    };
+    across_a_power_cut(fail_and_go_on, all_is_there);
 }
