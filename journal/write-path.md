@@ -1,0 +1,113 @@
+# The write path: a journal for small appends, and one write for large ones
+
+## The problem
+
+[The baseline](baseline.md) synced each chunk's own file. It took 18,700 small records a second, and its ladder ended at 200 MB/s
+on a disk whose ceiling is about 500. The disk had bytes to spare, but not requests: it takes some 30,000 writes a second, and
+a file's sync is two or three of them. With fio, a sync costs it about as much as 110 KB does. Three hundred files, most of them
+cold, need a sync for almost every record.
+
+## The choice
+
+Whatever queues for a replica during one sync is a group. A group of 48 KiB or more is written once, and its own file is synced.
+A smaller one is written to its file unsynced, and also to a journal, where one sync serves every replica on the disk
+([the format](../docs/chunk-format.md#the-journal)).
+
+The threshold is fixed, but the split adapts. The busier the disk, the longer a sync takes, the larger the groups, and the less is
+written twice: on the ladder the disk got 1.2 bytes for each byte of a replica, and on `hot` no more than the baseline's.
+
+- **Checkpoints are spread** over the filling of the next segment, so that appends never queue behind 64 MiB.
+- **Nothing is set aside.** Segments grow as they are used, are then used again, and are removed after 30 idle seconds.
+- **A replay can't undo anything**, since it writes only to a file that exists under its lease's version. Tombstones were the
+  other way, and a full disk couldn't have written one.
+- **A primary keeps 32 batches in flight**, not 4. A record that is held back at the primary waits for two syncs.
+
+## The candidates
+
+All are in commit `6cd1b25d772a`, behind switches in the environment, and `6b3f47a37c5a` removes the losers. These figures are
+from a draft of the first, on the baseline's kind of machine. **Each is one short run** (a range is two), so only large differences
+mean anything. The ceiling was 565 to 749 MB/s in that sitting. The slow disk is the lab's model, 5 ms a sync and 120 MB/s for each
+server, which allows 240 MB/s.
+
+| Candidate | In flight | Ladder, p99 in ms at 250 / 325 / 400 / 475 MB/s | orchard MB/s | small /s | lone p50 ms | Slow disk MB/s |
+|---|---|---|---|---|---|---|
+| Sync each file (`K_T=0`) | 4 | 33 / 287 / 284 | 450 | 19,500 | 1.08 | **231** |
+| The same, preallocated (`K_T=0 K_F=16`) | 32 | 24 / 219 / 569 | 479 | 35,800 | 0.95 | |
+| Start all writeback, then sync all (`K_T=9999 K_R=1`) | 32 | 98 / 198 | 442 | 28,200 | 1.11 | 220 |
+| Journal everything (`K_T=9999`) | 4 | 70 / 147 | 335 | 163,000 | 0.79 | 122 |
+| Journal below 96 KiB | 1 | 19 / 50 / 68 / 105 | | 154,000 | | |
+| Journal below 96 KiB | 4 | 23 / 26 / 38 / 380 | 707 | 204,000 | 0.70 | 217 |
+| Journal below 96 KiB | 32 | 17 / 13-30 / 21-47 / 436-649 | 589 | 178,000 | | 217 |
+| The same, preallocated | 32 | 13 / 22 / 35 / 452 | 548 | | | |
+| Journal below 192 KiB | 32 | 22 / 33 / 73 / 385 | 635 | | | 215 |
+| **Journal below 48 KiB** | **32** | 16 / 37 / 45 / 32 | 490 | | | 217 |
+
+- **Journalling everything** halves whatever is bound by bytes, as the slow disk shows exactly.
+- **Syncing in rounds** was meant to let files share the write of their inodes' block. It made no fewer requests that we could
+  see, and everyone waits for the slowest file.
+- **Preallocating** saved about a quarter of the requests when every file was synced. Beside the journal its gain was within the
+  noise, and it would need the unused blocks given back after every seal and every crash.
+- **The threshold** hardly matters between 48 and 96 KiB. The arithmetic says 110 KB, but that is in the disk's burst, after which
+  bytes cost twice as much. So we took the one that writes least: 1.2 times the bytes, against 1.3 at 96 KiB and 1.5 at 192.
+- **The slow disk's model flatters the baseline**, since syncs that wait together cost it no more than one. On a real spinning
+  disk each file's sync is a seek, and a higher threshold should win. That wasn't measured.
+
+`O_DIRECT` and recycled files were measured with fio only: three writers, each syncing every write, in writes a second.
+
+| | Over old blocks | Lengthening the file | Into `fallocate`d blocks |
+|---|---|---|---|
+| 8 KiB, buffered / direct | 9,560 / 10,600 | 4,630 / 5,790 | 4,600 / 5,660 |
+| 256 KiB, buffered / direct | 4,660 / 4,510 | 3,000 / 3,130 | 2,930 / 3,850 |
+
+Old blocks are worth a factor of two, so the journal uses its files again, and writes zeros ahead of small rounds the first time.
+Chunks can't count on a supply of deleted ones. `O_DIRECT` for chunks would send every tailing reader to the disk. For the
+journal it might save 0.03 ms, which is untried.
+
+## Against the baseline
+
+Three alternating runs, with the median first and the worst in brackets. This sitting's machine was slower and far less steady
+than the last: `scripts/ceiling 16` gave 479, 381 and 590 MB/s, and the baseline itself once missed 200 MB/s. The candidate had
+this write path, and none of the work on CPU and admission that came just before `9984760d99ee`.
+
+| | Baseline | Journal below 48 KiB | With 4 MiB chunks |
+|---|---|---|---|
+| Ladder, p99 | 40 ms at 200 MB/s (302); 299 at 250 (447) | 63 ms at 350 MB/s (258; best 42) | 88 ms at 350 (172) |
+| orchard, MB/s | 384 (377) | 414 (400) | 405 (382) |
+| orchard, server CPU s/GB | 20.2 (26.4) | 17.7 (17.9) | 18.1 (19.1) |
+| orchard, read-back MB/s | 3,540 (2,970) | 4,380 (3,800) | 4,900 (4,740) |
+| hot, MB/s | 483 (446) | 450 (444) | 484, one run |
+| small, records/s | 17,700 (17,300) | **141,000** (124,000) | |
+| lone, p50 ms | 1.20 (1.22) | **0.83** (0.91) | |
+| Slow disk, orchard MB/s | 218 (217) | 227 (222): 95% of it | |
+| Slow disk, hot and small | | 93 MB/s of 120, and 64,000 records/s; one run each | |
+
+    scripts/bench ladder --rate 350,425,500,575 --warmup 1 --seconds 2      # the baseline: 200,250,300
+    scripts/bench orchard --warmup 1 --seconds 3
+    scripts/bench hot --warmup 1 --seconds 2                                # and small, and lone
+    scripts/bench-slow-disk orchard --warmup 2 --seconds 3
+
+## What is still missed
+
+- **The ladder's 80% of the ceiling isn't shown.** In the steadier sitting, single runs held 400 MB/s five times in six at 48 or
+  96 KiB, and 475 once: 60 to 70% of the ceiling. In the other, 350 MB/s held once in three. Writing 1.2 times the bytes caps us at
+  83% before any sync is paid for. Only a store that leaves cold files' records in a shared log for good could do much better.
+- **These runs are seconds long**, and so inside the disk's burst. One run of 21 s at 400 MB/s fell behind throughout, but fio's
+  ceiling over its 25 GB was then 313. A short run also ends before the last segments' second write: `small` writes every byte
+  twice, and so can't sustain more than half the ceiling, about 230,000 records a second.
+- **`lone` can't reach 0.46 ms on this disk.** Three syncs at once, over old blocks, take 0.31 ms in fio alone.
+- **Admission costs the slow disk.** With a server taking only what it commits in 50 ms, orchard there gave 189 MB/s, and 193 with the
+  journal off; at 100 ms, 198; at 150 ms, 206. Those were single runs on a busy machine.
+
+## What went wrong, and can the tests fail?
+
+The simulator found one real bug, at seed 45 of its first 300. An append failed in the journal, a seal cut it off, and a later
+checkpoint whose sync failed wrote it back, past the end of the sealed replica. A seal now syncs everything that the journal was
+ever given for its replica, and not only what was confirmed.
+
+The store's own tests found that a journal makes a nearly full disk full and not full by turns, so the last of a disk is now kept for
+replicas; and that it held twice the files open that it was allowed.
+
+Then eleven bugs were planted by hand. Eight were caught: skipping the sync of a round, of a new segment's name, of a checkpoint or
+of a replay; retrying a failed sync; a replay that creates files, or ignores checksums; and cutting a replica under its old name with
+no checkpoint. Three weren't: ignoring the salt, writing rounds after a failed one, and seed 45's own bug. Each now has a test in
+`store/tests/store/journal.rs` that catches it.
