@@ -88,8 +88,9 @@ this write path, and none of the work on CPU and admission that came just before
 
 ## What is still missed
 
-- **The ladder's 80% of the ceiling isn't shown.** In the steadier sitting, single runs held 400 MB/s five times in six at 48 or
-  96 KiB, and 475 once: 60 to 70% of the ceiling. In the other, 350 MB/s held once in three. Writing 1.2 times the bytes caps us at
+- **The ladder's 80% of the ceiling isn't shown.** In the steadier sitting, single runs held 400 MB/s six times in seven at 48 or
+  96 KiB (the miss, at 58 ms, had 4 MiB chunks), and 475 once: 60 and 72% of the median ceiling.
+  In the other, 350 MB/s held once in three. Writing 1.2 times the bytes caps us at
   83% before any sync is paid for. Only a store that leaves cold files' records in a shared log for good could do much better.
 - **These runs are seconds long**, and so inside the disk's burst. One run of 21 s at 400 MB/s fell behind throughout, but fio's
   ceiling over its 25 GB was then 313. A short run also ends before the last segments' second write: `small` writes every byte
