@@ -76,3 +76,13 @@ held exactly three replicas of each chunk, and `fsck` was clean.
 The figures are for all six chunkservers, and all five coordinators. **The coordinators aren't flat**: each gains 0.2 MB a minute.
 That is about what its log and its remembered answers should take. Both are bounded, at 32 MiB of entries and 100,000 answers, but
 this run came nowhere near either, so it hasn't been seen to level off.
+
+## A returning rack stalled appends
+
+For 0.4 to 2.3 s in `scenarios/large/rack-of-40.toml`, with no failover. With the data in memory it didn't happen. A small test that
+deleted 1.2 GB beside a syncing writer showed only 40 ms, which seemed to clear deletion, wrongly. The disk's own counters, read every
+100 ms, showed it: the 40 servers deleted their surplus at once, the file system sent 900 MB of discards in 0.3 s, and flushes fell from
+about 280 in each sample to 6.
+
+While there are appends, surplus is now deleted under the budgets, at a third of its size. The longest append around the return went
+from 581 ms to 71 ms, and in a shorter variant from 200 ms to 21 ms. Retention and the trash aren't paced.

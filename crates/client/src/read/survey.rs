@@ -100,9 +100,10 @@ impl Survey {
 
     fn read_layout(&mut self, layout: Layout, stretch: &mut Stretch, until: Offset) -> Result<(), Error> {
         let at = stretch.end;
-        if at < layout.start {
+        if at < layout.trimmed_to {
             return Err(Error::Trimmed { start: layout.start });
         }
+        stretch.end = at.max(layout.start);
         if layout.version > self.version {
             (self.version, self.watch) = (layout.version, None);
         }

@@ -3,8 +3,8 @@
 use protocol::messages::data::{Check, Ping};
 use protocol::messages::heartbeat::Heartbeat;
 use protocol::messages::orders::{Adopt, Discard, Fate};
-use protocol::messages::upkeep::EmptyTrash;
-use protocol::{Decision, FilePath, Incarnation, LogIndex};
+use protocol::messages::upkeep::{EmptyTrash, Keep, Trim};
+use protocol::{Decision, FilePath, Incarnation, LogIndex, Offset};
 use tallyfs_client::*;
 
 use crate::cluster::{FILE, SECOND, append, on_cluster, queue};
@@ -80,5 +80,28 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
         assert!(survives(1, process).await && survives(2, process).await);
         assert!(survives(3, Incarnation(!process.0)).await);
         assert!(!survives(3, process).await);
+    });
+}
+
+#[test]
+fn a_cursor_that_had_read_all_of_a_trimmed_chunk_has_missed_nothing() {
+    on_cluster(async |cluster| {
+        let appender = cluster.appender(20 * SECOND).await;
+        append(&appender, 2).await;
+        let mut reader = cluster.reader(Start::Beginning, false).await;
+        reader.next().await.unwrap().unwrap();
+        let behind = reader.cursor();
+        reader.next().await.unwrap().unwrap();
+        let caught_up = reader.cursor();
+
+        // An idle lease is handed back, which pads its chunk.
+        runtime::sleep(120 * SECOND).await;
+        let trim = Trim { path: FILE.parse().unwrap(), keep: Keep::From(Offset(u64::MAX)) };
+        assert!(cluster.client.change(&trim).await.unwrap() > caught_up.offset());
+        append(&appender, 1).await;
+        assert_eq!(cluster.read(Start::Cursor(caught_up)).await, [2]);
+        let options = ReadOptions { from: Start::Cursor(behind), ..ReadOptions::default() };
+        let reading = async { cluster.client.reader(FILE, options).await?.next().await };
+        assert!(matches!(reading.await, Err(Error::Trimmed { .. })));
     });
 }

@@ -189,6 +189,7 @@ fn a_copy_that_is_damaged_or_lost_or_trimmed_does_not_hide_its_record() {
         let mut opened_before = stage.reader(Start::Beginning).await;
         stage.script().layout.chunks.remove(0);
         stage.script().layout.start = place(1, 0);
+        stage.script().layout.trimmed_to = place(1, 0);
         assert_eq!(drain(&mut opened_before).await, (vec![2, 3, 4, 5], Ok(())));
         assert_eq!(stage.read(Start::Last(100)).await, [2, 3, 4, 5]);
         let outcome = drain(&mut stage.reader(Start::Cursor(cursor)).await).await;

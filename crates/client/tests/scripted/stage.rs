@@ -50,7 +50,13 @@ pub fn again(sequence: u64) -> (u64, Kind) {
 impl Stage {
     fn new(world: &World) -> Self {
         let beyond = Beyond::End { next: ChunkIndex(0) };
-        let layout = Layout { version: Version(1), start: Offset(0), chunks: Vec::new(), beyond };
+        let layout = Layout {
+            version: Version(1),
+            start: Offset(0),
+            trimmed_to: Offset(0),
+            chunks: Vec::new(),
+            beyond,
+        };
         let script = Script { layout, replicas: BTreeMap::new(), reported: Vec::new(), bytes_served: 0 };
         let script = Arc::new(Mutex::new(script));
         let serve = |name: &str| {

@@ -84,7 +84,7 @@ impl Catalog {
                 verified: Vec::new(),
             },
         };
-        Ok(Layout { version: file.version, start: file.start, chunks, beyond })
+        Ok(Layout { version: file.version, start: file.start, trimmed_to: file.trimmed_to, chunks, beyond })
     }
 
     /// Sets or clears the row at an index. This is the one way in which the table changes.

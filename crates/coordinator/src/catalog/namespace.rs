@@ -42,6 +42,8 @@ pub struct File {
     pub version: Version,
     /// Everything before this has been trimmed.
     pub start: Offset,
+    /// Where the last trimmed record ended. Only padding lay between that and `start`.
+    pub trimmed_to: Offset,
     /// Where the next lease starts, once the present one is out of the way. It never goes down.
     pub next: ChunkIndex,
     /// Of its chunks in the table.

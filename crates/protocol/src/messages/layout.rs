@@ -41,6 +41,8 @@ pub struct Layout {
     pub version: Version,
     /// Everything before this has been trimmed.
     pub start: Offset,
+    /// No record that was trimmed goes beyond this, so a reader that had got here has missed nothing.
+    pub trimmed_to: Offset,
     /// In order. An index that is skipped holds nothing, and never will.
     pub chunks: Vec<Chunk>,
     pub beyond: Beyond,

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use protocol::frame::HEADER_BYTES;
 use protocol::messages::orders::Fate;
 use protocol::messages::upkeep::{Keep, Retention};
-use protocol::{ChunkIndex, FileId, FilePath, Handle, Refusal};
+use protocol::{ChunkIndex, FileId, FilePath, Handle, Refusal, Summary};
 
 use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
 
@@ -106,22 +107,25 @@ impl Catalog {
 
     pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut Dropped) {
         while dropped.room > 0 {
-            let until = if let Some(row) = self.oldest_unkept(file, keep, self.uptime()) {
+            let (until, records_end) = if let Some(row) = self.oldest_unkept(file, keep, self.uptime()) {
                 // A chunk that is still provisional has stale replicas too.
                 let (handle, mut disks) = (row.handle(file), Vec::from_iter(row.holders.iter()));
                 let seats = self.provisional(handle.lease).into_iter().flat_map(|seal| seal.disks);
                 disks.extend(seats.filter(|disk| !row.holders.contains(*disk)));
                 dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, Fate::Delete)));
                 self.set_row(file, row.index, None);
-                row.index + 1
+                let Summary { length, padded, .. } = row.summary();
+                let records_bytes = length.saturating_sub(if padded { HEADER_BYTES as u32 } else { 0 });
+                (row.index + 1, self.chunk_size().start_of(row.index) + u64::from(records_bytes))
             } else if let Some(grant) = self.unkept_lease(file, keep, self.uptime()) {
                 let (id, limit) = (grant.lease.id, grant.lease.limit);
                 self.give_up(id);
-                limit
+                (limit, self.chunk_size().start_of(limit))
             } else {
                 break;
             };
             self.file_mut(file).start = self.chunk_size().start_of(until);
+            self.file_mut(file).trimmed_to = records_end;
             dropped.room -= 1;
         }
     }

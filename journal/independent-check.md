@@ -1,0 +1,36 @@
+# An independent check
+
+Someone who wrote none of the code listed what the documents promise, and tested that from outside, with only the binary, while
+nodes failed under load. With at most two disks lost, no run lost, tore, reordered or stale-read an acknowledged record. It found
+eight other things.
+
+| Found | Done | Test |
+|---|---|---|
+| Rot in a different frame of each replica of an *open* chunk lost 41 of 92 acknowledged records, in silence. If the commit mark had been reported, the lease was never sealed | Fixed: see below | `losses::an_open_lease_survives_rot…`, `rot_below_a_reported_commit_mark…` |
+| A lease that lost all three disks wedged its file for good, and the error advised a `forget` that didn't help | A trim, retention or a purge that takes all of the lease now drops it. `status` gives the command | `losses::a_lease_whose_disks_are_all_gone…` |
+| `fsck` called that file clean, and `status` was healthy for 10 s | `fsck` had passed over chunks of length 0. The alarm now comes as soon as the disks are known to be gone | The same test, and the check's `lost_lease` probe for `fsck` |
+| Two servers with copies of one disk took it from each other for ever | The leader pings the disk's present server, refuses the newcomer if that answers, and names both in `status` | `losses::a_clone_of_a_running_disk…` |
+| `tail --cursor` took an empty file for none, and skipped records | It is an error | `a_cursor_that_is_garbage…` |
+| `member add` failed for a coordinator that had just been started | It waits up to 2.5 s. The first guess, a stale connection, was wrong: a starting member turns callers away | `a_member_that_is_still_starting…` |
+| After an `rm` that timed out, a second succeeded while appends were still being acknowledged | Every removal waits for the leases of whatever was removed from under its path (S3) | `partitions::a_second_removal_waits…` |
+| A tail resumed after SIGTERM repeated records, when a lease was sealed on one witness that was then wiped | **Only the documents changed**: see below | |
+
+## Sealing from pieces
+
+A copy had always taken each frame from whichever replica had it, but a seal with no live witness took the longest prefix of any
+*one*. Now the leader has the witnesses carry that prefix on in turn, until none can (`leader/piecing.rs`), and sealing again does the
+same. The chunk may then have no holder at all, so it is provisional, and is mended by a copy from the pieces. Mending the replicas
+*before* the seal would have left the rule alone, but a deposed leader's late order could then cut one (S11).
+
+The price is one more round of calls in such a seal, and that a witness which falls silent during it is waited for.
+
+## Why a lost lease isn't just sealed
+
+Sealing it as empty would let a reader pass over acknowledged records and exit 0. A trim tells every reader that missed something.
+
+## The repeats stay
+
+A reader delivers a provisional chunk's records at once. If that chunk loses its only holder, an unacknowledged record can drop out
+after being delivered, and its resent copy is then the only one in the file. A reader that has run all along remembers it. A new one has
+only a cursor, and would sooner repeat than lose. Avoiding that takes either every writer's sequence in the cursor, or tails that wait
+for three holders after each failover. `docs/client.md` listed most of these cases, and `docs/commands.md` claimed there were none.
