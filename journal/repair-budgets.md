@@ -74,8 +74,9 @@ held exactly three replicas of each chunk, and `fsck` was clean.
 | 30 | 418 | 121 | 423 | 37 | 118 |
 
 The figures are for all six chunkservers, and all five coordinators. **The coordinators aren't flat**: each gains 0.2 MB a minute.
-That is about what its log and its remembered answers should take. Both are bounded, at 32 MiB of entries and 100,000 answers, but
-this run came nowhere near either, so it hasn't been seen to level off.
+That is about what its log and its remembered answers should take, and the log was allowed 32 MiB. It is now allowed twice the size of
+the snapshot, from 1 to 32 MiB. In a second soak the five together went from 20 MB at minute 1 to 28 at minute 7, and 31 at minute 13.
+That is slower towards the end, but too short to show it flat. The answers still grow, to 100,000.
 
 ## A returning rack stalled appends
 
