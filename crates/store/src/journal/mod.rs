@@ -20,8 +20,8 @@ use runtime::Instant;
 use runtime::disk::{self, File, Mode};
 use tokio::sync::Notify;
 
-use self::format::Round;
 pub use self::format::{JournalEntry, journal_entries};
+use self::format::{PAGE_BYTES, Round};
 pub(crate) use self::replay::read_segments;
 use crate::StoreError;
 use crate::layout::{JOURNAL, SEGMENTS, segment_path};
@@ -253,7 +253,8 @@ impl Turn<'_> {
             segment.filled_bytes += round.len() as u64;
             let end = segment.filled_bytes;
             let wants_zeros = end > segment.file.length && round.len() <= SMALL_ROUND_BYTES;
-            let zeros_bytes = if wants_zeros { end.min(ZEROS_AHEAD_BYTES as u64) } else { 0 };
+            let room_bytes = segment_bytes.next_multiple_of(PAGE_BYTES as u64).saturating_sub(end);
+            let zeros_bytes = if wants_zeros { end.min(ZEROS_AHEAD_BYTES as u64).min(room_bytes) } else { 0 };
             segment.file.length = segment.file.length.max(end + zeros_bytes);
             (segment.file.file.clone(), position, zeros_bytes, end >= segment_bytes)
         };
