@@ -17,6 +17,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 
 - [The baseline](baseline.md): the first commit that worked, which every gain is measured against.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
+- [The write path](write-path.md): small appends share a sync in a journal, and large ones sync their own files.
 - [Fan-out or a chain](fan-out-or-chain.md): both were built, and fan-out stayed.
 - [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
 - [Floods](floods.md): a server takes only what it will commit soon, so a quiet file isn't stuck behind a loud one.
