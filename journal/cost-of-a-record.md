@@ -43,11 +43,25 @@ only within 100 µs of its last write.
 price is memory. The eleven nodes held 810 MB in all under orchard, against 400. A chunkserver that has had no load holds 14 to 15 MiB,
 and one that was flooded still held 45 to 60 MiB four seconds later.
 
-Orchard on tmpfs was at 2,040 MB/s before any of this and 2,160 with row a, at about 10 s of the servers' CPU a GB. Hot went from 1,030 to 1,210.
+## Where it ended
+
+The two columns are from different sittings on the same kind of VM, so only the larger differences mean much. Both are from before the store had a journal.
+
+| On tmpfs: median (worst) | 86d79ff | ab69dd2 | Aim |
+|---|---|---|---|
+| orchard, MB/s | 2,045 (2,035) | 2,631 (1,984) | 2,000 |
+| orchard, the servers' CPU, s/GB | 10.2 (10.2) | 8.5 (9.2) | 5.5 |
+| hot, MB/s | 1,026 (954) | 1,328 (1,258) | |
+| small, records/s | 141,000 (126,000) | 193,000 (132,000) | 1,000,000 |
+| lone, p50 in ms | 0.53 (0.57) | 0.51 (0.56) | |
+| Read back by 16 readers, MB/s | 5,652 (5,559) | 7,859 (5,730) | 4,200 |
+| Read back by one | 1,297 (1,207) | 1,995 (1,696) | 1,100 |
+
+Thread counts were left alone. In one run each, small made 217,000 records a second with 2 threads a server and 177,000 with 32, and lone was the same with both.
 
 ## What is left
 
-**Small is far short of a million.** And on this VM a lone append spends about half a millisecond in software. With one thread in each
+**Small is far short of a million, and orchard costs half as much CPU again as it should.** And on this VM a lone append spends about half a millisecond in software. With one thread in each
 process it took 0.33 ms against 0.62, and half the CPU: in a work-stealing scheduler a wake-up tends to rouse a second thread, and
 waking an idle core in a VM is dear. That points to one event loop a core, each owning its leases and their connections, and to
 requests that carry several writers' records. Neither has been built. Nor have cached reads been tried without a disk thread

@@ -14,6 +14,8 @@ The chain is commit bfd8d1e, and the next commit removes it. On a quiet 32-core 
 | lone on tmpfs, p50 | 0.62 ms | 0.67 ms |
 | hot on tmpfs | 1,209 MB/s | 1,180 MB/s |
 | hot on tmpfs, the servers' CPU | 5.0 s/GB | 4.7 s/GB |
+| lone on slow disks, p50, one run | 6.03 ms | 6.24 ms |
+| hot on slow disks, one run | 95 MB/s | 97 MB/s |
 
 Loopback has no link to fill, so it can't show the one thing that a chain is for: a single file that wants more than half of its
 primary's link. Over many files every server is a primary as often as anything else, and both designs send the same bytes from each.

@@ -23,16 +23,18 @@ At first that was decided once, on arrival. On a starved machine the quiet file'
 64 KiB, its connections joined the flood's line, and the backlog that built up there made the next burst. An append now leaves the line as soon as its own file is quiet,
 and the runaway wasn't seen again.
 
-`scenarios/speed/flood-slow-disks.toml`, on a busy VM, one run each. The disks can take 250 MB/s:
+`scenarios/speed/flood-slow-disks.toml` cut to 8 s, on a quiet 32-core VM, before the store had a journal. The disks can take 250 MB/s. Medians of three, but one
+run for the first row:
 
-| | Throughput | The quiet file's p50 | Its p99 | Largest chunkserver |
+| `queue_time` | Throughput | The quiet file's p99 | Largest chunkserver | orchard's closed loop on such disks, and its p99 |
 |---|---|---|---|---|
-| A window of 5 s, which is none | 245 MB/s | 9 s | 12 s | 271 MiB |
-| 50 ms, decided on arrival | 201 MB/s | 116 ms | 189 ms | 191 MiB |
-| The same, on a starved machine | 85 MB/s | 6 s | never answered | 197 MiB |
-| 50 ms, as it is now | 209 MB/s | 146 ms | 260 ms | 149 MiB |
+| 5 s, which is no window | 243 MB/s | Over 1% never answered | 263 MiB | 227 MB/s, 1.3 s |
+| 100 ms | 218 MB/s | 336 ms | 147 MiB | 204 MB/s, 1.9 s |
+| **50 ms** | 208 MB/s | 256 ms | 138 MiB | 195 MB/s, 2.6 s |
 
-So the window isn't free. A shorter queue lets a disk go idle, and shares each sync between fewer bytes.
+So the window isn't free: it costs a seventh of a saturated slow disk, and the busy files wait longer. It narrowly misses both aims, 250 ms and nine tenths of the
+peak, and no setting meets the two at once. A shorter queue shares each sync between fewer bytes, and 300 files with 64 KiB each that skip the line are a queue of their own.
+Serving quiet files first at the disk, and not only at the door, is the next thing to try.
 
 ## When they share a client
 

@@ -19,18 +19,17 @@ from other work. That is harsh, and meant to be. One run each:
 | 100 ms, 50 ms | 0 | 202 MB/s |
 | **250 ms, 100 ms** | 0 | 209 MB/s |
 
-The stall is the longest append when the hottest file's primary is paused, under orchard at 100 MB/s on tmpfs, on the same VM. Two runs each:
+The stall is the longest append when the hottest file's primary is paused, under orchard at 250 MB/s on tmpfs, on a quiet VM:
 
 | Silence, and keepalives every | Longest append |
 |---|---|
-| 50 ms, 25 ms | 130 and 154 ms |
-| 100 ms, 50 ms | 141 and 224 ms |
-| **250 ms, 100 ms** | 328 and 427 ms |
-| 1 s, 100 ms | 1,108 and 1,127 ms |
+| 50 ms, 25 ms | 132 ms |
+| **250 ms, 100 ms** | 366, 376 and 385 ms |
+| 1 s, 100 ms | 1,089 ms |
 
-A kill needs no timer. In `scenarios/speed/kill.toml`, at 250 MB/s on tmpfs, it ends 120 to 150 leases at once. On the busy VM they were all accused within
-25 ms, and most successors were announced within 75 ms. The longest append took 110, 232, 232 and 260 ms in four runs, against an aim of 200. Where
-the rest of that time goes wasn't found.
+A kill needs no timer. Under the same load it ends 120 to 150 leases at once, and the longest append took 83, 98 and 121 ms. On the busy VM,
+`scenarios/speed/kill.toml` on tmpfs missed its 200 ms in three runs of four (110, 232, 232 and 260 ms), though most successors were announced within 75 ms.
+Where the rest of the time went there wasn't found. Neither fault has been timed at this rate on a real disk.
 
 `scenarios/speed/long-overload.toml` offers slow disks twice what they can take for ten minutes. On the same busy VM, with the shipped times,
 12 leases were ended, all for a slow replica and none for silence. 0.02% of the bytes were stored twice, and throughput was 90% of the disks'

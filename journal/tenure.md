@@ -9,13 +9,13 @@ open chunk is also closed short.
 ## What was measured
 
 `tenure` in the coordinator's `Tuning` was varied, under orchard on 30 files with 4 MiB chunks. A lease that has finished no chunk stays ten
-times as long. One run of five seconds each, at 60 MB/s on slow disks (`scripts/bench-slow-disk`), on a busy VM:
+times as long. One run of five seconds each, on a quiet 32-core VM:
 
-| Tenure | p50 | p99 | Longest |
-|---|---|---|---|
-| 0.25 s | 32 ms | 94 ms | 150 ms |
-| 2 s | 23 ms | 50 ms | 81 ms |
-| 60 s, so no hand-over | 24 ms | 53 ms | 73 ms |
+| Tenure | p99 on tmpfs at 250 MB/s | The servers' CPU there | p99 on slow disks at 100 MB/s | Longest there |
+|---|---|---|---|---|
+| 0.25 s | 3.9 ms | 24 s/GB | 93 ms | 128 ms |
+| 2 s | 3.0 ms | 20 s/GB | 76 ms | 115 ms |
+| 60 s, so no hand-over | 2.3 ms | 18 s/GB | 67 ms | 90 ms |
 
 `scenarios/speed/hand-overs.toml` runs the shipped minute, in which every lease moves once between 45 and 75 s. On a busy VM its p99 was
 24.6 ms before that time and 25.1 ms during it, and no record was stored twice.
@@ -23,5 +23,5 @@ times as long. One run of five seconds each, at 60 MB/s on slow disks (`scripts/
 ## The choice
 
 A minute. An append meets a hand-over about as often as the pause is a fraction of the tenure, so pauses of some tens of milliseconds
-reach the p99 when leases last about a second or less. A minute keeps them out of it on a loaded cluster too, and costs 300 files only five
+reach the p99 when leases last a few seconds or less. A minute keeps them out of it on a loaded cluster too, and costs 300 files only five
 hand-overs a second. The price is that a file taking 300 MB/s leaves 18 GB on each trio, and one at the mean rate, 7 MB/s, about six chunks.
