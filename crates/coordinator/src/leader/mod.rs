@@ -140,8 +140,11 @@ impl Leader {
             nudges: Pool::new(identity.clone()),
             fences: Pool::new(identity.clone()),
         });
-        // An earlier leader may have told clients of any of these.
-        catalog.leases().for_each(|grant| leader.appoint_steward(grant.lease.id, true));
+        for grant in catalog.leases() {
+            // One that has committed nothing may have been granted in the last moment of the last reign.
+            let is_taken_up = grant.commit > catalog.chunk_size().start_of(grant.lease.first);
+            leader.appoint_steward(grant.lease.id, is_taken_up);
+        }
         Ok(leader)
     }
 

@@ -65,7 +65,12 @@ impl Audits {
     pub fn follow(&mut self, catalog: &Catalog, fleet: &Fleet) {
         let is_up = |disk| fleet.site(disk).standing.is_up();
         let is_same = |disk, incarnation| is_up(disk) && catalog.incarnation_of(disk) == Some(incarnation);
-        self.0.retain(|disk, progress| progress.is_busy || is_same(*disk, progress.incarnation));
+        self.0.retain(|disk, progress| {
+            let is_same = is_same(*disk, progress.incarnation);
+            // The audit under way says nothing of a new process, so the disk mustn't pass for reconciled.
+            progress.is_wanted |= !is_same;
+            progress.is_busy || is_same
+        });
         for (disk, _) in catalog.disks().filter(|(disk, _)| is_up(*disk)) {
             let Some(incarnation) = catalog.incarnation_of(disk) else { continue };
             self.0.entry(disk).or_insert(Progress {
