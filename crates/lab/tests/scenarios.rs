@@ -102,7 +102,7 @@ macro_rules! scenarios {
 }
 
 scenarios! {
-    paused_primary retries_and_padding rack_loss partitions lost_disks rot power_loss sick_disks stepped_clocks
+    paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss sick_disks stepped_clocks
     coordinator_faults rolling_restart rotation late_producers overload ballast
 }
 

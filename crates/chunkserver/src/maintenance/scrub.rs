@@ -26,11 +26,9 @@ pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusa
     let mut scrubbed = Scrubbed::default();
     for nth in (first..first + replicas.len()).map(|nth| nth % replicas.len()) {
         let replica = &replicas[nth];
-        if !replica.open {
-            // Whatever goes wrong, the store has noted it.
-            let _ = store.verify(replica.handle).await;
-            scrubbed.bytes += u64::from(replica.length.max(LEAST_BYTES_PER_REPLICA));
-        }
+        // Open replicas too, since a quiet file's stays open for minutes. Whatever goes wrong, the store notes it.
+        let _ = store.verify(replica.handle).await;
+        scrubbed.bytes += u64::from(replica.length.max(LEAST_BYTES_PER_REPLICA));
         server.maintenance.scrubbed_to.lock().insert(order.disk, replica.handle);
         scrubbed.finished_pass |= nth + 1 == replicas.len();
         if scrubbed.bytes >= order.bytes {

@@ -13,7 +13,7 @@ use runtime::Instant;
 
 use super::budget::Flow;
 use super::errands;
-use crate::catalog::DiskNumber;
+use crate::catalog::{Catalog, DiskNumber, Holding};
 use crate::leader::Leader;
 
 /// A disk rests for this part of the time since damage was last found.
@@ -40,12 +40,15 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
             continue;
         }
         let rest = ((now - last_damage) / REST_PART).max(tuning.retry_time / 2).min(tuning.scrub_period / 8);
-        let all_bytes = 3 * catalog.table().total().bytes;
+        let open = open_chunks(&catalog);
+        let all_bytes = 3 * catalog.table().total().bytes + open.values().map(|it| it.bytes).sum::<u64>();
         let overall = (all_bytes as f64 / (tuning.scrub_period * 7 / 8).as_secs_f64())
             .max(tuning.scrub_bytes_per_second as f64);
         let mut due = Vec::new();
         for (disk, _) in catalog.disks().filter(|(disk, _)| fleet.site(*disk).standing.is_up()) {
-            let held = catalog.table().holding(disk);
+            let (recorded, open) =
+                (catalog.table().holding(disk), open.get(&disk).copied().unwrap_or_default());
+            let held = Holding { chunks: recorded.chunks + open.chunks, bytes: recorded.bytes + open.bytes };
             if held.bytes == 0 {
                 continue;
             }
@@ -74,6 +77,19 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
             }
         }
     }
+}
+
+/// What each disk holds that isn't in the table yet.
+fn open_chunks(catalog: &Catalog) -> BTreeMap<DiskNumber, Holding> {
+    let mut open = BTreeMap::<_, Holding>::new();
+    for grant in catalog.leases().filter(|grant| grant.open_chunk.length > 0) {
+        for disk in grant.disks {
+            let held = open.entry(disk).or_default();
+            held.chunks += 1;
+            held.bytes += u64::from(grant.open_chunk.length);
+        }
+    }
+    open
 }
 
 /// `bytes` have been paid for. The server reads whole replicas, so it may well read more.
