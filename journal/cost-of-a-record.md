@@ -57,6 +57,8 @@ The two columns are from different sittings on the same kind of VM, so only the 
 | Read back by 16 readers, MB/s | 5,652 (5,559) | 7,859 (5,730) | 4,200 |
 | Read back by one | 1,297 (1,207) | 1,995 (1,696) | 1,100 |
 
+With the journal, one run of small on a busy VM of another kind made 288,000 records a second.
+
 Thread counts were left alone. In one run each, small made 217,000 records a second with 2 threads a server and 177,000 with 32, and lone was the same with both.
 
 ## What is left

@@ -36,6 +36,9 @@ So the window isn't free: it costs a seventh of a saturated slow disk, and the b
 peak, and no setting meets the two at once. A shorter queue shares each sync between fewer bytes, and 300 files with 64 KiB each that skip the line are a queue of their own.
 Serving quiet files first at the disk, and not only at the door, is the next thing to try.
 
+With the store's journal, on a busy VM, the whole scenario passed once, with 201 MB/s and 232 ms, and the closed loop made 190 MB/s. The flood's own writers can wait long: with the time to
+settle cut from 20 s to 3, as it was for the table, some records sent in the first second were still unanswered 14 s later, which the lab reports under its rule 5.
+
 ## When they share a client
 
 A server pushes back by not reading a connection, so a quiet file also waits behind its own client's flood. A connection for each file would cost thousands of
