@@ -54,8 +54,8 @@ struct State {
     /// What each last said that was wrong, to explain a record that is given up on.
     coordinator_trouble: Option<Error>,
     primary_trouble: Option<Error>,
-    /// Why nothing more can be appended: the file is removed, or the token no longer reaches it.
-    barred: Option<Error>,
+    /// Why nothing more can be appended, and since when: the file is removed, or the token no longer reaches it.
+    barred: Option<(Error, Instant)>,
 }
 
 struct Slot {
@@ -116,7 +116,7 @@ impl Outlet {
     ) -> Result<Sequence, Error> {
         let (checksum, now) = (crc(&payload), runtime::now());
         let mut state = self.state.lock();
-        if let Some(cause) = &state.barred {
+        if let Some((cause, _)) = &state.barred {
             return Err(cause.clone());
         }
         if state.outstanding_records == 0 {
@@ -161,6 +161,7 @@ impl Outlet {
         }
         let pool = if state.set_apart { &self.client.shared.floods } else { &self.client.shared.appends };
         while state.wire_bytes < tuning.wire_bytes
+            && state.barred.is_none()
             && let Some((lease, mark)) = state.route.poll_open(now, tuning)
             && let Some(id) = state.turns.pop_front()
         {
@@ -232,7 +233,7 @@ impl Outlet {
     pub fn handle_lease(&self, reply: Result<Option<Lease>, Error>) -> bool {
         let mut state = self.state.lock();
         if let Err(cause @ (Error::Removed | Error::Unauthenticated(_) | Error::Forbidden(_))) = &reply {
-            state.barred = Some(cause.clone());
+            state.barred.get_or_insert((cause.clone(), runtime::now()));
         }
         state.coordinator_trouble = reply.as_ref().err().cloned();
         if !reply.ok().flatten().is_some_and(|lease| state.route.handle_lease(lease, runtime::now())) {
@@ -251,9 +252,13 @@ impl Outlet {
     pub fn tick(self: &Arc<Self>) -> Duty {
         let now = runtime::now();
         let mut state = self.state.lock();
-        let (is_barred, cause) = (state.barred.is_some(), state.cause());
+        let (barred_for, cause) = (state.barred.as_ref().map(|(_, since)| now - *since), state.cause());
         for id in state.writers() {
             state.with_slot(id, |Slot { writer, receipts, .. }| {
+                // An answer that is on its way is worth a short wait, since without it the outcome is unknown.
+                let is_barred = barred_for.is_some_and(|time| {
+                    writer.wire_bytes() == 0 || time >= self.client.tuning().connect_time
+                });
                 let is_due = |deadline| is_barred || deadline <= now;
                 writer.give_up(is_due, |receipt, outcome| receipts.settle(receipt, outcome, Some(&cause)));
             });
@@ -332,7 +337,7 @@ impl State {
     }
 
     fn cause(&self) -> Error {
-        if let Some(cause) = &self.barred {
+        if let Some((cause, _)) = &self.barred {
             return cause.clone();
         }
         let silence = || match self.route.lease() {
