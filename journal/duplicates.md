@@ -37,6 +37,21 @@ which starts just after a failover can be held up by the chunk before its start.
 A provisional chunk or an unsealed lease is waited for, for 3 s, before it is known whether it holds a copy at all. Waiting
 only once a copy is found would serve the first writer, and leave the other writers' copies in that chunk unjudged.
 
+## What a cursor has to know
+
+A cursor was at first only an offset. An independent check sealed a lease on one server, wiped that server, and restarted a tail every
+3 s: 82 repeats in a 30 s run. In two earlier runs, 28 of 79 first copies had dropped out at the second seal, and 51 were still in the file.
+Those are two faults, and a cursor now has a field for each (`client/src/read/{cursor,doubts}.rs`).
+
+- **Where its readers began.** A record read from an open lease can't drop out, but its chunk can turn provisional later, and the reader
+  couldn't have known. A look-back now trusts everything from that origin on, since it was delivered.
+- **A range of sequence numbers a writer**, only for what was delivered from chunks that could shrink. No look-back can find a copy
+  that has gone. These ranges are kept apart from the reader's own table, and never raise its mark, so they drop only what was delivered.
+
+Every writer's sequence in every cursor would do too, but costs kilobytes when nothing is wrong. Holding followers back until a seal
+settles delays every tail at every failover, so it is used only where there is no cursor: the gateway's JSON tail, for up to 10 s.
+Neither was measured.
+
 ## A wrong guess
 
 `tail` first found the end of a file by walking on from the end that `stat` gives. That figure lags by a heartbeat. In a test

@@ -172,6 +172,15 @@ def test_a_tail_gets_each_record_as_it_comes_and_gives_its_turn_back(cluster, pa
         eventually("the turn is free", lambda: gateway.get(path).status == 200)
 
 
+def test_a_read_resumes_from_its_last_cursor(cluster, path):
+    cluster.gateway.post(path, b"first")
+    *records, place = map(json.loads, cluster.gateway.get(f"{path}?format=json&cursors=true").read().splitlines())
+    assert len(records) == 1
+    cluster.gateway.post(path, b"second")
+    assert cluster.gateway.get(f"{path}?cursor={place['cursor']}").read() == b"second\n"
+    assert cluster.gateway.get(f"{path}?cursor={place['cursor']}0").status == 400
+
+
 def test_a_read_that_fails_midway_does_not_look_complete(doomed, path):
     doomed.run("append", path, input=(b"x" * 65535 + b"\n") * 1024)
     with doomed.another_gateway("--timeout", "3s") as gateway:

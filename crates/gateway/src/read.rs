@@ -25,12 +25,17 @@ use crate::{Shared, Target};
 const PIECE_BYTES: usize = 128 << 10;
 /// How long a tail's headers wait for its first record, in case there is a failure to give a status for instead.
 const FIRST_LOOK_TIME: Duration = Duration::from_millis(100);
+/// How long a tail waits for a seal to settle. An offset can't say which records came from a chunk that then shrank.
+const HOLD_BACK_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 pub struct Options {
     from: Option<Offset>,
     to: Option<Offset>,
     last: Option<u64>,
+    cursor: Option<String>,
+    #[serde(default)]
+    cursors: bool,
     #[serde(default)]
     follow: bool,
     #[serde(default)]
@@ -54,23 +59,30 @@ pub async fn handle(
     options: Result<Query<Options>, QueryRejection>,
     version: Version,
 ) -> Result<Response, Failure> {
-    let Query(Options { from, to, last, follow, format }) = options.map_err(Failure::bad)?;
+    let Query(Options { from, to, last, cursor, cursors, follow, format }) = options.map_err(Failure::bad)?;
     if version < Version::HTTP_11 {
         let reason = "HTTP/1.0 can't tell a whole reply from a broken one; use HTTP/1.1";
         return Err(Failure::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, reason));
     }
-    let from = match (from, last) {
-        (Some(_), Some(_)) => return Err(Failure::bad("give 'from' or 'last', not both")),
-        (None, None) => Start::Beginning,
-        (Some(offset), None) => Start::Offset(offset),
-        (None, Some(count)) => Start::Last(count),
+    let from = match (from, last, cursor) {
+        (None, None, None) => Start::Beginning,
+        (Some(offset), None, None) => Start::Offset(offset),
+        (None, Some(count), None) => Start::Last(count),
+        (None, None, Some(cursor)) => Start::Cursor(cursor.parse()?),
+        _ => return Err(Failure::bad("give only one of 'from', 'last' and 'cursor'")),
+    };
+    let hold_back_for = match (format, cursors) {
+        (Format::Json, false) => HOLD_BACK_TIME,
+        (Format::Json, true) | (_, false) => Duration::ZERO,
+        (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
     };
     let turn = shared.reads.clone().try_acquire_owned();
     let turn = turn.map_err(|_| Failure::busy("the gateway is serving all the reads it can; try again"))?;
-    let options = ReadOptions { from, to, follow, frames: false, give_up_after: shared.tuning.patience };
+    let options =
+        ReadOptions { from, to, follow, frames: false, give_up_after: shared.tuning.patience, hold_back_for };
     let reader = session.client.reader(path.as_str(), options).await?;
 
-    let mut pieces = Pieces { shared, reader, format, _turn: turn };
+    let mut pieces = Pieces { shared, reader, format, cursors, _turn: turn };
     let first = if follow {
         runtime::timeout(FIRST_LOOK_TIME, pieces.next()).await.unwrap_or(Ok(None))?
     } else {
@@ -96,6 +108,8 @@ struct Pieces {
     shared: Arc<Shared>,
     reader: Reader,
     format: Format,
+    /// Each piece ends with the place after it.
+    cursors: bool,
     _turn: OwnedSemaphorePermit,
 }
 
@@ -116,6 +130,9 @@ impl Pieces {
             && let Some(record) = self.reader.next_ready()
         {
             self.format.write(&record, &mut piece);
+        }
+        if self.cursors {
+            _ = writeln!(piece, r#"{{"cursor":"{}"}}"#, self.reader.cursor());
         }
         Ok(Some(piece))
     }

@@ -97,7 +97,14 @@ impl Session {
             _ => Start::Beginning,
         };
         let give_up_after = self.timeout.unwrap_or(ReadOptions::default().give_up_after);
-        let options = ReadOptions { from, to: stop.map(Offset), follow, frames, give_up_after };
+        let options = ReadOptions {
+            from,
+            to: stop.map(Offset),
+            follow,
+            frames,
+            give_up_after,
+            ..ReadOptions::default()
+        };
         Reader::new(py, self.run(py, async |client| client.reader(path, options).await)?)
     }
 

@@ -6,17 +6,22 @@ use std::str::FromStr;
 use protocol::{FileId, Offset};
 use serde::{Deserialize, Serialize};
 
+use super::doubts::Doubts;
 use crate::Error;
 
 /// Where a reader has got to. A reader that starts from it gives exactly the records that follow (S16).
 ///
 /// It is bound to one file, not to a name. Its text is opaque.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub(super) file: FileId,
     pub(super) offset: Offset,
     /// If not, `offset` is a number that a user gave, and may be in the middle of a frame.
     pub(super) is_boundary: bool,
+    /// The first record that this reader gave, or the readers that it took over from. They have passed every
+    /// frame from there to `offset`.
+    pub(super) origin: Option<Offset>,
+    pub(super) doubts: Doubts,
 }
 
 impl Cursor {
@@ -30,19 +35,31 @@ impl Cursor {
     }
 
     pub(super) fn at_boundary(file: FileId, offset: Offset) -> Self {
-        Self { file, offset, is_boundary: true }
+        Self::new(file, offset, true)
+    }
+
+    pub(super) fn new(file: FileId, offset: Offset, is_boundary: bool) -> Self {
+        Self { file, offset, is_boundary, origin: None, doubts: Doubts::default() }
+    }
+
+    /// What has been delivered, as the text has it after the offset.
+    fn history(&self) -> impl Iterator<Item = u64> {
+        self.origin.into_iter().flat_map(|origin| [origin.0].into_iter().chain(self.doubts.to_numbers()))
     }
 
     /// Catches a cursor that was cut short or edited, whose offset could no longer be trusted.
     fn checksum(&self) -> u32 {
         let fields = [self.file.0, self.offset.0, self.is_boundary.into()];
-        protocol::frame::crc(fields.map(u64::to_le_bytes).as_flattened())
+        let bytes: Vec<_> = fields.into_iter().chain(self.history()).flat_map(u64::to_le_bytes).collect();
+        protocol::frame::crc(&bytes)
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}-{:08x}", self.file, self.offset, self.checksum())
+        write!(f, "{}-{}", self.file, self.offset)?;
+        self.history().try_for_each(|number| write!(f, "-{number:x}"))?;
+        write!(f, "-{:08x}", self.checksum())
     }
 }
 
@@ -51,10 +68,20 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let parse = || {
-            let (file, rest) = text.trim().split_once('-')?;
-            let (offset, checksum) = rest.split_once('-')?;
-            let (file, offset) = (FileId(file.parse().ok()?), Offset(offset.parse().ok()?));
-            let candidates = [true, false].map(|is_boundary| Self { file, offset, is_boundary });
+            let (fields, checksum) = text.trim().rsplit_once('-')?;
+            let mut fields = fields.split('-');
+            let (file, offset) = (FileId(fields.next()?.parse().ok()?), Offset(fields.next()?.parse().ok()?));
+            let history: Vec<_> =
+                fields.map(|field| u64::from_str_radix(field, 16).ok()).collect::<Option<_>>()?;
+            let origin = history.first().copied().map(Offset);
+            let doubts = Doubts::from_numbers(history.get(1..).unwrap_or_default())?;
+            let candidates = [true, false].map(|is_boundary| Self {
+                file,
+                offset,
+                is_boundary,
+                origin,
+                doubts: doubts.clone(),
+            });
             candidates.into_iter().find(|cursor| format!("{:08x}", cursor.checksum()) == checksum)
         };
         parse().ok_or_else(|| {

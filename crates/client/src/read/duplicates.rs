@@ -10,6 +10,8 @@ use protocol::frame::{Header, Kind};
 use protocol::{Offset, Sequence, WriterId};
 use rustc_hash::FxHashMap;
 
+use super::doubts::Doubts;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     First,
@@ -20,8 +22,10 @@ pub enum Verdict {
 
 pub struct Duplicates {
     writers: FxHashMap<WriterId, Seen>,
-    /// Where the reader started.
+    /// Where the reader started, or the first of those that it took over from.
     start: Offset,
+    /// What those delivered that a look-back may not find.
+    inherited: Doubts,
     /// Every frame from here up to the reader's place is accounted for in `writers`.
     covered_from: Offset,
     limit: usize,
@@ -112,7 +116,13 @@ impl LookBack {
 impl Duplicates {
     /// For a reader that will show it every record from `start` on. It remembers about `limit` writers.
     pub fn new(start: Offset, limit: usize) -> Self {
-        Self { writers: FxHashMap::default(), start, covered_from: start, limit, looked_back_for: None }
+        let (writers, inherited) = Default::default();
+        Self { writers, start, inherited, covered_from: start, limit, looked_back_for: None }
+    }
+
+    /// Takes over from readers that had passed every frame from `origin` to this one's start.
+    pub(super) fn inherit(&mut self, origin: Offset, doubts: Doubts) {
+        (self.start, self.inherited) = (origin, doubts);
     }
 
     /// Judges the next record. Unless the verdict is to look back, the reader has then passed it.
@@ -120,6 +130,7 @@ impl Duplicates {
         let seen = self.writers.entry(header.writer).or_default();
         let verdict = match header.kind {
             Kind::Resent { .. } if seen.has(header.sequence) => Verdict::Duplicate,
+            Kind::Resent { .. } if self.inherited.has(header.writer, header.sequence) => Verdict::Duplicate,
             Kind::Resent { look_back_to }
                 if look_back_to < self.covered_from && self.looked_back_for != Some(offset) =>
             {

@@ -3,6 +3,7 @@
 
 mod cursor;
 mod cutter;
+mod doubts;
 pub mod duplicates;
 mod fetch;
 mod scan;
@@ -17,10 +18,11 @@ mod tests;
 use std::time::Duration;
 use std::{fmt, vec};
 
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use protocol::Offset;
+use futures::{FutureExt, StreamExt};
 use protocol::messages::namespace::Opened;
+use protocol::{Chunk, Offset};
+use runtime::Task;
 
 pub use self::cursor::Cursor;
 pub(crate) use self::fetch::Reputations;
@@ -31,7 +33,7 @@ pub use self::split::Split;
 use self::survey::{Purpose, Source};
 use crate::{Client, Error};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Start {
     /// The oldest record that hasn't been trimmed.
     #[default]
@@ -56,6 +58,9 @@ pub struct ReadOptions {
     pub frames: bool,
     /// How long to keep trying without progress.
     pub give_up_after: Duration,
+    /// How long a follower waits for a failover's seal to settle before it gives that chunk's records. It spares
+    /// repeats to one that will be resumed from a bare offset. A cursor has no need of it.
+    pub hold_back_for: Duration,
 }
 
 impl Default for ReadOptions {
@@ -66,6 +71,7 @@ impl Default for ReadOptions {
             follow: false,
             frames: false,
             give_up_after: Duration::from_secs(30),
+            hold_back_for: Duration::ZERO,
         }
     }
 }
@@ -76,24 +82,27 @@ pub struct Reader {
     /// Holds the work in progress, which is what makes [`next`](Self::next) safe to cancel.
     batches: BoxStream<'static, Result<Option<Sifted>, Error>>,
     ready: vec::IntoIter<Record>,
-    /// The place after `ready`.
+    ready_may_drop_out: bool,
+    /// The place after `ready`, and the history before it.
     cursor: Cursor,
+    source: Source,
+    /// Asks what has become of the chunks that the cursor has doubts about.
+    review: Option<Task<Vec<Chunk>>>,
 }
 
 impl Client {
     pub async fn reader(&self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
         let opened = self.open(path, false).await?;
         let (file, source) = (opened.file, self.source(opened, options.give_up_after));
+        let source = Source { hold_back_for: options.hold_back_for, ..source };
         let cursor = match options.from {
-            Start::Cursor(cursor) if cursor.file != file => {
+            Start::Cursor(ref cursor) if cursor.file != file => {
                 return Err(Error::Invalid(format!(
                     "the cursor is for another file than {path}, or one that it has replaced; start without it"
                 )));
             }
-            Start::Cursor(cursor) => cursor,
-            Start::Offset(offset) => {
-                Cursor { file, offset, is_boundary: source.chunk_start(offset) == offset }
-            }
+            Start::Cursor(ref cursor) => cursor.clone(),
+            Start::Offset(offset) => Cursor::new(file, offset, source.chunk_start(offset) == offset),
             Start::Beginning => Cursor::at_boundary(file, source.locate(Default::default(), 1).await?.start),
             Start::End | Start::Last(_) => {
                 let end = source.find_end().await?;
@@ -108,7 +117,7 @@ impl Client {
     }
 
     fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> Source {
-        Source { client: self.clone(), file, chunk_size, give_up_after }
+        Source { client: self.clone(), file, chunk_size, give_up_after, hold_back_for: Duration::ZERO }
     }
 }
 
@@ -116,11 +125,14 @@ impl Reader {
     fn new(source: &Source, cursor: Cursor, options: &ReadOptions) -> Self {
         let purpose = if options.follow { Purpose::Follow } else { Purpose::Snapshot };
         let boundary = if cursor.is_boundary { cursor.offset } else { source.chunk_start(cursor.offset) };
-        let mut sieve = Sieve::new(source, Scan::new(source, purpose, boundary, options.to), cursor.offset);
+        let mut sieve = Sieve::new(source, Scan::new(source, purpose, boundary, options.to), &cursor);
         sieve.keeps_all_frames = options.frames;
         sieve.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
         let batches = stream::unfold(sieve, |mut sieve| async { Some((sieve.next().await, sieve)) });
-        Self { batches: batches.boxed(), ready: Vec::new().into_iter(), cursor }
+        let (batches, ready, source) = (batches.boxed(), Vec::new().into_iter(), source.clone());
+        let mut reader = Self { batches, ready, ready_may_drop_out: false, cursor, source, review: None };
+        reader.review_doubts(Duration::ZERO);
+        reader
     }
 
     /// The next record. `None` is the true end of the file or range, never a failure to see further.
@@ -131,25 +143,49 @@ impl Reader {
             if let Some(record) = self.next_ready() {
                 return Ok(Some(record));
             }
-            let Some(Sifted { records, end }) = self.batches.next().await.expect("it never ends")? else {
+            self.review_doubts(self.source.client.tuning().settle_time);
+            let Some(Sifted { records, end, may_drop_out }) =
+                self.batches.next().await.expect("it never ends")?
+            else {
                 return Ok(None);
             };
-            self.ready = records.into_iter();
+            (self.ready, self.ready_may_drop_out) = (records.into_iter(), may_drop_out);
             if end >= self.cursor.offset {
-                self.cursor = Cursor::at_boundary(self.cursor.file, end);
+                (self.cursor.offset, self.cursor.is_boundary) = (end, true);
             }
         }
     }
 
     /// The next record, if it has already arrived. When there is none is a good time to flush output.
     pub fn next_ready(&mut self) -> Option<Record> {
-        self.ready.next()
+        let record = self.ready.next()?;
+        self.cursor.origin.get_or_insert(record.offset);
+        if record.kind == RecordKind::Record {
+            self.cursor.doubts.handle_delivery(&record, self.ready_may_drop_out);
+        }
+        Some(record)
     }
 
     /// The place after the last record that was returned.
     pub fn cursor(&self) -> Cursor {
         let next = self.ready.as_slice().first();
-        next.map_or(self.cursor, |record| Cursor::at_boundary(self.cursor.file, record.offset))
+        Cursor { offset: next.map_or(self.cursor.offset, |record| record.offset), ..self.cursor.clone() }
+    }
+
+    /// Keeps the cursor short once seals have settled. No record waits for this.
+    fn review_doubts(&mut self, delay: Duration) {
+        if let Some(chunks) = self.review.as_mut().and_then(FutureExt::now_or_never) {
+            self.cursor.doubts.handle_chunks(&chunks, self.source.chunk_size);
+            self.review = None;
+        }
+        if self.review.is_none() && !self.cursor.doubts.is_empty() {
+            let (source, offset) = (self.source.clone(), self.cursor.doubts.any_offset().unwrap_or_default());
+            self.review = Some(Task::spawn(async move {
+                runtime::sleep(delay).await;
+                let layout = source.locate(source.chunk_size.index_of(offset), u32::MAX).await;
+                layout.map(|layout| layout.chunks).unwrap_or_default()
+            }));
+        }
     }
 }
 

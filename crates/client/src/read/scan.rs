@@ -25,6 +25,7 @@ pub struct Scan {
     cutter: Option<Cutter>,
     /// Some replica gave bad bytes for the next frame, so it is to be fetched on its own.
     wary: bool,
+    may_drop_out: bool,
 }
 
 enum Fetch {
@@ -44,11 +45,17 @@ impl Scan {
             planned_to: from,
             cutter: None,
             wary: false,
+            may_drop_out: false,
         }
     }
 
     pub fn at(&self) -> Offset {
         self.at
+    }
+
+    /// Whether the frames that were given out last could yet be cut off by a second seal (S13).
+    pub fn may_drop_out(&self) -> bool {
+        self.may_drop_out
     }
 
     pub fn follows(&self) -> bool {
@@ -100,6 +107,7 @@ impl Scan {
                 Fetch::Done(fetched) => fetched,
                 Fetch::Running(task) => task.await?,
             };
+            self.may_drop_out = extent.may_drop_out;
             if !self.cut(&extent, bytes, &mut frames) {
                 self.survey.source.client.report_damage(extent.replicas.handle, &holder);
                 self.wary = true;

@@ -6,6 +6,7 @@ use protocol::frame::Kind;
 use protocol::messages::layout::Beyond;
 use protocol::{ChunkIndex, Offset};
 
+use super::Cursor;
 use super::cutter::{Cutter, Frame};
 use super::scan::Scan;
 use super::sieve::{Record, RecordKind, Sieve};
@@ -38,7 +39,11 @@ impl Source {
         while count > 0
             && let Some(from) = self.chunk_before(until).await?
         {
-            let mut sieve = Sieve::new(self, Scan::new(self, Purpose::Snapshot, from, Some(until)), from);
+            let mut sieve = Sieve::new(
+                self,
+                Scan::new(self, Purpose::Snapshot, from, Some(until)),
+                &Cursor::at_boundary(self.file, from),
+            );
             let mut offsets = VecDeque::new();
             loop {
                 match sieve.next().await {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use protocol::frame::Kind;
 use protocol::{Offset, Sequence, WriterId};
 
+use super::Cursor;
 use super::cutter::Frame;
 use super::duplicates::{Duplicates, LookBack, Verdict};
 use super::scan::Scan;
@@ -40,6 +41,8 @@ impl Record {
 pub struct Sifted {
     pub records: Vec<Record>,
     pub end: Offset,
+    /// They are from a provisional chunk or an unsealed lease (S13).
+    pub may_drop_out: bool,
 }
 
 pub struct Sieve {
@@ -47,6 +50,8 @@ pub struct Sieve {
     scan: Scan,
     /// Frames before this are scanned only to find where the next one starts.
     from: Offset,
+    /// The frames from here to `from` were passed by readers that this one took over from.
+    origin: Offset,
     /// The first frame at or after `from`.
     first_passed: Option<Offset>,
     unjudged: VecDeque<Frame>,
@@ -57,14 +62,18 @@ pub struct Sieve {
 }
 
 impl Sieve {
-    pub fn new(source: &Source, scan: Scan, from: Offset) -> Self {
+    pub fn new(source: &Source, scan: Scan, cursor: &Cursor) -> Self {
+        let (from, origin) = (cursor.offset, cursor.origin.unwrap_or(cursor.offset));
+        let mut duplicates = Duplicates::new(from, source.client.tuning().remembered_writers);
+        duplicates.inherit(origin, cursor.doubts.clone());
         Self {
             source: source.clone(),
             scan,
             from,
+            origin,
             first_passed: None,
             unjudged: VecDeque::new(),
-            duplicates: Duplicates::new(from, source.client.tuning().remembered_writers),
+            duplicates,
             from_beginning: false,
             keeps_all_frames: false,
         }
@@ -99,9 +108,11 @@ impl Sieve {
                             self.duplicates.begin_look_back(range.clone(), frame.offset, &frame.header);
                         // What this reader has delivered itself counts, even if it could yet drop out.
                         let own = self.first_passed.expect("it is at or before this frame");
-                        let before = (Purpose::LookBack, range.start..range.end.min(self.from));
-                        for (purpose, part) in [before, (Purpose::Snapshot, range.start.max(own)..range.end)]
-                        {
+                        for (purpose, part) in [
+                            (Purpose::LookBack, range.start..range.end.min(self.origin)),
+                            (Purpose::Retrace, range.start.max(self.origin)..range.end.min(self.from)),
+                            (Purpose::Snapshot, range.start.max(own)..range.end),
+                        ] {
                             Box::pin(look_back(&self.source, purpose, part, &mut found, self.scan.follows()))
                                 .await?;
                         }
@@ -115,7 +126,8 @@ impl Sieve {
                 records.push(Record::new(frame, kind));
             }
         }
-        Ok(Some(Sifted { records, end: self.unjudged.front().map_or(self.scan.at(), |frame| frame.offset) }))
+        let end = self.unjudged.front().map_or(self.scan.at(), |frame| frame.offset);
+        Ok(Some(Sifted { records, end, may_drop_out: self.scan.may_drop_out() }))
     }
 }
 

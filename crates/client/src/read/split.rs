@@ -67,6 +67,6 @@ impl Client {
         let source =
             self.source(Opened { file: split.file, chunk_size: split.chunk_size }, options.give_up_after);
         let is_boundary = source.chunk_start(split.from) == split.from;
-        Ok(Reader::new(&source, Cursor { file: split.file, offset: split.from, is_boundary }, &options))
+        Ok(Reader::new(&source, Cursor::new(split.file, split.from, is_boundary), &options))
     }
 }

@@ -19,6 +19,8 @@ pub struct Extent {
     /// Unless a pad comes first. An open lease's earlier chunks are known only to end with one.
     pub to: u32,
     pub ending: Ending,
+    /// Its chunk is provisional, or not yet sealed (S13).
+    pub may_drop_out: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +42,7 @@ impl Extent {
     pub fn split_to(&mut self, bytes: u32) -> Self {
         let middle = self.to.min(self.from.saturating_add(bytes));
         let ending = if middle < self.to { Ending::Cut } else { self.ending };
-        let front = Self { replicas: self.replicas.clone(), from: self.from, to: middle, ending };
+        let front = Self { replicas: self.replicas.clone(), to: middle, ending, ..*self };
         self.from = middle;
         front
     }
@@ -71,14 +73,15 @@ impl Stretch {
     }
 
     pub fn add_recorded(&mut self, chunk: Chunk) {
-        self.add(chunk.handle, chunk.version, chunk.holders, chunk.summary.length, Ending::Final);
+        let Chunk { handle, version, holders, summary, provisional } = chunk;
+        self.add(handle, version, holders, summary.length, Ending::Final, provisional);
     }
 
     /// The seal may yet keep more of the first chunk that isn't whole, so nothing after that is read.
     pub fn add_verified(&mut self, chunks: Vec<Chunk>) {
         for Chunk { handle, version, holders, summary, .. } in chunks {
             let ending = if summary.padded { Ending::Final } else { Ending::Boundary };
-            self.add(handle, version, holders, summary.length, ending);
+            self.add(handle, version, holders, summary.length, ending, true);
             if !summary.padded {
                 return;
             }
@@ -100,18 +103,27 @@ impl Stretch {
                 lease.seats.iter().map(Seat::holder).collect(),
                 to,
                 ending,
+                false,
             );
         }
     }
 
-    fn add(&mut self, handle: Handle, version: Version, mut holders: Vec<Holder>, to: u32, ending: Ending) {
+    fn add(
+        &mut self,
+        handle: Handle,
+        version: Version,
+        mut holders: Vec<Holder>,
+        to: u32,
+        ending: Ending,
+        may_drop_out: bool,
+    ) {
         let start = self.chunk_size.start_of(handle.index);
         let from = self.end.0.saturating_sub(start.0);
         if from < u64::from(to) {
             let first = self.seed.wrapping_add(handle.index.0) as usize % holders.len().max(1);
             holders.rotate_left(first);
             let replicas = Arc::new(Replicas { handle, start, version, holders });
-            self.extents.push_back(Extent { replicas, from: from as u32, to, ending });
+            self.extents.push_back(Extent { replicas, from: from as u32, to, ending, may_drop_out });
         }
         let covered = if ending == Ending::Final { self.chunk_size.bytes() } else { to };
         self.end = self.end.max(start + u64::from(covered));

@@ -19,6 +19,8 @@ pub struct Source {
     pub file: FileId,
     pub chunk_size: ChunkSize,
     pub give_up_after: Duration,
+    /// How long a follower waits for a seal to settle before it reads the chunk as it is.
+    pub hold_back_for: Duration,
 }
 
 impl Source {
@@ -40,6 +42,8 @@ pub enum Purpose {
     Follow,
     /// Only frames that can no longer drop out (S16).
     LookBack,
+    /// Frames that a cursor has passed. They were delivered, so they count even if they could drop out.
+    Retrace,
 }
 
 pub struct Survey {
@@ -58,6 +62,8 @@ pub struct Survey {
     trouble: Option<(Instant, u32)>,
     /// A look-back has waited long enough for provisional chunks, and now goes round them.
     skips_provisional: bool,
+    /// Since when a follower has been waiting for a seal to settle.
+    held_since: Option<Instant>,
 }
 
 impl Survey {
@@ -73,6 +79,7 @@ impl Survey {
             checking_primary: None,
             trouble: None,
             skips_provisional: false,
+            held_since: None,
         }
     }
 
@@ -113,6 +120,9 @@ impl Survey {
             end if end > at => Ok(()),
             offset => Err(Error::Unsealed { offset }),
         };
+        let is_unsettled = layout.chunks.iter().any(|chunk| chunk.provisional)
+            || matches!(layout.beyond, Beyond::Unsealed { .. });
+        let holds_back = self.holds_back(is_unsettled);
         for chunk in layout.chunks {
             stretch.is_last = is_too_new(chunk.handle.lease);
             stretch.skip_to(chunk.handle.index);
@@ -121,6 +131,14 @@ impl Survey {
                 _ if stretch.is_last || stretch.end >= until => return Ok(()),
                 Purpose::LookBack if is_out_of_reach => stretch.skip_to(chunk.handle.index + 1),
                 Purpose::LookBack if chunk.provisional => return blocked(stretch),
+                // Until it is sealed again, its bytes may be missing and yet not lost.
+                Purpose::Retrace
+                    if chunk.provisional && chunk.holders.is_empty() && !self.skips_provisional =>
+                {
+                    return blocked(stretch);
+                }
+                Purpose::Retrace if is_out_of_reach => stretch.skip_to(chunk.handle.index + 1),
+                Purpose::Follow if chunk.provisional && holds_back => return blocked(stretch),
                 _ => stretch.add_recorded(chunk),
             }
         }
@@ -136,6 +154,7 @@ impl Survey {
             }
             Beyond::Open(lease) => {
                 stretch.skip_to(lease.unrecorded);
+                self.held_since = None;
                 self.open = Some(lease).filter(|_| stretch.end < until);
             }
             Beyond::Unsealed { indices, .. } if self.skips_provisional => {
@@ -144,7 +163,7 @@ impl Survey {
             }
             Beyond::Unsealed { indices, verified, .. } => {
                 stretch.skip_to(indices.start);
-                if purpose != Purpose::LookBack && !verified.is_empty() {
+                if purpose != Purpose::LookBack && !holds_back && !verified.is_empty() {
                     runtime::probe("a reader reads what witnesses have verified");
                     stretch.add_verified(verified);
                 }
@@ -152,6 +171,12 @@ impl Survey {
             }
         }
         Ok(())
+    }
+
+    fn holds_back(&mut self, is_unsettled: bool) -> bool {
+        let waits = is_unsettled && self.purpose == Purpose::Follow;
+        self.held_since = waits.then(|| self.held_since.unwrap_or_else(runtime::now));
+        self.held_since.is_some_and(|since| since.elapsed() < self.source.hold_back_for)
     }
 
     pub async fn commit_mark(&mut self, lease: &Lease) -> Result<Offset, Error> {
@@ -231,6 +256,11 @@ impl Survey {
             let _ = runtime::timeout(runtime::jitter(tuning.backoff(failures)), self.changed()).await;
         } else if self.purpose == Purpose::LookBack && matches!(error, Error::Unsealed { .. }) {
             runtime::probe("a look-back stops waiting for a provisional chunk");
+            self.skips_provisional = true;
+        } else if self.purpose == Purpose::Retrace
+            && !self.skips_provisional
+            && !matches!(error, Error::Damaged { .. })
+        {
             self.skips_provisional = true;
         } else {
             return Err(error);

@@ -41,7 +41,7 @@ fn a_record_within_one_read_is_not_copied() {
 #[test]
 fn a_cursor_survives_being_text_but_not_being_edited() {
     for is_boundary in [true, false] {
-        let cursor = Cursor { file: FileId(7), offset: Offset(4096), is_boundary };
+        let cursor = Cursor::new(FileId(7), Offset(4096), is_boundary);
         let text = cursor.to_string();
         assert_eq!(format!("{text}\n").parse(), Ok(cursor));
         for bad in [&text.replace("4096", "4097"), &text[..text.len() - 1], "", "4096"] {

@@ -159,13 +159,86 @@ fn a_provisional_copy_is_trusted_only_once_it_is_confirmed() {
     });
 }
 
+/// Reads `count` records, and gives them with the place after them, by way of text.
+async fn read_some(stage: &Stage, from: Start, count: usize) -> (Vec<u64>, Start) {
+    let (mut reader, mut sequences) = (stage.reader(from).await, Vec::new());
+    while sequences.len() < count {
+        sequences.push(reader.next().await.unwrap().unwrap().sequence.0);
+    }
+    (sequences, Start::Cursor(reader.cursor().to_string().parse().unwrap()))
+}
+
+#[test]
+fn a_cursor_repeats_and_loses_nothing_though_its_copies_drop_out() {
+    for (start, taken) in [(0, 2), (0, 3), (0, 4), (3, 1)] {
+        on_stage(async move |stage| {
+            add_failover(&stage);
+            stage.script().layout.chunks[0].provisional = true;
+            let (mut sequences, mut from) = read_some(&stage, Start::Offset(place(0, start)), taken).await;
+            stage.script().layout.chunks[0].summary.length = 2 * FRAME_BYTES as u32;
+            stage.script().layout.chunks[0].provisional = false;
+            let expected: &[u64] = if start == 0 { &[0, 1, 2, 3, 4, 5] } else { &[3, 2, 4, 5] };
+            while sequences.len() < expected.len() {
+                let (more, next) = read_some(&stage, from, 1).await;
+                sequences.extend(more);
+                from = next;
+            }
+            assert_eq!((&sequences[..], stage.read(from).await), (expected, vec![]));
+        });
+    }
+}
+
+#[test]
+fn a_cursor_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        let (_, from) = read_some(&stage, Start::Beginning, 4).await;
+        stage.script().layout.chunks[0].provisional = true;
+        assert_eq!(stage.read(from.clone()).await, [4, 5]);
+
+        let holders = std::mem::take(&mut stage.script().layout.chunks[0].holders);
+        assert_eq!(stage.read(from.clone()).await, [2, 3, 4, 5]);
+        stage.later(10 * SECOND, |script| script.layout.chunks[0].holders = holders);
+        assert_eq!(stage.read(from).await, [4, 5]);
+    });
+}
+
+#[test]
+fn a_cursor_is_short_again_once_the_seal_has_settled() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..4).map(first));
+        let (_, short) = read_some(&stage, Start::Beginning, 4).await;
+        stage.script().layout.chunks[0].provisional = true;
+        let (_, long) = read_some(&stage, Start::Beginning, 4).await;
+        assert_ne!(long, short);
+
+        stage.script().layout.chunks[0].provisional = false;
+        let mut reader = stage.reader(long).await;
+        runtime::sleep(SECOND).await;
+        assert_eq!(drain(&mut reader).await, (vec![], Ok(())));
+        assert_eq!(Start::Cursor(reader.cursor()), short);
+    });
+}
+
+#[test]
+fn a_follower_that_holds_back_waits_for_a_seal_but_not_for_ever() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        stage.script().layout.chunks[0].provisional = true;
+        let options = ReadOptions { follow: true, hold_back_for: 10 * SECOND, ..Default::default() };
+        let mut follower = stage.client.reader("/file", options).await.unwrap();
+        assert!(runtime::timeout(9 * SECOND, follower.next()).await.is_err());
+        assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, 0);
+    });
+}
+
 #[test]
 fn a_copy_that_is_only_out_of_reach_is_waited_for() {
     on_stage(async |stage| {
         add_failover(&stage);
         stage.script().layout.chunks[0].version.0 += 1;
         let from = Start::Offset(place(1, 0));
-        let mut reader = stage.reader(from).await;
+        let mut reader = stage.reader(from.clone()).await;
         assert!(matches!(reader.next().await, Err(Error::Unavailable(_))));
 
         let options = ReadOptions { from, follow: true, ..Default::default() };
