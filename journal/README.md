@@ -22,7 +22,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
 - [Floods](floods.md): a server takes only what it will commit soon, so a quiet file isn't stuck behind a loud one.
 - [The appender](appender.md): no task and no timer for a record.
-- [Duplicates](duplicates.md): a reader looks back, and would sooner repeat a record than lose one.
+- [Duplicates](duplicates.md): a reader looks back, and a cursor carries what a look-back can't find.
 - [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.
 - [The table of files](file-table.md): a rush of connections that stalled in the kernel.
 

@@ -13,7 +13,7 @@ eight other things.
 | `tail --cursor` took an empty file for none, and skipped records | It is an error | `a_cursor_that_is_garbage…` |
 | `member add` failed for a coordinator that had just been started | It waits up to 2.5 s. The first guess, a stale connection, was wrong: a starting member turns callers away | `a_member_that_is_still_starting…` |
 | After an `rm` that timed out, a second succeeded while appends were still being acknowledged | Every removal waits for the leases of whatever was removed from under its path (S3) | `partitions::a_second_removal_waits…` |
-| A tail resumed after SIGTERM repeated records, when a lease was sealed on one witness that was then wiped | **Only the documents changed**: see below | |
+| A tail resumed after SIGTERM repeated records, when a lease was sealed on one witness that was then wiped | Fixed, at the second try: see below | `a_cursor_repeats_and_loses_nothing…` |
 
 ## Sealing from pieces
 

@@ -60,8 +60,9 @@ The tightenings above were new tests too, so a third person read them against th
 | The lab's spot reads, 99e1bab | **As strict**, and stricter on names that are missing. The excuse begins 1 s before the lab may remove that generation, and only if the name no longer leads to the file |
 | The black box's `operators` probe, which now waits for a coordinator's port before `member add` | **Weaker, and the probe had been right**: it had found a race that an operator's script would meet too. The system was fixed (ce216d7), with `a_member_that_is_still_starting_can_be_added`. With the wait taken out again, the probe passed 6 times of 6 |
 | `bytes_are_not_readable_before_they_are_durable` and `saved_on_three`, 9984760, which failed once small appends were synced in a journal | **As strict.** "Durable" now means what a start would rebuild: synced bytes of the file and of the journal, under a synced name. Equality is still exact, and the calm still demands the replicas' own files. Both borrow the store's parser, but a fault in that would lose bytes at a real replay, which the crash tests make |
+| Three tests with no faults in them, b8ba7c7 and c1e0518 | **They follow intended changes, and are as exact.** A trim that takes all of an unsealed lease now drops it, so the old assertion is made one byte short of that, with new ones beyond. A purge orders three discards and not two, since the stale replica goes too. A scripted layout sets a new field, and keeps its assertions |
 
-That last commit also draws four more settings, so every seed now runs differently. As after 7a20a9f, the seeds in
+9984760 also draws four more settings, so every seed now runs differently. As after 7a20a9f, the seeds in
 `every_seed_that_ever_failed_passes` are kept, but needn't reach the cases that once failed. Only scripted tests pin those.
 
 ## Other changes to checks
