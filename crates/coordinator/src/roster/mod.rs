@@ -44,6 +44,8 @@ pub struct Presence {
     pub server: Arc<Server>,
     /// `None` if not since the election, which isn't the same as missing.
     pub last_heard: Option<Instant>,
+    /// When this leader learned of the process.
+    known_since: Instant,
     pub missing: bool,
     pub leaving: bool,
     /// Accused, and not heard from since.
@@ -142,7 +144,7 @@ impl Roster {
             // A restart is a fresh chance, but a server that keeps failing is benched for longer each time.
             earlier => {
                 reports.clear();
-                Presence::new(server, earlier.map(|presence| presence.record).unwrap_or_default())
+                Presence::new(server, earlier.map(|presence| presence.record).unwrap_or_default(), now)
             }
         };
         for disk in
@@ -197,7 +199,7 @@ impl Roster {
         self.last_tick = now;
         let mut gone = Vec::new();
         for (number, presence) in self.presences.iter_mut().filter(|(_, presence)| !presence.missing) {
-            let silence = now - self.listening_since.max(presence.last_heard.unwrap_or(Instant::BOOT));
+            let silence = now - self.listening_since.max(presence.last_heard.unwrap_or(presence.known_since));
             presence.missing = silence > self.tuning.missing_time;
             gone.extend(presence.missing.then_some(*number));
         }
@@ -325,10 +327,11 @@ impl Roster {
 }
 
 impl Presence {
-    fn new(server: Arc<Server>, record: Record) -> Self {
+    fn new(server: Arc<Server>, record: Record, now: Instant) -> Self {
         Self {
             server,
             last_heard: None,
+            known_since: now,
             missing: false,
             leaving: false,
             doubted: false,

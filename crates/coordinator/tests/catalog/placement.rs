@@ -265,3 +265,14 @@ fn a_rack_with_two_accused_gets_no_leases_until_its_servers_are_heard_from() {
         assert!((100..200).any(|file| fleet.place(file).contains(&10)));
     });
 }
+
+#[test]
+fn a_server_that_has_just_registered_has_the_usual_time_to_be_heard() {
+    with_fleet(3, 3, |fleet| {
+        assert_eq!(fleet.pass(10, &[0, 1, 2]), []);
+        fleet.log.apply(Command::Register(registration(3, 3, &[3]))).unwrap();
+        fleet.roster.follow_server(&fleet.log, fleet.number(3), fleet.now);
+        assert_eq!(fleet.pass(2, &[0, 1, 2]), []);
+        assert_eq!(fleet.pass(2, &[0, 1, 2]), [fleet.number(3)]);
+    });
+}
