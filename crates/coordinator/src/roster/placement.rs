@@ -101,7 +101,10 @@ impl Roster {
     /// chance. Those with fewer failures, and in other racks, get more.
     fn least_suspect(&self, now: Instant) -> [ServerNumber; 3] {
         let fit = self.copysets.walk(0, 0).map(|(server, _)| server);
-        let mut able: Vec<_> = fit.chain(self.benched.iter().copied()).collect();
+        // A storm can bench thousands, and every heartbeat waits while they are weighed.
+        let stride = (self.benched.len() / SAMPLES).max(1);
+        let sample = self.benched.iter().skip(runtime::random_below(stride as u64) as usize).step_by(stride);
+        let mut able: Vec<_> = fit.chain(sample.copied()).collect();
         let mut racks = Vec::new();
         std::array::from_fn(|_| {
             let suspicion = |nth: &usize| {
