@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use client::Client;
 use futures::future::try_join_all;
-use protocol::messages::heartbeat::{Cause, Release, Suspect};
-use protocol::messages::layout::{AwaitLease, Locate};
+use protocol::messages::heartbeat::Release;
+use protocol::messages::layout::{AwaitLease, CannotReach, Locate};
 use protocol::messages::namespace::Opened;
 use protocol::{ChunkIndex, FileId, Lease, Version};
 use tokio::task::JoinHandle;
@@ -64,28 +64,23 @@ impl Demands {
         Ok(gauge)
     }
 
-    /// Has each file given a lease on stand-ins, and then accuses its primary, five times a second.
+    /// Has a new file given a lease on stand-ins, and then says that it can't be reached, 100 times a second.
+    /// Unlike an accusation, that benches nobody.
     ///
     /// Gives how long a client waits for the first lease, and for the one that follows the fence and the seal.
-    pub fn lease_and_seal(
-        &mut self,
-        client: &Client,
-        manifest: &Arc<Manifest>,
-        files: &[Opened],
-    ) -> [Gauge; 2] {
+    pub fn lease_and_seal(&mut self, client: &Client, manifest: &Arc<Manifest>) -> [Gauge; 2] {
         let gauges = <[Gauge; 2]>::default();
-        for &Opened { file, chunk_size } in files {
+        for _ in 0..20 {
             let shared = (client.clone(), manifest.clone(), gauges.clone());
             self.add(5.0, move || {
                 let (client, manifest, [leases, seals]) = shared.clone();
                 async move {
-                    let lease = leases.time(next_lease(&client, file, Version(0))).await?;
-                    let [accused, accuser, _] = lease.seats.each_ref().map(|seat| seat.incarnation);
+                    let Opened { file, chunk_size } =
+                        client.open(&format!("/probes/{:x}", runtime::random()), true).await?;
+                    let lease = leases.time(next_lease(&client, file, Version(0))).await?.id;
                     let failing_over = async {
-                        client
-                            .call(&Suspect { lease: lease.id, accuser, accused, cause: Cause::Gone })
-                            .await?;
-                        next_lease(&client, file, lease.id.version).await
+                        client.call(&CannotReach { lease }).await?;
+                        next_lease(&client, file, lease.version).await
                     };
                     let progress =
                         ballast::finish(&manifest, &seals.time(failing_over).await?, 0, chunk_size)?;

@@ -14,11 +14,10 @@ use runtime::Instant;
 use super::demands::Demands;
 use super::gauge::Gauge;
 use super::table::Table;
-use super::{Bench, new_client, show, until};
+use super::{Bench, POLL, new_client, show, until};
 use crate::faults::disks;
 
 const SPELL: Duration = Duration::from_secs(15);
-const PROBED_FILES: usize = 20;
 const BUSY_FILES: usize = 50;
 
 type Spans = Vec<Range<Instant>>;
@@ -26,8 +25,8 @@ type Spans = Vec<Range<Instant>>;
 impl Table<'_> {
     /// Times 100 leases and 100 seals a second beside `work`, which may say when it was really at work.
     async fn probe(&self, work: impl Future<Output = Result<Option<Spans>>>) -> Result<()> {
-        let (mut demands, files) = (Demands::default(), self.open("/probes", PROBED_FILES).await?);
-        let gauges = demands.lease_and_seal(&new_client(&self.bench.rig), &self.manifest, &files);
+        let mut demands = Demands::default();
+        let gauges = demands.lease_and_seal(&new_client(&self.bench.rig), &self.manifest);
         let leader = self.leader().await?;
         let usage = || [self.bench.cpu(leader..leader + 1), self.bench.time_kept_waiting(leader)];
         let (began, before) = (runtime::now(), usage());
@@ -104,7 +103,7 @@ impl Table<'_> {
     }
 
     pub async fn snapshot(&self) -> Result<()> {
-        let (busy, leader) = (self.open("/busy", 5 * BUSY_FILES).await?, self.leader().await?);
+        let (busy, leader) = (self.open("/busy", BUSY_FILES).await?, self.leader().await?);
         self.probe(async {
             let mut demands = Demands::default();
             demands.hand_over(&self.bench.client, &self.manifest, &busy, 500);
@@ -177,8 +176,9 @@ async fn watch_snapshots(dir: &Path, count: usize) -> Result<Spans> {
     let mut spans = Vec::new();
     while spans.len() < count {
         let (layer, listed) = (newest_layer()?, manifest());
-        until(runtime::now(), "a snapshot is begun", async || Ok(newest_layer()? != layer)).await?;
-        let began = runtime::now();
+        let since = runtime::now();
+        let waited = until(since, "a snapshot is begun", async || Ok(newest_layer()? != layer)).await?;
+        let began = since + waited.saturating_sub(POLL);
         until(began, "the snapshot is taken", async || Ok(manifest() != listed)).await?;
         spans.push(began..runtime::now());
     }
