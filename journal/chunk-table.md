@@ -38,4 +38,5 @@ no connections and no repair: 47,010,000 chunks in 300 files on 4,000 servers.
 | Restoring everything, from memory | 3.8 s |
 
 Restoring takes over a third of the 10 s allowed for a cold start, on one thread. Rows are encoded as varints, which
-saves only 18% over their size in memory, so a fixed-width page is the first thing to try if that is too slow.
+saves only 18% over their size in memory, so a fixed-width page was the first thing to try, and
+[was later taken](growing-to-size.md#loading-the-table).
