@@ -36,3 +36,4 @@ only an offset, and would sooner repeat than lose. Avoiding that takes either ev
 for three holders after each failover. `docs/client.md` listed most of these cases, and `docs/commands.md` claimed there were none.
 At first we only corrected the documents, and the check went on failing: 82 repeats at `--seed 1 --duration 30`. Now
 [the cursor carries what was delivered](duplicates.md#what-a-cursor-has-to-know), and the gateway's tails wait. The check is unchanged.
+That seed has since passed twice, and `--partitions --seed 11 --only lose_witness` went from 102 repeats to none.

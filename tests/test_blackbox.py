@@ -1,4 +1,4 @@
-"""The black-box probes, which know only the binary. `blackbox/README.md` says how to run load and faults too."""
+"""The black-box checks, which know only the binary. `blackbox/README.md` says how to make longer runs."""
 
 import os
 import shutil
@@ -24,3 +24,9 @@ def partitions():
 def test_a_claim_of_the_documents_holds(probe):
     flags = ["--only", probe.__name__, *(partitions() if probe is remove_again else [])]
     subprocess.run([sys.executable, BLACKBOX / "probes.py", BINARY, *flags], check=True)
+
+
+def test_a_history_of_load_and_faults_is_clean_and_a_doctored_one_is_not(tmp_path):
+    run = [BLACKBOX / "run.py", BINARY, "--seed", "1", "--duration", "30", "--out", tmp_path]
+    subprocess.run([sys.executable, *run], check=True)
+    subprocess.run([sys.executable, BLACKBOX / "doctor.py", tmp_path / "history.json"], check=True)
