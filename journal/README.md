@@ -29,6 +29,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## The coordinators
 
 - [The chunk table](chunk-table.md): forty bytes a chunk, locations included.
+- [Growing to size](growing-to-size.md): what grew badly at 4,000 servers and 47 million chunks.
 - [Raft's storage](raft-storage.md): a log of our own, and snapshots in layers.
 - [Raft's timing](raft-timing.md): quick elections on slow disks.
 - [Old images](raft-old-images.md): a member whose disk forgets, and three holes in S18.
@@ -54,6 +55,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Planting shortcuts](planting-shortcuts.md), to see that the checkers can fail.
 - [Making faults from outside](making-faults-from-outside.md), since the binary has no switches for them.
 - [Judging a history](judging-a-history.md) without trusting any server, and what the first runs found.
+- [Faults on separate machines](faults-on-separate-machines.md), and hours of random ones.
 - [Measuring load](measuring-load.md) in a way that can be put beside Kafka's and BookKeeper's.
 - [An independent check](independent-check.md): eight findings, from the documents and the binary alone.
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
