@@ -10,6 +10,7 @@ use protocol::frame::{Header, Kind};
 use protocol::{Offset, Sequence, WriterId};
 use rustc_hash::FxHashMap;
 
+use super::Record;
 use super::doubts::Doubts;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,8 +25,8 @@ pub struct Duplicates {
     writers: FxHashMap<WriterId, Seen>,
     /// Where the reader started, or the first of those that it took over from.
     start: Offset,
-    /// What those delivered that a look-back may not find.
-    inherited: Doubts,
+    /// What it or those delivered that a look-back may not find.
+    doubts: Doubts,
     /// Every frame from here up to the reader's place is accounted for in `writers`.
     covered_from: Offset,
     limit: usize,
@@ -116,13 +117,13 @@ impl LookBack {
 impl Duplicates {
     /// For a reader that will show it every record from `start` on. It remembers about `limit` writers.
     pub fn new(start: Offset, limit: usize) -> Self {
-        let (writers, inherited) = Default::default();
-        Self { writers, start, inherited, covered_from: start, limit, looked_back_for: None }
+        let (writers, doubts) = Default::default();
+        Self { writers, start, doubts, covered_from: start, limit, looked_back_for: None }
     }
 
     /// Takes over from readers that had passed every frame from `origin` to this one's start.
     pub(super) fn inherit(&mut self, origin: Offset, doubts: Doubts) {
-        (self.start, self.inherited) = (origin, doubts);
+        (self.start, self.doubts) = (origin, doubts);
     }
 
     /// Judges the next record. Unless the verdict is to look back, the reader has then passed it.
@@ -130,7 +131,7 @@ impl Duplicates {
         let seen = self.writers.entry(header.writer).or_default();
         let verdict = match header.kind {
             Kind::Resent { .. } if seen.has(header.sequence) => Verdict::Duplicate,
-            Kind::Resent { .. } if self.inherited.has(header.writer, header.sequence) => Verdict::Duplicate,
+            Kind::Resent { .. } if self.doubts.has(header.writer, header.sequence) => Verdict::Duplicate,
             Kind::Resent { look_back_to }
                 if look_back_to < self.covered_from && self.looked_back_for != Some(offset) =>
             {
@@ -144,6 +145,11 @@ impl Duplicates {
             self.forget_half();
         }
         verdict
+    }
+
+    /// Forgetting a writer relies on a look-back to find its records again, and one that drops out can't be found.
+    pub fn handle_delivery(&mut self, record: &Record, may_drop_out: bool) {
+        self.doubts.handle_delivery(record, may_drop_out);
     }
 
     pub fn begin_look_back(&self, range: Range<Offset>, offset: Offset, header: &Header) -> LookBack {

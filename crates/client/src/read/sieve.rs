@@ -123,7 +123,11 @@ impl Sieve {
             };
             let frame = self.unjudged.pop_front().expect("it was just judged");
             if let Some(kind) = kind.filter(|kind| self.keeps_all_frames || *kind == RecordKind::Record) {
-                records.push(Record::new(frame, kind));
+                let record = Record::new(frame, kind);
+                if kind == RecordKind::Record {
+                    self.duplicates.handle_delivery(&record, self.scan.may_drop_out());
+                }
+                records.push(record);
             }
         }
         let end = self.unjudged.front().map_or(self.scan.at(), |frame| frame.offset);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use protocol::ChunkIndex;
 use protocol::messages::layout::Beyond;
 use stage::{CHUNK_BYTES, Stage, again, drain, first, on_stage};
-use tallyfs_client::{Error, Offset, ReadOptions, RecordKind, Start};
+use tallyfs_client::{Client, Error, Offset, ReadOptions, RecordKind, Start, Tuning};
 
 const FRAME_BYTES: u64 = 136;
 const SECOND: Duration = Duration::from_secs(1);
@@ -186,6 +186,25 @@ fn a_cursor_repeats_and_loses_nothing_though_its_copies_drop_out() {
             assert_eq!((&sequences[..], stage.read(from).await), (expected, vec![]));
         });
     }
+}
+
+#[test]
+fn a_reader_that_forgets_writers_repeats_nothing_though_its_copies_drop_out() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..4).map(first));
+        stage.script().layout.chunks[0].provisional = true;
+        let client =
+            Client::new(["coordinator:1".into()], Tuning { remembered_writers: 0, ..Tuning::default() });
+        let mut reader =
+            client.reader("/file", ReadOptions { follow: true, ..ReadOptions::default() }).await.unwrap();
+        let mut next = async || reader.next().await.unwrap().unwrap().sequence.0;
+        assert_eq!([next().await, next().await, next().await, next().await], [0, 1, 2, 3]);
+
+        stage.script().layout.chunks[0].summary.length = 2 * FRAME_BYTES as u32;
+        stage.script().layout.chunks[0].provisional = false;
+        stage.add_chunk(1, (2..5).map(again));
+        assert_eq!(next().await, 4);
+    });
 }
 
 #[test]
