@@ -220,7 +220,7 @@ def test_the_documented_curl_lines_work(doomed, page):
         else:
             examples += [(line, None) for line in block.replace("\\\n", "").splitlines()]
     examples = [example for example in examples if re.search(r"\bcurl .*/v1/files", example[0])]
-    assert examples or page == "README.md"
+    assert examples
     for command, shown in examples:
         command = re.sub(r"(127\.0\.0\.1|localhost):\d+", doomed.gateway.addr, command)
         is_tail = "follow=true" in command
