@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -59,10 +58,6 @@ class Node:
             self.resume()
             self.process.wait()
             self.process = None
-
-    def listening(self):
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", int(self.port))) == 0
 
     def died(self):
         return self.process is not None and self.process.poll() is not None

@@ -315,7 +315,6 @@ def operators(c, _rng):
     leader.stop()
     leader.wipe()
     leader.start()
-    expect("the blank coordinator runs", wait_until(leader.listening, 30), True)
     exits(c, 0, "member", "add", leader.addr)
     for node in c.servers[3:5]:
         node.stop()

@@ -53,11 +53,6 @@ impl Calm<'_> {
             eventually("one more append", async || self.close(file).await).await;
         }
         self.await_readers().await;
-        // The next step needs each file's last lease given back. As shipped, a hand-over can start its idle time afresh.
-        let idle_time = self.cluster.settings.chunkserver.idle_time;
-        if 2 * idle_time >= RECOVERY_TIME {
-            runtime::sleep(idle_time).await;
-        }
         let contents = eventually("three good copies of each chunk, and no more", async || {
             self.read_disks(&files).await
         })
