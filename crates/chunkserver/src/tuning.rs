@@ -25,6 +25,8 @@ pub struct Tuning {
     pub writer_table_entries: usize,
     /// A lease with no appends for this long is given back.
     pub idle_time: Duration,
+    /// A hand-over after this long with no appends grants no successor, whose idle time would start afresh.
+    pub lull_time: Duration,
 
     /// How often the replicas of a lease check on each other.
     pub keepalive_interval: Duration,
@@ -62,6 +64,7 @@ impl Default for Tuning {
             secondary_queue_bytes: 192 << 20,
             writer_table_entries: 1 << 18,
             idle_time: Duration::from_secs(60),
+            lull_time: Duration::from_secs(30),
             keepalive_interval: Duration::from_millis(100),
             silence_time: Duration::from_millis(250),
             slow_time: Duration::from_millis(700),

@@ -1,6 +1,9 @@
 //! Limits that are small next to each other, in ways that few seeds draw.
 
+use std::time::Duration;
+
 use futures::future::join_all;
+use protocol::messages::admin::Status;
 use tallyfs_sim::{Cluster, Settings};
 
 #[test]
@@ -14,4 +17,26 @@ fn a_burst_that_needs_more_chunks_than_a_lease_covers_is_still_appended() {
         join_all((0..10).map(append)).await;
         cluster.calm_down().await;
     });
+}
+
+#[test]
+fn a_hand_over_does_not_start_the_idle_time_afresh() {
+    for seed in 0..8 {
+        world::run(seed, move |world| async move {
+            // As shipped, a tenure is as likely to end just before the idle time as just after it.
+            let settings = Settings::plain(1000);
+            let idle_time = settings.chunkserver.idle_time;
+            let cluster = Cluster::start(&world, settings).await;
+            let operator = cluster.operator.clone();
+            let telling = async move {
+                let appender = cluster.client().appender("/queues/0").await.unwrap();
+                for _ in 0..3 {
+                    cluster.append(&appender, vec![1; 800].into()).await.unwrap().await.unwrap();
+                }
+                runtime::sleep(idle_time + Duration::from_secs(5)).await;
+                assert_eq!(cluster.client().call(&Status).await.unwrap().open_leases, 0, "seed {seed}");
+            };
+            operator.run(telling).await;
+        });
+    }
 }

@@ -15,6 +15,7 @@ mod writers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
@@ -37,6 +38,7 @@ pub(crate) struct Primary {
     replica: Arc<Replica>,
     state: Mutex<State>,
     room: Arc<Semaphore>,
+    lull_time: Duration,
     /// Wakes the pipeline.
     work: Notify,
     /// Wakes reads and admissions: the commit mark moved, a round was confirmed, room was freed, or the primary stopped.
@@ -138,6 +140,7 @@ impl Primary {
             replica,
             state: Mutex::new(state),
             room,
+            lull_time: server.tuning.lull_time,
             work: Notify::new(),
             news: Notify::new(),
         });
@@ -228,7 +231,8 @@ impl Primary {
         state.flights.committed.forget_before(lease.unrecorded);
         if hand_over {
             // A lease that took nothing needs no successor, or an idle file could be moved around for ever.
-            let idle = state.sequencer.end() == self.replica.chunk_size.start_of(lease.first);
+            let took_nothing = state.sequencer.end() == self.replica.chunk_size.start_of(lease.first);
+            let idle = took_nothing || state.last_append.elapsed() >= self.lull_time;
             state.hand_over(idle);
             self.work.notify_one();
         }
