@@ -13,7 +13,7 @@ use protocol::{Chunk, ChunkIndex, FileId, FilePath};
 use world::Volume;
 
 use crate::ledger::FileLedger;
-use crate::promises::{Contents, never_false, read_once, saved_on_three};
+use crate::promises::{Contents, never_false, one_history, read_once, saved_on_three};
 use crate::workload::readers::Visit;
 use crate::{Cluster, QueueFile};
 
@@ -23,6 +23,11 @@ const RECOVERY_TIME: Duration = Duration::from_secs(120);
 const FORGETFUL_TIME: Duration = Duration::from_secs(20);
 
 impl Cluster {
+    /// Fails if the coordinators have said that they lost history, which would stall the calm and name no promise.
+    pub fn expect_no_alarm(&self) {
+        one_history::no_alarm(self);
+    }
+
     /// Ends the workload, waits for the cluster to be whole again, and checks every promise.
     pub async fn calm_down(self: &Rc<Self>) {
         tracing::info!("the calm begins");

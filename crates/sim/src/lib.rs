@@ -53,7 +53,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         workload::start(&cluster);
         nemesis::storm(&cluster).await;
         cluster.calm_down().await;
-        promises::one_history::no_alarm(&cluster);
+        cluster.expect_no_alarm();
         let acknowledged = cluster.history.borrow().acknowledged() as u64;
         Report {
             trace: world.trace(),

@@ -28,6 +28,7 @@ fn set_trap(story: impl AsyncFn(&Cluster) + Copy + 'static) {
             let telling = async move {
                 sleep(2 * SECOND).await;
                 story(&cluster).await;
+                cluster.expect_no_alarm();
                 cluster.world.network().heal();
                 cluster.calm_down().await;
             };
@@ -154,7 +155,10 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
         witness.disks[0].1.set_pace(Pace::default());
         cluster.wipe(&witness);
 
-        // The first fences never arrive. The coordinator reaches the other two, and seals the chunk again, empty.
+        // The first fences never arrive: those still waiting for a connection go when the attempt is given up.
+        sleep(6 * SECOND).await;
+
+        // The coordinator reaches the other two, and seals the chunk again, empty.
         for (seat, coordinator) in pairs(cluster, &[&primary, &late]) {
             network.reset_connections(&coordinator.machine, 1);
             network.lower_firewall(&coordinator.machine, &seat.machine);
