@@ -38,6 +38,17 @@ had caught. It needs a deposed leader that still thinks it leads, and 600 seeds 
 **A restarted secondary answering a read's round** is caught by seed 12, but the plant is wider than its name: a server can't tell a lease
 that it forgot by restarting from one that it forgot at the seal. The story has the restart and nothing else.
 
+## Traps go stale
+
+A later full run missed two plants, though every anchor still found its place and every story passed.
+
+- **The second seal.** Piecing a chunk together (b8ba7c7) uses the connection that fences use. The first fence was still queued on it, waiting to connect,
+  and so arrived after all. The story now waits 6 s, until that attempt has been given up.
+- **The restarted coordinator.** A leader that is out of reach now gives way (7fa30d1), so the planted member took over, and S19's alarm went off before
+  the story could ask its question. That only stalled the calm, since stories never judged the alarm. The traps now do, so `one_history` catches it.
+
+So run all of `scripts/plant` after a change to failover or repair, and not only `--check`.
+
 ## A wrong guess
 
 "Deleting a last copy" was first planted as deleting a spare without checking that the table's three holders are up and audited.

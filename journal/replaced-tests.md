@@ -36,7 +36,9 @@ In each of these the test was changed, not the system.
 **Readers must finish within 120 s of calm** (b88b6ce). Two seeds had readers that remembered 3 to 6 writers, on 300-byte chunks, and so looked
 back again and again. That is the price of bounded memory, and nothing promises its speed. But the replacement excused every reader in
 every run, without end, for one record each two minutes. Now the 120 s stand, unless readers have both forgotten writers and delivered records
-in the last 20 s; and 20 minutes is the most. Both seeds pass. For such readers it remains a looser limit.
+in the last 20 s; and 20 minutes is the most. Both seeds pass. For such readers it remains a looser limit: **up to 20 minutes, where it was 2**.
+The system hasn't been fixed. A reader that has forgotten a writer must look back for it or risk a duplicate (S16), so a cure means another way to
+remember, and isn't a small change. As shipped a reader remembers 131,072 writers, and the seeds that shrink that draw 1 to 16. What is read is judged as strictly as ever.
 
 **`test_ctrl_c_ends_any_wait`, for pyarrow and polars** (bb9f0c7). It expected death by SIGINT, but an engine wraps a stream's error in its own exception.
 It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The other four cases are unchanged. The gap is real, and
@@ -64,6 +66,16 @@ The tightenings above were new tests too, so a third person read them against th
 
 9984760 also draws four more settings, so every seed now runs differently. As after 7a20a9f, the seeds in
 `every_seed_that_ever_failed_passes` are kept, but needn't reach the cases that once failed. Only scripted tests pin those.
+
+## Limits that were put back
+
+Two of the looser tests above are as they first were.
+
+- **The `operators` probe** runs `member add` without waiting for the port. The race was the system's, and is fixed (ce216d7).
+- **Scripted runs have 120 s again.** With the extra minute gone they all passed, but only because their timing had moved: the cause was still there.
+  A hand-over late in a file's idle time granted a successor, whose idle time began afresh, so the file could stay open for 120 s. So the limit had been
+  right. Now a lease that has been quiet for 30 s (`lull_time`) gets no successor, which makes it 90 s at most. `a_hand_over_does_not_start_the_idle_time_afresh`
+  fails without that. Random runs go idle within 5 s, so only scripted ones exercise it.
 
 ## Other changes to checks
 
