@@ -34,7 +34,11 @@ pub struct Printer {
 
 impl Printer {
     pub fn new(format: Format, kinds: bool) -> Self {
-        Self { stdout: BufWriter::with_capacity(256 << 10, io::stdout().lock()), format, kinds }
+        Self::with_buffer(256 << 10, format, kinds)
+    }
+
+    pub fn with_buffer(bytes: usize, format: Format, kinds: bool) -> Self {
+        Self { stdout: BufWriter::with_capacity(bytes, io::stdout().lock()), format, kinds }
     }
 
     /// Prints the reader's next record, or says that there is none. Nothing is held back while it waits.

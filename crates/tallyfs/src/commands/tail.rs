@@ -13,6 +13,8 @@ use crate::{Global, signals, units};
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a stop waits for a stdout that nobody is reading.
 const STOP_TIME: Duration = Duration::from_secs(2);
+/// The place can't be saved until what is buffered has been written, so a slow consumer needs that to be little.
+const UNSAVED_BYTES: usize = 4 << 10;
 
 /// Print a file's last records, and with -f all that follow
 #[derive(clap::Args)]
@@ -45,10 +47,12 @@ impl Tail {
             saved.map(Start::Cursor).or(self.from.map(Start::Offset)).unwrap_or(Start::Last(self.records));
         let options = ReadOptions { from, follow: self.follow, ..global.cluster.read_options() };
         let mut reader = global.cluster.connect().await?.reader(self.path.as_str(), options).await?;
-        let mut printer = Printer::new(Format::choose(self.format, global.json), false);
+        let format = Format::choose(self.format, global.json);
         if let Some(path) = &self.cursor {
+            let mut printer = Printer::with_buffer(UNSAVED_BYTES, format, false);
             return print_and_save(&mut reader, &mut printer, path).await;
         }
+        let mut printer = Printer::new(format, false);
         while printer.print_next(&mut reader).await? {}
         printer.flush()
     }
@@ -56,7 +60,10 @@ impl Tail {
 
 async fn print_and_save(reader: &mut Reader, printer: &mut Printer, path: &Path) -> Result<()> {
     let stop = signals::stop_requested()?.shared();
-    tokio::spawn(stop.clone().then(|()| runtime::sleep(STOP_TIME)).map(|()| std::process::exit(1)));
+    tokio::spawn(stop.clone().then(|()| runtime::sleep(STOP_TIME)).map(|()| {
+        eprintln!("tallyfs: nobody is reading the output, so the last records will be repeated on resuming");
+        std::process::exit(1)
+    }));
     let (mut saved, mut more) = (String::new(), Ok(true));
     loop {
         printer.flush()?;
