@@ -86,3 +86,9 @@ limits or faults were read. No seed was dropped, and no scenario's limit raised.
   They are now, unless an undelete is in doubt. Such a file's *contents* are still not judged, so the simulator doesn't show that an undelete brings records back.
 - 7a20a9f drew one more setting in the commit that fixed seed 31, which changes what that seed does. `tests/limits.rs` holds the case without a seed.
 - 86d79ff and 7caa5e5 changed tests of look-backs along with the rule that they test. Each covers more than before.
+
+## Late readers, in the end
+
+The looser limit is gone, and every reader has the calm's 120 s again. The system was fixed instead: a reader that keeps looking back
+remembers more writers. An independent reading of 5640ae7, 711e8fb and 391980a found each at least as strict as what it replaced. It noted
+that `count-once-caught-up` is now caught by the alarm of S19, so that no plant shows the check for a stale catalog firing.

@@ -46,7 +46,8 @@ pub struct Tuning {
     pub locate_chunks: u32,
     /// How long a look-back waits for a provisional chunk to be confirmed (S16).
     pub settle_time: Duration,
-    /// How many writers a reader remembers. Forgetting one costs a look-back, never a duplicate.
+    /// How many writers a reader remembers, or up to 16 times as many if it keeps looking back. Forgetting one
+    /// costs a look-back, never a duplicate.
     pub remembered_writers: usize,
 }
 

@@ -19,8 +19,6 @@ use crate::{Cluster, QueueFile};
 
 /// How long each step of the recovery may take.
 const RECOVERY_TIME: Duration = Duration::from_secs(120);
-/// How long a late reader may go between signs that it is only short of memory.
-const FORGETFUL_TIME: Duration = Duration::from_secs(20);
 
 impl Cluster {
     /// Fails if the coordinators have said that they lost history, which would stall the calm and name no promise.
@@ -57,7 +55,7 @@ impl Calm<'_> {
         for file in &files {
             eventually("one more append", async || self.close(file).await).await;
         }
-        self.await_readers().await;
+        eventually("the end of every client's work", async || self.are_done(|_| true)).await;
         let contents = eventually("three good copies of each chunk, and no more", async || {
             self.read_disks(&files).await
         })
@@ -95,29 +93,6 @@ impl Calm<'_> {
             }
         }
         Ok(())
-    }
-
-    /// A reader that remembers fewer writers than it meets looks back again and again. That is the one excuse for
-    /// being late, and only for as long as it keeps both forgetting writers and delivering records.
-    async fn await_readers(&self) {
-        let progress = || {
-            let delivered: usize =
-                self.cluster.history.borrow().readings.iter().map(|it| it.delivered.len()).sum();
-            (delivered, self.cluster.world.probes().get("a reader forgets writers").copied())
-        };
-        let began = runtime::now();
-        let (mut deadline, mut before) = (began + RECOVERY_TIME, progress());
-        while let Err(busy) = self.are_done(|_| true) {
-            let (now, late) = (progress(), began.elapsed());
-            if now.0 > before.0 && now.1 > before.1 {
-                (deadline, before) = (deadline.max(runtime::now() + FORGETFUL_TIME), now);
-            }
-            assert!(
-                runtime::now() < deadline && late < 10 * RECOVERY_TIME,
-                "recovery: waited {late:?} in the calm for the end of every client's work: {busy}"
-            );
-            runtime::sleep(Duration::from_millis(200) + late.min(FORGETFUL_TIME) / 8).await;
-        }
     }
 
     fn are_done(&self, counts: impl Fn(&str) -> bool) -> Result<(), String> {

@@ -174,6 +174,11 @@ impl Duplicates {
         }
     }
 
+    /// Doubles how many writers it remembers, up to `most`.
+    pub fn remember_more(&mut self, most: usize) {
+        self.limit = most.min(2 * self.limit);
+    }
+
     /// Forgets the writers heard from longest ago, and with them that part of the covered range.
     fn forget_half(&mut self) {
         runtime::probe("a reader forgets writers");

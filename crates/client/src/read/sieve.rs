@@ -13,6 +13,9 @@ use super::scan::Scan;
 use super::survey::{Purpose, Source};
 use crate::{Bytes, Error};
 
+/// A reader that keeps looking back may come to remember this many times the usual number of writers.
+const MOST_GROWTH: usize = 16;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub offset: Offset,
@@ -56,6 +59,7 @@ pub struct Sieve {
     first_passed: Option<Offset>,
     unjudged: VecDeque<Frame>,
     duplicates: Duplicates,
+    has_looked_back: bool,
     /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
     pub from_beginning: bool,
     pub keeps_all_frames: bool,
@@ -74,6 +78,7 @@ impl Sieve {
             first_passed: None,
             unjudged: VecDeque::new(),
             duplicates,
+            has_looked_back: false,
             from_beginning: false,
             keeps_all_frames: false,
         }
@@ -104,6 +109,11 @@ impl Sieve {
                     Verdict::LookBack(_) if !records.is_empty() => break,
                     Verdict::LookBack(range) => {
                         runtime::probe("a reader looks back");
+                        if std::mem::replace(&mut self.has_looked_back, true) {
+                            // A reader that is short of room would otherwise look back for every resent record.
+                            let usual = self.source.client.tuning().remembered_writers;
+                            self.duplicates.remember_more(MOST_GROWTH * usual);
+                        }
                         let mut found =
                             self.duplicates.begin_look_back(range.clone(), frame.offset, &frame.header);
                         // What this reader has delivered itself counts, even if it could yet drop out.
