@@ -125,9 +125,10 @@ impl Leader {
             DiskHealth::Full => Reason::DiskFull,
             DiskHealth::Healthy if report.damaged.iter().any(is_open) => Reason::Damaged,
             DiskHealth::Healthy => {
-                let vacate =
-                    grant.stage == Stage::Active && self.roster.read().should_vacate(grant.disks[seat]);
-                return vacate.then_some(Command::HandOver(lease.id));
+                let roster = self.roster.read();
+                let should_move =
+                    roster.should_vacate(grant.disks[seat]) || roster.should_spread(grant.disks);
+                return (grant.stage == Stage::Active && should_move).then_some(Command::HandOver(lease.id));
             }
         };
         Some(Command::End { lease: lease.id, reason, accused: Some(heartbeat.incarnation) })

@@ -282,6 +282,12 @@ impl Roster {
         })
     }
 
+    /// Whether a lease that was placed in one rack, for want of others, could now have more.
+    pub fn should_spread(&self, disks: [DiskNumber; 3]) -> bool {
+        let [a, b, c] = disks.map(|disk| Some(&self.presences[&self.shelves.get(&disk)?.server].server.rack));
+        a == b && b == c && self.copysets.len() >= 3 && self.copysets.racks() > 1
+    }
+
     fn reserve(&self, report: &DiskReport) -> u64 {
         (report.total_bytes / 20).min(self.tuning.reserve_bytes).max(2 * self.chunk_bytes)
     }

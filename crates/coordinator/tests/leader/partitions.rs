@@ -1,5 +1,6 @@
 //! Cuts that leave someone waiting on silence. The times are simulated.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use world::Machine;
@@ -90,5 +91,26 @@ fn a_second_removal_waits_for_the_lease_that_the_first_left_running() {
         });
         assert!(matches!(removing.await, Err(client::Error::NotFound(_))));
         assert!(cluster.try_append().await.is_err());
+    });
+}
+
+#[test]
+fn a_lease_leaves_its_only_rack_once_there_are_others() {
+    scripted(9, |cluster| async move {
+        let rack_of = |machine: &Machine| {
+            cluster.servers.iter().position(|it| it.name() == machine.name()).unwrap() % 3
+        };
+        let racks = async || cluster.lease().await.1.iter().map(rack_of).collect::<BTreeSet<_>>().len();
+        let others: Vec<_> = cluster.servers.iter().filter(|server| rack_of(server) != 0).collect();
+        others.iter().for_each(|server| server.pause());
+        runtime::sleep(5 * SECOND).await;
+        cluster.append(1).await;
+        assert_eq!(racks().await, 1);
+
+        others.iter().for_each(|server| server.resume());
+        runtime::sleep(10 * SECOND).await;
+        cluster.append(1).await;
+        assert!(racks().await > 1);
+        cluster.assert_nothing_is_lost().await;
     });
 }
