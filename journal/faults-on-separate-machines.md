@@ -34,3 +34,11 @@ only two good replicas. No reader had met it, and the scrubber passed over open 
 long. A quiet file's stays open for up to ten minutes, and a disk that held nothing else was never scrubbed at all.
 
 The scrubber now takes open replicas too. `scenarios/rot-in-open-chunks.toml` fails before that change, and passes after it.
+
+**The second soak failed two mixes of 321.** In seeds 4010 and 9013, faults had left the healthy servers all in one rack for a moment, and
+leases were rightly placed there. But 12 s after the last fault, some chunks still had all three replicas in that rack. Nothing moved such a
+lease before its tenure was up, and with every server healthy the survey that spreads chunks ran only every 30 s. We read that from the
+faults and the code, and didn't replay the runs. Now a lease in one rack is handed over as soon as there is another, and the survey keeps
+looking while there is one. `a_lease_leaves_its_only_rack_once_there_are_others` covers the hand-over.
+
+Both failures were of the rule that chunks return to full strength in time. No mix lost a record or gave a wrong answer.

@@ -37,3 +37,16 @@ for three holders after each failover. `docs/client.md` listed most of these cas
 At first we only corrected the documents, and the check went on failing: 82 repeats at `--seed 1 --duration 30`. Now
 [the cursor carries what was delivered](duplicates.md#what-a-cursor-has-to-know), and the gateway's tails wait. The check is unchanged.
 That seed has since passed twice, and `--partitions --seed 11 --only lose_witness` went from 102 repeats to none.
+
+## The second check
+
+A different checker, with its own list of promises and its own recorder, again had only the documents and the binary. On commit 1c62cb7 it made
+12 runs with 348 faults, through the command line, the gateway and Python, and checked 1,325,197 acknowledged records and 84,558 resumed readers.
+None of the five promises was broken, and it caught all eight histories that were doctored to test it. It only imitated power cuts, and left out
+security, backups and retention.
+
+| Finding | What was done |
+|---|---|
+| After SIGTERM, `tail --cursor` repeated thousands of records if its output was read slowly. It couldn't save its place before a 256 KiB buffer had drained | With a cursor it buffers 4 KiB, and says so if it has to give up. The check's own script then passed. No test of ours covers it yet |
+| A reader that starts at an offset repeats a record at once, and not after 3 s, if the first copy's chunk has no holder | The document was wrong, and now says so |
+| `cat` once said "can't reach ADDR: another coordinator now leads" | Not changed |
