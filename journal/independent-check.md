@@ -50,3 +50,7 @@ security, backups and retention.
 | After SIGTERM, `tail --cursor` repeated thousands of records if its output was read slowly. It couldn't save its place before a 256 KiB buffer had drained | With a cursor it buffers 4 KiB, and says so if it has to give up. The check's own script then passed. No test of ours covers it yet |
 | A reader that starts at an offset repeats a record at once, and not after 3 s, if the first copy's chunk has no holder | The document was wrong, and now says so |
 | `cat` once said "can't reach ADDR: another coordinator now leads" | Not changed |
+
+Its scripts were run again, unchanged, on commit b997701: three runs with 38 faults, and 175,573 records. None was lost, torn or skipped, and no
+cursor repeated one. **One run was flagged**: two reads that began at an offset, during a fault, gave 20 records whose first copy lay before that
+offset. S16 allows that while the first copy's chunk is provisional, but nobody has confirmed that it was.
