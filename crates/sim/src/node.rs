@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use protocol::{Addr, Handle, Version};
+use protocol::{Addr, DiskId, Handle, Version};
 use tokio::sync::Notify;
 use world::{Image, Machine, Volume, World};
 
@@ -131,6 +131,19 @@ impl Node {
             let journal = durable_journal(dir, volume, |other| other == handle);
             let path = store::replica_path(dir, handle, version);
             volume.with_durable(path, |bytes| look(&replayed(&journal, handle, version, bytes)))
+        })
+    }
+
+    /// How much is durable of a replica on one particular disk. The server's other disk may have a stale one.
+    pub fn length_on(&self, disk: DiskId, handle: Handle, version: Version) -> Option<usize> {
+        let names_it = |identity: &[u8]| identity.windows(8).any(|bytes| bytes == disk.0.to_le_bytes());
+        let could_be_it = |(dir, volume): &&(PathBuf, Volume)| {
+            volume.with_durable(dir.join("identity"), names_it) != Some(false)
+        };
+        self.disks.iter().filter(could_be_it).find_map(|(dir, volume)| {
+            let journal = durable_journal(dir, volume, |other| other == handle);
+            let path = store::replica_path(dir, handle, version);
+            volume.with_durable(path, |bytes| replayed(&journal, handle, version, bytes).len())
         })
     }
 

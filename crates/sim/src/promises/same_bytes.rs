@@ -45,9 +45,9 @@ pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { handle, ve
 
 /// A replica that takes a seal's version is as long as the seal, so a stale one never passes for current (S11).
 pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt) {
-    let &Adopt { handle, version, summary, .. } = adopt;
+    let &Adopt { disk, handle, version, summary, .. } = adopt;
     let server = cluster.node(&exchange.callee).expect("an order goes to a server");
-    let length = server.with_replica(handle, version, <[u8]>::len);
+    let length = server.length_on(disk, handle, version);
     require!(
         length.is_none_or(|length| length == summary.length as usize),
         "{} took version {version} of chunk {handle} with {length:?} bytes, and the seal has {}",
