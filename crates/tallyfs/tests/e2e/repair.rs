@@ -120,6 +120,8 @@ impl Stocked {
             |nodes: &[usize]| BTreeSet::from_iter(nodes.iter().map(|it| &self.plan().nodes[*it].rack)).len();
         let is_right = |nodes: &Vec<usize>| nodes.len() == 3 && racks(nodes) == 3;
         eventually("each chunk is on three disks", || self.on_disk().values().all(is_right).then_some(()));
+        // A server that was only just restarted may not have registered when the coordinator was first asked.
+        self.await_repair("repair is still done", |it| it["done"] == true);
         assert_eq!(self.json("fsck")["replicas"], 3 * 5 * FILES);
         self.assert_readable();
     }
