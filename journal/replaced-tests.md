@@ -92,3 +92,10 @@ limits or faults were read. No seed was dropped, and no scenario's limit raised.
 The looser limit is gone, and every reader has the calm's 120 s again. The system was fixed instead: a reader that keeps looking back
 remembers more writers. An independent reading of 5640ae7, 711e8fb and 391980a found each at least as strict as what it replaced. It noted
 that `count-once-caught-up` is now caught by the alarm of S19, so that no plant shows the check for a stale catalog firing.
+
+## Two more
+
+| Test | What was wrong | What an independent reading said |
+|---|---|---|
+| `same_bytes`, seed 54711 | It judged an adoption by the first of the server's two disks that had the chunk. That one held a stale 200 bytes, and the other the sealed 681 | The test was wrong. Looking only at the ordered disk would miss an adoption onto the other, so it now falls back to that |
+| `a_disk_that_lost_some_replicas…` | It failed twice on a busy machine, with `fsck` in the middle of a repair. A killed server counts as up for 3 s, so the test could hear "done" before the restarted ones had registered. That cause is likely, not proven | Our first change asked for "done" a second time, which was **looser**: it would have hidden a "done" that came too early. As the reading proposed, the test now waits for each restarted server to have rejoined, and asks once |

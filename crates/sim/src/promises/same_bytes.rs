@@ -47,7 +47,8 @@ pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { handle, ve
 pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt) {
     let &Adopt { disk, handle, version, summary, .. } = adopt;
     let server = cluster.node(&exchange.callee).expect("an order goes to a server");
-    let length = server.length_on(disk, handle, version);
+    let length =
+        server.length_on(disk, handle, version).or_else(|| server.with_replica(handle, version, <[u8]>::len));
     require!(
         length.is_none_or(|length| length == summary.length as usize),
         "{} took version {version} of chunk {handle} with {length:?} bytes, and the seal has {}",

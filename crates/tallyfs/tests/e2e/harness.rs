@@ -235,3 +235,12 @@ impl Drop for Cluster {
         }
     }
 }
+
+pub fn is_healthy(addr: &str) -> bool {
+    let ask = || {
+        let mut socket = std::net::TcpStream::connect(addr)?;
+        std::io::Write::write_all(&mut socket, b"GET /health HTTP/1.0\r\n\r\n")?;
+        std::io::read_to_string(socket)
+    };
+    ask().is_ok_and(|answer| answer.ends_with("\r\n\r\nok\n"))
+}

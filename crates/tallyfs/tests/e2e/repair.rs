@@ -10,7 +10,7 @@ use std::time::Duration;
 use local::Shape;
 use serde_json::Value;
 
-use crate::harness::{Cluster, PATIENCE, eventually};
+use crate::harness::{Cluster, PATIENCE, eventually, is_healthy};
 
 const FILES: usize = 6;
 /// Four chunks and a half.
@@ -109,6 +109,10 @@ impl Stocked {
 
     fn bring_back(&mut self, nodes: &[usize]) {
         nodes.iter().for_each(|node| self.restart(*node).unwrap());
+        // The coordinator still counts a server as up for a moment after it is killed, so each is asked itself.
+        eventually("they have rejoined", || {
+            nodes.iter().all(|node| is_healthy(&self.addr(*node))).then_some(())
+        });
         self.await_ready(PATIENCE).unwrap();
     }
 
@@ -120,8 +124,6 @@ impl Stocked {
             |nodes: &[usize]| BTreeSet::from_iter(nodes.iter().map(|it| &self.plan().nodes[*it].rack)).len();
         let is_right = |nodes: &Vec<usize>| nodes.len() == 3 && racks(nodes) == 3;
         eventually("each chunk is on three disks", || self.on_disk().values().all(is_right).then_some(()));
-        // A server that was only just restarted may not have registered when the coordinator was first asked.
-        self.await_repair("repair is still done", |it| it["done"] == true);
         assert_eq!(self.json("fsck")["replicas"], 3 * 5 * FILES);
         self.assert_readable();
     }

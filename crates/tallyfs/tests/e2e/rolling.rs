@@ -1,22 +1,10 @@
 //! An upgrade, as docs/operations.md describes it.
 
-use std::io::{self, Write};
-use std::net::TcpStream;
-
 use local::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cluster, PATIENCE, eventually};
+use crate::harness::{Cluster, PATIENCE, eventually, is_healthy};
 use crate::trial::{MB, Trial, acknowledged};
-
-fn is_healthy(addr: &str) -> bool {
-    let ask = || {
-        let mut socket = TcpStream::connect(addr)?;
-        socket.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
-        io::read_to_string(socket)
-    };
-    ask().is_ok_and(|answer| answer.ends_with("\r\n\r\nok\n"))
-}
 
 fn restart_gently(cluster: &mut Cluster, index: usize) {
     cluster.signal(index, Signal::TERM);
