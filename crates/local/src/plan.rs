@@ -273,11 +273,15 @@ fn lay_out(dir: &Path, shape: &Shape, first_port: u16) -> Vec<PlannedNode> {
     coordinators.chain(servers).chain(gateway).zip(first_port..).map(plan).collect()
 }
 
+/// Waits a little, since a child that another thread is starting shares a lock just given up, until its `exec`.
 fn lock(dir: &Path) -> Result<File, Error> {
     let file = File::open(dir).map_err(about(dir))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(Error::Locked(dir.to_owned())),
-        Err(TryLockError::Error(cause)) => Err(about(dir)(cause)),
+    for _ in 0..40 {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(50)),
+            Err(TryLockError::Error(cause)) => return Err(about(dir)(cause)),
+        }
     }
+    Err(Error::Locked(dir.to_owned()))
 }
