@@ -42,3 +42,6 @@ faults and the code, and didn't replay the runs. Now a lease in one rack is hand
 looking while there is one. `a_lease_leaves_its_only_rack_once_there_are_others` covers the hand-over.
 
 Both failures were of the rule that chunks return to full strength in time. No mix lost a record or gave a wrong answer.
+
+**The third soak, on commit b997701, passed all 460 mixes**, the three seeds above among them. That is two and a half hours of load, as 23 soaks
+side by side on 13 VMs.
