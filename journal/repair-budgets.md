@@ -78,6 +78,13 @@ That is about what its log and its remembered answers should take, and the log w
 the snapshot, from 1 to 32 MiB. In a second soak the five together went from 20 MB at minute 1 to 28 at minute 7, and 31 at minute 13.
 That is slower towards the end, but too short to show it flat. The answers still grow, to 100,000.
 
+A third soak, at commit 1c62cb7, ran the full 30 minutes. Disk (396 to 438 MB), descriptors and the chunkservers' memory (about 235 MB for the six)
+were flat after the first few minutes. The five coordinators together went 20, 30, 33 and 35 MB at minutes 1, 10, 20 and 30. That is 40 kB a minute
+each towards the end, which we put down to the remembered answers, so it is bounded but **not flat**.
+
+On a quiet machine, `scenarios/large/rack-of-40.toml` at b997701 had a p99 of 3.9 ms before the kill, and 11 ms over the 23 s from 2 s after it.
+Every chunk was back at three copies 6.3 s after the kill, so most of that window is after the repair.
+
 ## A returning rack stalled appends
 
 For 0.4 to 2.3 s in `scenarios/large/rack-of-40.toml`, with no failover. With the data in memory it didn't happen. A small test that

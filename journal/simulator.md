@@ -104,3 +104,12 @@ it had destroyed. It also gave readers two minutes to finish, which was a test o
 on 296-byte chunks located one at a time, looked back for nearly every resent record and was still delivering when time ran
 out. For a while such a reader was given longer, which was [the wrong cure](replaced-tests.md): seeds 2815 and 15429 then failed the longer limit
 too. Now a reader that keeps looking back doubles its table, up to 16 times `remembered_writers` (131,072 as shipped), and the limit is 120 s again.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 pass at commit f81ecff: 462 simulated hours and 23.8 million acknowledged records, in under ten minutes on 32 cores. Three
+sweeps before it did not. Seed 35907 found a reader that forgot a writer whose records then dropped out at a second seal. Seeds 2815 and 15429 found
+look-backs that were repeated for every record. Seed 54711 found a mistake in a checker.
+
+Five probes never ran. Two are for secured clusters, which have seeds of their own, and one is the alarm of S19, which must stay quiet. The others
+are "a copy arrived damaged" and "a look-back passes over a damaged chunk".
