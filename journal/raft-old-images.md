@@ -39,7 +39,7 @@ A voter that stays away is demoted, so three voters become two. Wipe one of thos
 the other has every committed entry. Without the demotion, the absent one's return would have mended it.
 
 So where every quorum must include a survivor, the survivors answer for the gone: the leader sends them what was meant for
-it, and takes their unanimous word. That lasts for the few entries that change the roster. With this switched off, the first
+it, and takes their unanimous word. That lasts for the few entries that change the membership. With this switched off, the first
 eight seeds to fail were among the first 80.
 
 The same code, with an operator's `--accept-loss`, is the way out when most disks are destroyed.
@@ -71,8 +71,8 @@ In those runs one member at a time forgets, so two old images at once rest on th
 ## Smaller things
 
 - The floor ignores learners' logs. One may hold the only copy of an uncommitted entry, and can never stand for election.
-- The newest roster that anyone reports decides who must be heard, since an old image has an old roster. Every change of
-  voters goes through a joint roster, so the newest is enough.
+- The newest membership that anyone reports decides who must be heard, since an old image has an old membership. Every change of
+  voters goes through a joint membership, so the newest is enough.
 - `init` writes to one member, which takes in the rest as it would wiped ones. Writing to all would leave a half-made cluster if cut short.
 
 ## Can the tests fail?

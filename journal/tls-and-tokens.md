@@ -18,12 +18,12 @@ Tokens are scoped by path. A chunkserver knows only file ids, and a file keeps i
 are the same bytes as before.
 
 A pass's time is the coordinator's, which a chunkserver reckons from its last view and its own monotonic clock. Otherwise
-one stepped clock among thousands would refuse every append. Revocation could have changed the key that seals passes, but
+one stepped clock among thousands would refuse every append. Revocation could have changed the key behind passes, but
 then every client would need new passes at once, while servers disagreed about the key for a heartbeat. So views list the
 recently revoked tokens.
 
 The price is that a file which leaves a token's path stays within reach for up to a minute, and that every chunkserver can
-seal passes. Signatures would mend the second, at the cost of a cache of verified passes. It wouldn't buy much while
+forge passes. Signatures would mend the second, at the cost of a cache of verified passes. It wouldn't buy much while
 chunkservers may copy any chunk from each other.
 
 ## Certificates

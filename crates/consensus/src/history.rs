@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::roster::Roster;
+use crate::membership::Membership;
 
 /// One life of one data directory. A wiped member draws a new one, and so has promised nothing (S17).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -65,7 +65,7 @@ pub enum Content {
     /// What a leader begins its term with.
     Blank,
     Command(Bytes),
-    Roster(Roster),
+    Membership(Membership),
 }
 
 impl Entry {
@@ -74,21 +74,21 @@ impl Entry {
         const OVERHEAD_BYTES: u64 = 128;
         match &self.content {
             Content::Command(command) => OVERHEAD_BYTES + command.len() as u64,
-            Content::Blank | Content::Roster(_) => OVERHEAD_BYTES,
+            Content::Blank | Content::Membership(_) => OVERHEAD_BYTES,
         }
     }
 }
 
-/// A roster, and the entry that brought it in.
+/// A membership, and the entry that brought it in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DatedRoster {
+pub struct DatedMembership {
     pub since: EntryId,
-    pub roster: Roster,
+    pub membership: Membership,
 }
 
 /// How much of the log a machine has applied.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub last: Option<EntryId>,
-    pub roster: Option<DatedRoster>,
+    pub membership: Option<DatedMembership>,
 }

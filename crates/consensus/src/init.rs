@@ -8,9 +8,9 @@ use protocol::{Addr, ClusterId};
 use rpc::{CallError, Credentials, Identity, Pool};
 
 use crate::Machine;
+use crate::membership::{Ids, Membership};
 use crate::messages::{Found, Standing, Survey};
 use crate::operator::MAX_MEMBERS;
-use crate::roster::{Ids, Roster};
 
 /// How long the members get to start listening, and then to become voters.
 const STARTING_TIME: Duration = Duration::from_secs(5);
@@ -48,12 +48,14 @@ pub async fn init<M: Machine>(
     let pool = Pool::new(Identity::default().with(credentials).to_coordinators());
     let blanks = find_blanks(&pool, &addrs).await?;
     let founder = &blanks[0];
-    let roster = Roster {
+    let membership = Membership {
         electorates: vec![Ids::from([founder.id])],
         members: blanks.iter().map(|blank| (blank.id, blank.addr.clone())).collect(),
     };
     let cluster = ClusterId(runtime::random());
-    if let Err(error) = pool.call(&founder.addr, &Found { cluster, roster, first_command }, CALL_TIME).await {
+    if let Err(error) =
+        pool.call(&founder.addr, &Found { cluster, membership, first_command }, CALL_TIME).await
+    {
         match pool.call(&founder.addr, &Survey, CALL_TIME).await.map(|founder| founder.cluster) {
             Ok(Some(theirs)) if theirs == cluster => {}
             Ok(Some(theirs)) => return Err(InitError::AlreadyInitialised(theirs)),
@@ -102,8 +104,9 @@ async fn survey(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Vec<Result<Standing, Ca
 }
 
 fn is_formed(member: &Standing) -> bool {
-    let roster = member.roster.as_ref().map(|dated| &dated.roster);
+    let membership = member.membership.as_ref().map(|dated| &dated.membership);
     member.vote.is_some_and(|vote| vote.won)
-        && roster
-            .is_some_and(|roster| roster.electorates == [roster.members.keys().copied().collect::<Ids>()])
+        && membership.is_some_and(|membership| {
+            membership.electorates == [membership.members.keys().copied().collect::<Ids>()]
+        })
 }

@@ -14,12 +14,12 @@ use protocol::{Addr, Refusal};
 use runtime::Instant;
 use tokio::sync::{Notify, SetOnce, watch};
 
-use crate::history::{Ballot, DatedRoster, Vote};
+use crate::history::{Ballot, DatedMembership, Vote};
 use crate::member::Member;
+use crate::membership::{Ids, Membership};
 use crate::messages::Canvass;
 use crate::peers::Peers;
 use crate::raft::{Command, Raft};
-use crate::roster::{Ids, Roster};
 use crate::{MAX_COMMAND_BYTES, Machine};
 
 /// The right to lead for one term. Once lost it stays lost, even if this member leads again.
@@ -35,8 +35,8 @@ pub(crate) struct Term<M: Machine> {
     round_wanted: Notify,
     rounds_begun: AtomicU64,
     rounds_confirmed: watch::Sender<u64>,
-    /// Held across the steps of one change to the roster.
-    pub changing_roster: tokio::sync::Mutex<()>,
+    /// Held across the steps of one change to the membership.
+    pub changing_membership: tokio::sync::Mutex<()>,
 }
 
 impl<M: Machine> Leadership<M> {
@@ -144,8 +144,12 @@ impl<M: Machine> Term<M> {
         }
     }
 
-    /// Commits a roster, provided that `current` still is.
-    pub async fn replace_roster(&self, current: &DatedRoster, new: Roster) -> Result<(), Refusal> {
+    /// Commits a membership, provided that `current` still is.
+    pub async fn replace_membership(
+        &self,
+        current: &DatedMembership,
+        new: Membership,
+    ) -> Result<(), Refusal> {
         let conditions = [
             Precondition::CommittedLeaderId { committed_leader_id: self.ballot.into() },
             Precondition::LastMembershipLogId { last_membership_log_id: Some(current.since.into()) },
@@ -188,9 +192,9 @@ impl<M: Machine> Term<M> {
 }
 
 /// Marks a term as lost, however the leading ends.
-struct Tenure<M: Machine>(Arc<Term<M>>);
+struct LostOnDrop<M: Machine>(Arc<Term<M>>);
 
-impl<M: Machine> Drop for Tenure<M> {
+impl<M: Machine> Drop for LostOnDrop<M> {
     fn drop(&mut self) {
         let _ = self.0.lost.set(());
     }
@@ -225,9 +229,9 @@ impl<M: Machine> Member<M> {
             round_wanted: Notify::new(),
             rounds_begun: AtomicU64::new(0),
             rounds_confirmed: watch::Sender::new(0),
-            changing_roster: Default::default(),
+            changing_membership: Default::default(),
         });
-        let tenure = Tenure(term.clone());
+        let lost_on_drop = LostOnDrop(term.clone());
         let serving = async {
             let is_caught_up = || self.state.image.read().mark.last.is_some_and(|last| last.ballot == ballot);
             let mut applied = self.state.applied.subscribe();
@@ -236,7 +240,7 @@ impl<M: Machine> Member<M> {
             }
             tracing::info!(term = ballot.term, "this coordinator now leads");
             self.leadership.send_replace(Some(Leadership(term.clone())));
-            self.tend_roster(&term).await
+            self.tend_membership(&term).await
         };
         tokio::select! {
             biased;
@@ -248,7 +252,7 @@ impl<M: Machine> Member<M> {
             never = term.run_rounds() => match never {},
             never = serving => match never {},
         }
-        drop(tenure);
+        drop(lost_on_drop);
         self.leadership.send_replace(None);
         term.abdicate().await;
     }
@@ -256,9 +260,9 @@ impl<M: Machine> Member<M> {
     /// Hands over to the voter that has the most of the log, among those that are answering.
     pub async fn step_down(&self, only_to: Option<&Addr>) {
         let Some(Leadership(term)) = self.leadership() else { return };
-        let Some(DatedRoster { roster, .. }) = self.peers.log.roster() else { return };
-        let mut voters: Ids = roster.voters();
-        voters.retain(|id| only_to.is_none_or(|addr| roster.id_at(addr) == Some(*id)));
+        let Some(DatedMembership { membership, .. }) = self.peers.log.membership() else { return };
+        let mut voters: Ids = membership.voters();
+        voters.retain(|id| only_to.is_none_or(|addr| membership.id_at(addr) == Some(*id)));
         let followers = self.followers(&term).into_iter().filter(|(id, follower)| {
             voters.contains(id)
                 && follower.answered.is_some_and(|at| at.elapsed() < self.tuning().shortest_election_wait)

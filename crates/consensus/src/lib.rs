@@ -4,7 +4,7 @@
 //! leaves out, because Raft trusts a disk never to forget:
 //!
 //! - a restarted member takes no part until the others have told it what it may have promised (`vouch`, S18);
-//! - the leader replaces wiped members, demotes absent ones and promotes those that catch up (`steward`, S17).
+//! - the leader replaces wiped members, demotes absent ones and promotes those that catch up (`reconfigure`, S17).
 
 mod answers;
 mod config;
@@ -14,14 +14,14 @@ mod init;
 mod leadership;
 mod machine;
 mod member;
+mod membership;
 mod messages;
 mod operator;
 mod peers;
 mod raft;
+mod reconfigure;
 mod restore;
-mod roster;
 mod routes;
-mod steward;
 mod storage;
 mod survey;
 mod vouch;

@@ -33,7 +33,7 @@ pub struct Member<M: Machine> {
     pub state: Arc<State<M>>,
     pub peers: Arc<Peers>,
     pub surveyor: Surveyor,
-    /// The addresses in the newest roster heard of, which this member's own log may lack.
+    /// The addresses in the newest membership heard of, which this member's own log may lack.
     hearsay: Mutex<Vec<Addr>>,
     /// Unset until the member takes part (S18).
     pub raft: OnceLock<Raft<M>>,
@@ -176,7 +176,7 @@ impl<M: Machine> Member<M> {
                 continue;
             }
             match self.find_floor(cluster).await {
-                // If its roster names nobody else, then silence would pass for having heard everyone.
+                // If its membership names nobody else, then silence would pass for having heard everyone.
                 Ok(Some(floor)) if is_short && self.addrs().len() > 1 => {
                     *self.peers.floor.lock() = floor.last
                 }
@@ -196,7 +196,7 @@ impl<M: Machine> Member<M> {
             .get()
             .ok_or("it is blank, and waits for `tallyfs init` or for a leader to take it in")?;
         let raft = self.raft.get().ok_or("it has restarted, and waits to hear from the others")?;
-        let votes = self.peers.log.roster().is_some_and(|dated| dated.roster.is_voter(self.peers.me));
+        let votes = self.peers.log.membership().is_some_and(|dated| dated.membership.is_voter(self.peers.me));
         if self.leadership().is_none() && !self.is_led(raft) {
             Err("it is in touch with no leader")
         } else if !votes || self.peers.is_short() {
@@ -245,11 +245,11 @@ impl<M: Machine> Member<M> {
         addrs.remove(&self.config.addr);
         let mut heard = self.surveyor.ask(addrs).await;
         heard.0.insert(self.config.addr.clone(), self.standing());
-        if let Some(newest) = self.cluster.get().and_then(|cluster| heard.newest_roster(*cluster)) {
-            let members = &newest.roster.members;
+        if let Some(newest) = self.cluster.get().and_then(|cluster| heard.newest_membership(*cluster)) {
+            let members = &newest.membership.members;
             *self.hearsay.lock() = members.values().cloned().collect();
             let mut gone = self.peers.gone.lock();
-            let ours = self.peers.log.roster().map(|dated| dated.roster.members).unwrap_or_default();
+            let ours = self.peers.log.membership().map(|dated| dated.membership.members).unwrap_or_default();
             gone.retain(|id| heard.of(*id).is_none() && (members.contains_key(id) || ours.contains_key(id)));
             self.peers.written_off.lock().retain(|id| gone.contains(id));
             gone.extend(members.iter().filter(|(id, addr)| heard.is_gone(**id, addr)).map(|(id, _)| *id));
@@ -269,7 +269,7 @@ impl<M: Machine> Member<M> {
             leads: self.leadership().is_some(),
             vote: log.vote(),
             last: log.last(),
-            roster: log.roster(),
+            membership: log.membership(),
         }
     }
 

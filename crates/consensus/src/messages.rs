@@ -4,8 +4,8 @@ use bytes::Bytes;
 use protocol::{Access, Addr, ClusterId, Incarnation, Request};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{DatedRoster, Entry, EntryId, Mark, RaftId, Vote};
-use crate::roster::Roster;
+use crate::history::{DatedMembership, Entry, EntryId, Mark, RaftId, Vote};
+use crate::membership::Membership;
 use crate::storage::Part;
 
 macro_rules! requests {
@@ -91,14 +91,14 @@ pub struct Standing {
     pub leads: bool,
     pub vote: Option<Vote>,
     pub last: Option<EntryId>,
-    pub roster: Option<DatedRoster>,
+    pub membership: Option<DatedMembership>,
 }
 
 /// Has a blank member begin a cluster, as its only voter.
 #[derive(Serialize, Deserialize)]
 pub struct Found {
     pub cluster: ClusterId,
-    pub roster: Roster,
+    pub membership: Membership,
     pub first_command: Bytes,
 }
 

@@ -9,10 +9,10 @@ use protocol::messages::members::{
 use protocol::{Addr, LogIndex, Refusal, Request};
 use rpc::Router;
 
-use crate::history::{DatedRoster, RaftId};
+use crate::history::{DatedMembership, RaftId};
 use crate::member::Member;
+use crate::membership::{Ids, Membership, quorum};
 use crate::messages::{Destroyed, Survey};
-use crate::roster::{Ids, Roster, quorum};
 use crate::survey::Findings;
 use crate::{Leadership, Machine};
 
@@ -24,12 +24,12 @@ pub fn add_routes<M: Machine>(member: &Arc<Member<M>>, router: &mut Router) {
 }
 
 async fn list<M: Machine>(member: Arc<Member<M>>, _: ListMembers) -> Result<Vec<members::Member>, Refusal> {
-    let (heard, roster) = newest_roster(&member).await?;
+    let (heard, membership) = newest_membership(&member).await?;
     let describe = |(id, addr): (&RaftId, &Addr)| {
         let standing = heard.of(*id);
         let role = match standing {
             Some(standing) if standing.leads => Role::Leader,
-            _ if roster.is_voter(*id) => Role::Voter,
+            _ if membership.is_voter(*id) => Role::Voter,
             _ => Role::Learner,
         };
         let condition = match standing {
@@ -41,7 +41,7 @@ async fn list<M: Machine>(member: Arc<Member<M>>, _: ListMembers) -> Result<Vec<
         let last_index = standing.and_then(|standing| standing.last).map(|last| LogIndex(last.index));
         members::Member { addr: addr.clone(), role, condition, last_index }
     };
-    let mut listed: Vec<_> = roster.members.iter().map(describe).collect();
+    let mut listed: Vec<_> = membership.members.iter().map(describe).collect();
     listed.sort_by(|a, b| a.addr.cmp(&b.addr));
     Ok(listed)
 }
@@ -55,9 +55,9 @@ async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) 
         runtime::sleep(member.tuning().heartbeat_interval).await;
         found = survey().await;
     }
-    let _changing = term.changing_roster.lock().await;
-    let current = settled_roster(&member)?;
-    if current.roster.id_at(&addr).is_some() {
+    let _changing = term.changing_membership.lock().await;
+    let current = settled_membership(&member)?;
+    if current.membership.id_at(&addr).is_some() {
         return Ok(());
     }
     let found = found
@@ -66,12 +66,12 @@ async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) 
         format!("the coordinator at {addr} calls itself {}; use that address", found.addr)
     } else if found.cluster.is_some_and(|theirs| Some(&theirs) != member.cluster.get()) {
         format!("{addr} belongs to another cluster; empty its directory first")
-    } else if current.roster.members.len() >= MAX_MEMBERS {
+    } else if current.membership.members.len() >= MAX_MEMBERS {
         format!("a cluster has at most {MAX_MEMBERS} coordinators; remove one first")
     } else {
-        let mut roster = current.roster.clone();
-        roster.members.insert(found.id, addr);
-        return term.replace_roster(&current, roster).await;
+        let mut membership = current.membership.clone();
+        membership.members.insert(found.id, addr);
+        return term.replace_membership(&current, membership).await;
     };
     Err(Refusal::Invalid(objection))
 }
@@ -82,10 +82,10 @@ async fn remove<M: Machine>(
 ) -> Result<(), Refusal> {
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
     let heard = member.survey().await;
-    let _changing = term.changing_roster.lock().await;
-    let mut current = settled_roster(&member)?;
-    let Some(id) = current.roster.id_at(&addr) else { return Ok(()) };
-    let (voters, mut members) = (current.roster.voters(), current.roster.members.clone());
+    let _changing = term.changing_membership.lock().await;
+    let mut current = settled_membership(&member)?;
+    let Some(id) = current.membership.id_at(&addr) else { return Ok(()) };
+    let (voters, mut members) = (current.membership.voters(), current.membership.members.clone());
     let staying = &voters - &Ids::from([id]);
     if staying.iter().filter(|id| heard.of(**id).is_some_and(|standing| standing.active)).count()
         < quorum(&staying)
@@ -99,22 +99,22 @@ async fn remove<M: Machine>(
         return Err(member.not_leader());
     }
     if voters != staying {
-        let joint = Roster { electorates: vec![voters, staying.clone()], members: members.clone() };
-        term.replace_roster(&current, joint).await?;
-        current = member.peers.log.roster().ok_or(Refusal::InDoubt)?;
+        let joint = Membership { electorates: vec![voters, staying.clone()], members: members.clone() };
+        term.replace_membership(&current, joint).await?;
+        current = member.peers.log.membership().ok_or(Refusal::InDoubt)?;
     }
     members.remove(&id);
-    term.replace_roster(&current, Roster { electorates: vec![staying], members }).await
+    term.replace_membership(&current, Membership { electorates: vec![staying], members }).await
 }
 
-/// The word is kept in memory, by the members that are running. Once they have a leader, it goes in the roster.
+/// The word is kept in memory, by the members that are running. Once they have a leader, it goes in the membership.
 async fn forget<M: Machine>(
     member: Arc<Member<M>>,
     ForgetMember { addr, accept_loss }: ForgetMember,
 ) -> Result<(), Refusal> {
-    let (heard, roster) = newest_roster(&member).await?;
+    let (heard, membership) = newest_membership(&member).await?;
     let unknown = || Refusal::Invalid(format!("{addr} is not a coordinator; see `tallyfs member list`"));
-    let id = roster.id_at(&addr).ok_or_else(unknown)?;
+    let id = membership.id_at(&addr).ok_or_else(unknown)?;
     if heard.of(id).is_some() {
         return Err(Refusal::Invalid(format!(
             "{addr} is running and has its data; to take it out, use `tallyfs member remove`"
@@ -123,7 +123,7 @@ async fn forget<M: Machine>(
     if accept_loss {
         let mut gone = member.peers.gone.lock().clone();
         gone.insert(id);
-        check_write_off(&heard, &roster, &gone).map_err(Refusal::Invalid)?;
+        check_write_off(&heard, &membership, &gone).map_err(Refusal::Invalid)?;
     }
     let (destroyed, limit) =
         (Destroyed { member: id, written_off: accept_loss }, member.tuning().survey_time);
@@ -134,9 +134,9 @@ async fn forget<M: Machine>(
 }
 
 /// The survivors will rewrite history past their own logs, so nobody may be left who could know more of it.
-fn check_write_off(heard: &Findings, roster: &Roster, gone: &Ids) -> Result<(), String> {
-    let newest = roster.voters().into_iter().filter_map(|id| heard.of(id)?.last).max();
-    roster.members.iter().try_for_each(|(id, addr)| match heard.of(*id) {
+fn check_write_off(heard: &Findings, membership: &Membership, gone: &Ids) -> Result<(), String> {
+    let newest = membership.voters().into_iter().filter_map(|id| heard.of(id)?.last).max();
+    membership.members.iter().try_for_each(|(id, addr)| match heard.of(*id) {
         None if !gone.contains(id) => Err(format!("{addr} may still have its data; start it, or forget it first")),
         Some(learner) if learner.last > newest => Err(format!(
             "the learner at {addr} is ahead of every surviving voter; keep a copy of its directory, and empty it"
@@ -145,14 +145,19 @@ fn check_write_off(heard: &Findings, roster: &Roster, gone: &Ids) -> Result<(), 
     })
 }
 
-async fn newest_roster<M: Machine>(member: &Member<M>) -> Result<(Findings, Roster), Refusal> {
+async fn newest_membership<M: Machine>(member: &Member<M>) -> Result<(Findings, Membership), Refusal> {
     let cluster = *member.cluster.get().ok_or_else(|| member.not_leader())?;
     let heard = member.survey().await;
-    let roster = heard.newest_roster(cluster).ok_or_else(|| member.not_leader())?.roster.clone();
-    Ok((heard, roster))
+    let membership = heard.newest_membership(cluster).ok_or_else(|| member.not_leader())?.membership.clone();
+    Ok((heard, membership))
 }
 
-/// The roster, unless the voters are in the middle of a change. The caller asks again when told `InDoubt`.
-fn settled_roster<M: Machine>(member: &Member<M>) -> Result<DatedRoster, Refusal> {
-    member.peers.log.roster().filter(|dated| dated.roster.electorates.len() == 1).ok_or(Refusal::InDoubt)
+/// The membership, unless the voters are in the middle of a change. The caller asks again when told `InDoubt`.
+fn settled_membership<M: Machine>(member: &Member<M>) -> Result<DatedMembership, Refusal> {
+    member
+        .peers
+        .log
+        .membership()
+        .filter(|dated| dated.membership.electorates.len() == 1)
+        .ok_or(Refusal::InDoubt)
 }

@@ -12,8 +12,8 @@ use runtime::Instant;
 use crate::Tuning;
 use crate::answers::{Answer, Answers};
 use crate::history::{EntryId, RaftId, Vote};
+use crate::membership::Ids;
 use crate::messages::{Append, Appended, Canvass, Destroyed, For, Heard, RaftMessage, Verdict};
-use crate::roster::Ids;
 use crate::storage::Log;
 
 /// An election takes a sync at the candidate and then one at each voter, so it is given this many of ours.
@@ -76,8 +76,12 @@ impl Peers {
 
     /// The members' addresses, in order.
     pub fn addrs(&self) -> Vec<Addr> {
-        let mut addrs: Vec<_> =
-            self.log.roster().into_iter().flat_map(|dated| dated.roster.members.into_values()).collect();
+        let mut addrs: Vec<_> = self
+            .log
+            .membership()
+            .into_iter()
+            .flat_map(|dated| dated.membership.members.into_values())
+            .collect();
         addrs.sort();
         addrs
     }
@@ -85,7 +89,7 @@ impl Peers {
     /// The other member that was last known to lead.
     pub fn leader(&self) -> Option<Addr> {
         let vote = self.log.vote().filter(|vote| vote.won && vote.ballot.candidate != self.me)?;
-        self.log.roster()?.roster.members.remove(&vote.ballot.candidate)
+        self.log.membership()?.membership.members.remove(&vote.ballot.candidate)
     }
 
     /// Saves a vote, and gives its election time in step with how slow the disk was. Otherwise disks slower than
@@ -183,10 +187,11 @@ impl Peers {
     /// The other voters who together answer for `member`, if it is gone and there is no quorum without it.
     pub fn stand_ins_for(&self, member: RaftId) -> Option<Vec<Target>> {
         let gone = Some(self.gone.lock()).filter(|gone| gone.contains(&member))?.clone();
-        let roster = self.log.roster()?.roster;
+        let membership = self.log.membership()?.membership;
         let stand_ins =
-            roster.stand_ins(&gone, &self.written_off.lock()).filter(|_| roster.is_voter(member))?;
-        let others = roster.members.into_iter().filter(|(id, _)| stand_ins.contains(id) && *id != self.me);
+            membership.stand_ins(&gone, &self.written_off.lock()).filter(|_| membership.is_voter(member))?;
+        let others =
+            membership.members.into_iter().filter(|(id, _)| stand_ins.contains(id) && *id != self.me);
         Some(others.map(|(id, addr)| Target { id, addr }).collect())
     }
 

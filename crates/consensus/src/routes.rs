@@ -8,12 +8,12 @@ use rpc::Router;
 use crate::Machine;
 use crate::history::{Ballot, Content, Entry, EntryId, Vote};
 use crate::member::Member;
+use crate::membership::Ids;
 use crate::messages::{
     Append, Appended, Canvass, Destroyed, Enlist, For, Found, HandOver, Heard, RaftMessage, SnapshotEnd,
     SnapshotPiece, Survey, Verdict,
 };
 use crate::raft::Raft;
-use crate::roster::Ids;
 
 pub fn add<M: Machine>(member: &Arc<Member<M>>, router: &mut Router) {
     router
@@ -83,7 +83,7 @@ async fn snapshot_end<M: Machine>(
 }
 
 async fn found<M: Machine>(member: Arc<Member<M>>, found: Found) -> Result<(), Refusal> {
-    if found.roster.electorates != [Ids::from([member.peers.me])] {
+    if found.membership.electorates != [Ids::from([member.peers.me])] {
         return Err(restarted_meanwhile());
     }
     if postcard::from_bytes::<M::Command>(&found.first_command).is_err() {
@@ -91,8 +91,8 @@ async fn found<M: Machine>(member: Arc<Member<M>>, found: Found) -> Result<(), R
             "the coordinator doesn't understand these settings; upgrade it".to_owned(),
         ));
     }
-    let peers = found.roster.members.values().cloned().collect();
-    let contents = [Content::Roster(found.roster), Content::Command(found.first_command)];
+    let peers = found.membership.members.values().cloned().collect();
+    let contents = [Content::Membership(found.membership), Content::Command(found.first_command)];
     let entry = |(content, index)| Entry { id: EntryId { ballot: Ballot::default(), index }, content };
     member.join(found.cluster, peers, contents.into_iter().zip(0..).map(entry).collect()).await
 }

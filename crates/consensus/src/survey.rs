@@ -7,7 +7,7 @@ use futures::future::join_all;
 use protocol::{Addr, ClusterId};
 use rpc::{Identity, Pool};
 
-use crate::history::{DatedRoster, RaftId};
+use crate::history::{DatedMembership, RaftId};
 use crate::messages::{Standing, Survey};
 
 /// Its connections name no cluster, so that a node of the wrong one can be told from one that is down.
@@ -48,7 +48,9 @@ impl Findings {
         self.0.values().filter(move |standing| standing.cluster == Some(cluster))
     }
 
-    pub fn newest_roster(&self, cluster: ClusterId) -> Option<&DatedRoster> {
-        self.within(cluster).filter_map(|standing| standing.roster.as_ref()).max_by_key(|dated| dated.since)
+    pub fn newest_membership(&self, cluster: ClusterId) -> Option<&DatedMembership> {
+        self.within(cluster)
+            .filter_map(|standing| standing.membership.as_ref())
+            .max_by_key(|dated| dated.since)
     }
 }

@@ -9,8 +9,8 @@ use protocol::ClusterId;
 
 use crate::history::{Ballot, EntryId, RaftId, Vote};
 use crate::member::Member;
+use crate::membership::{Ids, overlap};
 use crate::messages::Standing;
-use crate::roster::{Ids, overlap};
 use crate::survey::Findings;
 use crate::{Machine, StartError};
 
@@ -40,9 +40,9 @@ pub fn floor(
     expired: bool,
     old_images_tolerated: usize,
 ) -> Option<Floor> {
-    let roster = &heard.newest_roster(cluster)?.roster;
+    let membership = &heard.newest_membership(cluster)?.membership;
     let is_silent = |id: &RaftId| heard.of(*id).is_none() && !gone.contains(id);
-    for voters in &roster.electorates {
+    for voters in &membership.electorates {
         let others = || voters.iter().filter(|id| **id != me).filter_map(|id| heard.of(*id));
         let doubtful = others().filter(|other| !other.is_whole).count();
         let answered = others().count() - doubtful.min(old_images_tolerated.saturating_sub(1));
@@ -51,12 +51,13 @@ pub fn floor(
         }
     }
     // A lone voter has only its learners to tell it that they have been promoted since.
-    if roster.voters() == Ids::from([me]) && roster.members.keys().any(is_silent) {
+    if membership.voters() == Ids::from([me]) && membership.members.keys().any(is_silent) {
         return None;
     }
     // A learner's log may be the newest without being committed, and a learner can never stand.
-    let can_stand =
-        |member: &&Standing| member.roster.as_ref().is_some_and(|dated| dated.roster.is_voter(member.id));
+    let can_stand = |member: &&Standing| {
+        member.membership.as_ref().is_some_and(|dated| dated.membership.is_voter(member.id))
+    };
     Some(Floor {
         ballot: heard.within(cluster).filter_map(|member| Some(member.vote?.ballot)).max(),
         last: heard.within(cluster).filter(can_stand).filter_map(|member| member.last).max(),

@@ -107,14 +107,14 @@ pub struct Pass {
     pub rights: Rights,
     /// By the coordinator's clock, since the Unix epoch.
     pub until: Duration,
-    seal: Secret,
+    mac: Secret,
 }
 
 impl Pass {
     pub fn new(key: &Secret, token: TokenId, file: FileId, rights: Rights, until: Duration) -> Self {
         let words = [token.0, file.0, rights.0.into(), until.as_secs(), until.subsec_nanos().into()];
-        let seal = Secret(blake3::keyed_hash(&key.0, words.map(u64::to_le_bytes).as_flattened()).into());
-        Self { token, file, rights, until, seal }
+        let mac = Secret(blake3::keyed_hash(&key.0, words.map(u64::to_le_bytes).as_flattened()).into());
+        Self { token, file, rights, until, mac }
     }
 }
 
@@ -132,7 +132,7 @@ impl PassRules {
     /// `age` is how long ago these rules were asked for.
     pub fn check(&self, pass: &Pass, needed: Rights, file: FileId, age: Duration) -> Result<(), Refusal> {
         let genuine = Pass::new(&self.key, pass.token, pass.file, pass.rights, pass.until);
-        if pass.seal != genuine.seal || pass.until <= self.now.saturating_add(age) {
+        if pass.mac != genuine.mac || pass.until <= self.now.saturating_add(age) {
             Err(Refusal::BadPass(file))
         } else if self.revoked.binary_search(&pass.token).is_ok() {
             Err(Refusal::Unauthenticated(format!("token {} has been revoked", pass.token)))

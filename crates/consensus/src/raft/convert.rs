@@ -1,5 +1,6 @@
 //! Between openraft's types and ours.
 
+use openraft::EntryPayload;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
     VoteResponse,
@@ -7,12 +8,11 @@ use openraft::raft::{
 use openraft::type_config::alias::{
     EntryOf, LeaderIdOf, LogIdOf, MembershipOf, SnapshotMetaOf, StoredMembershipOf, VoteOf,
 };
-use openraft::{EntryPayload, Membership};
 
 use super::{Command, Types};
-use crate::history::{Ballot, Content, DatedRoster, Entry, EntryId, Mark, Vote};
+use crate::history::{Ballot, Content, DatedMembership, Entry, EntryId, Mark, Vote};
+use crate::membership::Membership;
 use crate::messages::{Append, Appended, Canvass, HandOver, Verdict};
-use crate::roster::Roster;
 
 /// Gives both directions for a pair of types.
 macro_rules! both_ways {
@@ -49,18 +49,18 @@ both_ways!(EntryId, LogIdOf<Types>, |id| Self { ballot: id.leader_id.into(), ind
 });
 
 both_ways!(
-    Roster,
+    Membership,
     MembershipOf<Types>,
     |membership| Self {
         electorates: membership.get_joint_config().clone(),
         members: membership.nodes().map(|(id, addr)| (*id, addr.as_str().into())).collect(),
     },
-    |roster| {
-        // A voter without an address gets an empty one, so that a bad roster from a peer is no panic.
-        let voters = roster.voters().into_iter().map(|id| (id, String::new()));
-        let members = voters.chain(roster.members.iter().map(|(id, addr)| (*id, addr.to_string())));
+    |membership| {
+        // A voter without an address gets an empty one, so that a bad membership from a peer is no panic.
+        let voters = membership.voters().into_iter().map(|id| (id, String::new()));
+        let members = voters.chain(membership.members.iter().map(|(id, addr)| (*id, addr.to_string())));
         let members: std::collections::BTreeMap<_, _> = members.collect();
-        Membership::new(roster.electorates, members).expect("every voter is a member")
+        openraft::Membership::new(membership.electorates, members).expect("every voter is a member")
     }
 );
 
@@ -72,7 +72,7 @@ both_ways!(
         content: match entry.payload {
             EntryPayload::Blank => Content::Blank,
             EntryPayload::Normal(command) => Content::Command(command.0),
-            EntryPayload::Membership(membership) => Content::Roster(membership.into()),
+            EntryPayload::Membership(membership) => Content::Membership(membership.into()),
         },
     },
     |entry| Self {
@@ -80,7 +80,7 @@ both_ways!(
         payload: match entry.content {
             Content::Blank => EntryPayload::Blank,
             Content::Command(command) => EntryPayload::Normal(Command(command)),
-            Content::Roster(roster) => EntryPayload::Membership(roster.into()),
+            Content::Membership(membership) => EntryPayload::Membership(membership.into()),
         },
     }
 );
@@ -90,15 +90,15 @@ both_ways!(
     SnapshotMetaOf<Types>,
     |meta| Self {
         last: meta.last_log_id.map(Into::into),
-        roster: meta.last_membership.log_id().map(|since| DatedRoster {
+        membership: meta.last_membership.log_id().map(|since| DatedMembership {
             since: since.into(),
-            roster: meta.last_membership.membership().clone().into(),
+            membership: meta.last_membership.membership().clone().into(),
         }),
     },
     |mark| Self {
         last_log_id: mark.last.map(Into::into),
-        last_membership: mark.roster.map_or_else(Default::default, |dated| {
-            StoredMembershipOf::<Types>::new(Some(dated.since.into()), dated.roster.into())
+        last_membership: mark.membership.map_or_else(Default::default, |dated| {
+            StoredMembershipOf::<Types>::new(Some(dated.since.into()), dated.membership.into())
         }),
     }
 );

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use super::{Outcome, Types};
 use crate::Machine;
-use crate::history::{Content, DatedRoster, Entry, Mark};
+use crate::history::{Content, DatedMembership, Entry, Mark};
 use crate::storage::{Image, Layer, Snapshots};
 
 /// The live machine.
@@ -51,8 +51,8 @@ impl<M: Machine> State<M> {
                 })?;
                 Box::new(image.machine.apply(index, command))
             }
-            Content::Roster(roster) => {
-                image.mark.roster = Some(DatedRoster { since: entry.id, roster });
+            Content::Membership(membership) => {
+                image.mark.membership = Some(DatedMembership { since: entry.id, membership });
                 Box::new(())
             }
         };

@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 
 use super::block::{self, HEADER_BYTES, Place};
 use super::{Badge, Directory, FORMAT_VERSION, Fault, Image, Part, Storage, pieces};
-use crate::history::{Ballot, Content, DatedRoster, EntryId, Mark, RaftId, Vote};
-use crate::roster::{Ids, Roster};
+use crate::history::{Ballot, Content, DatedMembership, EntryId, Mark, RaftId, Vote};
+use crate::membership::{Ids, Membership};
 use crate::{Machine, Tuning};
 
 const MAGIC: [u8; 8] = *b"TLFSBKUP";
@@ -93,11 +93,11 @@ impl<M: Machine> Backup<M> {
         let term = runtime::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let first = EntryId { ballot: Ballot { term, candidate: id }, index: 1 };
         let id_at = |member: &Addr| if member == addr { id } else { RaftId::draw() };
-        let roster = Roster {
+        let membership = Membership {
             electorates: vec![Ids::from([id])],
             members: members.iter().map(|member| (id_at(member), member.clone())).collect(),
         };
-        let mark = Mark { last: Some(first), roster: Some(DatedRoster { since: first, roster }) };
+        let mark = Mark { last: Some(first), membership: Some(DatedMembership { since: first, membership }) };
         snapshots.save(Image { mark, machine: self.machine }).await?;
         log.save_vote(Vote { ballot: first.ballot, won: false }).await?;
         let badge = Badge { cluster: self.cluster, id, addr: addr.clone(), peers: members.to_vec() };

@@ -11,7 +11,7 @@ use tokio::sync::{SetOnce, mpsc, oneshot};
 
 use super::segments::{Change, Extents, Segments};
 use super::{Directory, Fault};
-use crate::history::{Content, DatedRoster, Entry, EntryId, Mark, RaftId, Vote};
+use crate::history::{Content, DatedMembership, Entry, EntryId, Mark, RaftId, Vote};
 
 /// With this many writes waiting, the member stalls rather than grow, and another takes over if it leads.
 const QUEUED_WRITES: usize = 1 << 16;
@@ -37,7 +37,7 @@ struct Contents {
     vote: Option<Vote>,
     purged: Option<EntryId>,
     entries: BTreeMap<u64, Entry>,
-    roster_indices: BTreeSet<u64>,
+    membership_indices: BTreeSet<u64>,
     snapshot: Mark,
 }
 
@@ -46,18 +46,18 @@ impl Contents {
         match change {
             Change::Vote(vote) => self.vote = Some(vote),
             Change::Append(entry) => {
-                if matches!(entry.content, Content::Roster(_)) {
-                    self.roster_indices.insert(entry.id.index);
+                if matches!(entry.content, Content::Membership(_)) {
+                    self.membership_indices.insert(entry.id.index);
                 }
                 self.entries.insert(entry.id.index, entry);
             }
             Change::Truncate(from) => {
                 self.entries.split_off(&from);
-                self.roster_indices.split_off(&from);
+                self.membership_indices.split_off(&from);
             }
             Change::Purge(id) => {
                 self.entries = self.entries.split_off(&(id.index + 1));
-                self.roster_indices = self.roster_indices.split_off(&(id.index + 1));
+                self.membership_indices = self.membership_indices.split_off(&(id.index + 1));
                 self.purged = Some(id);
             }
         }
@@ -130,16 +130,16 @@ impl Log {
         self.last_entry().max(self.snapshot_end())
     }
 
-    /// The roster in force, which in Raft is the newest, committed or not.
-    pub fn roster(&self) -> Option<DatedRoster> {
+    /// The membership in force, which in Raft is the newest, committed or not.
+    pub fn membership(&self) -> Option<DatedMembership> {
         let contents = self.contents.lock();
-        let logged = contents.roster_indices.last().map(|index| match &contents.entries[index] {
-            Entry { id, content: Content::Roster(roster) } => {
-                DatedRoster { since: *id, roster: roster.clone() }
+        let logged = contents.membership_indices.last().map(|index| match &contents.entries[index] {
+            Entry { id, content: Content::Membership(membership) } => {
+                DatedMembership { since: *id, membership: membership.clone() }
             }
-            other => unreachable!("{other:?} is not a roster"),
+            other => unreachable!("{other:?} is not a membership"),
         });
-        logged.into_iter().chain(contents.snapshot.roster.clone()).max_by_key(|dated| dated.since)
+        logged.into_iter().chain(contents.snapshot.membership.clone()).max_by_key(|dated| dated.since)
     }
 
     /// Stops after the entry that reaches `enough_bytes`.

@@ -51,7 +51,7 @@ fn entry(index: u64) -> Entry {
 }
 
 fn image(index: u64, machine: &Slots) -> Image<Slots> {
-    Image { mark: Mark { last: Some(id(index)), roster: None }, machine: machine.clone() }
+    Image { mark: Mark { last: Some(id(index)), membership: None }, machine: machine.clone() }
 }
 
 fn on_a_disk<F: Future<Output = ()> + 'static>(test: impl FnOnce(Volume) -> F + 'static) {

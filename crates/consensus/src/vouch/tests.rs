@@ -1,8 +1,8 @@
 use protocol::Incarnation;
 
 use super::*;
-use crate::history::DatedRoster;
-use crate::roster::Roster;
+use crate::history::DatedMembership;
+use crate::membership::Membership;
 
 const CLUSTER: ClusterId = ClusterId(1);
 const ME: RaftId = RaftId(1);
@@ -15,10 +15,11 @@ fn at(index: u64) -> EntryId {
     EntryId { ballot: Ballot::default(), index }
 }
 
-/// Member `id`, whose log ends at `last` with a roster of members 1 to 5.
+/// Member `id`, whose log ends at `last` with a membership of members 1 to 5.
 fn member(id: u64, last: u64, electorates: &[&[u64]]) -> Standing {
     let members = (1..=5).map(|id| (RaftId(id), id.to_string().into())).collect();
-    let roster = Roster { electorates: electorates.iter().map(|voters| ids(voters)).collect(), members };
+    let membership =
+        Membership { electorates: electorates.iter().map(|voters| ids(voters)).collect(), members };
     Standing {
         id: RaftId(id),
         incarnation: Incarnation(0),
@@ -29,7 +30,7 @@ fn member(id: u64, last: u64, electorates: &[&[u64]]) -> Standing {
         leads: false,
         vote: None,
         last: Some(at(last)),
-        roster: Some(DatedRoster { since: at(last), roster }),
+        membership: Some(DatedMembership { since: at(last), membership }),
     }
 }
 
@@ -68,7 +69,7 @@ fn where_two_may_be_on_old_images_another_restarted_member_is_no_witness() {
 }
 
 #[test]
-fn the_newest_roster_decides_who_must_be_heard() {
+fn the_newest_membership_decides_who_must_be_heard() {
     let heard = [member(1, 10, &[&[1, 2]]), member(2, 20, &[&[1, 2], &[1, 2, 3]]), member(3, 15, &[&[1, 2]])];
     assert_eq!(floor_index(&heard[..2], &[], true), None);
     assert_eq!(floor_index(&heard, &[], false), Some(20));

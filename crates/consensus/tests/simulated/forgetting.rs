@@ -175,7 +175,7 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
 }
 
 #[test]
-fn an_old_image_does_not_go_back_to_its_old_roster_when_the_others_fall_silent() {
+fn an_old_image_does_not_go_back_to_its_old_membership_when_the_others_fall_silent() {
     world::run(1, |world| async move {
         let cluster = Cluster::new(&world, 2).await;
         let [forgetful, other] = cluster.roles().await;
@@ -184,7 +184,7 @@ fn an_old_image_does_not_go_back_to_its_old_roster_when_the_others_fall_silent()
         cluster.start(&other);
         cluster.settle().await;
 
-        // By the image's roster, the only other voter is one whose disk is known to be gone.
+        // By the image's membership, the only other voter is one whose disk is known to be gone.
         forgetful.machine.cut_power();
         forgetful.machine.disk().restore(&image);
         world.network().raise_firewall(&other.machine, &forgetful.machine);

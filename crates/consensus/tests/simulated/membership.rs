@@ -1,4 +1,4 @@
-//! What an operator does to the roster, on purpose or by mistake.
+//! What an operator does to the membership, on purpose or by mistake.
 
 use protocol::Refusal;
 use protocol::messages::members::{AddMember, RemoveMember};

@@ -80,7 +80,7 @@ pub enum Command {
 
     Upkeep(Upkeep),
 
-    /// Sets the key that seals passes, unless there is one.
+    /// Sets the key that passes are made with, unless there is one.
     SetPassKey(Secret),
     CreateToken(CreateToken),
     RevokeToken(TokenId),

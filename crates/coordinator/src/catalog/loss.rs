@@ -32,7 +32,7 @@ pub(super) struct Losses {
 }
 
 impl Catalog {
-    pub fn summary(&self) -> CatalogFacts {
+    pub fn facts(&self) -> CatalogFacts {
         let (files, chunks) = (self.file_count(), self.table.total().chunks);
         CatalogFacts { index: self.head.applied, as_of: self.now(), files, chunks }
     }

@@ -101,7 +101,7 @@ struct Head {
     failover_count: u64,
     /// Newest first.
     failovers: VecDeque<Failover>,
-    sealing: tokens::Sealing,
+    passes: tokens::Passes,
     losses: loss::Losses,
 }
 

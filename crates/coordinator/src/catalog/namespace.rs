@@ -160,10 +160,10 @@ impl Catalog {
             Place::In { name, .. } => name.to_string(),
             Place::Root | Place::Trash { .. } => self.path_of(id),
         };
-        Entry { name, created: node.created, file: node.file.as_ref().map(|file| self.facts(id, file)) }
+        Entry { name, created: node.created, file: node.file.as_ref().map(|file| self.file_facts(id, file)) }
     }
 
-    fn facts(&self, id: FileId, file: &File) -> FileFacts {
+    fn file_facts(&self, id: FileId, file: &File) -> FileFacts {
         let last = self.table.rows(id, ChunkIndex(0)).next_back();
         let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.summary()));
         let mut totals = file.totals;

@@ -29,7 +29,7 @@ pub(super) struct Issued {
 
 /// What goes into every view.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Sealing {
+pub(super) struct Passes {
     key: Option<Secret>,
     /// In order of id.
     revocations: Vec<(TokenId, SystemTime)>,
@@ -72,13 +72,13 @@ impl Catalog {
         self.live_file(file)?;
         let token = self.authenticate(key, now)?;
         let until = token.expires.map_or(now + lasts, |expires| expires.min(now + lasts));
-        let sealing = self.head.sealing.key.as_ref().expect("a leader with credentials begins by making one");
-        Ok(Pass::new(sealing, token.id, file, token.rights, since_epoch(until)))
+        let pass_key = self.head.passes.key.as_ref().expect("a leader with credentials begins by making one");
+        Ok(Pass::new(pass_key, token.id, file, token.rights, since_epoch(until)))
     }
 
     /// `None` if no leader has ever had credentials.
     pub fn pass_rules(&self, now: SystemTime) -> Option<PassRules> {
-        let Sealing { key, revocations } = &self.head.sealing;
+        let Passes { key, revocations } = &self.head.passes;
         let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_TIME);
         Some(PassRules { key: (*key)?, now: since_epoch(now), revoked: recent.map(|(id, _)| *id).collect() })
     }
@@ -103,7 +103,7 @@ impl Catalog {
     }
 
     pub(super) fn set_pass_key(&mut self, key: Secret) {
-        self.head.sealing.key.get_or_insert(key);
+        self.head.passes.key.get_or_insert(key);
     }
 
     pub(super) fn create_token(&mut self, request: CreateToken) -> Result<(), Refusal> {
@@ -134,7 +134,7 @@ impl Catalog {
         let facts = &mut Arc::make_mut(self.tokens.get_mut(&id).ok_or_else(unknown)?).facts;
         if facts.revoked.is_none() {
             facts.revoked = Some(now);
-            let revocations = &mut self.head.sealing.revocations;
+            let revocations = &mut self.head.passes.revocations;
             revocations.retain(|(_, at)| now < *at + REVOCATION_TIME);
             revocations.insert(revocations.partition_point(|(other, _)| *other < id), (id, now));
         }

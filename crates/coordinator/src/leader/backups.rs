@@ -28,7 +28,7 @@ impl Leader {
     pub async fn begin_backup(self: Arc<Self>, begin: BeginBackup) -> Result<CatalogFacts, Refusal> {
         self.confirm().await?;
         let backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
-        let (facts, (sender, blocks)) = (backup.machine.summary(), mpsc::channel(1));
+        let (facts, (sender, blocks)) = (backup.machine.facts(), mpsc::channel(1));
         *self.backup.lock().await = Some(Outgoing { nonce: begin.nonce, blocks, given: 0, last: None });
         self.spawn(async move {
             for block in backup.blocks().map(Some).chain([None]) {

@@ -9,13 +9,13 @@ mod backups;
 mod clock;
 mod complaints;
 mod failover;
+mod giving_way;
 mod grants;
-mod history;
 mod layout;
+mod loss;
 mod namespace;
 mod news;
 mod piecing;
-mod reach;
 mod servers;
 mod status;
 mod steward;
@@ -61,7 +61,7 @@ pub(crate) struct Leader {
     leadership: Leadership<Catalog>,
     over: SetOnce<()>,
     /// Set while history is known to be lost (S19).
-    alarm: Mutex<Option<history::Alarm>>,
+    alarm: Mutex<Option<loss::Alarm>>,
     /// When a server was last refused for having a copy of another's disk, and what it was told.
     last_clone: Mutex<Option<(Instant, String)>>,
     accepting_loss: tokio::sync::Mutex<()>,
@@ -124,7 +124,7 @@ impl Leader {
             consensus,
             leadership,
             over: SetOnce::new(),
-            alarm: Mutex::new(history::Alarm::inherited_with(&catalog)),
+            alarm: Mutex::new(loss::Alarm::inherited_with(&catalog)),
             last_clone: Mutex::default(),
             accepting_loss: Default::default(),
             backup: Default::default(),

@@ -21,16 +21,16 @@ use crate::leader::Leader;
 
 /// Routine audits get further apart by this much for each chunk in the table: about 80 minutes at 47 million.
 const INTERVAL_PER_CHUNK: Duration = Duration::from_micros(100);
-/// One round notes this many missing replicas. The next finds the rest.
+/// One cycle notes this many missing replicas. The next finds the rest.
 const MOST_MISSING: usize = 1 << 20;
 /// A page holds at least one bucket.
 const MOST_PAGES: usize = 256;
 
 /// How far each disk that is up has been reconciled.
 #[derive(Default)]
-pub struct Audits(BTreeMap<DiskNumber, Progress>);
+pub struct Audits(BTreeMap<DiskNumber, DiskAudit>);
 
-struct Progress {
+struct DiskAudit {
     incarnation: Incarnation,
     /// The table counts on nothing that this process was seen to lack.
     is_trusted: bool,
@@ -46,7 +46,7 @@ struct Progress {
 impl Audits {
     /// Has a disk audited soon. One that is down will be when it returns.
     pub fn recheck(&mut self, disk: DiskNumber) {
-        self.0.entry(disk).and_modify(|progress| progress.is_wanted = true);
+        self.0.entry(disk).and_modify(|audit| audit.is_wanted = true);
     }
 
     pub fn is_trusted(&self, disk: DiskNumber, incarnation: Option<Incarnation>) -> bool {
@@ -54,7 +54,7 @@ impl Audits {
     }
 
     pub fn is_finding_replicas(&self) -> bool {
-        self.0.values().any(|progress| !progress.is_known)
+        self.0.values().any(|audit| !audit.is_known)
     }
 
     pub fn outstanding(&self) -> usize {
@@ -65,15 +65,15 @@ impl Audits {
     pub fn follow(&mut self, catalog: &Catalog, fleet: &Fleet) {
         let is_up = |disk| fleet.site(disk).standing.is_up();
         let is_same = |disk, incarnation| is_up(disk) && catalog.incarnation_of(disk) == Some(incarnation);
-        self.0.retain(|disk, progress| {
-            let is_same = is_same(*disk, progress.incarnation);
+        self.0.retain(|disk, audit| {
+            let is_same = is_same(*disk, audit.incarnation);
             // The audit under way says nothing of a new process, so the disk mustn't pass for reconciled.
-            progress.is_wanted |= !is_same;
-            progress.is_busy || is_same
+            audit.is_wanted |= !is_same;
+            audit.is_busy || is_same
         });
         for (disk, _) in catalog.disks().filter(|(disk, _)| is_up(*disk)) {
             let Some(incarnation) = catalog.incarnation_of(disk) else { continue };
-            self.0.entry(disk).or_insert(Progress {
+            self.0.entry(disk).or_insert(DiskAudit {
                 incarnation,
                 is_trusted: false,
                 is_known: false,
@@ -87,21 +87,21 @@ impl Audits {
 
     /// Marks as busy those that have waited longest.
     fn take_due(&mut self, routine: Duration, tuning: &Tuning, now: Instant) -> Vec<DiskNumber> {
-        let is_due = |it: &Progress| {
+        let is_due = |it: &DiskAudit| {
             let hurried = (tuning.tick * (1 << it.unclean.min(16))).min(tuning.retry_time * 2);
             let wait = if it.is_wanted || it.unclean > 0 { hurried } else { routine };
             !it.is_busy && (it.last == Instant::BOOT || now - it.last >= wait)
         };
-        let mut due: Vec<_> = self.0.iter_mut().filter(|(_, progress)| is_due(progress)).collect();
-        due.sort_by_key(|(_, progress)| progress.last);
+        let mut due: Vec<_> = self.0.iter_mut().filter(|(_, audit)| is_due(audit)).collect();
+        due.sort_by_key(|(_, audit)| audit.last);
         due.truncate(tuning.audits_at_once);
-        for (_, progress) in &mut due {
-            (progress.is_busy, progress.is_wanted, progress.last) = (true, false, now);
+        for (_, audit) in &mut due {
+            (audit.is_busy, audit.is_wanted, audit.last) = (true, false, now);
         }
         due.into_iter().map(|(disk, _)| *disk).collect()
     }
 
-    fn busy(&mut self, disk: DiskNumber) -> &mut Progress {
+    fn busy(&mut self, disk: DiskNumber) -> &mut DiskAudit {
         self.0.get_mut(&disk).expect("a busy disk is kept")
     }
 }
@@ -160,11 +160,11 @@ async fn act(leader: Arc<Leader>, disk: DiskNumber, finding: Option<Finding>, is
         is_clean = is_complete && lacked_nothing && has_no_strays && !is_undecided;
     }
     let mut audits = leader.repair.audits.lock();
-    let progress = audits.busy(disk);
-    progress.unclean = if is_clean { 0 } else { progress.unclean.saturating_add(1) };
+    let audit = audits.busy(disk);
+    audit.unclean = if is_clean { 0 } else { audit.unclean.saturating_add(1) };
     // One that never answers mustn't hold up the work that waits for all disks to be known.
-    progress.is_known |= is_complete || progress.unclean > 3;
-    progress.is_busy = false;
+    audit.is_known |= is_complete || audit.unclean > 3;
+    audit.is_busy = false;
 }
 
 async fn ask(
@@ -180,7 +180,7 @@ async fn ask(
     for _ in 0..MOST_PAGES {
         let order = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
         let asking = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO);
-        // The whole round waits for this, and listing takes no disk access.
+        // The whole cycle waits for this, and listing takes no disk access.
         listing.extend(runtime::timeout(leader.tuning.missing_time, asking).await.ok()?.ok()?);
         if !listing.more {
             break;

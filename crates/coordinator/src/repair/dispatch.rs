@@ -20,9 +20,9 @@ use super::{errands, reconcile};
 use crate::catalog::{Catalog, DiskNumber, Row};
 use crate::leader::Leader;
 
-/// A round looks at this many chunks, so that it is short even when every disk is busy.
-const CHUNKS_PER_ROUND: usize = 512;
-const ROUNDS_PER_TICK: u32 = 12;
+/// A cycle looks at this many chunks, so that it is short even when every disk is busy.
+const CHUNKS_PER_CYCLE: usize = 512;
+const CYCLES_PER_TICK: u32 = 12;
 /// However tight the budget, a copy isn't drawn out for longer, so that a new limit soon takes effect.
 const LONGEST_SPREAD: Duration = Duration::from_secs(4);
 const SETBACKS_KEPT: usize = 1 << 14;
@@ -65,8 +65,8 @@ enum Step {
     Forget,
 }
 
-/// All that one round goes by.
-struct Round<'a> {
+/// All that one cycle goes by.
+struct Cycle<'a> {
     leader: &'a Leader,
     catalog: &'a Catalog,
     fleet: &'a Fleet,
@@ -102,17 +102,17 @@ impl Work {
     }
 
     /// Nothing starts while a chunk in greater need is waiting for a disk or for budget.
-    fn choose_jobs(&mut self, round: &mut Round, may_tidy: bool) -> Vec<Job> {
+    fn choose_jobs(&mut self, cycle: &mut Cycle, may_tidy: bool) -> Vec<Job> {
         let mut jobs = Vec::new();
         for need in Need::ALL.into_iter().filter(|need| *need < Need::Spread || may_tidy) {
-            for _ in 0..self.queues[need as usize].len().min(CHUNKS_PER_ROUND) {
-                if self.copying.len() >= round.leader.tuning.repair.copies_at_once
-                    || !round.budget.allows_anything(need == Need::Rescue, round.now)
+            for _ in 0..self.queues[need as usize].len().min(CHUNKS_PER_CYCLE) {
+                if self.copying.len() >= cycle.leader.tuning.repair.copies_at_once
+                    || !cycle.budget.allows_anything(need == Need::Rescue, cycle.now)
                 {
                     return jobs;
                 }
                 let handle = self.queues[need as usize].pop_front().expect("they were counted");
-                match self.consider(round, handle, need) {
+                match self.consider(cycle, handle, need) {
                     Step::Start(job) => {
                         self.copying.insert(handle);
                         job.disks().for_each(|disk| *self.copies_by_disk.entry(disk).or_default() += 1);
@@ -131,8 +131,8 @@ impl Work {
         jobs
     }
 
-    fn consider(&self, round: &mut Round, handle: Handle, queued_as: Need) -> Step {
-        let Round { leader, catalog, fleet, now, .. } = *round;
+    fn consider(&self, cycle: &mut Cycle, handle: Handle, queued_as: Need) -> Step {
+        let Cycle { leader, catalog, fleet, now, .. } = *cycle;
         let Some(row) = catalog.row_of(handle).filter(|_| !self.is_copying(handle)) else {
             return Step::Forget;
         };
@@ -164,12 +164,12 @@ impl Work {
         let sources = plan::sources(&condition);
         let (from, into) = (fleet.site(sources[0]).place, fleet.site(to.target).place);
         let flow = Flow { from, to: Some(into), vital: need == Need::Rescue };
-        if !has_slot(sources[0]) || !has_slot(to.target) || !round.budget.allows(&flow, now) {
+        if !has_slot(sources[0]) || !has_slot(to.target) || !cycle.budget.allows(&flow, now) {
             return Step::Wait;
         }
         let bytes = row.summary().length.into();
-        round.budget.spend(&flow, bytes, now);
-        let spread_over = round.budget.time_for(&flow, bytes).min(LONGEST_SPREAD);
+        cycle.budget.spend(&flow, bytes, now);
+        let spread_over = cycle.budget.time_for(&flow, bytes).min(LONGEST_SPREAD);
         Step::Start(Job { handle, row: *row, to, sources, spread_over })
     }
 
@@ -225,15 +225,15 @@ pub async fn keep_dispatching(leader: Arc<Leader>) {
             let (mut work, mut budget) = (repair.work.lock(), repair.budget.lock());
             budget.limits = catalog.limits();
             let (leader, catalog, fleet, now) = (&*leader, &catalog, &*fleet, runtime::now());
-            work.choose_jobs(&mut Round { leader, catalog, fleet, budget: &mut budget, now }, may_tidy)
+            work.choose_jobs(&mut Cycle { leader, catalog, fleet, budget: &mut budget, now }, may_tidy)
         };
         drop(catalog);
         jobs.into_iter().for_each(|job| leader.spawn(job.run(leader.clone())));
-        runtime::sleep(leader.tuning.repair.tick / ROUNDS_PER_TICK).await;
+        runtime::sleep(leader.tuning.repair.tick / CYCLES_PER_TICK).await;
     }
 }
 
-/// Shows the budget how appends are faring, once for each round of heartbeats.
+/// Shows the budget how appends are faring, once in each heartbeat interval.
 pub async fn keep_yielding(leader: Arc<Leader>) {
     loop {
         runtime::sleep(leader.tuning.heartbeat_interval).await;

@@ -9,9 +9,9 @@ use super::{REST_FACTOR, errands, propose};
 use crate::catalog::{Catalog, Upkeep, Uptime};
 use crate::leader::Leader;
 
-const TICKS_PER_ROUND: u32 = 4;
+const TICKS_PER_CYCLE: u32 = 4;
 /// So that one huge file doesn't keep all the others waiting.
-const ENTRIES_PER_ROUND: usize = 32;
+const ENTRIES_PER_CYCLE: usize = 32;
 
 pub async fn keep_expiring(leader: Arc<Leader>) {
     loop {
@@ -26,12 +26,12 @@ pub async fn keep_expiring(leader: Arc<Leader>) {
         .await;
         let rest = began.elapsed() * REST_FACTOR;
 
-        // Whatever is refused now is found again in the next round.
+        // Whatever is refused now is found again in the next cycle.
         for addr in back {
             let _ = propose(&leader, Upkeep::SetMode { addr, mode: Mode::InService }).await;
         }
         let _ = tokio::join!(trim(&leader, overgrown), purge(&leader, expired));
-        runtime::sleep(rest.max(leader.tuning.repair.tick * TICKS_PER_ROUND)).await;
+        runtime::sleep(rest.max(leader.tuning.repair.tick * TICKS_PER_CYCLE)).await;
     }
 }
 
@@ -40,7 +40,7 @@ async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusa
     let now = leader.clock.uptime();
     for batch in overgrown.chunks(at_most as usize) {
         let mut files = batch.to_vec();
-        for _ in 0..ENTRIES_PER_ROUND {
+        for _ in 0..ENTRIES_PER_CYCLE {
             errands::discard(leader, Upkeep::Expire { files: files.clone(), at_most }).await?;
             leader.read(|catalog| files.retain(|file| catalog.is_overgrown(*file, now)));
             if files.is_empty() {
@@ -51,13 +51,13 @@ async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusa
     Ok(())
 }
 
-/// Dooms these entries of the trash, and frees some of what is doomed. The next round goes on with it.
+/// Dooms these entries of the trash, and frees some of what is doomed. The next cycle goes on with it.
 pub async fn purge(leader: &Arc<Leader>, trash: Vec<(Uptime, FileId)>) -> Result<(), Refusal> {
     let at_most = leader.tuning.repair.chunks_per_entry;
     for batch in trash.chunks(at_most as usize) {
         errands::discard(leader, Upkeep::Purge { trash: batch.to_vec(), at_most }).await?;
     }
-    for _ in 0..ENTRIES_PER_ROUND {
+    for _ in 0..ENTRIES_PER_CYCLE {
         if !leader.read(Catalog::can_purge) {
             break;
         }

@@ -57,7 +57,7 @@ impl Mending {
 
 async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
     let tuning = &leader.tuning.repair;
-    let mut chunks = BTreeMap::<ChunkIndex, Chunk>::new();
+    let mut chunks = BTreeMap::<ChunkIndex, Case>::new();
     let (mut patience, mut pause) = (tuning.adopt_patience, tuning.tick / 8);
     while let Some((originals, rows)) =
         leader.read(|catalog| Some((catalog.provisional(lease)?.disks, catalog.provisional_rows(lease))))
@@ -68,7 +68,7 @@ async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
         for row in &rows {
             chunks
                 .entry(row.index)
-                .or_insert_with(|| Chunk::new(lease.handle(row.index), row.version, originals));
+                .or_insert_with(|| Case::new(lease.handle(row.index), row.version, originals));
         }
         join_all(chunks.values_mut().map(|chunk| chunk.ask_around(&leader, patience))).await;
         let replenishing: Vec<_> = chunks.values_mut().map(|chunk| chunk.replenish(&leader)).collect();
@@ -90,7 +90,7 @@ async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
 }
 
 /// What has been found out about one provisional chunk, at one version. A new leader just asks again.
-struct Chunk {
+struct Case {
     handle: Handle,
     version: Version,
     /// The lease's seats.
@@ -104,7 +104,7 @@ struct Chunk {
     failed_target: Option<DiskNumber>,
 }
 
-impl Chunk {
+impl Case {
     fn new(handle: Handle, version: Version, originals: [DiskNumber; 3]) -> Self {
         let (confirmed, lacking) = Default::default();
         Self { handle, version, originals, confirmed, lacking, may_be_salvaged: false, failed_target: None }

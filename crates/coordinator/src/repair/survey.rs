@@ -13,9 +13,9 @@ use super::{REST_FACTOR, plan, propose};
 use crate::catalog::{Catalog, Grant, Row, Upkeep};
 use crate::leader::Leader;
 
-/// With nothing known to be wrong, the table is scanned only once in this many rounds.
-const CALM_ROUNDS: u32 = 60;
-const TICKS_PER_ROUND: u32 = 2;
+/// With nothing known to be wrong, the table is scanned only once in this many cycles.
+const CALM_CYCLES: u32 = 60;
+const TICKS_PER_CYCLE: u32 = 2;
 /// About this many chunks are considered for a move to a newcomer, however many there are.
 const BALANCE_SAMPLE: u64 = 1 << 14;
 /// An operator gets the last census if a new one takes longer than this.
@@ -100,11 +100,11 @@ pub async fn keep_surveying(leader: Arc<Leader>) {
     let (repair, tuning) = (&leader.repair, &leader.tuning.repair);
     // The racks that there were at the last scan, if it found nothing to do.
     let mut calm_with_racks = None;
-    for round in 0.. {
+    for cycle in 0.. {
         let (began, asked) = (runtime::now(), *repair.censuses_asked.borrow());
         let (catalog, fleet) = repair.look(&leader);
         let is_calm = is_calm(&catalog, &fleet);
-        let survey = if is_calm && calm_with_racks == Some(fleet.racks) && round % CALM_ROUNDS != 0 {
+        let survey = if is_calm && calm_with_racks == Some(fleet.racks) && cycle % CALM_CYCLES != 0 {
             let census = Census { chunks: catalog.table().total().chunks, ..Census::default() };
             Survey { census, ..Survey::default() }
         } else {
@@ -129,7 +129,7 @@ pub async fn keep_surveying(leader: Arc<Leader>) {
 
         runtime::sleep(rest).await;
         let mut asking = repair.censuses_asked.subscribe();
-        let _ = runtime::timeout(tuning.tick * TICKS_PER_ROUND, asking.wait_for(|now| *now > asked)).await;
+        let _ = runtime::timeout(tuning.tick * TICKS_PER_CYCLE, asking.wait_for(|now| *now > asked)).await;
     }
 }
 

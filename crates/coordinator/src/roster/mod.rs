@@ -52,13 +52,13 @@ pub struct Presence {
     doubted: bool,
     /// Its rack seems to have failed, and it has not been heard from since.
     in_failed_rack: bool,
-    record: Record,
+    conduct: Conduct,
     benched_until: Instant,
-    standing: Standing,
+    fitness: Fitness,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Record {
+struct Conduct {
     /// Leases that failed with this server in them, since it was last in one that worked.
     failures: Backoff,
     /// Those in which it was the accused. A slow disk's leases work too, so only time wipes these out.
@@ -67,7 +67,7 @@ struct Record {
 
 /// Whether a server can be given a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Standing {
+enum Fitness {
     Fit,
     /// Only if there aren't three that are fit.
     Benched,
@@ -130,7 +130,7 @@ impl Roster {
 
     /// Takes in what the catalog now says about a server.
     pub fn follow_server(&mut self, catalog: &Catalog, number: ServerNumber, now: Instant) {
-        self.set_standing(number, Standing::Out);
+        self.set_fitness(number, Fitness::Out);
         let before = self.presences.remove(&number);
         let mut reports = BTreeMap::new();
         for disk in before.iter().flat_map(|presence| &presence.server.disks) {
@@ -144,7 +144,7 @@ impl Roster {
             // A restart is a fresh chance, but a server that keeps failing is benched for longer each time.
             earlier => {
                 reports.clear();
-                Presence::new(server, earlier.map(|presence| presence.record).unwrap_or_default(), now)
+                Presence::new(server, earlier.map(|presence| presence.conduct).unwrap_or_default(), now)
             }
         };
         for disk in
@@ -218,16 +218,16 @@ impl Roster {
     pub fn blame(&mut self, seats: &[(ServerNumber, bool)], granted: Instant, now: Instant) {
         for &(number, accused) in seats {
             let Some(presence) = self.presences.get_mut(&number) else { continue };
-            let mut bench = |record: &mut Backoff, forgiven| {
-                if record.last().is_none_or(|last| last <= granted) {
-                    record.strike(now, &self.tuning);
+            let mut bench = |strikes: &mut Backoff, forgiven| {
+                if strikes.last().is_none_or(|last| last <= granted) {
+                    strikes.strike(now, &self.tuning);
                     presence.benched_until =
-                        presence.benched_until.max(now + record.wait(forgiven, &self.tuning));
+                        presence.benched_until.max(now + strikes.wait(forgiven, &self.tuning));
                 }
             };
-            bench(&mut presence.record.failures, FAILURES_FORGIVEN);
+            bench(&mut presence.conduct.failures, FAILURES_FORGIVEN);
             if accused {
-                bench(&mut presence.record.accusations, 0);
+                bench(&mut presence.conduct.accusations, 0);
             }
             let is_news = accused && !presence.doubted && !presence.in_failed_rack;
             presence.doubted |= accused;
@@ -261,16 +261,16 @@ impl Roster {
     fn acquit(&mut self, disk: DiskNumber, since: Instant) {
         if let Some(presence) =
             self.shelves.get(&disk).and_then(|shelf| self.presences.get_mut(&shelf.server))
-            && presence.record.failures.last().is_some_and(|last| last < since)
+            && presence.conduct.failures.last().is_some_and(|last| last < since)
         {
-            presence.record.failures = Backoff::default();
+            presence.conduct.failures = Backoff::default();
         }
     }
 
     /// Whether benching this server too would leave a lease nowhere better to go.
     pub fn cannot_spare(&self, number: ServerNumber) -> bool {
         let fit = self.copysets.len();
-        self.presences.get(&number).is_some_and(|presence| presence.standing == Standing::Fit)
+        self.presences.get(&number).is_some_and(|presence| presence.fitness == Fitness::Fit)
             && (fit <= 3 || 2 * self.benched.len() >= fit)
     }
 
@@ -301,39 +301,39 @@ impl Roster {
     fn review(&mut self, number: ServerNumber, now: Instant) {
         let presence = &self.presences[&number];
         let disks = || presence.server.disks.iter().copied();
-        let standing = if presence.doubted || presence.wants_out() || !disks().any(|disk| self.is_up(disk)) {
-            Standing::Out
+        let fitness = if presence.doubted || presence.wants_out() || !disks().any(|disk| self.is_up(disk)) {
+            Fitness::Out
         } else if !disks().any(|disk| self.has_room(disk)) {
-            Standing::Cramped
+            Fitness::Cramped
         } else if now < presence.benched_until || presence.in_failed_rack {
-            Standing::Benched
+            Fitness::Benched
         } else {
-            Standing::Fit
+            Fitness::Fit
         };
-        self.set_standing(number, standing);
+        self.set_fitness(number, fitness);
     }
 
-    fn set_standing(&mut self, number: ServerNumber, standing: Standing) {
-        let Some(presence) = self.presences.get_mut(&number).filter(|it| it.standing != standing) else {
+    fn set_fitness(&mut self, number: ServerNumber, fitness: Fitness) {
+        let Some(presence) = self.presences.get_mut(&number).filter(|it| it.fitness != fitness) else {
             return;
         };
-        match std::mem::replace(&mut presence.standing, standing) {
-            Standing::Fit => self.copysets.remove(number, &presence.server.rack),
-            Standing::Benched => _ = self.benched.remove(&number),
-            Standing::Cramped => _ = self.cramped.remove(&number),
-            Standing::Out => {}
+        match std::mem::replace(&mut presence.fitness, fitness) {
+            Fitness::Fit => self.copysets.remove(number, &presence.server.rack),
+            Fitness::Benched => _ = self.benched.remove(&number),
+            Fitness::Cramped => _ = self.cramped.remove(&number),
+            Fitness::Out => {}
         }
-        match standing {
-            Standing::Fit => self.copysets.insert(number, &presence.server.rack),
-            Standing::Benched => _ = self.benched.insert(number),
-            Standing::Cramped => _ = self.cramped.insert(number),
-            Standing::Out => {}
+        match fitness {
+            Fitness::Fit => self.copysets.insert(number, &presence.server.rack),
+            Fitness::Benched => _ = self.benched.insert(number),
+            Fitness::Cramped => _ = self.cramped.insert(number),
+            Fitness::Out => {}
         }
     }
 }
 
 impl Presence {
-    fn new(server: Arc<Server>, record: Record, now: Instant) -> Self {
+    fn new(server: Arc<Server>, conduct: Conduct, now: Instant) -> Self {
         Self {
             server,
             last_heard: None,
@@ -342,9 +342,9 @@ impl Presence {
             leaving: false,
             doubted: false,
             in_failed_rack: false,
-            record,
+            conduct,
             benched_until: Instant::BOOT,
-            standing: Standing::Out,
+            fitness: Fitness::Out,
         }
     }
 

@@ -26,7 +26,7 @@ pub struct Restore {
 impl Restore {
     pub async fn run(self, global: &Global) -> Result<()> {
         let mut backup = coordinator::Backup::read(&self.from).await?;
-        let facts = backup.machine.summary();
+        let facts = backup.machine.facts();
         let Some((dir, addr)) = self.dir.zip(self.advertise) else {
             return report("It is sound, and holds", &facts, global);
         };

@@ -1,6 +1,6 @@
-//! The leader keeps the roster in step with who is really there (S17, S18).
+//! The leader keeps the membership in step with who is really there (S17, S18).
 //!
-//! Every change of voters goes through a joint roster, so that whoever hears of the newest roster knows every
+//! Every change of voters goes through a joint membership, so that whoever hears of the newest membership knows every
 //! quorum that could still form.
 
 #[cfg(test)]
@@ -18,8 +18,8 @@ use crate::Machine;
 use crate::history::RaftId;
 use crate::leadership::Term;
 use crate::member::Member;
+use crate::membership::{Ids, Membership};
 use crate::messages::Enlist;
-use crate::roster::{Ids, Roster};
 use crate::survey::Findings;
 
 /// What the leader knows of the members.
@@ -34,17 +34,17 @@ pub struct Facts {
     pub occupants: BTreeMap<Addr, RaftId>,
 }
 
-/// The next step toward a roster in which those who are present vote, and nobody else does.
-pub fn next_roster(roster: &Roster, leader: RaftId, facts: &Facts) -> Option<Roster> {
-    let with = |electorates| Some(Roster { electorates, ..roster.clone() });
-    let voters = match &roster.electorates[..] {
+/// The next step toward a membership in which those who are present vote, and nobody else does.
+pub fn next_membership(membership: &Membership, leader: RaftId, facts: &Facts) -> Option<Membership> {
+    let with = |electorates| Some(Membership { electorates, ..membership.clone() });
+    let voters = match &membership.electorates[..] {
         [voters] => voters,
         // A change that would leave out the leader was begun by an earlier one, on facts that no longer hold.
         joint => return with(vec![joint.iter().rev().find(|voters| voters.contains(&leader))?.clone()]),
     };
     let deserves_vote =
         |id: &RaftId| (voters.contains(id) || facts.caught_up.contains(id)) && !facts.gone.contains(id);
-    let mut wanted: Ids = roster.members.keys().copied().filter(deserves_vote).collect();
+    let mut wanted: Ids = membership.members.keys().copied().filter(deserves_vote).collect();
     // A lone voter would be a single point of failure for as long as the others stayed away.
     if wanted.difference(&facts.away).count() >= 2 {
         wanted = &wanted - &facts.away;
@@ -53,11 +53,11 @@ pub fn next_roster(roster: &Roster, leader: RaftId, facts: &Facts) -> Option<Ros
         return with(vec![voters.clone(), wanted]);
     }
     let occupant = |id: &RaftId, addr| match facts.occupants.get(addr) {
-        Some(new) if !voters.contains(id) && !roster.members.contains_key(new) => *new,
+        Some(new) if !voters.contains(id) && !membership.members.contains_key(new) => *new,
         _ => *id,
     };
-    let members = roster.members.iter().map(|(id, addr)| (occupant(id, addr), addr.clone())).collect();
-    (members != roster.members).then(|| Roster { members, ..roster.clone() })
+    let members = membership.members.iter().map(|(id, addr)| (occupant(id, addr), addr.clone())).collect();
+    (members != membership.members).then(|| Membership { members, ..membership.clone() })
 }
 
 pub struct Follower {
@@ -67,7 +67,7 @@ pub struct Follower {
 }
 
 impl<M: Machine> Member<M> {
-    pub async fn tend_roster(&self, term: &Term<M>) -> Infallible {
+    pub async fn tend_membership(&self, term: &Term<M>) -> Infallible {
         let began = runtime::now();
         let mut changed = began;
         loop {
@@ -79,14 +79,14 @@ impl<M: Machine> Member<M> {
             let heard = self.survey().await;
             self.enlist_blanks(&heard).await;
 
-            let _changing = term.changing_roster.lock().await;
+            let _changing = term.changing_membership.lock().await;
             let facts = self.facts(term, &heard, began, applied);
-            while let Some(current) = self.peers.log.roster()
-                && let Some(next) = next_roster(&current.roster, self.peers.me, &facts)
+            while let Some(current) = self.peers.log.membership()
+                && let Some(next) = next_membership(&current.membership, self.peers.me, &facts)
             {
-                report(&current.roster, &next, &facts);
+                report(&current.membership, &next, &facts);
                 changed = runtime::now();
-                if term.replace_roster(&current, next).await.is_err() {
+                if term.replace_membership(&current, next).await.is_err() {
                     break;
                 }
             }
@@ -94,11 +94,11 @@ impl<M: Machine> Member<M> {
     }
 
     async fn enlist_blanks(&self, heard: &Findings) {
-        let (Some(&cluster), Some(dated)) = (self.cluster.get(), self.peers.log.roster()) else { return };
+        let (Some(&cluster), Some(dated)) = (self.cluster.get(), self.peers.log.membership()) else { return };
         let blanks = heard
             .0
             .iter()
-            .filter(|(addr, found)| found.cluster.is_none() && dated.roster.id_at(addr).is_some());
+            .filter(|(addr, found)| found.cluster.is_none() && dated.membership.id_at(addr).is_some());
         join_all(blanks.map(async |(addr, blank)| {
             let enlist = Enlist { member: blank.id, cluster, peers: self.addrs() };
             self.peers.control.call(addr, &enlist, self.peers.call_time()).await
@@ -139,7 +139,7 @@ impl<M: Machine> Member<M> {
     }
 }
 
-fn report(old: &Roster, new: &Roster, facts: &Facts) {
+fn report(old: &Membership, new: &Membership, facts: &Facts) {
     if let [from, to] = &new.electorates[..] {
         for id in from.symmetric_difference(to) {
             let addr = &old.members[id];

@@ -13,27 +13,27 @@ use rpc::Pool;
 
 use super::Leader;
 
-/// A caller is turned away once on its way to the leader, so it takes a few, and a few rounds, to mean anything.
+/// A caller is turned away once on its way to the leader, so it takes a few, and a few intervals, to mean anything.
 const LEAST_TURNED_AWAY: u64 = 3;
-const LEAST_ROUNDS: u32 = 3;
+const LEAST_INTERVALS: u32 = 3;
 
-/// The rounds in a row in which callers of one kind have mostly failed to get here.
+/// The intervals in a row in which callers of one kind have mostly failed to get here.
 #[derive(Default)]
 struct Drought {
-    rounds: u32,
+    intervals: u32,
     arrived: u64,
     turned_away: BTreeMap<Addr, u64>,
 }
 
 impl Drought {
-    /// Takes in one round's calls, and gives the member to hand over to, if it has come to that.
+    /// Takes in one interval's calls, and gives the member to hand over to, if it has come to that.
     fn note(&mut self, arrived: u64, turned_away: impl Iterator<Item = (Addr, u64)>) -> Option<Addr> {
         turned_away.for_each(|(member, calls)| *self.turned_away.entry(member).or_default() += calls);
-        (self.rounds, self.arrived) = (self.rounds + 1, self.arrived + arrived);
+        (self.intervals, self.arrived) = (self.intervals + 1, self.arrived + arrived);
         let (member, most) = self.turned_away.iter().max_by_key(|(_, calls)| **calls)?;
         if *most <= 2 * self.arrived {
             *self = Self::default();
-        } else if *most >= LEAST_TURNED_AWAY && self.rounds >= LEAST_ROUNDS {
+        } else if *most >= LEAST_TURNED_AWAY && self.intervals >= LEAST_INTERVALS {
             let member = member.clone();
             *self = Self::default();
             return Some(member);

@@ -10,7 +10,7 @@ use crate::history::RaftId;
 pub type Ids = BTreeSet<RaftId>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Membership {
     /// One set of voters, or the old and the new during a change. A quorum is a majority of each.
     pub electorates: Vec<Ids>,
     /// Voters and learners, at most one to an address.
@@ -26,7 +26,7 @@ pub fn overlap(voters: &Ids) -> usize {
     voters.len() + 1 - quorum(voters)
 }
 
-impl Roster {
+impl Membership {
     pub fn voters(&self) -> Ids {
         self.electorates.iter().flatten().copied().collect()
     }

@@ -1,0 +1,70 @@
+use super::*;
+
+const LEADER: RaftId = RaftId(1);
+
+fn ids(ids: &[u64]) -> Ids {
+    ids.iter().copied().map(RaftId).collect()
+}
+
+/// Members 1 to 3.
+fn membership(electorates: &[&[u64]]) -> Membership {
+    let members = (1..=3).map(|id| (RaftId(id), id.to_string().into())).collect();
+    Membership { electorates: electorates.iter().map(|voters| ids(voters)).collect(), members }
+}
+
+fn steps(from: Membership, facts: &Facts) -> Vec<Membership> {
+    std::iter::successors(Some(from), |membership| next_membership(membership, LEADER, facts))
+        .skip(1)
+        .take(10)
+        .collect()
+}
+
+#[test]
+fn a_wiped_voter_loses_its_vote_and_then_its_place() {
+    let facts =
+        Facts { gone: ids(&[3]), occupants: BTreeMap::from([("3".into(), RaftId(9))]), ..Facts::default() };
+    let mut replaced = membership(&[&[1, 2]]);
+    replaced.members.remove(&RaftId(3));
+    replaced.members.insert(RaftId(9), "3".into());
+    assert_eq!(
+        steps(membership(&[&[1, 2, 3]]), &facts),
+        [membership(&[&[1, 2, 3], &[1, 2]]), membership(&[&[1, 2]]), replaced]
+    );
+}
+
+#[test]
+fn a_learner_votes_once_it_has_caught_up() {
+    assert_eq!(steps(membership(&[&[1, 2]]), &Facts::default()), []);
+    let facts = Facts { caught_up: ids(&[3]), ..Facts::default() };
+    assert_eq!(
+        steps(membership(&[&[1, 2]]), &facts),
+        [membership(&[&[1, 2], &[1, 2, 3]]), membership(&[&[1, 2, 3]])]
+    );
+}
+
+#[test]
+fn absence_never_leaves_a_lone_voter() {
+    let facts = Facts { away: ids(&[2, 3]), ..Facts::default() };
+    assert_eq!(steps(membership(&[&[1, 2, 3]]), &facts), []);
+}
+
+#[test]
+fn a_leader_takes_back_its_own_half_finished_demotion() {
+    assert_eq!(steps(membership(&[&[1, 2, 3], &[2, 3]]), &Facts::default()), [membership(&[&[1, 2, 3]])]);
+}
+
+#[test]
+fn survivors_stand_in_only_if_every_quorum_includes_one_of_them() {
+    assert_eq!(membership(&[&[1, 2]]).stand_ins(&ids(&[2]), &Ids::new()), Some(ids(&[1])));
+    assert_eq!(membership(&[&[1, 2], &[1, 2, 3]]).stand_ins(&ids(&[2]), &Ids::new()), Some(ids(&[1, 3])));
+    assert_eq!(
+        membership(&[&[1, 2, 3]]).stand_ins(&ids(&[2]), &Ids::new()),
+        None,
+        "there is a quorum as it is"
+    );
+    assert_eq!(
+        membership(&[&[1, 2, 3]]).stand_ins(&ids(&[2, 3]), &Ids::new()),
+        None,
+        "those two may have committed by themselves"
+    );
+}
