@@ -74,6 +74,12 @@ impl Catalog {
         seats.map(|(_, lease)| &*self.leases[lease])
     }
 
+    /// As happens for want of other racks. The chunks that such a lease finishes will need spreading.
+    pub fn is_in_one_rack(&self, grant: &Grant) -> bool {
+        let rack = |seat: usize| Some(&self.server(self.disk(grant.disks[seat]).server)?.rack);
+        rack(0).is_some_and(|first| (1..3).all(|seat| rack(seat) == Some(first)))
+    }
+
     pub fn assignments(&self, incarnation: Incarnation) -> Vec<Assignment> {
         let assignment = |grant: &Grant| Assignment {
             lease: grant.lease.clone(),

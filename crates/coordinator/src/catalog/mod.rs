@@ -48,6 +48,13 @@ pub struct Settings {
     pub trash_time: Duration,
 }
 
+impl Settings {
+    /// How long a primary may take a renewal to last, if its clock runs slow (S3).
+    pub fn longest_lease_time(&self) -> Duration {
+        self.lease_time * 9 / 8
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

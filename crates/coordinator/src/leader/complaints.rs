@@ -1,4 +1,4 @@
-//! Requests to end a lease, from its replicas and its clients, and how much patience each gets.
+//! Requests to end a lease, from its replicas and its clients, how much patience each gets, and who is blamed.
 //!
 //! A false alarm costs only a short chunk, but it adds to the load that caused it. So a file whose leases keep
 //! ending for lateness waits longer each time. Whoever is turned down asks again if the trouble lasts.
@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::Leader;
 use crate::Tuning;
 use crate::backoff::Backoff;
-use crate::catalog::{Command, ServerNumber};
+use crate::catalog::{Command, Grant, ServerNumber, Stage};
 
 const LATENESS_FORGIVEN: u32 = 2;
 const MOVES_FORGIVEN: u32 = 3;
@@ -134,5 +134,30 @@ impl Leader {
             Ok(_) | Err(Refusal::NoLease) => Ok(()),
             Err(refusal) => Err(refusal),
         }
+    }
+
+    /// Keeps the next lease away from what ended this one. Gives the accused.
+    pub(super) fn apportion_blame(&self, grant: &Grant) -> Option<Incarnation> {
+        let Stage::Ending { reason, accused } = grant.stage else { return None };
+        let (id, now) = (grant.lease.id, runtime::now());
+        if let Some(seat) = grant.lease.seats.iter().find(|seat| Some(seat.incarnation) == accused) {
+            tracing::info!(lease = %id, accused = %seat.addr, "failing over, because {reason}");
+        }
+        if matches!(reason, Reason::Suspected(Cause::Silent | Cause::Slow) | Reason::NudgeUnanswered) {
+            self.complaints.lock().note_lateness(id.file, now, &self.tuning);
+        }
+        if matches!(
+            reason,
+            Reason::Suspected(_) | Reason::NudgeUnanswered | Reason::HandOverOverdue | Reason::Damaged
+        ) {
+            let granted = self.wards.lock()[&id].since;
+            self.read(|catalog| {
+                let incarnations = grant.lease.seats.iter().map(|seat| seat.incarnation);
+                let seats =
+                    incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == accused)));
+                self.roster.write().blame(&seats.collect::<Vec<_>>(), granted, now);
+            });
+        }
+        accused
     }
 }

@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use protocol::messages::admin::Reason;
-use protocol::messages::heartbeat::Cause;
 use protocol::messages::orders::{Fence, Testimony};
-use protocol::{Chunk, ChunkIndex, Incarnation};
+use protocol::{Chunk, ChunkIndex};
 use runtime::Instant;
 
 use super::Leader;
@@ -35,12 +33,35 @@ impl Hearing {
     fn is_waiting(&self, now: Instant) -> bool {
         self.expected.contains(&true) && self.wait_ends.is_none_or(|end| now < end)
     }
+
+    /// That a disk is destroyed, or that the lease has run out, is seen only by looking.
+    fn next_look(&self, now: Instant) -> Instant {
+        self.wait_ends.filter(|_| self.is_waiting(now)).unwrap_or(now + LONGEST_RETRY_TIME)
+    }
+
+    /// `None` if the lease has been sealed meanwhile, by its primary's release.
+    fn evidence(&self, catalog: &Catalog, grant: &Grant) -> Option<(Stage, Evidence)> {
+        let latest = catalog.lease(grant.lease.id)?;
+        let witnesses = std::array::from_fn(|seat| {
+            let destroyed = catalog.disk(grant.disks[seat]).state == DiskState::Destroyed;
+            match &self.testimony[seat] {
+                None | Some(Testimony::Restarted { .. }) if destroyed => Witness::Destroyed,
+                Some(testimony) => Witness::Heard(testimony.clone()),
+                None => Witness::Silent,
+            }
+        });
+        let (chunk_size, from) = (catalog.chunk_size(), latest.lease.unrecorded);
+        Some((
+            latest.stage,
+            Evidence { chunk_size, from, commit: latest.commit, witnesses, pieced: Vec::new() },
+        ))
+    }
 }
 
 impl Leader {
     /// Returns once the lease is sealed.
     pub(super) async fn fail_over(self: &Arc<Self>, grant: &Grant) {
-        let (id, runs_out) = (grant.lease.id, self.when_it_runs_out(grant));
+        let runs_out = self.when_it_runs_out(grant);
         let accused = self.apportion_blame(grant);
         let expected = std::array::from_fn(|seat| {
             accused != Some(grant.lease.seats[seat].incarnation)
@@ -50,9 +71,6 @@ impl Leader {
         let mut fences: FuturesUnordered<_> =
             (0..3).map(|seat| self.fence(grant, seat, Duration::ZERO)).collect();
         loop {
-            // That a disk is destroyed, or that the lease has run out, is seen by looking.
-            let look_again = runtime::now() + LONGEST_RETRY_TIME;
-            let wait_ends = hearing.wait_ends.filter(|_| hearing.is_waiting(runtime::now()));
             tokio::select! {
                 biased;
                 Some((seat, delay, answer)) = fences.next() => {
@@ -61,34 +79,40 @@ impl Leader {
                         hearing.testimony[seat] = answer;
                         hearing.wait_ends.get_or_insert(runtime::now() + self.tuning.witness_time);
                     } else {
-                        fences.push(self.fence(grant, seat, (2 * delay).clamp(FIRST_RETRY_TIME, LONGEST_RETRY_TIME)));
+                        let delay = (2 * delay).clamp(FIRST_RETRY_TIME, LONGEST_RETRY_TIME);
+                        fences.push(self.fence(grant, seat, delay));
                     }
                 }
-                () = runtime::sleep_until(wait_ends.unwrap_or(look_again)) => {}
+                () = runtime::sleep_until(hearing.next_look(runtime::now())) => {}
             }
-
-            let Some((stage, mut evidence)) = self.read(|catalog| gather(catalog, grant, &hearing)) else {
+            if self.try_to_seal(grant, &hearing, runs_out).await {
                 return;
-            };
-            let is_complete = self.add_pieces(grant, &mut evidence).await.is_some();
-            match seal::choose_end(&evidence).filter(|_| is_complete) {
-                Some(_) if hearing.is_waiting(runtime::now()) => {}
-                Some(verdict) => {
-                    let next = self.place_successor(id);
-                    if self.propose_placed(id.file, Command::Seal { lease: id, verdict, next }).await.is_ok()
-                    {
-                        return;
-                    }
-                }
-                None if stage == Stage::Skipped => self.offer_verified(grant, &evidence),
-                None if runtime::now() >= runs_out => {
-                    runtime::probe("a lease that can't be sealed is skipped");
-                    tracing::warn!(lease = %id, "a lease can't be sealed until more of its servers are back");
-                    let _ = self.propose_placed(id.file, Command::Skip(id)).await;
-                }
-                None => {}
             }
         }
+    }
+
+    /// Does what the answers so far allow, and says whether the lease is now sealed.
+    async fn try_to_seal(self: &Arc<Self>, grant: &Grant, hearing: &Hearing, runs_out: Instant) -> bool {
+        let id = grant.lease.id;
+        let Some((stage, mut evidence)) = self.read(|catalog| hearing.evidence(catalog, grant)) else {
+            return true;
+        };
+        let is_complete = self.add_pieces(grant, &mut evidence).await.is_some();
+        match seal::choose_end(&evidence).filter(|_| is_complete) {
+            Some(_) if hearing.is_waiting(runtime::now()) => {}
+            Some(verdict) => {
+                let seal = Command::Seal { lease: id, verdict, next: self.place_successor(id) };
+                return self.propose_placed(id.file, seal).await.is_ok();
+            }
+            None if stage == Stage::Skipped => self.offer_verified(grant, &evidence),
+            None if runtime::now() >= runs_out => {
+                runtime::probe("a lease that can't be sealed is skipped");
+                tracing::warn!(lease = %id, "a lease can't be sealed until more of its servers are back");
+                let _ = self.propose_placed(id.file, Command::Skip(id)).await;
+            }
+            None => {}
+        }
+        false
     }
 
     /// A seal that rests on disks alone mustn't stop at a bad frame which another of them has whole.
@@ -133,34 +157,8 @@ impl Leader {
                 Some(presence) => presence.last_heard.unwrap_or(self.began),
                 None => runtime::now(),
             };
-            // The margin is for a primary whose clock runs slow.
-            renewed + catalog.settings().lease_time * 9 / 8
+            renewed + catalog.settings().longest_lease_time()
         })
-    }
-
-    /// Keeps the next lease away from what ended this one. Gives the accused.
-    fn apportion_blame(&self, grant: &Grant) -> Option<Incarnation> {
-        let Stage::Ending { reason, accused } = grant.stage else { return None };
-        let (id, now) = (grant.lease.id, runtime::now());
-        if let Some(seat) = grant.lease.seats.iter().find(|seat| Some(seat.incarnation) == accused) {
-            tracing::info!(lease = %id, accused = %seat.addr, "failing over, because {reason}");
-        }
-        if matches!(reason, Reason::Suspected(Cause::Silent | Cause::Slow) | Reason::NudgeUnanswered) {
-            self.complaints.lock().note_lateness(id.file, now, &self.tuning);
-        }
-        if matches!(
-            reason,
-            Reason::Suspected(_) | Reason::NudgeUnanswered | Reason::HandOverOverdue | Reason::Damaged
-        ) {
-            let granted = self.wards.lock()[&id].since;
-            self.read(|catalog| {
-                let incarnations = grant.lease.seats.iter().map(|seat| seat.incarnation);
-                let seats =
-                    incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == accused)));
-                self.roster.write().blame(&seats.collect::<Vec<_>>(), granted, now);
-            });
-        }
-        accused
     }
 
     /// Only once the file has gone on past this lease, so that no offset that a reader saw is ever used again.
@@ -181,19 +179,4 @@ impl Leader {
         });
         self.wards.lock().get_mut(&lease.id).expect("this is its steward").verified = chunks;
     }
-}
-
-/// `None` if the lease has been sealed meanwhile, by its primary's release.
-fn gather(catalog: &Catalog, grant: &Grant, hearing: &Hearing) -> Option<(Stage, Evidence)> {
-    let now = catalog.lease(grant.lease.id)?;
-    let witnesses = std::array::from_fn(|seat| {
-        let destroyed = catalog.disk(grant.disks[seat]).state == DiskState::Destroyed;
-        match &hearing.testimony[seat] {
-            None | Some(Testimony::Restarted { .. }) if destroyed => Witness::Destroyed,
-            Some(testimony) => Witness::Heard(testimony.clone()),
-            None => Witness::Silent,
-        }
-    });
-    let (chunk_size, from) = (catalog.chunk_size(), now.lease.unrecorded);
-    Some((now.stage, Evidence { chunk_size, from, commit: now.commit, witnesses, pieced: Vec::new() }))
 }

@@ -102,7 +102,7 @@ impl Leader {
         let _accepting = self.accepting_loss.lock().await;
         let Some(raised) = self.alarm.lock().as_ref().map(|alarm| alarm.raised) else { return Ok(()) };
         // Every lease has to run out first, those of the lost history too (S3).
-        runtime::sleep_until(raised + self.read(|catalog| catalog.settings().lease_time) * 9 / 8).await;
+        runtime::sleep_until(raised + self.read(|catalog| catalog.settings().longest_lease_time())).await;
         let Some(Loss { newest_shown, silent }) = self.loss() else { return Ok(()) };
         if silent.len() > SILENT_TOLERATED && !accept.without_silent {
             return Err(Refusal::Invalid(format!(

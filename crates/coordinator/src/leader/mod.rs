@@ -11,12 +11,14 @@ mod complaints;
 mod failover;
 mod giving_way;
 mod grants;
+mod heartbeats;
 mod layout;
 mod loss;
 mod namespace;
 mod news;
 mod piecing;
-mod servers;
+mod progress;
+mod registration;
 mod status;
 mod steward;
 mod tokens;
@@ -103,14 +105,7 @@ impl Leader {
         tuning: &Tuning,
     ) -> Result<Arc<Self>, Refusal> {
         let clock = consensus.read(Clock::carry_on);
-        let reign = Command::BeginReign(Reign(runtime::random()));
-        leadership.propose(clock.stamp(reign)).await?;
-        if identity.credentials().is_some()
-            && consensus.read(|it| it.pass_rules(runtime::wall_time()).is_none())
-        {
-            let key = Command::SetPassKey(Secret::draw(runtime::random));
-            leadership.propose(clock.stamp(key)).await?;
-        }
+        open_reign(&consensus, &leadership, &clock, identity).await?;
         let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
         let leader = Arc::new(Self {
             tuning: tuning.clone(),
@@ -235,4 +230,19 @@ impl Leader {
             }
         }
     }
+}
+
+/// Commits what has to be in the catalog before this leader decides anything.
+async fn open_reign(
+    consensus: &Consensus<Catalog>,
+    leadership: &Leadership<Catalog>,
+    clock: &Clock,
+    identity: &Identity,
+) -> Result<(), Refusal> {
+    leadership.propose(clock.stamp(Command::BeginReign(Reign(runtime::random())))).await?;
+    if identity.credentials().is_some() && consensus.read(|it| it.pass_rules(runtime::wall_time()).is_none())
+    {
+        leadership.propose(clock.stamp(Command::SetPassKey(Secret::draw(runtime::random)))).await?;
+    }
+    Ok(())
 }

@@ -68,21 +68,11 @@ impl Leader {
     async fn outlast_all(&self, leases: Vec<LeaseId>) -> Result<(), Refusal> {
         let outlasting = async {
             for lease in leases {
-                self.outlast(lease).await;
+                self.until_sealed_or(lease, |stage| stage == Stage::Skipped).await;
             }
         };
         // Callers don't expect this request to be held, so they hear well before they would give up on it.
         runtime::timeout(LONG_POLL / 2, outlasting).await.map_err(|_| Refusal::InDoubt)
-    }
-
-    async fn outlast(&self, lease: LeaseId) {
-        loop {
-            let news = self.news.next(lease.file);
-            if self.read(|catalog| catalog.lease(lease).is_none_or(|grant| grant.stage == Stage::Skipped)) {
-                return;
-            }
-            news.await;
-        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use protocol::Refusal;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
+use protocol::messages::heartbeat::DiskReport;
 use protocol::messages::traffic::{AskTraffic, Traffic};
 use protocol::messages::upkeep::Census;
 
@@ -14,6 +15,7 @@ use crate::repair;
 use crate::roster::Roster;
 
 const BUSIEST_SHOWN: usize = 6;
+const OVERDUE_SHOWN: usize = 10;
 
 impl Leader {
     pub async fn traffic(self: Arc<Self>, AskTraffic: AskTraffic) -> Result<Traffic, Refusal> {
@@ -30,41 +32,15 @@ impl Leader {
     /// Answers even when the leader has stopped for lost history, since this is where an operator learns of it.
     pub async fn status(self: Arc<Self>, Status: Status) -> Result<ClusterStatus, Refusal> {
         self.leadership.confirm().await?;
-        let Census { under_replicated, unavailable, .. } = repair::census(&self).await;
+        let census = repair::census(&self).await;
         let catalog = self.read(Catalog::clone);
         let roster = self.roster.read();
-
-        let refusals = [self.check_history(), roster.can_place()].into_iter().filter_map(Result::err);
-        let mut alarms: Vec<_> = refusals.map(|refusal| refusal.to_string()).collect();
-        alarms.extend(self.clone_alarm());
-        let is_lost =
-            |it: &Grant| it.disks.iter().all(|disk| catalog.disk(*disk).state == DiskState::Destroyed);
-        let overdue = catalog.leases().filter(|grant| grant.stage == Stage::Skipped || is_lost(grant));
-        for grant in overdue.take(10) {
-            let ([a, b, c], path) = (&grant.lease.seats, catalog.path_of(grant.lease.id.file));
-            let (a, b, c, end) =
-                (&a.addr, &b.addr, &c.addr, catalog.chunk_size().start_of(grant.lease.limit));
-            let trouble = match is_lost(grant) {
-                true => format!("is lost, with the disks of {a}, {b} and {c}"),
-                false => {
-                    format!("can't be sealed until {a}, {b} and {c} are back with their data, or forgotten")
-                }
-            };
-            alarms.push(format!(
-                "part of {path} {trouble}; what follows it can be read with `--from {end}`, and \
-                 `tallyfs trim {path} --before {end}` gives up on it and on all before it"
-            ));
-        }
-        if unavailable > 0 {
-            alarms.push(format!("chunks with no copy within reach: {unavailable}; bring their servers back"));
-        }
-        if under_replicated > 0 {
-            alarms.push(format!("chunks with fewer than three copies within reach: {under_replicated}"));
-        }
-
+        let alarms = self.alarms(&catalog, &roster, &census);
         let racks = racks(&roster);
-        let reports =
-            || catalog.disks().filter(|(disk, _)| roster.is_up(*disk)).filter_map(|it| roster.report(it.0));
+        let up = || catalog.disks().map(|(disk, _)| disk).filter(|disk| roster.is_up(*disk));
+        let sum = |figure: fn(&DiskReport) -> u64| {
+            up().filter_map(|disk| roster.report(disk)).map(figure).fold(0, u64::saturating_add)
+        };
         let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
         Ok(ClusterStatus {
             cluster: self.cluster(),
@@ -75,23 +51,53 @@ impl Leader {
             servers: racks.iter().map(|rack| rack.servers).sum(),
             servers_up: racks.iter().map(|rack| rack.servers_up).sum(),
             racks,
-            total_bytes: reports().map(|it| it.total_bytes).fold(0, u64::saturating_add),
-            free_bytes: reports().map(|it| it.free_bytes).fold(0, u64::saturating_add),
-            append_bytes_per_second: reports()
-                .map(|it| it.append_bytes_per_second)
-                .fold(0, u64::saturating_add)
-                / 3,
+            total_bytes: sum(|it| it.total_bytes),
+            free_bytes: sum(|it| it.free_bytes),
+            append_bytes_per_second: sum(|it| it.append_bytes_per_second) / 3,
             files: catalog.file_count(),
             chunks: catalog.table().total().chunks,
             chunk_bytes: catalog.table().total().bytes,
-            under_replicated,
-            unavailable,
+            under_replicated: census.under_replicated,
+            unavailable: census.unavailable,
             open_leases,
             unsealed_leases: catalog.leases().count() as u64 - open_leases,
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
         })
     }
+
+    fn alarms(&self, catalog: &Catalog, roster: &Roster, census: &Census) -> Vec<String> {
+        let refusals = [self.check_history(), roster.can_place()].into_iter().filter_map(Result::err);
+        let mut alarms: Vec<_> = refusals.map(|refusal| refusal.to_string()).collect();
+        alarms.extend(self.clone_alarm());
+        alarms.extend(catalog.leases().filter_map(|grant| overdue_alarm(catalog, grant)).take(OVERDUE_SHOWN));
+        let Census { under_replicated, unavailable, .. } = *census;
+        if unavailable > 0 {
+            alarms.push(format!("chunks with no copy within reach: {unavailable}; bring their servers back"));
+        }
+        if under_replicated > 0 {
+            alarms.push(format!("chunks with fewer than three copies within reach: {under_replicated}"));
+        }
+        alarms
+    }
+}
+
+/// What to say of a lease that can't be sealed (S10).
+fn overdue_alarm(catalog: &Catalog, grant: &Grant) -> Option<String> {
+    let [a, b, c] = grant.lease.seats.each_ref().map(|seat| &seat.addr);
+    let trouble = if grant.disks.iter().all(|disk| catalog.disk(*disk).state == DiskState::Destroyed) {
+        format!("is lost, with the disks of {a}, {b} and {c}")
+    } else if grant.stage == Stage::Skipped {
+        format!("can't be sealed until {a}, {b} and {c} are back with their data, or forgotten")
+    } else {
+        return None;
+    };
+    let (path, end) =
+        (catalog.path_of(grant.lease.id.file), catalog.chunk_size().start_of(grant.lease.limit));
+    Some(format!(
+        "part of {path} {trouble}; what follows it can be read with `--from {end}`, and \
+         `tallyfs trim {path} --before {end}` gives up on it and on all before it"
+    ))
 }
 
 fn racks(roster: &Roster) -> Vec<RackStatus> {

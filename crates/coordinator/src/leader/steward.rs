@@ -57,7 +57,7 @@ impl Leader {
         self.read(|catalog| catalog.lease(id).cloned())
     }
 
-    async fn until_sealed_or(&self, id: LeaseId, reached: impl Fn(Stage) -> bool) {
+    pub(super) async fn until_sealed_or(&self, id: LeaseId, reached: impl Fn(Stage) -> bool) {
         loop {
             let news = self.news.next(id.file);
             if self.read(|catalog| catalog.lease(id).is_none_or(|grant| reached(grant.stage))) {

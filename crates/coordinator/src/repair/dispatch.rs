@@ -29,8 +29,6 @@ const SETBACKS_KEPT: usize = 1 << 14;
 /// A chunk whose copies keep failing waits up to this many times the usual time between tries.
 const LONGEST_SETBACK: u32 = 8;
 
-const NO_TARGET: &str = "no other server is up, in service and has room; add one, or free some space";
-
 #[derive(Default)]
 pub struct Work {
     queues: Queues,
@@ -159,7 +157,7 @@ impl Work {
         } else {
             plan::choose_move(catalog, &leader.roster.read(), &condition, need, setback.map(|it| it.target))
         };
-        let Some(to) = to else { return Step::Stuck(NO_TARGET.to_owned()) };
+        let Some(to) = to else { return Step::Stuck(errands::NO_TARGET.to_owned()) };
 
         let sources = plan::sources(&condition);
         let (from, into) = (fleet.site(sources[0]).place, fleet.site(to.target).place);
@@ -231,27 +229,4 @@ pub async fn keep_dispatching(leader: Arc<Leader>) {
         jobs.into_iter().for_each(|job| leader.spawn(job.run(leader.clone())));
         runtime::sleep(leader.tuning.repair.tick / CYCLES_PER_TICK).await;
     }
-}
-
-/// Shows the budget how appends are faring, once in each heartbeat interval.
-pub async fn keep_yielding(leader: Arc<Leader>) {
-    loop {
-        runtime::sleep(leader.tuning.heartbeat_interval).await;
-        let latencies = latencies(&leader);
-        let limits = leader.read(Catalog::limits);
-        let mut budget = leader.repair.budget.lock();
-        budget.limits = limits;
-        budget.adjust(&latencies, runtime::now());
-    }
-}
-
-/// The worst of each server's disks, for the servers that are taking appends.
-fn latencies(leader: &Leader) -> BTreeMap<crate::catalog::ServerNumber, Duration> {
-    let roster = leader.roster.read();
-    let up = roster.presences().filter(|(_, presence)| presence.is_up());
-    let worst = up.filter_map(|(server, presence)| {
-        let reports = presence.server.disks.iter().filter_map(|disk| roster.report(*disk));
-        Some((server, reports.map(|report| report.append_latency).max()?))
-    });
-    worst.filter(|(_, latency)| !latency.is_zero()).collect()
 }

@@ -17,6 +17,7 @@ const DISCARDS_AT_ONCE: usize = 64;
 /// A copy that is made, but overtaken by a discard on its disk, is vouched for again this many times.
 const VOUCHES: usize = 3;
 
+pub const NO_TARGET: &str = "no other server is up, in service and has room; add one, or free some space";
 pub const NO_SOURCE: &str = "the servers within reach don't have the whole chunk between them";
 
 /// A request that a disk hold a chunk, and what its success would prove.

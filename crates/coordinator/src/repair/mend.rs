@@ -215,8 +215,7 @@ impl Case {
             sources.sort_by_key(|disk| !roster.is_answering(*disk));
             (place(self.failed_target).or_else(|| place(None)), sources)
         });
-        let target =
-            target.ok_or("no other server is up, in service and has room; add one, or free some space")?;
+        let target = target.ok_or(errands::NO_TARGET)?;
         let to = Move { target, instead_of: self.displaced_by(leader, target, row) };
         self.failed_target = Some(target);
         let copied = errands::copy(leader, self.handle, self.version, to, &sources, Duration::ZERO).await;

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`mend`] | Brings a chunk that was just sealed to three holders, at once |
 //! | [`survey`], [`dispatch`] | Find the chunks in [`need`], and copy them within the [`budget`] |
+//! | [`yielding`] | Cuts that budget while appends are slowed |
 //! | [`audit`], [`reconcile`] | Compare each disk with the table, and adopt, strike off or collect what differs |
 //! | [`scrub`] | Has every replica read now and then |
 //! | [`expiry`] | Applies retention, and empties the trash |
@@ -28,6 +29,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod yielding;
 
 use std::sync::Arc;
 
@@ -128,7 +130,7 @@ pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(mend::keep_mending(leader.clone()));
     leader.spawn(survey::keep_surveying(leader.clone()));
     leader.spawn(dispatch::keep_dispatching(leader.clone()));
-    leader.spawn(dispatch::keep_yielding(leader.clone()));
+    leader.spawn(yielding::keep_yielding(leader.clone()));
     leader.spawn(audit::keep_auditing(leader.clone()));
     leader.spawn(scrub::keep_scrubbing(leader.clone()));
     leader.spawn(expiry::keep_expiring(leader.clone()));

@@ -12,7 +12,8 @@ use protocol::messages::orders::Scrub;
 use runtime::Instant;
 
 use super::budget::Flow;
-use super::errands;
+use super::fleet::Fleet;
+use super::{Tuning, errands};
 use crate::catalog::{Catalog, DiskNumber, Holding};
 use crate::leader::Leader;
 
@@ -40,19 +41,8 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
             continue;
         }
         let rest = ((now - last_damage) / REST_PART).max(tuning.retry_time / 2).min(tuning.scrub_period / 8);
-        let open = open_chunks(&catalog);
-        let all_bytes = 3 * catalog.table().total().bytes + open.values().map(|it| it.bytes).sum::<u64>();
-        let overall = (all_bytes as f64 / (tuning.scrub_period * 7 / 8).as_secs_f64())
-            .max(tuning.scrub_bytes_per_second as f64);
         let mut due = Vec::new();
-        for (disk, _) in catalog.disks().filter(|(disk, _)| fleet.site(*disk).standing.is_up()) {
-            let (recorded, open) =
-                (catalog.table().holding(disk), open.get(&disk).copied().unwrap_or_default());
-            let held = Holding { chunks: recorded.chunks + open.chunks, bytes: recorded.bytes + open.bytes };
-            if held.bytes == 0 {
-                continue;
-            }
-            let rate = (overall * held.bytes as f64 / all_bytes as f64).max(1.0);
+        for (disk, held, rate) in shares(&catalog, &fleet, tuning) {
             let one_replica = Duration::from_secs_f64((held.bytes / held.chunks) as f64 / rate);
             let first =
                 Turn::After(now + Duration::from_nanos(runtime::random_below(one_replica.as_nanos() as u64)));
@@ -77,6 +67,21 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
             }
         }
     }
+}
+
+/// What each disk that is up holds, if anything, and the bytes a second at which it is to be scrubbed.
+fn shares(catalog: &Catalog, fleet: &Fleet, tuning: &Tuning) -> Vec<(DiskNumber, Holding, f64)> {
+    let open = open_chunks(catalog);
+    let all_bytes = 3 * catalog.table().total().bytes + open.values().map(|it| it.bytes).sum::<u64>();
+    let overall = (all_bytes as f64 / (tuning.scrub_period * 7 / 8).as_secs_f64())
+        .max(tuning.scrub_bytes_per_second as f64);
+    let share = |disk| {
+        let (recorded, open) = (catalog.table().holding(disk), open.get(&disk).copied().unwrap_or_default());
+        let held = Holding { chunks: recorded.chunks + open.chunks, bytes: recorded.bytes + open.bytes };
+        (held.bytes > 0).then(|| (disk, held, (overall * held.bytes as f64 / all_bytes as f64).max(1.0)))
+    };
+    let disks = catalog.disks().map(|(disk, _)| disk);
+    disks.filter(|disk| fleet.site(*disk).standing.is_up()).filter_map(share).collect()
 }
 
 /// What each disk holds that isn't in the table yet.

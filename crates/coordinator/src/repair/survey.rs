@@ -10,7 +10,7 @@ use protocol::messages::upkeep::Census;
 use super::fleet::{Fleet, Site, Standing};
 use super::need::{Condition, Need};
 use super::{REST_FACTOR, plan, propose};
-use crate::catalog::{Catalog, Grant, Row, Upkeep};
+use crate::catalog::{Catalog, Row, Upkeep};
 use crate::leader::Leader;
 
 /// With nothing known to be wrong, the table is scanned only once in this many cycles.
@@ -137,13 +137,8 @@ pub async fn keep_surveying(leader: Arc<Leader>) {
 fn is_calm(catalog: &Catalog, fleet: &Fleet) -> bool {
     let is_fine =
         |disk| fleet.site(disk).standing == Standing::Up || catalog.table().holding(disk).chunks == 0;
-    // The chunks that such a lease finishes will need spreading.
-    let is_in_one_rack = |grant: &Grant| {
-        let [a, b, c] = grant.disks.map(|disk| fleet.site(disk).place.rack);
-        a == b && b == c && fleet.racks > 1
-    };
     catalog.table().short().is_empty()
-        && !catalog.leases().any(is_in_one_rack)
+        && (fleet.racks < 2 || !catalog.leases().any(|grant| catalog.is_in_one_rack(grant)))
         && fleet.damaged.is_empty()
         && fleet.takers.is_empty()
         && catalog.disks().all(|(disk, _)| is_fine(disk))

@@ -1,72 +1,18 @@
-//! Keeping in touch with chunkservers: registration, heartbeats, and noticing when those stop.
+//! Answering chunkservers' heartbeats with views, and noticing when they stop.
 
 use std::sync::Arc;
 
 use protocol::messages::admin::Reason;
-use protocol::messages::data::Ping;
-use protocol::messages::heartbeat::{DiskHealth, Heartbeat, Progress, Register, Registered, View};
+use protocol::messages::heartbeat::{DiskHealth, Heartbeat, View};
 use protocol::{Handle, Refusal};
 
 use super::Leader;
 use crate::catalog::{Catalog, Command, Grant, ServerNumber, Stage};
 
-/// Keeps an entry of the log small, so that no seal waits long behind it.
-const CHUNKS_PER_ENTRY: usize = 8192;
 /// Routine heartbeats share this many quorum rounds in each interval, however many servers there are.
 const ROUTINE_ROUNDS: u32 = 50;
 
 impl Leader {
-    pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
-        let known = |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
-        self.leadership.confirm().await?;
-        self.check_decision(known, register.decision).inspect_err(|_| {
-            // A leader that has stopped can't register it, but shouldn't tell the operator that it is down.
-            if let Some(number) = self.check_history().err().and(self.read(|it| it.server_at(&register.addr)))
-            {
-                self.roster.write().greet(number, runtime::now());
-            }
-        })?;
-        let incarnation = register.incarnation;
-        if !self.read(|catalog| catalog.is_registered(&register)) {
-            self.check_for_clones(&register).await?;
-            self.propose(Command::Register(register)).await?;
-        }
-        self.read(|catalog| {
-            if let Some(number) = catalog.server_run_by(incarnation) {
-                self.roster.write().greet(number, runtime::now());
-            }
-            Ok(Registered { cluster: self.cluster(), chunk_size: catalog.chunk_size() })
-        })
-    }
-
-    /// A disk may move to another server. But if the last one is still running it, this is a copy, and each would
-    /// take the disk from the other for ever.
-    async fn check_for_clones(&self, register: &Register) -> Result<(), Refusal> {
-        for id in &register.disks {
-            let rival = self.read(|catalog| {
-                let disk = catalog.disk_number(*id).filter(|disk| self.roster.read().is_up(*disk))?;
-                catalog.server(catalog.disk(disk).server).filter(|it| it.addr != register.addr).cloned()
-            });
-            let Some(rival) = rival.filter(|rival| rival.incarnation != register.incarnation) else {
-                continue;
-            };
-            if self.fences.call(&rival.addr, &Ping, self.tuning.nudge_time).await == Ok(rival.incarnation) {
-                let complaint = format!(
-                    "{} can't join: its disk {id} is a copy of one that {} is running; empty its directory",
-                    register.addr, rival.addr
-                );
-                *self.last_clone.lock() = Some((runtime::now(), complaint.clone()));
-                return Err(Refusal::Invalid(complaint));
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn clone_alarm(&self) -> Option<String> {
-        let (refused, complaint) = self.last_clone.lock().clone()?;
-        (refused.elapsed() < self.tuning.missing_time).then_some(complaint)
-    }
-
     /// Answers after one quorum round. What the heartbeat calls for is committed in the background.
     pub async fn heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> Result<View, Refusal> {
         // The time is noted before the view is made, since a lease is taken to run out from then (S3).
@@ -94,7 +40,7 @@ impl Leader {
             }
             let leases = catalog.leases_naming(heartbeat.incarnation);
             leases
-                .filter_map(|grant| self.remedy(grant, &heartbeat))
+                .filter_map(|grant| self.remedy(catalog, grant, &heartbeat))
                 .for_each(|command| self.suggest(command));
             self.gather_progress(catalog, &heartbeat);
             Ok(View {
@@ -115,7 +61,7 @@ impl Leader {
     }
 
     /// What to do about a lease, given what one of its servers says of itself.
-    fn remedy(&self, grant: &Grant, heartbeat: &Heartbeat) -> Option<Command> {
+    fn remedy(&self, catalog: &Catalog, grant: &Grant, heartbeat: &Heartbeat) -> Option<Command> {
         let lease = Some(&grant.lease).filter(|_| grant.stage.is_open())?;
         let seat = lease.seats.iter().position(|seat| seat.incarnation == heartbeat.incarnation)?;
         let report = heartbeat.disks.iter().find(|report| report.disk == lease.seats[seat].disk)?;
@@ -126,42 +72,12 @@ impl Leader {
             DiskHealth::Healthy if report.damaged.iter().any(is_open) => Reason::Damaged,
             DiskHealth::Healthy => {
                 let roster = self.roster.read();
-                let should_move =
-                    roster.should_vacate(grant.disks[seat]) || roster.should_spread(grant.disks);
+                let should_move = roster.should_vacate(grant.disks[seat])
+                    || (roster.can_spread() && catalog.is_in_one_rack(grant));
                 return (grant.stage == Stage::Active && should_move).then_some(Command::HandOver(lease.id));
             }
         };
         Some(Command::End { lease: lease.id, reason, accused: Some(heartbeat.incarnation) })
-    }
-
-    fn gather_progress(&self, catalog: &Catalog, heartbeat: &Heartbeat) {
-        let is_news = |progress: &&Progress| {
-            catalog.lease(progress.lease).is_some_and(|grant| {
-                grant.lease.primary().incarnation == heartbeat.incarnation && progress.commit > grant.commit
-            })
-        };
-        for progress in heartbeat.progress.iter().filter(is_news) {
-            self.progress.lock().insert(progress.lease, progress.clone());
-            self.progress_arrived.notify_one();
-        }
-    }
-
-    /// Records finished chunks and raises limits, for all leases together. What fails is reported again.
-    pub(super) async fn record_progress(self: Arc<Self>) {
-        let reach = self.tuning.reach(self.read(Catalog::chunk_size));
-        loop {
-            self.progress_arrived.notified().await;
-            let mut waiting = std::mem::take(&mut *self.progress.lock()).into_values().peekable();
-            while waiting.peek().is_some() {
-                let (mut reports, mut chunks) = (Vec::new(), 0);
-                while let Some(progress) = waiting.next_if(|_| chunks < CHUNKS_PER_ENTRY) {
-                    chunks += 1 + progress.chunks.len();
-                    reports.push(progress);
-                }
-                let _ = self.propose(Command::Progress { reports, reach }).await;
-            }
-            runtime::sleep(self.tuning.progress_interval).await;
-        }
     }
 
     /// Ends the leases of servers that go missing. Replicas usually accuse one long before this, unless it is

@@ -1,0 +1,43 @@
+//! Getting the chunks that primaries report as finished into the table.
+
+use std::sync::Arc;
+
+use protocol::messages::heartbeat::{Heartbeat, Progress};
+
+use super::Leader;
+use crate::catalog::{Catalog, Command};
+
+/// Keeps an entry of the log small, so that no seal waits long behind it.
+const CHUNKS_PER_ENTRY: usize = 8192;
+
+impl Leader {
+    pub(super) fn gather_progress(&self, catalog: &Catalog, heartbeat: &Heartbeat) {
+        let is_news = |progress: &&Progress| {
+            catalog.lease(progress.lease).is_some_and(|grant| {
+                grant.lease.primary().incarnation == heartbeat.incarnation && progress.commit > grant.commit
+            })
+        };
+        for progress in heartbeat.progress.iter().filter(is_news) {
+            self.progress.lock().insert(progress.lease, progress.clone());
+            self.progress_arrived.notify_one();
+        }
+    }
+
+    /// Records finished chunks and raises limits, for all leases together. What fails is reported again.
+    pub(super) async fn record_progress(self: Arc<Self>) {
+        let reach = self.tuning.reach(self.read(Catalog::chunk_size));
+        loop {
+            self.progress_arrived.notified().await;
+            let mut waiting = std::mem::take(&mut *self.progress.lock()).into_values().peekable();
+            while waiting.peek().is_some() {
+                let (mut reports, mut chunks) = (Vec::new(), 0);
+                while let Some(progress) = waiting.next_if(|_| chunks < CHUNKS_PER_ENTRY) {
+                    chunks += 1 + progress.chunks.len();
+                    reports.push(progress);
+                }
+                let _ = self.propose(Command::Progress { reports, reach }).await;
+            }
+            runtime::sleep(self.tuning.progress_interval).await;
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Letting a chunkserver's process in, unless it has a copy of a disk that another is running.
+
+use std::sync::Arc;
+
+use protocol::Refusal;
+use protocol::messages::data::Ping;
+use protocol::messages::heartbeat::{Register, Registered};
+
+use super::Leader;
+use crate::catalog::{Catalog, Command};
+
+impl Leader {
+    pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
+        let known = |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
+        self.leadership.confirm().await?;
+        self.check_decision(known, register.decision).inspect_err(|_| {
+            // A leader that has stopped can't register it, but shouldn't tell the operator that it is down.
+            if let Some(number) = self.check_history().err().and(self.read(|it| it.server_at(&register.addr)))
+            {
+                self.roster.write().greet(number, runtime::now());
+            }
+        })?;
+        let incarnation = register.incarnation;
+        if !self.read(|catalog| catalog.is_registered(&register)) {
+            self.check_for_clones(&register).await?;
+            self.propose(Command::Register(register)).await?;
+        }
+        self.read(|catalog| {
+            if let Some(number) = catalog.server_run_by(incarnation) {
+                self.roster.write().greet(number, runtime::now());
+            }
+            Ok(Registered { cluster: self.cluster(), chunk_size: catalog.chunk_size() })
+        })
+    }
+
+    /// A disk may move to another server. But if the last one is still running it, this is a copy, and each would
+    /// take the disk from the other for ever.
+    async fn check_for_clones(&self, register: &Register) -> Result<(), Refusal> {
+        for id in &register.disks {
+            let rival = self.read(|catalog| {
+                let disk = catalog.disk_number(*id).filter(|disk| self.roster.read().is_up(*disk))?;
+                catalog.server(catalog.disk(disk).server).filter(|it| it.addr != register.addr).cloned()
+            });
+            let Some(rival) = rival.filter(|rival| rival.incarnation != register.incarnation) else {
+                continue;
+            };
+            if self.fences.call(&rival.addr, &Ping, self.tuning.nudge_time).await == Ok(rival.incarnation) {
+                let complaint = format!(
+                    "{} can't join: its disk {id} is a copy of one that {} is running; empty its directory",
+                    register.addr, rival.addr
+                );
+                *self.last_clone.lock() = Some((runtime::now(), complaint.clone()));
+                return Err(Refusal::Invalid(complaint));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn clone_alarm(&self) -> Option<String> {
+        let (refused, complaint) = self.last_clone.lock().clone()?;
+        (refused.elapsed() < self.tuning.missing_time).then_some(complaint)
+    }
+}

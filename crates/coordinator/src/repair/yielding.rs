@@ -1,0 +1,31 @@
+//! Watching the latency of appends, which the [`budget`](super::budget) gives way to.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::catalog::{Catalog, ServerNumber};
+use crate::leader::Leader;
+
+/// Shows the budget how appends are faring, once in each heartbeat interval.
+pub async fn keep_yielding(leader: Arc<Leader>) {
+    loop {
+        runtime::sleep(leader.tuning.heartbeat_interval).await;
+        let latencies = latencies(&leader);
+        let limits = leader.read(Catalog::limits);
+        let mut budget = leader.repair.budget.lock();
+        budget.limits = limits;
+        budget.adjust(&latencies, runtime::now());
+    }
+}
+
+/// The worst of each server's disks, for the servers that are taking appends.
+fn latencies(leader: &Leader) -> BTreeMap<ServerNumber, Duration> {
+    let roster = leader.roster.read();
+    let up = roster.presences().filter(|(_, presence)| presence.is_up());
+    let worst = up.filter_map(|(server, presence)| {
+        let reports = presence.server.disks.iter().filter_map(|disk| roster.report(*disk));
+        Some((server, reports.map(|report| report.append_latency).max()?))
+    });
+    worst.filter(|(_, latency)| !latency.is_zero()).collect()
+}

@@ -1,0 +1,81 @@
+//! Benching the servers that leases keep failing with, and letting them off again.
+
+use runtime::Instant;
+
+use super::{Fitness, Roster};
+use crate::backoff::Backoff;
+use crate::catalog::{DiskNumber, ServerNumber};
+
+/// A server that is never the accused sits out from its third failed lease in a row.
+const FAILURES_FORGIVEN: u32 = 2;
+
+#[derive(Clone, Copy, Default)]
+pub struct Conduct {
+    /// Leases that failed with this server in them, since it was last in one that worked.
+    pub failures: Backoff,
+    /// Those in which it was the accused. A slow disk's leases work too, so only time wipes these out.
+    accusations: Backoff,
+}
+
+impl Roster {
+    /// Counts a failed lease against all three of its servers, since the fault may be the accuser's, or lie
+    /// between them. Leases that fail together count once.
+    pub fn blame(&mut self, seats: &[(ServerNumber, bool)], granted: Instant, now: Instant) {
+        for &(number, accused) in seats {
+            let Some(presence) = self.presences.get_mut(&number) else { continue };
+            let mut bench = |strikes: &mut Backoff, forgiven| {
+                if strikes.last().is_none_or(|last| last <= granted) {
+                    strikes.strike(now, &self.tuning);
+                    presence.benched_until =
+                        presence.benched_until.max(now + strikes.wait(forgiven, &self.tuning));
+                }
+            };
+            bench(&mut presence.conduct.failures, FAILURES_FORGIVEN);
+            if accused {
+                bench(&mut presence.conduct.accusations, 0);
+            }
+            let is_news = accused && !presence.doubted && !presence.in_failed_rack;
+            presence.doubted |= accused;
+            self.review(number, now);
+            if is_news {
+                self.suspect_rack_of(number, now);
+            }
+        }
+    }
+
+    /// Nobody accuses a dead server that holds no lease, and being idle it would be the first choice for the next.
+    /// So when two of a rack are in doubt at once, the rest sit out until their next heartbeats.
+    fn suspect_rack_of(&mut self, accused: ServerNumber, now: Instant) {
+        let rack = self.presences[&accused].server.rack.clone();
+        let mates: Vec<_> =
+            self.presences.iter().filter(|(_, presence)| presence.server.rack == rack).collect();
+        let in_doubt = mates.iter().filter(|(_, presence)| presence.doubted && !presence.missing).count();
+        // New chunks must still be able to span two racks.
+        if in_doubt < 2 || self.copysets.racks() <= 2 {
+            return;
+        }
+        runtime::probe("a whole rack is suspected");
+        for number in mates.into_iter().map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.presences.get_mut(&number).expect("it was just listed").in_failed_rack = true;
+            self.review(number, now);
+        }
+    }
+
+    /// A lease with this disk in it has committed appends since `since`. Without this, in a small cluster that
+    /// loses a server now and then, everyone would end up benched for having been nearby.
+    pub(super) fn acquit(&mut self, disk: DiskNumber, since: Instant) {
+        if let Some(presence) =
+            self.shelves.get(&disk).and_then(|shelf| self.presences.get_mut(&shelf.server))
+            && presence.conduct.failures.last().is_some_and(|last| last < since)
+        {
+            presence.conduct.failures = Backoff::default();
+        }
+    }
+
+    /// Whether benching this server too would leave a lease nowhere better to go.
+    pub fn cannot_spare(&self, number: ServerNumber) -> bool {
+        let fit = self.copysets.len();
+        self.presences.get(&number).is_some_and(|presence| presence.fitness == Fitness::Fit)
+            && (fit <= 3 || 2 * self.benched.len() >= fit)
+    }
+}
