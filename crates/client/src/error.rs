@@ -1,4 +1,7 @@
 //! What can go wrong, sorted by what the caller does next.
+//!
+//! Some variants repeat a [`Refusal`]'s rather than wrap it. Most refusals are for the client itself to act on,
+//! and the wire's list of them can then change without breaking a caller's `match`.
 
 use protocol::{BadPath, FilePath, Offset, Refusal};
 use rpc::CallError;

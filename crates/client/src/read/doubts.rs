@@ -1,6 +1,9 @@
 //! The records that a reader has delivered from chunks that could still shrink (S13).
 //!
 //! A look-back can't find a copy that has dropped out of the file, so a cursor carries these itself (S16).
+//!
+//! A reader has two sets. The filter's takes in a batch as that is sifted. The cursor's follows a record at a time,
+//! since a cursor that named a record not yet given would lose it.
 
 use std::collections::BTreeMap;
 

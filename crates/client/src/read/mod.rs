@@ -1,14 +1,18 @@
-//! Reading, in layers. [`survey`] finds out what may be read, [`fetch`] gets bytes from a replica, [`scan`] reads
-//! ahead and has them [cut](cutter) into verified frames, and [`sieve`] drops padding and [`duplicates`].
+//! Reading, in layers. [`survey`] asks what the file holds, and [`scope`] decides how much of that may be read.
+//! [`fetch`] gets bytes from a replica, [`scan`] reads ahead and has them [cut](cutter) into verified frames, and
+//! [`sieve`] drops padding and [`duplicates`].
 
 mod cursor;
 mod cutter;
 mod doubts;
 pub mod duplicates;
 mod fetch;
+mod record;
 mod scan;
+mod scope;
 mod seek;
 mod sieve;
+mod source;
 mod split;
 mod stretch;
 mod survey;
@@ -26,11 +30,12 @@ use runtime::Task;
 
 pub use self::cursor::Cursor;
 pub(crate) use self::fetch::Reputations;
+pub use self::record::{Record, RecordKind};
 use self::scan::Scan;
-pub use self::sieve::{Record, RecordKind};
+use self::scope::Purpose;
 use self::sieve::{Sieve, Sifted};
+use self::source::Source;
 pub use self::split::Split;
-use self::survey::{Purpose, Source};
 use crate::{Client, Error};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

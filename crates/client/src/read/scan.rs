@@ -8,8 +8,10 @@ use protocol::{Holder, Offset};
 use runtime::Task;
 
 use super::cutter::{Cutter, Frame};
+use super::scope::Purpose;
+use super::source::Source;
 use super::stretch::{Ending, Extent};
-use super::survey::{Purpose, Source, Survey};
+use super::survey::Survey;
 use crate::Error;
 
 pub struct Scan {

@@ -6,11 +6,13 @@ use protocol::frame::Kind;
 use protocol::messages::layout::Beyond;
 use protocol::{ChunkIndex, Offset};
 
-use super::Cursor;
 use super::cutter::{Cutter, Frame};
 use super::scan::Scan;
-use super::sieve::{Record, RecordKind, Sieve};
-use super::survey::{Purpose, Source, Survey};
+use super::scope::Purpose;
+use super::sieve::Sieve;
+use super::source::Source;
+use super::survey::Survey;
+use super::{Cursor, Record, RecordKind};
 use crate::{Client, Error};
 
 impl Source {

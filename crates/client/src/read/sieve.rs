@@ -3,42 +3,19 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use protocol::frame::Kind;
-use protocol::{Offset, Sequence, WriterId};
+use protocol::Offset;
+use protocol::frame::{Header, Kind};
 
-use super::Cursor;
 use super::cutter::Frame;
 use super::duplicates::{Duplicates, LookBack, Verdict};
 use super::scan::Scan;
-use super::survey::{Purpose, Source};
-use crate::{Bytes, Error};
+use super::scope::Purpose;
+use super::source::Source;
+use super::{Cursor, Record, RecordKind};
+use crate::Error;
 
 /// A reader that keeps looking back may come to remember this many times the usual number of writers.
 const MOST_GROWTH: usize = 16;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Record {
-    pub offset: Offset,
-    pub writer: WriterId,
-    pub sequence: Sequence,
-    /// A slice of a larger buffer. Copy it to keep only a few records for long.
-    pub data: Bytes,
-    pub kind: RecordKind,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RecordKind {
-    Record,
-    /// A later copy of a record. Only a reader that asks for frames sees these, or pads.
-    Duplicate,
-    Pad,
-}
-
-impl Record {
-    pub(super) fn new(Frame { offset, header, payload }: Frame, kind: RecordKind) -> Self {
-        Self { offset, writer: header.writer, sequence: header.sequence, data: payload, kind }
-    }
-}
 
 /// Some records, and the frame boundary after them.
 pub struct Sifted {
@@ -108,25 +85,7 @@ impl Sieve {
                     // What is ready goes out first, since a look-back can be slow, or fail.
                     Verdict::LookBack(_) if !records.is_empty() => break,
                     Verdict::LookBack(range) => {
-                        runtime::probe("a reader looks back");
-                        if std::mem::replace(&mut self.has_looked_back, true) {
-                            // A reader that is short of room would otherwise look back for every resent record.
-                            let usual = self.source.client.tuning().remembered_writers;
-                            self.duplicates.remember_more(MOST_GROWTH * usual);
-                        }
-                        let mut found =
-                            self.duplicates.begin_look_back(range.clone(), frame.offset, &frame.header);
-                        // What this reader has delivered itself counts, even if it could yet drop out.
-                        let own = self.first_passed.expect("it is at or before this frame");
-                        for (purpose, part) in [
-                            (Purpose::LookBack, range.start..range.end.min(self.origin)),
-                            (Purpose::Retrace, range.start.max(self.origin)..range.end.min(self.from)),
-                            (Purpose::Snapshot, range.start.max(own)..range.end),
-                        ] {
-                            Box::pin(look_back(&self.source, purpose, part, &mut found, self.scan.follows()))
-                                .await?;
-                        }
-                        self.duplicates.handle_look_back(found);
+                        self.look_back(range, frame.offset, frame.header).await?;
                         continue;
                     }
                 },
@@ -143,10 +102,31 @@ impl Sieve {
         let end = self.unjudged.front().map_or(self.scan.at(), |frame| frame.offset);
         Ok(Some(Sifted { records, end, may_drop_out: self.scan.may_drop_out() }))
     }
+
+    /// Shows the filter the frames in `range`, so that it can judge the resent record at `offset`.
+    async fn look_back(&mut self, range: Range<Offset>, offset: Offset, header: Header) -> Result<(), Error> {
+        runtime::probe("a reader looks back");
+        if std::mem::replace(&mut self.has_looked_back, true) {
+            // A reader that is short of room would otherwise look back for every resent record.
+            self.duplicates.remember_more(MOST_GROWTH * self.source.client.tuning().remembered_writers);
+        }
+        let mut found = self.duplicates.begin_look_back(range.clone(), offset, &header);
+        // What this reader has delivered itself counts, even if it could yet drop out.
+        let own = self.first_passed.expect("it is at or before this frame");
+        for (purpose, part) in [
+            (Purpose::LookBack, range.start..range.end.min(self.origin)),
+            (Purpose::Retrace, range.start.max(self.origin)..range.end.min(self.from)),
+            (Purpose::Snapshot, range.start.max(own)..range.end),
+        ] {
+            Box::pin(scan_into(&self.source, purpose, part, &mut found, self.scan.follows())).await?;
+        }
+        self.duplicates.handle_look_back(found);
+        Ok(())
+    }
 }
 
 /// A copy that is gone for good is no reason to hold a record back. One that is only out of reach is.
-async fn look_back(
+async fn scan_into(
     source: &Source,
     purpose: Purpose,
     range: Range<Offset>,

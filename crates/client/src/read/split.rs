@@ -4,7 +4,8 @@ use protocol::messages::namespace::Opened;
 use protocol::{Addr, ChunkSize, FileId, Offset};
 use serde::{Deserialize, Serialize};
 
-use super::survey::{Purpose, Survey};
+use super::scope::Purpose;
+use super::survey::Survey;
 use super::{Cursor, ReadOptions, Reader, Start};
 use crate::{Client, Error};
 

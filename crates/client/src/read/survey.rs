@@ -4,53 +4,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Beyond, Layout, Locate, Watch};
-use protocol::{ChunkIndex, ChunkSize, FileId, Lease, LeaseId, Offset, Version};
+use protocol::messages::layout::{Beyond, Layout, Watch};
+use protocol::{Lease, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
 
+use super::scope::{Purpose, Scope, Stop};
+use super::source::Source;
 use super::stretch::{MAX_FRAME_BYTES, Stretch};
-use crate::{Client, Error};
-
-/// A file to read.
-#[derive(Clone)]
-pub struct Source {
-    pub client: Client,
-    pub file: FileId,
-    pub chunk_size: ChunkSize,
-    pub give_up_after: Duration,
-    /// How long a follower waits for a seal to settle before it reads the chunk as it is.
-    pub hold_back_for: Duration,
-}
-
-impl Source {
-    pub async fn locate(&self, from: ChunkIndex, limit: u32) -> Result<Layout, Error> {
-        let limit = limit.clamp(1, self.client.tuning().locate_chunks);
-        let patience = self.give_up_after.min(self.client.tuning().patience);
-        self.client.call_within(&Locate { file: self.file, from, limit }, patience).await
-    }
-
-    pub fn chunk_start(&self, offset: Offset) -> Offset {
-        self.chunk_size.start_of(self.chunk_size.index_of(offset))
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// What the file held when the read began, and perhaps a little more.
-    Snapshot,
-    Follow,
-    /// Only frames that can no longer drop out (S16).
-    LookBack,
-    /// Frames that a cursor has passed. They were delivered, so they count even if they could drop out.
-    Retrace,
-}
+use crate::Error;
 
 pub struct Survey {
     pub source: Source,
     pub purpose: Purpose,
     seed: u32,
-    /// The file's version when the read began. No later lease holds anything that a snapshot must see.
+    /// The file's version when the read began.
     first_version: Option<Version>,
     version: Version,
     /// The lease that the reader has reached. While it stands, the coordinator isn't needed.
@@ -110,70 +78,31 @@ impl Survey {
         if at < layout.trimmed_to {
             return Err(Error::Trimmed { start: layout.start });
         }
-        stretch.end = at.max(layout.start);
         if layout.version > self.version {
             (self.version, self.watch) = (layout.version, None);
         }
-        let (first_version, purpose) = (*self.first_version.get_or_insert(layout.version), self.purpose);
-        let is_too_new = |lease: LeaseId| purpose != Purpose::Follow && lease.version > first_version;
-        let blocked = |stretch: &Stretch| match stretch.end {
-            end if end > at => Ok(()),
-            offset => Err(Error::Unsealed { offset }),
+        let scope = Scope {
+            purpose: self.purpose,
+            at,
+            until,
+            first_version: *self.first_version.get_or_insert(layout.version),
+            skips_provisional: self.skips_provisional,
+            holds_back: self.holds_back(&layout),
         };
-        let is_unsettled = layout.chunks.iter().any(|chunk| chunk.provisional)
-            || matches!(layout.beyond, Beyond::Unsealed { .. });
-        let holds_back = self.holds_back(is_unsettled);
-        for chunk in layout.chunks {
-            stretch.is_last = is_too_new(chunk.handle.lease);
-            stretch.skip_to(chunk.handle.index);
-            let is_out_of_reach = chunk.holders.is_empty() || (chunk.provisional && self.skips_provisional);
-            match purpose {
-                _ if stretch.is_last || stretch.end >= until => return Ok(()),
-                Purpose::LookBack if is_out_of_reach => stretch.skip_to(chunk.handle.index + 1),
-                Purpose::LookBack if chunk.provisional => return blocked(stretch),
-                // Until it is sealed again, its bytes may be missing and yet not lost.
-                Purpose::Retrace
-                    if chunk.provisional && chunk.holders.is_empty() && !self.skips_provisional =>
-                {
-                    return blocked(stretch);
-                }
-                Purpose::Retrace if is_out_of_reach => stretch.skip_to(chunk.handle.index + 1),
-                Purpose::Follow if chunk.provisional && holds_back => return blocked(stretch),
-                _ => stretch.add_recorded(chunk),
-            }
-        }
-        match layout.beyond {
-            _ if stretch.end >= until => {}
-            Beyond::More => {}
-            Beyond::End { next } => {
-                stretch.skip_to(next);
-                stretch.is_last = true;
-            }
-            Beyond::Open(Lease { id: lease, .. }) | Beyond::Unsealed { lease, .. } if is_too_new(lease) => {
-                stretch.is_last = true;
-            }
-            Beyond::Open(lease) => {
-                stretch.skip_to(lease.unrecorded);
+        match scope.cover(layout, stretch) {
+            Stop::Unsettled if stretch.end <= at => return Err(Error::Unsealed { offset: stretch.end }),
+            Stop::Unsettled | Stop::Done => {}
+            Stop::Open(lease) => {
                 self.held_since = None;
                 self.open = Some(lease).filter(|_| stretch.end < until);
-            }
-            Beyond::Unsealed { indices, .. } if self.skips_provisional => {
-                stretch.skip_to(indices.end);
-                stretch.is_last = stretch.end == at;
-            }
-            Beyond::Unsealed { indices, verified, .. } => {
-                stretch.skip_to(indices.start);
-                if purpose != Purpose::LookBack && !holds_back && !verified.is_empty() {
-                    runtime::probe("a reader reads what witnesses have verified");
-                    stretch.add_verified(verified);
-                }
-                return blocked(stretch);
             }
         }
         Ok(())
     }
 
-    fn holds_back(&mut self, is_unsettled: bool) -> bool {
+    fn holds_back(&mut self, layout: &Layout) -> bool {
+        let is_unsettled = layout.chunks.iter().any(|chunk| chunk.provisional)
+            || matches!(layout.beyond, Beyond::Unsealed { .. });
         let waits = is_unsettled && self.purpose == Purpose::Follow;
         self.held_since = waits.then(|| self.held_since.unwrap_or_else(runtime::now));
         self.held_since.is_some_and(|since| since.elapsed() < self.source.hold_back_for)
