@@ -41,11 +41,6 @@ impl Cluster {
         }
     }
 
-    /// For a node: its flag wins over its configuration file, and that over the `dev` cluster.
-    pub fn addrs_or(&self, configured: Vec<Addr>) -> Vec<Addr> {
-        if self.given().is_empty() && !configured.is_empty() { configured } else { self.addrs() }
-    }
-
     /// Stands in for the `dev` cluster.
     pub fn default_to(&self, addrs: Vec<Addr>) {
         _ = self.found.set(addrs);

@@ -4,6 +4,7 @@
 
 mod cluster;
 mod commands;
+mod config;
 mod consent;
 mod exit;
 mod logging;
@@ -54,11 +55,12 @@ fn main() -> ExitCode {
     abort_on_panic();
     local::process::die_with_launcher();
     local::process::raise_file_limit();
-    let Arguments { command, mut global } = Arguments::parse();
-    let logs_failure = command.is_node() && global.log_format == logging::Format::Json;
-    logging::start(if command.is_node() { "info,openraft=off" } else { "error" }, global.log_format);
-    let loaded = if command.logs_in() { global.cluster.login.load() } else { Ok(()) };
-    match loaded.and_then(|()| command.run(&global)) {
+    let arguments = Arguments::parse();
+    let (is_node, log_format) = (arguments.command.is_node(), arguments.global.log_format);
+    let logs_failure = is_node && log_format == logging::Format::Json;
+    logging::start(if is_node { "info,openraft=off" } else { "error" }, log_format);
+
+    match config::complete(arguments).and_then(run) {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading has had enough, as `head` does.
         Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
@@ -70,6 +72,13 @@ fn main() -> ExitCode {
             exit::code_of(&error).into()
         }
     }
+}
+
+fn run(Arguments { command, mut global }: Arguments) -> anyhow::Result<()> {
+    if command.logs_in() {
+        global.cluster.login.load()?;
+    }
+    command.run(&global)
 }
 
 /// Tokio would let the other tasks carry on, but a broken invariant has to stop the whole process.

@@ -101,6 +101,30 @@ fn a_mistake_in_the_arguments_is_a_usage_error() {
 }
 
 #[test]
+fn a_configuration_file_takes_any_flag_of_its_node_and_yields_to_the_command_line() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("node.toml");
+    let fails = |command: &str, keys: &str, saying| {
+        std::fs::write(&path, keys).unwrap();
+        tallyfs(&format!("{command} --config {}", path.display())).run().fails(2, saying);
+    };
+    // Asking for a directory is the last check, so all before it was accepted.
+    fails("coordinator", "old-images-tolerated = 1\nmax_connections = 9\ncluster = ['a:1', 'b:2']", "--dir");
+    fails("coordinator", "old-images-tolerated = 0", "old-images-tolerated");
+    fails("coordinator", "rack = 'attic'", "rack");
+    fails("gateway", "token = 'tfs1_'", "token");
+    fails("gateway", "max-body = '4MiB'\nmemory = 4096", "four times");
+
+    let exposed = "listen = '0.0.0.0:0'\nadvertise = 'a:1'\n";
+    fails("chunkserver", &format!("{exposed}insecure = false"), "--insecure");
+    fails("chunkserver", &format!("{exposed}insecure = 'no'"), "insecure");
+    fails("chunkserver", &format!("{exposed}insecure = true"), "--dir");
+    fails("chunkserver --listen 127.0.0.1:0", exposed, "--dir");
+    fails("chunkserver", "credentials = '/in-the-file.pem'", "/in-the-file.pem");
+    fails("--credentials /a-flag.pem chunkserver", "credentials = '/in-the-file.pem'", "/a-flag.pem");
+}
+
+#[test]
 fn an_unreachable_cluster_is_said_to_be() {
     let commands =
         ["status", "ls", "stat /a", "mkdir /a", "mv /a /b", "rm /a", "cat /a", "tail -f /a", "append /a"];

@@ -1,6 +1,7 @@
 //! Running the binary, and clusters of it.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
@@ -238,9 +239,9 @@ impl Drop for Cluster {
 
 pub fn is_healthy(addr: &str) -> bool {
     let ask = || {
-        let mut socket = std::net::TcpStream::connect(addr)?;
-        std::io::Write::write_all(&mut socket, b"GET /health HTTP/1.0\r\n\r\n")?;
-        std::io::read_to_string(socket)
+        let mut socket = TcpStream::connect(addr)?;
+        socket.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
+        io::read_to_string(socket)
     };
     ask().is_ok_and(|answer| answer.ends_with("\r\n\r\nok\n"))
 }
