@@ -7,6 +7,7 @@
 
 mod calm;
 mod cluster;
+mod durable;
 mod history;
 mod ledger;
 mod losses;

@@ -30,6 +30,11 @@ enum BadRecord {
     Format(u32),
 }
 
+/// The disk that an identity file is for, if either of its copies is sound.
+pub fn disk_named_in(file: &[u8]) -> Option<DiskId> {
+    file.chunks(RECORD_BYTES).find_map(|record| Some(Identity::decode(record).ok()?.disk))
+}
+
 impl Identity {
     /// The identity in `dir`, and whether both of its copies were sound.
     pub async fn load(dir: &Path) -> Result<Option<(Self, bool)>, OpenError> {

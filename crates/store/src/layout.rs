@@ -17,6 +17,10 @@ pub(crate) const SEGMENTS: usize = 4;
 /// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.
 pub const INCOMING: &str = "incoming-";
 
+pub fn identity_path(dir: &Path) -> PathBuf {
+    dir.join(IDENTITY)
+}
+
 /// Where the disk at `dir` keeps a replica.
 pub fn replica_path(dir: &Path, handle: Handle, version: Version) -> PathBuf {
     dir.join(CHUNKS).join(replica_name(handle, version))

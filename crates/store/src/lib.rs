@@ -29,9 +29,12 @@ mod verify;
 
 pub use append::Syncing;
 pub use error::{OpenError, StoreError};
+pub use identity::disk_named_in;
 pub use inspect::{DiskInspection, InspectError, Inspection, ReplicaInspection, inspect, inspect_frames};
 pub use journal::{JournalEntry, journal_entries};
-pub use layout::{CHUNKS, INCOMING, QUARANTINE, parse_replica_name, replica_at, replica_path, segment_paths};
+pub use layout::{
+    CHUNKS, INCOMING, QUARANTINE, identity_path, parse_replica_name, replica_at, replica_path, segment_paths,
+};
 pub use receive::Incoming;
 pub use store::Store;
 pub use table::ReplicaInfo;

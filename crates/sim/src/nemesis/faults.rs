@@ -216,11 +216,11 @@ impl Nemesis {
     /// Flips a bit in each of a few files, the newest chunks being the likeliest.
     fn rot(&self, node: &Node) {
         let random = self.random();
-        let (_, disk) = random.pick(&node.disks);
+        let (dir, disk) = random.pick(&node.disks);
         let mut files = disk.files();
         let identity = files
             .iter()
-            .find(|(path, _)| node.role == Role::Chunkserver && path.ends_with("identity"))
+            .find(|(path, _)| node.role == Role::Chunkserver && *path == store::identity_path(dir))
             .cloned();
         files.retain(|(path, length)| {
             *length > 0 && (node.role == Role::Coordinator || store::replica_at(path).is_some())
