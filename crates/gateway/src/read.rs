@@ -42,6 +42,25 @@ pub struct Options {
     format: Format,
 }
 
+impl Options {
+    fn into_read_options(self, give_up_after: Duration) -> Result<ReadOptions, Failure> {
+        let Self { from, to, last, cursor, cursors, follow, format } = self;
+        let from = match (from, last, cursor) {
+            (None, None, None) => Start::Beginning,
+            (Some(offset), None, None) => Start::Offset(offset),
+            (None, Some(count), None) => Start::Last(count),
+            (None, None, Some(cursor)) => Start::Cursor(cursor.parse()?),
+            _ => return Err(Failure::bad("give only one of 'from', 'last' and 'cursor'")),
+        };
+        let hold_back_for = match (format, cursors) {
+            (Format::Json, false) => HOLD_BACK_TIME,
+            (Format::Json, true) | (_, false) => Duration::ZERO,
+            (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
+        };
+        Ok(ReadOptions { from, to, follow, frames: false, give_up_after, hold_back_for })
+    }
+}
+
 /// As `tallyfs cat` prints them.
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -59,27 +78,15 @@ pub async fn handle(
     options: Result<Query<Options>, QueryRejection>,
     version: Version,
 ) -> Result<Response, Failure> {
-    let Query(Options { from, to, last, cursor, cursors, follow, format }) = options.map_err(Failure::bad)?;
+    let Query(options) = options.map_err(Failure::bad)?;
     if version < Version::HTTP_11 {
         let reason = "HTTP/1.0 can't tell a whole reply from a broken one; use HTTP/1.1";
         return Err(Failure::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, reason));
     }
-    let from = match (from, last, cursor) {
-        (None, None, None) => Start::Beginning,
-        (Some(offset), None, None) => Start::Offset(offset),
-        (None, Some(count), None) => Start::Last(count),
-        (None, None, Some(cursor)) => Start::Cursor(cursor.parse()?),
-        _ => return Err(Failure::bad("give only one of 'from', 'last' and 'cursor'")),
-    };
-    let hold_back_for = match (format, cursors) {
-        (Format::Json, false) => HOLD_BACK_TIME,
-        (Format::Json, true) | (_, false) => Duration::ZERO,
-        (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
-    };
+    let Options { follow, format, cursors, .. } = options;
+    let options = options.into_read_options(shared.tuning.patience)?;
     let turn = shared.reads.clone().try_acquire_owned();
     let turn = turn.map_err(|_| Failure::busy("the gateway is serving all the reads it can; try again"))?;
-    let options =
-        ReadOptions { from, to, follow, frames: false, give_up_after: shared.tuning.patience, hold_back_for };
     let reader = session.client.reader(path.as_str(), options).await?;
 
     let mut pieces = Pieces { shared, reader, format, cursors, _turn: turn };

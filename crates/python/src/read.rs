@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::sync::Mutex;
 use std::task::Poll;
 
-use client::RecordKind;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
 
@@ -54,13 +53,8 @@ type Fields<'a> = (u64, u64, u64, &'a Py<PyBytes>, &'a str);
 
 impl Record {
     pub fn of(py: Python<'_>, record: &client::Record) -> Self {
-        let kind = match record.kind {
-            RecordKind::Record => "record",
-            RecordKind::Duplicate => "duplicate",
-            RecordKind::Pad => "pad",
-        };
         let data = PyBytes::new(py, &record.data).unbind();
-        Self::new(record.offset.0, record.writer.0, record.sequence.0, data, kind.to_owned())
+        Self::new(record.offset.0, record.writer.0, record.sequence.0, data, record.kind.name().to_owned())
     }
 }
 

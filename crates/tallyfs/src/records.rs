@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, StdoutLock, Write};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use client::{Reader, Record, RecordKind};
+use client::{Reader, Record};
 use futures::FutureExt;
 
 use crate::output::Unwritable;
@@ -63,11 +63,7 @@ impl Printer {
 
     fn print(&mut self, record: &Record) -> io::Result<()> {
         let Record { offset, writer, sequence, data, kind, .. } = record;
-        let kind = self.kinds.then_some(match kind {
-            RecordKind::Record => "record",
-            RecordKind::Duplicate => "duplicate",
-            RecordKind::Pad => "pad",
-        });
+        let kind = self.kinds.then_some(kind.name());
         let out = &mut self.stdout;
         match self.format {
             Format::Raw => out.write_all(data),

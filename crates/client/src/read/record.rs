@@ -23,6 +23,17 @@ pub enum RecordKind {
     Pad,
 }
 
+impl RecordKind {
+    /// As the command line and Python show it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Record => "record",
+            Self::Duplicate => "duplicate",
+            Self::Pad => "pad",
+        }
+    }
+}
+
 impl Record {
     pub(super) fn new(Frame { offset, header, payload }: Frame, kind: RecordKind) -> Self {
         Self { offset, writer: header.writer, sequence: header.sequence, data: payload, kind }

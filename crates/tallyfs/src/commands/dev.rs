@@ -52,22 +52,7 @@ impl Dev {
             // The nodes started so far die with this process.
             () = &mut stop => return Ok(()),
         };
-        say!("Ready at {}", cluster.addrs());
-        say!("The status page is at {}", cluster.plan().status_page());
-        if let Some(gateway) = cluster.plan().gateway() {
-            say!("The HTTP gateway is at {gateway}/v1/files/");
-        }
-        if cluster.plan().shape().secure {
-            say!(
-                "It is secured, so first:  export TALLYFS_TOKEN_FILE={}",
-                cluster.plan().token_file().display()
-            );
-        }
-        say!("Try:  echo hello | tallyfs append /greetings && tallyfs cat /greetings");
-        say!(
-            "The nodes are listed in {}. Ctrl-C stops them.",
-            Manifest::path_in(&cluster.plan().dir).display()
-        );
+        say_ready(cluster.plan());
 
         while runtime::timeout(WATCH_INTERVAL, &mut stop).await.is_err() {
             for (index, status) in cluster.exited() {
@@ -97,4 +82,17 @@ impl Dev {
             secure: self.secure || usual.secure,
         })
     }
+}
+
+fn say_ready(plan: &Plan) {
+    say!("Ready at {}", plan.addrs());
+    say!("The status page is at {}", plan.status_page());
+    if let Some(gateway) = plan.gateway() {
+        say!("The HTTP gateway is at {gateway}/v1/files/");
+    }
+    if plan.shape().secure {
+        say!("It is secured, so first:  export TALLYFS_TOKEN_FILE={}", plan.token_file().display());
+    }
+    say!("Try:  echo hello | tallyfs append /greetings && tallyfs cat /greetings");
+    say!("The nodes are listed in {}. Ctrl-C stops them.", Manifest::path_in(&plan.dir).display());
 }
