@@ -11,7 +11,7 @@ use protocol::messages::heartbeat::{Assignment, Phase, Progress, View};
 use protocol::{ChunkSize, Lease, LeaseId, LogIndex, Refusal};
 use runtime::{Instant, Task};
 
-use crate::peers;
+use crate::peers::{self, Vigil};
 use crate::primary::Primary;
 use crate::replica::Replica;
 use crate::server::Server;
@@ -40,7 +40,9 @@ impl Held {
     fn take_up(server: &Arc<Server>, lease: &Lease, chunk_size: ChunkSize) -> Option<Self> {
         let seat = lease.seats.iter().find(|seat| seat.incarnation == server.incarnation)?;
         let replica = Arc::new(Replica::new(lease, chunk_size, server.disk(seat.disk).ok()?.clone()));
-        let watch = |seat| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(seat)));
+        let vigil = if *seat == lease.seats[1] { Vigil::Always } else { Vigil::WhileInUse };
+        let watch =
+            |seat| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(seat), vigil));
         if seat != lease.primary() {
             return Some(Self { _tasks: vec![watch(lease.primary())], replica, primary: None });
         }

@@ -11,7 +11,7 @@ use protocol::messages::heartbeat::Cause;
 use protocol::{Addr, Incarnation, LeaseId, Seat};
 use rpc::{Connection, Identity, Pool};
 use runtime::{Instant, Task};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::Tuning;
 use crate::replica::Replica;
@@ -22,6 +22,9 @@ const LANES: usize = 4;
 
 /// How fast the memory of a slow reply fades.
 const HALF_LIFE: Duration = Duration::from_secs(5);
+
+/// A peer that no lease has needed for this many keepalive intervals gets only one keepalive in as many.
+const LULL_INTERVALS: u32 = 10;
 
 pub(crate) struct Peers {
     identity: Identity,
@@ -45,6 +48,9 @@ struct Link {
     lanes: Mutex<[Option<Connection>; LANES]>,
     /// Sent again after every keepalive that fails.
     trouble: watch::Sender<Cause>,
+    lull: Duration,
+    last_needed: Mutex<Instant>,
+    needed_again: Notify,
 }
 
 /// How much silence is suspicious. Under overload every reply is late, and a fixed time would end lease after
@@ -91,6 +97,9 @@ impl Peers {
             control: Pool::new(self.identity.clone()),
             lanes: Mutex::default(),
             trouble: watch::Sender::new(Cause::Silent),
+            lull: self.keepalive_interval * LULL_INTERVALS,
+            last_needed: Mutex::new(runtime::now()),
+            needed_again: Notify::new(),
         });
         let keepalive = Task::spawn(link.clone().keep_alive(self.keepalive_interval, self.tolerance.clone()));
         let peer = Arc::new(Peer { link, _keepalive: keepalive });
@@ -102,6 +111,7 @@ impl Peers {
 
 impl Peer {
     pub fn control(&self) -> Connection {
+        self.link.note_need();
         self.link.control.get(&self.link.addr)
     }
 
@@ -119,13 +129,32 @@ impl Link {
         loop {
             let connection = self.control.get(&self.addr);
             if self.ping(&connection, &tolerance).await {
-                if runtime::timeout(interval, connection.closed()).await.is_ok() {
-                    self.raise(Cause::Gone);
+                tokio::select! {
+                    biased;
+                    _ = connection.closed() => self.raise(Cause::Gone),
+                    () = self.until_due(interval) => {}
                 }
             } else {
                 connection.close("no answer to a keepalive");
                 runtime::sleep(interval).await;
             }
+        }
+    }
+
+    /// Waits for the next keepalive's turn. The first need after a lull gets one at once, so a silent peer holds
+    /// that append up no longer than any other.
+    async fn until_due(&self, interval: Duration) {
+        if self.last_needed.lock().elapsed() < self.lull {
+            return runtime::sleep(interval).await;
+        }
+        runtime::probe("keepalives slow down for an unused lease");
+        let _ = runtime::timeout(self.lull, self.needed_again.notified()).await;
+    }
+
+    fn note_need(&self) {
+        let now = runtime::now();
+        if now - std::mem::replace(&mut *self.last_needed.lock(), now) >= self.lull {
+            self.needed_again.notify_one();
         }
     }
 
@@ -161,9 +190,34 @@ impl Link {
     }
 }
 
-/// Accuses `peer` whenever it is in trouble. Appends carry on meanwhile, in case it is a false alarm and the
-/// coordinator is away.
-pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>) {
+/// When a lease has a peer watched closely.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Vigil {
+    WhileInUse,
+    /// An append to a silent primary is seen by nobody, so one secondary can't wait for that.
+    Always,
+}
+
+pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>, vigil: Vigil) {
+    let keeping_vigil = async {
+        loop {
+            let used = replica.next_sync();
+            peer.link.note_need();
+            runtime::sleep(peer.link.lull / 2).await;
+            if vigil == Vigil::WhileInUse {
+                used.await;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = accuse_in_trouble(&server, &replica, &peer) => {}
+        () = keeping_vigil => {}
+    }
+}
+
+/// Appends carry on meanwhile, in case it is a false alarm and the coordinator is away.
+async fn accuse_in_trouble(server: &Server, replica: &Replica, peer: &Peer) {
     let mut trouble = peer.link.trouble.subscribe();
     while trouble.changed().await.is_ok() && !replica.is_fenced() {
         let cause = *trouble.borrow_and_update();

@@ -120,6 +120,26 @@ fn a_primary_paused_under_500_appenders_does_not_become_a_second_writer() {
 }
 
 #[test]
+fn an_append_after_a_lull_waits_no_longer_for_a_paused_server() {
+    tell(async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        let append = async || cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
+        append().await;
+        for seat in 0..3 {
+            // Keepalives slow down, so nobody may be about to notice that a server has frozen.
+            sleep(5 * SECOND + SECOND / 3 * seat as u32).await;
+            let frozen = cluster.seats(&lease(cluster))[seat].machine.clone();
+            frozen.pause();
+            let paused = now();
+            append().await;
+            assert!(paused.elapsed() < SECOND * 6 / 10, "seat {seat} took {:?}", paused.elapsed());
+            frozen.resume();
+        }
+        cluster.calm_down().await;
+    });
+}
+
+#[test]
 fn a_partial_append_leaves_padding_and_a_duplicate_that_readers_skip() {
     tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();

@@ -74,6 +74,11 @@ impl Replica {
         self.store.close(self.lease.handle(state.open_chunk().0));
     }
 
+    /// Resolves when the first sync after this *call* returns.
+    pub fn next_sync(&self) -> impl Future<Output = ()> {
+        self.sync_returned.notified()
+    }
+
     /// After a fence, waits for the syncs that were under way.
     pub async fn settled(&self) {
         loop {
