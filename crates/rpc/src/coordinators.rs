@@ -1,6 +1,7 @@
 //! Finding the coordinators' leader, and following it as it moves.
 
 use std::convert::Infallible;
+use std::mem;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -66,7 +67,7 @@ impl Coordinators {
         let deadline = runtime::now() + patience;
         let (mut try_time, mut backoff) = (FIRST_TRY_TIME, SHORTEST_BACKOFF);
         let mut most_telling: Option<CallError> = None;
-        let mut followed_hint = false;
+        let (mut followed_hint, mut is_in_overtime) = (false, false);
         loop {
             let addr = self.likely_leader();
             let began = runtime::now();
@@ -78,6 +79,7 @@ impl Coordinators {
             if began.elapsed() >= limit {
                 try_time += try_time / 2;
             }
+            let was_called_away = self.likely_leader() != addr && began.elapsed() < limit;
             let hinted = match &error {
                 CallError::Refused(Refusal::NotLeader { leader, members }) => {
                     let mut ours = self.members.lock();
@@ -94,7 +96,8 @@ impl Coordinators {
             };
             let worst =
                 most_telling.into_iter().chain([error]).max_by_key(how_telling).expect("there is one");
-            if runtime::now() >= deadline {
+            // A try that was broken off for a leader is followed by one there, however late it is.
+            if runtime::now() >= deadline && (!was_called_away || mem::replace(&mut is_in_overtime, true)) {
                 return Err(worst);
             }
             most_telling = Some(worst);
@@ -145,7 +148,7 @@ impl Coordinators {
                 Ok(Ok((leader, _))) if leader == member => {
                     runtime::probe("a caller leaves a silent leader for its successor");
                     self.members.lock().move_on(silent.addr(), Some(&leader));
-                    silent.close("another coordinator now leads");
+                    silent.close(&format!("it is silent, so the call was taken to the leader, {leader}"));
                     break;
                 }
                 Ok(Err(CallError::Refused(Refusal::NotLeader { leader: Some(leader), .. })))

@@ -106,6 +106,17 @@ fn a_live_lease_needs_no_coordinator_even_for_a_new_connection() {
 }
 
 #[test]
+fn a_leader_that_is_found_at_the_last_moment_is_still_asked() {
+    on_cluster(async |cluster| {
+        cluster.coordinators[0].pause();
+        runtime::sleep(5 * SECOND).await;
+        let members = ["c0:1", "c1:1", "c2:1"].map(Addr::from);
+        let client = Client::new(members, Tuning { connect_time: SECOND / 10, ..Tuning::default() });
+        assert_eq!(client.reach().await, Ok(()));
+    });
+}
+
+#[test]
 fn a_client_that_cannot_reach_a_healthy_primary_gets_another() {
     on_cluster(async |cluster| {
         let appender = cluster.appender(30 * SECOND).await;
