@@ -108,6 +108,27 @@ fn tail_gives_the_last_records_and_resumes_from_a_cursor() {
 }
 
 #[test]
+fn a_tail_whose_output_is_read_slowly_still_resumes_exactly() {
+    let cluster = Cluster::small();
+    let records: Vec<_> = (0..900).map(|nth| format!("{nth:01000}")).collect();
+    cluster.tallyfs("append /log").feed(records.join("\n")).ok();
+
+    let tail = format!("tail --from 0 --cursor {}/cursor /log", cluster.dir.path().display());
+    let mut follower = cluster.tallyfs(&format!("{tail} -f")).start();
+    let mut lines = vec![follower.read_line()];
+    follower.send(Signal::TERM);
+    // At this pace a large buffer can't drain in the 2 s that a stop waits.
+    while let Some(line) = Some(follower.read_line()).filter(|line| !line.is_empty()) {
+        lines.push(line);
+        std::thread::sleep(std::time::Duration::from_millis(12));
+    }
+    follower.finish().ok();
+    assert!(lines.len() < records.len(), "it was never held up");
+    lines.extend(cluster.tallyfs(&tail).run().ok().lines().map(str::to_owned));
+    assert!(lines == records, "it gave {} lines for {} records", lines.len(), records.len());
+}
+
+#[test]
 fn a_closed_pipe_ends_a_reader_quietly_but_does_not_stop_an_appender() {
     let cluster = Cluster::small();
     let mut appender = cluster.tallyfs("append /log --acks").start();

@@ -145,8 +145,12 @@ impl Running {
         process::is_alive(self.child.as_ref().unwrap().id())
     }
 
-    pub fn signal(self, signal: Signal) -> Ended {
+    pub fn send(&self, signal: Signal) {
         process::signal(self.child.as_ref().unwrap().id(), signal).unwrap();
+    }
+
+    pub fn signal(self, signal: Signal) -> Ended {
+        self.send(signal);
         self.finish()
     }
 
