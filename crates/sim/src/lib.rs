@@ -47,7 +47,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             world.show_logs(&filter);
         }
         let mut settings = Settings::draw(world.random());
-        if seed >= FIRST_SECURED_SEED {
+        if seed >= FIRST_SECURED_SEED || seed % 16 == 15 {
             settings.secure(world.random());
         }
         let cluster = Cluster::start(&world, settings).await;

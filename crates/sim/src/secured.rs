@@ -9,7 +9,7 @@ use rpc::{Credentials, Shield};
 use runtime::net::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-/// Seeds from here on run a secured cluster.
+/// Every seed from here on runs a secured cluster, as one in 16 of the others does.
 pub const FIRST_SECURED_SEED: u64 = 1_000_000_000;
 
 pub(crate) const BADGE_BYTES: usize = 4;

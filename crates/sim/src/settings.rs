@@ -159,6 +159,7 @@ impl Dice<'_> {
 
     fn tune_chunkserver(&self, tuning: &mut chunkserver::Tuning, chunk_bytes: usize) {
         tuning.idle_time = self.time_ms(300, 5000);
+        self.vary_ms(&mut tuning.lull_time, 10, tuning.idle_time.as_millis() as u64);
         self.vary(&mut tuning.batch_bytes, 1, chunk_bytes);
         self.vary(&mut tuning.batches_in_flight, 1, 8);
         self.vary(&mut tuning.eager_bytes, 1, chunk_bytes / 8);

@@ -62,7 +62,6 @@ impl Incoming {
         if self.written_bytes > self.expected.length as usize
             || self.verifier.feed(&piece, |_, _, _| ()).is_err()
         {
-            runtime::probe("a copy arrived damaged");
             return Err(StoreError::BadCopy(self.handle));
         }
         file.write_at(position, vec![piece]).await.map_err(|error| self.shared.write_failed(&error))?;

@@ -233,6 +233,9 @@ impl Primary {
             // A lease that took nothing needs no successor, or an idle file could be moved around for ever.
             let took_nothing = state.sequencer.end() == self.replica.chunk_size.start_of(lease.first);
             let idle = took_nothing || state.last_append.elapsed() >= self.lull_time;
+            if idle && !took_nothing {
+                runtime::probe("a hand-over comes in a lull");
+            }
             state.hand_over(idle);
             self.work.notify_one();
         }
