@@ -34,8 +34,31 @@ and three servers into duplicates, although nothing is lost. Now it passes over 
 on every replica, or with no holders left. For the rest it waits or fails, as for any chunk. The price is that a reader
 which starts just after a failover can be held up by the chunk before its start.
 
-A provisional chunk or an unsealed lease is waited for, for 3 s, before it is known whether it holds a copy at all. Waiting
+A provisional chunk or an unsealed lease was at first waited for, for 3 s, and then passed over. The wait comes before it is known whether it holds a copy at all. Waiting
 only once a copy is found would serve the first writer, and leave the other writers' copies in that chunk unjudged.
+
+## A look-back no longer guesses
+
+An independent check flagged 20 records that two reads from an offset gave although their first copies lay before it. We had put that down
+to the 3 s above, wrongly: its history shows that the reads took under 2.8 and 2.1 s. Both overlapped the restart, on an old disk image, of a server
+that had been cut off so as to be a seal's only witness. That leaves one path: a look-back took a provisional chunk with no holder for lost, and passed over it at once,
+though the other seats still had the copies.
+
+The simulator had excused any repeat by a reader that had been shown such a seal. With that excuse taken away, 7 of seeds 0 to 999 failed, and two
+were **jobs over splits**, which are promised each record once and were told nothing.
+
+| Option | Why not, or the price |
+|---|---|
+| Wait the 3 s for a chunk with no holder too | The same wrong answer, less often |
+| Trust a provisional copy | Loses the record if the copy drops out |
+| **Wait like any other read, and then fail** | A reader that starts among resent records is held up for as long as the failover before them is unsettled |
+
+The last was already the rule for a copy that is out of reach. With all three servers of a lease dead it can hold for hours, so `cat --allow-repeats`
+keeps the old way, and so does a reader of the last records, which carries on from nobody.
+
+That isn't enough for splits. One can deliver a provisional copy, which then drops out, and the next rightly finds none. Making `splits` fail while
+any chunk is provisional would stop every job on three servers with one down. Instead it waits 3 s, and then makes a single split from that chunk on,
+whose reader remembers what it delivered. A split also knows where the first one begins, and fails if it can't read a part that another may have delivered.
 
 ## What a cursor has to know
 

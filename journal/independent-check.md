@@ -47,10 +47,11 @@ security, backups and retention.
 
 | Finding | What was done |
 |---|---|
-| After SIGTERM, `tail --cursor` repeated thousands of records if its output was read slowly. It couldn't save its place before a 256 KiB buffer had drained | With a cursor it buffers 4 KiB, and says so if it has to give up. The check's own script then passed. No test of ours covers it yet |
-| A reader that starts at an offset repeats a record at once, and not after 3 s, if the first copy's chunk has no holder | The document was wrong, and now says so |
-| `cat` once said "can't reach ADDR: another coordinator now leads" | Not changed |
+| After SIGTERM, `tail --cursor` repeated thousands of records if its output was read slowly. It couldn't save its place before a 256 KiB buffer had drained | With a cursor it buffers 4 KiB, and says so if it has to give up. The check's own script then passed. `a_tail_whose_output_is_read_slowly…` fails without that |
+| A reader that starts at an offset repeats a record at once, and not after 3 s, if the first copy's chunk has no holder | At first only the document was corrected. Now the reader waits: see below |
+| `cat` once said "can't reach ADDR: another coordinator now leads" | Its time had run out just as it found the leader. The leader is now asked all the same, and the words are plainer |
 
 Its scripts were run again, unchanged, on commit b997701: three runs with 38 faults, and 175,573 records. None was lost, torn or skipped, and no
 cursor repeated one. **One run was flagged**: two reads that began at an offset, during a fault, gave 20 records whose first copy lay before that
-offset. S16 allows that while the first copy's chunk is provisional, but nobody has confirmed that it was.
+offset. The documents allowed that while the first copy's chunk had no holder, which fits its history. It could also repeat records between a job's
+splits, and [has been fixed](duplicates.md#a-look-back-no-longer-guesses).

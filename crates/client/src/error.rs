@@ -53,6 +53,12 @@ pub enum Error {
          bring them back, or see `tallyfs status` for how to go on without them"
     )]
     Unsealed { offset: Offset },
+    /// Whether the next record is a repeat depends on a seal that isn't final (S13, S16).
+    #[error(
+        "can't tell yet whether the next record is a repeat: its first copy may be near offset {offset}, where a \
+         failover hasn't settled; try again, see `tallyfs status`, or read with `cat --allow-repeats`"
+    )]
+    Unsettled { offset: Offset },
     #[error("the frame at offset {offset} is damaged on every replica; run `tallyfs fsck`")]
     Damaged { offset: Offset },
 
@@ -78,9 +84,11 @@ pub enum ErrorKind {
 impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Full | Self::Unavailable(_) | Self::Unsealed { .. } | Self::Damaged { .. } => {
-                ErrorKind::Unhealthy
-            }
+            Self::Full
+            | Self::Unavailable(_)
+            | Self::Unsealed { .. }
+            | Self::Unsettled { .. }
+            | Self::Damaged { .. } => ErrorKind::Unhealthy,
             Self::Unreachable(_) => ErrorKind::Unreachable,
             Self::Unknown(_) => ErrorKind::Unknown,
             _ => ErrorKind::Failed,

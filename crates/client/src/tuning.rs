@@ -44,7 +44,7 @@ pub struct Tuning {
     pub shun_time: Duration,
     /// How many chunks to locate at once.
     pub locate_chunks: u32,
-    /// How long a look-back waits for a provisional chunk to be confirmed (S16).
+    /// How long a provisional chunk is waited for by `splits`, and by a reader that allows repeats (S16).
     pub settle_time: Duration,
     /// How many writers a reader remembers, or up to 16 times as many if it keeps looking back. Forgetting one
     /// costs a look-back, never a duplicate.

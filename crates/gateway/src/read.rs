@@ -57,7 +57,7 @@ impl Options {
             (Format::Json, true) | (_, false) => Duration::ZERO,
             (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
         };
-        Ok(ReadOptions { from, to, follow, frames: false, give_up_after, hold_back_for })
+        Ok(ReadOptions { from, to, follow, give_up_after, hold_back_for, ..ReadOptions::default() })
     }
 }
 

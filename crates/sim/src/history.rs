@@ -55,8 +55,6 @@ pub(crate) struct Reading {
     pub from: Option<Offset>,
     pub to: Option<Offset>,
     pub began: Duration,
-    /// One reader did it all, from the beginning of the file.
-    pub is_unbroken: bool,
     pub delivered: Vec<(Offset, RecordId)>,
     pub reached_end: bool,
 }

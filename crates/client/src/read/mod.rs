@@ -66,6 +66,10 @@ pub struct ReadOptions {
     /// How long a follower waits for a failover's seal to settle before it gives that chunk's records. It spares
     /// repeats to one that will be resumed from a bare offset. A cursor has no need of it.
     pub hold_back_for: Duration,
+    /// A resent record's first copy may be just before the reader's start, where a failover has yet to settle. This
+    /// gives the record after a brief wait, in place of [`Error::Unsettled`]. [`Start::End`] and [`Start::Last`]
+    /// imply it, since they carry on from no other reader.
+    pub allow_repeats: bool,
 }
 
 impl Default for ReadOptions {
@@ -77,6 +81,7 @@ impl Default for ReadOptions {
             frames: false,
             give_up_after: Duration::from_secs(30),
             hold_back_for: Duration::ZERO,
+            allow_repeats: false,
         }
     }
 }
@@ -99,7 +104,8 @@ impl Client {
     pub async fn reader(&self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
         let opened = self.open(path, false).await?;
         let (file, source) = (opened.file, self.source(opened, options.give_up_after));
-        let source = Source { hold_back_for: options.hold_back_for, ..source };
+        let allows_repeats = options.allow_repeats || matches!(options.from, Start::End | Start::Last(_));
+        let source = Source { hold_back_for: options.hold_back_for, allows_repeats, ..source };
         let cursor = match options.from {
             Start::Cursor(ref cursor) if cursor.file != file => {
                 return Err(Error::Invalid(format!(
@@ -118,20 +124,22 @@ impl Client {
                 Cursor::at_boundary(file, source.find_last(count, end).await?)
             }
         };
-        Ok(Reader::new(&source, cursor, &options))
+        Ok(Reader::new(&source, cursor, &options, Purpose::Retrace))
     }
 
     fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> Source {
-        Source { client: self.clone(), file, chunk_size, give_up_after, hold_back_for: Duration::ZERO }
+        let (client, hold_back_for) = (self.clone(), Duration::ZERO);
+        Source { client, file, chunk_size, give_up_after, hold_back_for, allows_repeats: false }
     }
 }
 
 impl Reader {
-    fn new(source: &Source, cursor: Cursor, options: &ReadOptions) -> Self {
+    /// `retrace_as` is how to read what others deliver, from the cursor's origin to its place.
+    fn new(source: &Source, cursor: Cursor, options: &ReadOptions, retrace_as: Purpose) -> Self {
         let purpose = if options.follow { Purpose::Follow } else { Purpose::Snapshot };
         let boundary = if cursor.is_boundary { cursor.offset } else { source.chunk_start(cursor.offset) };
         let mut sieve = Sieve::new(source, Scan::new(source, purpose, boundary, options.to), &cursor);
-        sieve.keeps_all_frames = options.frames;
+        (sieve.keeps_all_frames, sieve.retrace_as) = (options.frames, retrace_as);
         sieve.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
         let batches = stream::unfold(sieve, |mut sieve| async { Some((sieve.next().await, sieve)) });
         let (batches, ready, source) = (batches.boxed(), Vec::new().into_iter(), source.clone());

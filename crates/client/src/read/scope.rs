@@ -14,6 +14,8 @@ pub enum Purpose {
     LookBack,
     /// Frames that a cursor has passed. They were delivered, so they count even if they could drop out.
     Retrace,
+    /// Frames that a job's earlier splits deliver. None can drop out, and none may be passed over.
+    OtherSplits,
 }
 
 pub struct Scope {
@@ -23,7 +25,7 @@ pub struct Scope {
     pub until: Offset,
     /// The file's version when the read began. No later lease holds anything that a snapshot must see.
     pub first_version: Version,
-    /// It has waited long enough for provisional chunks, and now goes round them.
+    /// It allows repeats, has waited long enough for provisional chunks, and now goes round them.
     pub skips_provisional: bool,
     /// A follower is still waiting for a seal to settle.
     pub holds_back: bool,
@@ -51,16 +53,14 @@ impl Scope {
         for chunk in chunks {
             stretch.is_last = self.is_too_new(chunk.handle.lease);
             stretch.skip_to(chunk.handle.index);
-            let is_out_of_reach = chunk.holders.is_empty() || (chunk.provisional && self.skips_provisional);
-            // Until it is sealed again, its bytes may be missing and yet not lost.
-            let may_return = chunk.provisional && !self.skips_provisional;
+            let (has_no_holder, next) = (chunk.holders.is_empty(), chunk.handle.index + 1);
             match self.purpose {
                 _ if stretch.is_last || stretch.end >= self.until => return Some(Stop::Done),
-                Purpose::Retrace if is_out_of_reach && may_return => return Some(Stop::Unsettled),
-                Purpose::LookBack | Purpose::Retrace if is_out_of_reach => {
-                    stretch.skip_to(chunk.handle.index + 1)
-                }
+                _ if chunk.provisional && self.skips_provisional => stretch.skip_to(next),
                 Purpose::LookBack if chunk.provisional => return Some(Stop::Unsettled),
+                // Until it is sealed again, its bytes may be missing and yet not lost.
+                Purpose::Retrace if chunk.provisional && has_no_holder => return Some(Stop::Unsettled),
+                Purpose::LookBack | Purpose::Retrace if has_no_holder => stretch.skip_to(next),
                 Purpose::Follow if chunk.provisional && self.holds_back => return Some(Stop::Unsettled),
                 _ => stretch.add_recorded(chunk),
             }

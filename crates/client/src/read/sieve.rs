@@ -30,8 +30,9 @@ pub struct Sieve {
     scan: Scan,
     /// Frames before this are scanned only to find where the next one starts.
     from: Offset,
-    /// The frames from here to `from` were passed by readers that this one took over from.
+    /// The frames from here to `from` are passed by readers that this one took over from, or by earlier splits.
     origin: Offset,
+    pub retrace_as: Purpose,
     /// The first frame at or after `from`.
     first_passed: Option<Offset>,
     unjudged: VecDeque<Frame>,
@@ -52,6 +53,7 @@ impl Sieve {
             scan,
             from,
             origin,
+            retrace_as: Purpose::Retrace,
             first_passed: None,
             unjudged: VecDeque::new(),
             duplicates,
@@ -115,7 +117,7 @@ impl Sieve {
         let own = self.first_passed.expect("it is at or before this frame");
         for (purpose, part) in [
             (Purpose::LookBack, range.start..range.end.min(self.origin)),
-            (Purpose::Retrace, range.start.max(self.origin)..range.end.min(self.from)),
+            (self.retrace_as, range.start.max(self.origin)..range.end.min(self.from)),
             (Purpose::Snapshot, range.start.max(own)..range.end),
         ] {
             Box::pin(scan_into(&self.source, purpose, part, &mut found, self.scan.follows())).await?;
@@ -125,7 +127,8 @@ impl Sieve {
     }
 }
 
-/// A copy that is gone for good is no reason to hold a record back. One that is only out of reach is.
+/// A copy that is gone for good is no reason to hold a record back. One that is out of reach, or whose fate is
+/// open, is. So is one that another split may have delivered before it went.
 async fn scan_into(
     source: &Source,
     purpose: Purpose,
@@ -138,6 +141,7 @@ async fn scan_into(
         match scan.next().await {
             Ok(Some(frames)) => frames.iter().for_each(|frame| found.observe(frame.offset, &frame.header)),
             Ok(None) => return Ok(()),
+            Err(error) if purpose == Purpose::OtherSplits => return Err(error),
             Err(Error::Trimmed { start }) => {
                 runtime::probe("a look-back meets a trim");
                 scan.skip_to(start);
@@ -150,6 +154,7 @@ async fn scan_into(
             Err(error) if follows && error.is_transient() => {
                 runtime::sleep(source.client.tuning().longest_backoff).await
             }
+            Err(Error::Unsealed { offset }) => return Err(Error::Unsettled { offset }),
             Err(error) => return Err(error),
         }
     }

@@ -15,6 +15,8 @@ pub struct Source {
     pub give_up_after: Duration,
     /// How long a follower waits for a seal to settle before it reads the chunk as it is.
     pub hold_back_for: Duration,
+    /// A look-back waits only briefly for a seal to settle, and then goes round it.
+    pub allows_repeats: bool,
 }
 
 impl Source {

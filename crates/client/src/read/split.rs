@@ -5,11 +5,12 @@ use protocol::{Addr, ChunkSize, FileId, Offset};
 use serde::{Deserialize, Serialize};
 
 use super::scope::Purpose;
+use super::stretch::Stretch;
 use super::survey::Survey;
 use super::{Cursor, ReadOptions, Reader, Start};
 use crate::{Client, Error};
 
-/// A range of a file. Between them, a file's splits give each of its records once (S16).
+/// A range of a file. Between them, a file's splits give each of its records once, or one of them fails (S16).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
     pub file: FileId,
@@ -17,6 +18,8 @@ pub struct Split {
     /// Always the start of a chunk.
     pub from: Offset,
     pub to: Offset,
+    /// Where the first of the file's splits starts.
+    pub origin: Offset,
     /// About how much is stored in it.
     pub bytes: u64,
     /// Those that held its first chunk, for a scheduler that cares about locality.
@@ -25,12 +28,21 @@ pub struct Split {
 
 impl Client {
     /// Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each.
+    ///
+    /// A copy in a chunk that could yet shrink (S13) might be delivered by one split and not found by the next. So
+    /// this waits briefly for such a chunk to settle, and otherwise makes one split of it and all that follows.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
         let opened @ Opened { file, chunk_size } = self.open(path, false).await?;
         let mut survey = Survey::new(self.source(opened, self.tuning().patience), Purpose::Snapshot);
         let (mut splits, mut at) = (Vec::<Split>::new(), Offset(0));
+        let (settled_by, mut is_unsettled) = (runtime::now() + self.tuning().settle_time, false);
         loop {
             let stretch = match survey.next(at, Offset(u64::MAX)).await {
+                Ok(stretch) if runtime::now() < settled_by && goes_past_unsettled_chunk(&stretch) => {
+                    runtime::sleep(self.tuning().stall_time).await;
+                    survey = Survey::new(survey.source, Purpose::Snapshot);
+                    continue;
+                }
                 Ok(stretch) => stretch,
                 Err(Error::Trimmed { start }) => {
                     (splits, at) = (Vec::new(), start);
@@ -44,16 +56,28 @@ impl Client {
             survey.handle_progress();
             for extent in &stretch.extents {
                 let (from, bytes) = (extent.start(), u64::from(extent.to - extent.from));
+                let origin = splits.first().map_or(from, |first| first.from);
                 match splits.last_mut() {
-                    Some(last) if extent.from > 0 || last.bytes + bytes / 2 <= target_bytes => {
+                    Some(last)
+                        if is_unsettled || extent.from > 0 || last.bytes + bytes / 2 <= target_bytes =>
+                    {
                         (last.to, last.bytes) = (from + bytes, last.bytes + bytes);
                     }
                     _ => {
                         let servers =
                             extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
-                        splits.push(Split { file, chunk_size, from, to: from + bytes, bytes, servers });
+                        splits.push(Split {
+                            file,
+                            chunk_size,
+                            from,
+                            to: from + bytes,
+                            origin,
+                            bytes,
+                            servers,
+                        });
                     }
                 }
+                is_unsettled |= extent.may_drop_out;
             }
             if stretch.is_last {
                 return Ok(splits);
@@ -68,6 +92,12 @@ impl Client {
         let source =
             self.source(Opened { file: split.file, chunk_size: split.chunk_size }, options.give_up_after);
         let is_boundary = source.chunk_start(split.from) == split.from;
-        Ok(Reader::new(&source, Cursor::new(split.file, split.from, is_boundary), &options))
+        let cursor =
+            Cursor { origin: Some(split.origin), ..Cursor::new(split.file, split.from, is_boundary) };
+        Ok(Reader::new(&source, cursor, &options, Purpose::OtherSplits))
     }
+}
+
+fn goes_past_unsettled_chunk(stretch: &Stretch) -> bool {
+    stretch.extents.iter().rev().skip(usize::from(stretch.is_last)).any(|extent| extent.may_drop_out)
 }

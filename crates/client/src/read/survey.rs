@@ -28,7 +28,7 @@ pub struct Survey {
     checking_primary: Option<(Instant, Task<bool>)>,
     /// Since when there has been no progress, and how many failures.
     trouble: Option<(Instant, u32)>,
-    /// A look-back has waited long enough for provisional chunks, and now goes round them.
+    /// A look-back that allows repeats has waited long enough for provisional chunks, and now goes round them.
     skips_provisional: bool,
     /// Since when a follower has been waiting for a seal to settle.
     held_since: Option<Instant>,
@@ -171,10 +171,15 @@ impl Survey {
         self.open = None;
         let (since, failures) = self.trouble.take().unwrap_or((runtime::now(), 0));
         let tuning = self.source.client.tuning();
+        let may_skip = self.source.allows_repeats
+            && matches!(
+                (self.purpose, &error),
+                (Purpose::LookBack | Purpose::Retrace, Error::Unsealed { .. })
+            );
         let patience = match (self.purpose, &error) {
             _ if !error.is_transient() => return Err(error),
             (Purpose::Follow, _) => Duration::MAX,
-            (Purpose::LookBack, Error::Unsealed { .. }) => tuning.settle_time,
+            _ if may_skip => tuning.settle_time,
             // Only a repair that is already under way could help.
             (_, Error::Damaged { .. }) => tuning.settle_time.min(self.source.give_up_after),
             _ => self.source.give_up_after,
@@ -183,13 +188,8 @@ impl Survey {
             tracing::debug!(file = %self.source.file, %error, "a reader waits");
             self.trouble = Some((since, failures.saturating_add(1)));
             let _ = runtime::timeout(runtime::jitter(tuning.backoff(failures)), self.changed()).await;
-        } else if self.purpose == Purpose::LookBack && matches!(error, Error::Unsealed { .. }) {
+        } else if may_skip {
             runtime::probe("a look-back stops waiting for a provisional chunk");
-            self.skips_provisional = true;
-        } else if self.purpose == Purpose::Retrace
-            && !self.skips_provisional
-            && !matches!(error, Error::Damaged { .. })
-        {
             self.skips_provisional = true;
         } else {
             return Err(error);

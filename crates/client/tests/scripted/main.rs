@@ -7,7 +7,7 @@ use std::time::Duration;
 use protocol::ChunkIndex;
 use protocol::messages::layout::Beyond;
 use stage::{CHUNK_BYTES, Stage, again, drain, first, on_stage};
-use tallyfs_client::{Client, Error, Offset, ReadOptions, RecordKind, Start, Tuning};
+use tallyfs_client::{Client, Error, Offset, ReadOptions, RecordKind, Split, Start, Tuning};
 
 const FRAME_BYTES: u64 = 136;
 const SECOND: Duration = Duration::from_secs(1);
@@ -153,9 +153,95 @@ fn a_provisional_copy_is_trusted_only_once_it_is_confirmed() {
         add_failover(&stage);
         stage.script().layout.chunks[0].provisional = true;
         assert_eq!(stage.read(Start::Beginning).await, [0, 1, 2, 3, 4, 5]);
-        assert_eq!(stage.read(Start::Offset(place(1, 0))).await, [2, 3, 4, 5]);
+        let mut reader = stage.reader(Start::Offset(place(1, 0))).await;
+        assert_eq!(drain(&mut reader).await, (vec![], Err(Error::Unsettled { offset: place(0, 0) })));
+        stage.later(10 * SECOND, |script| script.layout.chunks[0].provisional = false);
+        assert_eq!(drain(&mut reader).await, (vec![4, 5], Ok(())));
+    });
+}
+
+#[test]
+fn a_reader_at_an_offset_waits_for_a_chunk_that_has_no_holder_to_be_sealed_again() {
+    for (kept, expected) in [(4, &[4, 5][..]), (3, &[3, 4, 5]), (2, &[2, 3, 4, 5])] {
+        on_stage(async move |stage| {
+            add_failover(&stage);
+            let mut resealed = stage.script().layout.chunks[0].clone();
+            resealed.summary.length = kept * FRAME_BYTES as u32;
+            stage.script().layout.chunks[0].provisional = true;
+            stage.script().layout.chunks[0].holders.clear();
+            stage.later(10 * SECOND, |script| script.layout.chunks[0] = resealed);
+            assert_eq!(stage.read(Start::Offset(place(1, 0))).await, expected);
+        });
+    }
+}
+
+#[test]
+fn a_reader_that_allows_repeats_goes_round_a_seal_that_does_not_settle() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        stage.script().layout.chunks[0].provisional = true;
+        let options =
+            ReadOptions { from: Start::Offset(place(1, 0)), allow_repeats: true, ..Default::default() };
+        let mut reader = stage.client.reader("/file", options).await.unwrap();
+        assert_eq!(drain(&mut reader).await, (vec![2, 3, 4, 5], Ok(())));
+        assert_eq!(stage.read(Start::Last(3)).await, [3, 4, 5]);
+    });
+}
+
+async fn read_split(stage: &Stage, split: &Split) -> (Vec<u64>, Result<(), Error>) {
+    drain(&mut stage.client.read_split(split).await.unwrap()).await
+}
+
+#[test]
+fn splits_give_each_record_once_whenever_a_chunk_is_sealed_again() {
+    for (kept, splits_before) in [2, 4].into_iter().flat_map(|kept| [0, 1, 9].map(|before| (kept, before))) {
+        on_stage(async move |stage| {
+            add_failover(&stage);
+            stage.script().layout.chunks[0].provisional = true;
+            let mut sequences = Vec::new();
+            for (nth, split) in stage.client.splits("/file", 1).await.unwrap().iter().enumerate() {
+                if nth == splits_before {
+                    stage.script().layout.chunks[0].summary.length = kept * FRAME_BYTES as u32;
+                    stage.script().layout.chunks[0].provisional = false;
+                }
+                let (part, end) = read_split(&stage, split).await;
+                sequences.extend(end.map(|()| part).unwrap());
+            }
+            assert_eq!(sequences, [0, 1, 2, 3, 4, 5]);
+        });
+    }
+}
+
+#[test]
+fn a_seal_that_settles_soon_costs_a_job_none_of_its_splits() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        stage.script().layout.chunks[0].provisional = true;
         stage.later(SECOND, |script| script.layout.chunks[0].provisional = false);
-        assert_eq!(stage.read(Start::Offset(place(1, 0))).await, [4, 5]);
+        assert_eq!(stage.client.splits("/file", 1).await.unwrap().len(), 2);
+    });
+}
+
+#[test]
+fn a_split_fails_if_a_copy_that_an_earlier_one_may_have_delivered_is_gone() {
+    on_stage(async |stage| {
+        add_failover(&stage);
+        let splits = stage.client.splits("/file", 1).await.unwrap();
+        assert_eq!(read_split(&stage, &splits[0]).await, (vec![0, 1, 2, 3], Ok(())));
+
+        (0..3).for_each(|server| stage.spoil(server, 0, |_, bytes| bytes.fill(0)));
+        let damaged = Error::Damaged { offset: place(0, 0) };
+        assert_eq!(read_split(&stage, &splits[1]).await, (vec![], Err(damaged)));
+        stage.script().layout.chunks[0].holders.clear();
+        assert!(matches!(read_split(&stage, &splits[1]).await, (part, Err(_)) if part.is_empty()));
+        stage.script().layout.chunks.remove(0);
+        stage.script().layout.start = place(1, 0);
+        stage.script().layout.trimmed_to = place(1, 0);
+        let trimmed = Error::Trimmed { start: place(1, 0) };
+        assert_eq!(read_split(&stage, &splits[1]).await, (vec![], Err(trimmed)));
+
+        let afresh = stage.client.splits("/file", 1).await.unwrap();
+        assert_eq!(read_split(&stage, &afresh[0]).await, (vec![2, 3, 4, 5], Ok(())));
     });
 }
 
@@ -216,7 +302,8 @@ fn a_cursor_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional()
         assert_eq!(stage.read(from.clone()).await, [4, 5]);
 
         let holders = std::mem::take(&mut stage.script().layout.chunks[0].holders);
-        assert_eq!(stage.read(from.clone()).await, [2, 3, 4, 5]);
+        let outcome = drain(&mut stage.reader(from.clone()).await).await;
+        assert_eq!(outcome, (vec![], Err(Error::Unsettled { offset: place(0, 0) })));
         stage.later(10 * SECOND, |script| script.layout.chunks[0].holders = holders);
         assert_eq!(stage.read(from).await, [4, 5]);
     });

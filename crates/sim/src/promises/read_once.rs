@@ -44,9 +44,13 @@ fn none_is_repeated(cluster: &Cluster, reading: &Reading, first_copies: &BTreeMa
     let Reading { file, kind, from, to, .. } = *reading;
     let mut ledger = cluster.ledger.borrow_mut();
     let ledger = ledger.file(file);
-    // A look-back doesn't trust an earlier copy that could still drop out, and can't find one that was trimmed.
-    let may_repeat =
-        !reading.is_unbroken && ledger.last_doubt >= Some(reading.began) || ledger.released_below > Offset(0);
+    // A look-back can't find a copy that was trimmed.
+    let is_trimmed = ledger.released_below > Offset(0);
+    let met_doubt = ledger.last_doubt >= Some(reading.began);
+    // A reader of the last records doesn't wait long for a seal to settle.
+    let may_repeat = is_trimmed || met_doubt && from.is_none();
+    // One that starts among records that then drop out gets those before its start when they are resent.
+    let may_go_back = is_trimmed || met_doubt && from != Some(Offset(0));
     let (mut latest, mut next) = (BTreeMap::new(), from.unwrap_or_default());
     for &(offset, record) in &reading.delivered {
         let in_range = offset >= next && to.is_none_or(|to| offset < to);
@@ -58,7 +62,7 @@ fn none_is_repeated(cluster: &Cluster, reading: &Reading, first_copies: &BTreeMa
         let is_next = latest.insert(record.writer, record.sequence) < Some(record.sequence);
         let is_first = first_copies.get(&record).is_none_or(|first| *first >= offset);
         require!(
-            is_next && is_first || may_repeat,
+            (is_next || may_go_back) && (is_first || may_repeat),
             "a {kind} of file {file} from {from:?} gave {record} at {offset}, which is first at {:?}",
             first_copies.get(&record),
         );

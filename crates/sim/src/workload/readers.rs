@@ -46,7 +46,6 @@ impl Visit<'_> {
             _ => ("read of the last records", None),
         };
         let reading = self.begin(kind, start, to);
-        self.cluster.history.borrow_mut().readings[reading].is_unbroken = start == Some(Offset(0));
         let mut reader = self.open(ReadOptions { from, to, ..ReadOptions::default() }).await?;
         while self.advance(reading, &mut reader).await? {}
         Ok(())
@@ -135,16 +134,7 @@ impl Visit<'_> {
         let (file, began) = (self.file.id, self.cluster.world.now());
         tracing::debug!(%file, ?from, ?to, "a {kind} begins");
         let readings = &mut self.cluster.history.borrow_mut().readings;
-        readings.push(Reading {
-            file,
-            kind,
-            from,
-            to,
-            began,
-            is_unbroken: false,
-            delivered: Vec::new(),
-            reached_end: false,
-        });
+        readings.push(Reading { file, kind, from, to, began, delivered: Vec::new(), reached_end: false });
         readings.len() - 1
     }
 

@@ -21,12 +21,21 @@ pub struct Cat {
     /// Show duplicates and padding too, and the kind of each
     #[arg(long)]
     frames: bool,
+    /// Don't wait for a failover just before --from to settle, though a record may also be in the part before
+    #[arg(long, requires = "from")]
+    allow_repeats: bool,
 }
 
 impl Cat {
     pub async fn run(self, global: &Global) -> Result<()> {
         let from = self.from.map_or(Start::Beginning, Start::Offset);
-        let options = ReadOptions { from, to: self.to, frames: self.frames, ..global.cluster.read_options() };
+        let options = ReadOptions {
+            from,
+            to: self.to,
+            frames: self.frames,
+            allow_repeats: self.allow_repeats,
+            ..global.cluster.read_options()
+        };
         let mut reader = global.cluster.connect().await?.reader(self.path.as_str(), options).await?;
         let mut printer = Printer::new(Format::choose(self.format, global.json || self.frames), self.frames);
         while printer.print_next(&mut reader).await? {}

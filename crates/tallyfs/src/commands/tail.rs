@@ -32,7 +32,7 @@ pub struct Tail {
     /// Resume from the place saved in this file, if there is one, and keep it up to date
     ///
     /// The place is saved after the records are printed, so none is ever missed. After Ctrl-C or SIGTERM none is
-    /// repeated either, unless a failover stored it twice and its first copy can't be relied on.
+    /// repeated either, unless a failover stored it twice and its first copy is gone.
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
     /// [default: lines]
