@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use consensus::Consensus;
 pub use consensus::InitError;
+use futures::future::BoxFuture;
 use protocol::vitals::{CoordinatorVitals, Probe};
 use protocol::{Addr, ClusterId};
 use rpc::{Credentials, Identity, Router};
@@ -53,6 +54,8 @@ pub enum StartError {
     Consensus(#[from] consensus::StartError),
 }
 
+pub type Watcher = fn(&mut Router, Addr, Identity, Probe<CoordinatorVitals>);
+
 /// A running member of the coordinator.
 pub struct Coordinator {
     addr: Addr,
@@ -68,9 +71,15 @@ impl Coordinator {
     }
 
     /// Lets `watch` add to what the member answers on its port, and call the others in its name.
-    pub async fn start_watched(
+    ///
+    /// The box has Raft compiled once, here, and not among the code of every caller.
+    pub fn start_watched(config: Config, watch: Watcher) -> BoxFuture<'static, Result<Self, StartError>> {
+        Box::pin(Self::launch(config, watch))
+    }
+
+    async fn launch(
         Config { listen, advertise, dir, peers, credentials, tuning }: Config,
-        watch: impl FnOnce(&mut Router, Addr, Identity, Probe<CoordinatorVitals>),
+        watch: Watcher,
     ) -> Result<Self, StartError> {
         let listening = runtime::net::listen(&listen).await;
         let listener = listening.map_err(|error| StartError::Listen { addr: listen, error })?;

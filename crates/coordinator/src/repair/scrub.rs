@@ -44,9 +44,10 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
         let mut due = Vec::new();
         for (disk, held, rate) in shares(&catalog, &fleet, tuning) {
             let one_replica = Duration::from_secs_f64((held.bytes / held.chunks) as f64 / rate);
-            let first =
-                Turn::After(now + Duration::from_nanos(runtime::random_below(one_replica.as_nanos() as u64)));
-            match *turns.lock().entry(disk).or_insert(first) {
+            let first = || {
+                Turn::After(now + Duration::from_nanos(runtime::random_below(one_replica.as_nanos() as u64)))
+            };
+            match *turns.lock().entry(disk).or_insert_with(first) {
                 Turn::After(since) if now >= since => due.push((since, disk, rate)),
                 Turn::RestingSince(since) if now >= since + rest => due.push((since, disk, rate)),
                 _ => {}
