@@ -19,6 +19,8 @@ use crate::leader::Leader;
 
 /// A disk rests for this part of the time since damage was last found.
 const REST_PART: u32 = 16;
+/// And for at least this long for each disk that there is, or a large cluster with little data would never be idle.
+const REST_PER_DISK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
 enum Turn {
@@ -40,9 +42,11 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
         if leader.repair.work.lock().is_pressing() {
             continue;
         }
-        let rest = ((now - last_damage) / REST_PART).max(tuning.retry_time / 2).min(tuning.scrub_period / 8);
+        let shares = shares(&catalog, &fleet, tuning);
+        let least_rest = (tuning.retry_time / 2).max(REST_PER_DISK * shares.len() as u32);
+        let rest = ((now - last_damage) / REST_PART).max(least_rest).min(tuning.scrub_period / 8);
         let mut due = Vec::new();
-        for (disk, held, rate) in shares(&catalog, &fleet, tuning) {
+        for (disk, held, rate) in shares {
             let one_replica = Duration::from_secs_f64((held.bytes / held.chunks) as f64 / rate);
             let first = || {
                 Turn::After(now + Duration::from_nanos(runtime::random_below(one_replica.as_nanos() as u64)))

@@ -1,4 +1,6 @@
+use std::convert::Infallible;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use protocol::{Addr, Role};
@@ -51,7 +53,17 @@ async fn serve(config: chunkserver::Config) -> Result<()> {
     tokio::select! {
         error = server.failed() => return Err(error.into()),
         () = stop => {}
+        never = return_spare_memory() => match never {},
     }
     node::leave_in_time(server.leave()).await;
     Ok(())
+}
+
+/// The allocator gives unused memory back only while it is being asked for more, so a server that fell idle would
+/// keep all that it needed at its busiest.
+async fn return_spare_memory() -> Infallible {
+    loop {
+        runtime::sleep(Duration::from_secs(10)).await;
+        mimalloc::collect(false);
+    }
 }
