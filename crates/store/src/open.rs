@@ -15,6 +15,7 @@ use crate::identity::Identity;
 use crate::layout::{CHUNKS, IDENTITY, INCOMING, JOURNAL, LOCK, QUARANTINE, RESERVE, parse_replica_name};
 use crate::receive::discard;
 use crate::store::Shared;
+use crate::table::Damage;
 use crate::{OpenError, Tuning};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a probe may leave
@@ -95,7 +96,7 @@ impl Shared {
     async fn find_replicas(&self) -> io::Result<()> {
         let chunks = self.dir.join(CHUNKS);
         disk::sync_dir(&chunks).await?;
-        self.replay_journal().await?;
+        let holed = self.replay_journal().await?;
         for entry in disk::list(&chunks).await? {
             let Some((handle, version)) = parse_replica_name(&entry.name).filter(|_| !entry.is_dir) else {
                 let path = chunks.join(&entry.name);
@@ -116,6 +117,13 @@ impl Shared {
                 if let Err(error) = self.quarantine_file(handle, other.min(version)).await {
                     self.write_failed(&error);
                 }
+            }
+        }
+        let mut table = self.table.lock();
+        for handle in holed {
+            if table.get(handle).is_some_and(|replica| replica.version == handle.lease.version) {
+                runtime::probe("a replay leaves a hole in a replica");
+                table.note_damage(handle, Damage::Unverifiable);
             }
         }
         Ok(())

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -24,7 +25,10 @@ pub(crate) fn read_segments(dir: &Path) -> impl Stream<Item = io::Result<(PathBu
 
 impl Shared {
     /// Leaves the journal empty. It comes before anything looks at a replica.
-    pub async fn replay_journal(&self) -> io::Result<()> {
+    ///
+    /// Returns those that it left with a hole. Their files had been short, which their lengths no longer show.
+    pub async fn replay_journal(&self) -> io::Result<Vec<Handle>> {
+        let mut filled = BTreeMap::<Handle, Vec<Range<u64>>>::new();
         let mut segments = read_segments(&self.dir);
         while let Some((path, segment)) = segments.try_next().await? {
             let mut replicas = BTreeMap::<Handle, Vec<(u32, Bytes)>>::new();
@@ -35,12 +39,19 @@ impl Shared {
                     .push((entry.position, segment.slice_ref(entry.bytes)));
             }
             let replays = stream::iter(replicas).map(|(handle, entries)| {
-                runtime::on_disk_thread(replay(self.path_of(handle, handle.lease.version), entries))
+                let path = self.path_of(handle, handle.lease.version);
+                runtime::on_disk_thread(async move { replay(path, entries).await.map(|it| (handle, it)) })
             });
-            replays.buffer_unordered(self.tuning.concurrent_syncs).try_collect::<()>().await?;
+            let mut replays = replays.buffer_unordered(self.tuning.concurrent_syncs);
+            while let Some((handle, replayed)) = replays.try_next().await? {
+                if let Some(Replayed { before, written }) = replayed {
+                    filled.entry(handle).or_insert_with(|| vec![before]).extend(written);
+                }
+            }
             disk::remove(&path).await?;
         }
-        disk::sync_dir(&self.dir.join(JOURNAL)).await
+        disk::sync_dir(&self.dir.join(JOURNAL)).await?;
+        Ok(filled.into_iter().filter_map(|(handle, ranges)| has_hole(ranges).then_some(handle)).collect())
     }
 
     pub(super) async fn replay_into(&self, handle: Handle, file: &dyn File) -> io::Result<()> {
@@ -55,15 +66,30 @@ impl Shared {
     }
 }
 
-async fn replay(path: PathBuf, entries: Vec<(u32, Bytes)>) -> io::Result<()> {
+struct Replayed {
+    /// What the file held already.
+    before: Range<u64>,
+    written: Vec<Range<u64>>,
+}
+
+async fn replay(path: PathBuf, entries: Vec<(u32, Bytes)>) -> io::Result<Option<Replayed>> {
     let file = match disk::open(&path, Mode::Update).await {
         // Its name was durable before its first entry was written, so it has since been removed or sealed.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         other => other?,
     };
     runtime::probe("a start replays the journal");
+    let (before, mut written) = (0..file.length().await?, Vec::new());
     for (position, bytes) in entries {
-        file.write_at(position.into(), vec![bytes]).await?;
+        let position = u64::from(position);
+        written.push(position..position + bytes.len() as u64);
+        file.write_at(position, vec![bytes]).await?;
     }
-    file.sync().await
+    file.sync().await?;
+    Ok(Some(Replayed { before, written }))
+}
+
+fn has_hole(mut ranges: Vec<Range<u64>>) -> bool {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.into_iter().try_fold(0, |end, range| (range.start <= end).then(|| end.max(range.end))).is_none()
 }

@@ -76,6 +76,29 @@ fn small_appends_to_many_replicas_share_one_sync_and_outlast_a_power_cut() {
 }
 
 #[test]
+fn a_replay_does_not_hide_that_a_file_was_cut_short() {
+    fn samples() -> [Sample; 2] {
+        [0, 1].map(|index| Sample::new(index, [100_000, 100_000, 1000, 1000]))
+    }
+    across_a_power_cut(
+        async |_| {
+            let store = open().await;
+            for sample in &samples() {
+                append_each(&store, sample).await;
+            }
+        },
+        async |_| {
+            let [cut, _] = samples();
+            let file = runtime::disk::open(&path_of(&cut), runtime::disk::Mode::Update).await.unwrap();
+            file.set_length(cut.prefixes[1].length.into()).await.unwrap();
+            let store = open().await;
+            assert_eq!(store.replica(cut.handle).unwrap().length, cut.whole().length);
+            assert_eq!(store.damaged(), [cut.handle]);
+        },
+    );
+}
+
+#[test]
 fn large_appends_are_written_once() {
     let append = async |disk: Volume| {
         let (store, sample) = (open().await, Sample::new(0, [200_000; 3]));
