@@ -10,7 +10,7 @@ use std::time::Duration;
 use local::Shape;
 use serde_json::Value;
 
-use crate::harness::{Cluster, PATIENCE, eventually, is_healthy};
+use crate::harness::{Cluster, PATIENCE, eventually};
 
 const FILES: usize = 6;
 /// Four chunks and a half.
@@ -109,10 +109,6 @@ impl Stocked {
 
     fn bring_back(&mut self, nodes: &[usize]) {
         nodes.iter().for_each(|node| self.restart(*node).unwrap());
-        // The coordinator still counts a server as up for a moment after it is killed, so each is asked itself.
-        eventually("they have rejoined", || {
-            nodes.iter().all(|node| is_healthy(&self.addr(*node))).then_some(())
-        });
         self.await_ready(PATIENCE).unwrap();
     }
 
