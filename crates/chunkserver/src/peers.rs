@@ -23,8 +23,10 @@ const LANES: usize = 4;
 /// How fast the memory of a slow reply fades.
 const HALF_LIFE: Duration = Duration::from_secs(5);
 
-/// A peer that no lease has needed for this many keepalive intervals gets only one keepalive in as many.
+/// A lull begins when no lease has needed a peer for this many keepalive intervals.
 const LULL_INTERVALS: u32 = 10;
+/// In a lull, keepalives are this many times as far apart.
+const LULL_SLOWDOWN: u32 = 50;
 
 pub(crate) struct Peers {
     identity: Identity,
@@ -51,6 +53,8 @@ struct Link {
     lull: Duration,
     last_needed: Mutex<Instant>,
     needed_again: Notify,
+    /// Each [`Vigil::Always`] holds a clone.
+    always_needed: Arc<()>,
 }
 
 /// How much silence is suspicious. Under overload every reply is late, and a fixed time would end lease after
@@ -100,6 +104,7 @@ impl Peers {
             lull: self.keepalive_interval * LULL_INTERVALS,
             last_needed: Mutex::new(runtime::now()),
             needed_again: Notify::new(),
+            always_needed: Arc::default(),
         });
         let keepalive = Task::spawn(link.clone().keep_alive(self.keepalive_interval, self.tolerance.clone()));
         let peer = Arc::new(Peer { link, _keepalive: keepalive });
@@ -144,11 +149,11 @@ impl Link {
     /// Waits for the next keepalive's turn. The first need after a lull gets one at once, so a silent peer holds
     /// that append up no longer than any other.
     async fn until_due(&self, interval: Duration) {
-        if self.last_needed.lock().elapsed() < self.lull {
+        if Arc::strong_count(&self.always_needed) > 1 || self.last_needed.lock().elapsed() < self.lull {
             return runtime::sleep(interval).await;
         }
         runtime::probe("keepalives slow down for an unused lease");
-        let _ = runtime::timeout(self.lull, self.needed_again.notified()).await;
+        let _ = runtime::timeout(interval * LULL_SLOWDOWN, self.needed_again.notified()).await;
     }
 
     fn note_need(&self) {
@@ -200,13 +205,12 @@ pub(crate) enum Vigil {
 
 pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>, vigil: Vigil) {
     let keeping_vigil = async {
+        let _held = (vigil == Vigil::Always).then(|| peer.link.always_needed.clone());
         loop {
             let used = replica.next_sync();
             peer.link.note_need();
             runtime::sleep(peer.link.lull / 2).await;
-            if vigil == Vigil::WhileInUse {
-                used.await;
-            }
+            used.await;
         }
     };
     tokio::select! {
