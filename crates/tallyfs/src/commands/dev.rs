@@ -88,7 +88,7 @@ fn say_ready(plan: &Plan) {
     say!("Ready at {}", plan.addrs());
     say!("The status page is at {}", plan.status_page());
     if let Some(gateway) = plan.gateway() {
-        say!("The HTTP gateway is at {gateway}/v1/files/");
+        say!("The HTTP gateway is at {gateway}");
     }
     if plan.shape().secure {
         say!("It is secured, so first:  export TALLYFS_TOKEN_FILE={}", plan.token_file().display());
