@@ -28,6 +28,11 @@ impl Node {
         self.disks.iter().find_map(|disk| with_replica_on(disk, handle, version, &look))
     }
 
+    /// How much is durable of a replica, on each disk that has it.
+    pub fn lengths(&self, handle: Handle, version: Version) -> impl Iterator<Item = usize> {
+        self.disks.iter().filter_map(move |disk| with_replica_on(disk, handle, version, <[u8]>::len))
+    }
+
     /// How much is durable of a replica on one particular disk. The server's other disk may have a stale one.
     pub fn length_on(&self, id: DiskId, handle: Handle, version: Version) -> Option<usize> {
         let is_another = |(dir, volume): &(PathBuf, Volume)| {

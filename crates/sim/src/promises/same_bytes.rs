@@ -47,14 +47,16 @@ pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { handle, ve
 pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt) {
     let &Adopt { disk, handle, version, summary, .. } = adopt;
     let server = cluster.node(&exchange.callee).expect("an order goes to a server");
-    let length =
-        server.length_on(disk, handle, version).or_else(|| server.with_replica(handle, version, <[u8]>::len));
-    require!(
-        length.is_none_or(|length| length == summary.length as usize),
-        "{} took version {version} of chunk {handle} with {length:?} bytes, and the seal has {}",
-        server.name(),
-        summary.length,
-    );
+    // Only at its lease's version can a replica on the server's other disk be short by right.
+    let ordered = server.length_on(disk, handle, version).filter(|_| version == handle.lease.version);
+    for length in ordered.map_or_else(|| server.lengths(handle, version).collect(), |length| vec![length]) {
+        require!(
+            length == summary.length as usize,
+            "{} took version {version} of chunk {handle} with {length} bytes, and the seal has {}",
+            server.name(),
+            summary.length,
+        );
+    }
 }
 
 /// The coordinator never gives an old version of a chunk, nor an old end of a file.
