@@ -143,7 +143,7 @@ fn read(frames: &[Frame], earlier: &[Frame]) -> Vec<u8> {
             Verdict::LookBack(range) => range,
             verdict => return verdict == Verdict::First,
         };
-        let mut found = duplicates.begin_look_back(range.clone(), *offset, header);
+        let mut found = duplicates.begin_look_back(range.clone(), header.writer);
         earlier
             .iter()
             .filter(|(at, _)| range.contains(at))

@@ -30,8 +30,6 @@ pub struct Duplicates {
     /// Every frame from here up to the reader's place is accounted for in `writers`.
     covered_from: Offset,
     limit: usize,
-    /// A look-back has been made for the frame here, even if it was too large to keep.
-    looked_back_for: Option<Offset>,
 }
 
 #[derive(Default)]
@@ -45,9 +43,15 @@ struct Seen {
     earlier: Option<Sequence>,
     /// Its last frame is no later than this.
     last_offset: Offset,
+    /// Its own frames are accounted for from here, which may be further back than everyone's are.
+    covered_from: Option<Offset>,
 }
 
 impl Seen {
+    fn cover(&mut self, from: Offset) -> Offset {
+        *self.covered_from.insert(self.covered_from.map_or(from, |known| known.min(from)))
+    }
+
     fn has(&self, sequence: Sequence) -> bool {
         self.earlier >= Some(sequence)
             || self.passed.as_ref().is_some_and(|passed| passed.contains(&sequence))
@@ -64,6 +68,7 @@ impl Seen {
 
     /// Adds what a look-back found out about the same writer.
     fn absorb(&mut self, mut later: Self) {
+        later.covered_from = self.covered_from;
         if later.passed.is_some() && (self.passed.is_none() || later.passed_from < self.passed_from) {
             std::mem::swap(self, &mut later);
         }
@@ -85,8 +90,8 @@ impl Seen {
 /// itself, and of those before its start only the ones that can no longer drop out.
 pub struct LookBack {
     range: Range<Offset>,
-    /// The frame that it is made for.
-    cause: (Offset, WriterId),
+    /// The writer that it is made for, who is kept even if there is no room.
+    cause: WriterId,
     start: Offset,
     writers: FxHashMap<WriterId, Seen>,
     room: usize,
@@ -99,7 +104,7 @@ impl LookBack {
             return;
         }
         if self.writers.len() >= self.room
-            && header.writer != self.cause.1
+            && header.writer != self.cause
             && !self.writers.contains_key(&header.writer)
         {
             self.overflowed = true;
@@ -118,7 +123,7 @@ impl Duplicates {
     /// For a reader that will show it every record from `start` on. It remembers about `limit` writers.
     pub fn new(start: Offset, limit: usize) -> Self {
         let (writers, doubts) = Default::default();
-        Self { writers, start, doubts, covered_from: start, limit, looked_back_for: None }
+        Self { writers, start, doubts, covered_from: start, limit }
     }
 
     /// Takes over from readers that had passed every frame from `origin` to this one's start.
@@ -129,12 +134,11 @@ impl Duplicates {
     /// Judges the next record. Unless the verdict is to look back, the reader has then passed it.
     pub fn judge(&mut self, offset: Offset, header: &Header) -> Verdict {
         let seen = self.writers.entry(header.writer).or_default();
+        let covered_from = seen.cover(self.covered_from);
         let verdict = match header.kind {
             Kind::Resent { .. } if seen.has(header.sequence) => Verdict::Duplicate,
             Kind::Resent { .. } if self.doubts.has(header.writer, header.sequence) => Verdict::Duplicate,
-            Kind::Resent { look_back_to }
-                if look_back_to < self.covered_from && self.looked_back_for != Some(offset) =>
-            {
+            Kind::Resent { look_back_to } if look_back_to < covered_from => {
                 return Verdict::LookBack(look_back_to..self.covered_from);
             }
             // A record goes out unmarked only once, under the first lease that it is ever sent to.
@@ -152,23 +156,19 @@ impl Duplicates {
         self.doubts.handle_delivery(record, may_drop_out);
     }
 
-    pub fn begin_look_back(&self, range: Range<Offset>, offset: Offset, header: &Header) -> LookBack {
+    pub fn begin_look_back(&self, range: Range<Offset>, cause: WriterId) -> LookBack {
         let room = self.limit.saturating_sub(self.writers.len());
-        LookBack {
-            range,
-            cause: (offset, header.writer),
-            start: self.start,
-            writers: FxHashMap::default(),
-            room,
-            overflowed: false,
-        }
+        LookBack { range, cause, start: self.start, writers: FxHashMap::default(), room, overflowed: false }
     }
 
-    pub fn handle_look_back(&mut self, found: LookBack) {
+    /// Even one that ran out of room missed nothing of the writers that it kept.
+    pub fn handle_look_back(&mut self, mut found: LookBack) {
+        found.writers.entry(found.cause).or_default();
         for (writer, seen) in found.writers {
-            self.writers.entry(writer).or_default().absorb(seen);
+            let known = self.writers.entry(writer).or_default();
+            known.absorb(seen);
+            known.cover(found.range.start);
         }
-        self.looked_back_for = Some(found.cause.0);
         if !found.overflowed {
             self.covered_from = found.range.start;
         }

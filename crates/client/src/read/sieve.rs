@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use protocol::Offset;
-use protocol::frame::{Header, Kind};
+use protocol::frame::Kind;
+use protocol::{Offset, WriterId};
 
 use super::cutter::Frame;
 use super::duplicates::{Duplicates, LookBack, Verdict};
@@ -87,7 +87,7 @@ impl Sieve {
                     // What is ready goes out first, since a look-back can be slow, or fail.
                     Verdict::LookBack(_) if !records.is_empty() => break,
                     Verdict::LookBack(range) => {
-                        self.look_back(range, frame.offset, frame.header).await?;
+                        self.look_back(range, frame.header.writer).await?;
                         continue;
                     }
                 },
@@ -105,14 +105,14 @@ impl Sieve {
         Ok(Some(Sifted { records, end, may_drop_out: self.scan.may_drop_out() }))
     }
 
-    /// Shows the filter the frames in `range`, so that it can judge the resent record at `offset`.
-    async fn look_back(&mut self, range: Range<Offset>, offset: Offset, header: Header) -> Result<(), Error> {
+    /// Shows the filter the frames in `range`, so that it can judge a record that `writer` has resent.
+    async fn look_back(&mut self, range: Range<Offset>, writer: WriterId) -> Result<(), Error> {
         runtime::probe("a reader looks back");
         if std::mem::replace(&mut self.has_looked_back, true) {
             // A reader that is short of room would otherwise look back for every resent record.
             self.duplicates.remember_more(MOST_GROWTH * self.source.client.tuning().remembered_writers);
         }
-        let mut found = self.duplicates.begin_look_back(range.clone(), offset, &header);
+        let mut found = self.duplicates.begin_look_back(range.clone(), writer);
         // What this reader has delivered itself counts, even if it could yet drop out.
         let own = self.first_passed.expect("it is at or before this frame");
         for (purpose, part) in [

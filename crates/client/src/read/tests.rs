@@ -69,7 +69,7 @@ fn deliver(
         let offset = Offset(place as u64);
         let mut verdict = duplicates.judge(offset, header);
         if let Verdict::LookBack(range) = verdict {
-            let mut found = duplicates.begin_look_back(range.clone(), offset, header);
+            let mut found = duplicates.begin_look_back(range.clone(), header.writer);
             for earlier in (range.start.0 as usize..range.end.0 as usize).filter(|earlier| trusted(*earlier))
             {
                 found.observe(Offset(earlier as u64), &file[earlier]);
@@ -90,6 +90,13 @@ fn one_look_back_serves_every_writer() {
     let originals = (0..50).map(|writer| header(writer, 0, None));
     let file: Vec<_> = originals.chain((0..50).map(|writer| header(writer, 0, Some(0)))).collect();
     assert_eq!(deliver(&file, 50, 1000, |_| true), (vec![], 50));
+}
+
+#[test]
+fn a_reader_that_is_short_of_room_looks_back_once_a_writer_and_not_once_a_record() {
+    let others = (1..=50).map(|writer| header(writer, 0, None));
+    let file: Vec<_> = others.chain((0..20).map(|sequence| header(0, sequence, Some(0)))).collect();
+    assert_eq!(deliver(&file, 50, 4, |_| true), ((50..70).collect(), 50));
 }
 
 #[test]
