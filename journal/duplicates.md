@@ -27,6 +27,10 @@ At first it did: such a look-back distrusted provisional chunks even where the r
 so delivered them again. It is now made in two parts. What lies before the reader's start can raise the mark, and what lies
 after it rebuilds the range.
 
+A full table also made a reader look back for *every* resent record that was a first copy, since only a look-back that kept all writers counted.
+Seed 5310 had two such readers still busy after 120 s. Each writer now has its own start of what is accounted for, so one look-back serves all
+its records. With that switched on as the same storm ended, they finished in about 5 s.
+
 ## When the look-back can't read
 
 The first version waited 30 s for an unreadable chunk, and then delivered. That turns a long partition between the reader
@@ -59,6 +63,8 @@ keeps the old way, and so does a reader of the last records, which carries on fr
 That isn't enough for splits. One can deliver a provisional copy, which then drops out, and the next rightly finds none. Making `splits` fail while
 any chunk is provisional would stop every job on three servers with one down. Instead it waits 3 s, and then makes a single split from that chunk on,
 whose reader remembers what it delivered. A split also knows where the first one begins, and fails if it can't read a part that another may have delivered.
+
+The check's own script, under the same fault, found 57 and 18 repeats in two runs before the change, and none in six runs after it.
 
 ## What a cursor has to know
 

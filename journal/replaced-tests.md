@@ -99,3 +99,28 @@ that `count-once-caught-up` is now caught by the alarm of S19, so that no plant 
 |---|---|---|
 | `same_bytes`, seed 54711 | It judged an adoption by the first of the server's two disks that had the chunk. That one held a stale 200 bytes, and the other the sealed 681 | The test was wrong. Looking only at the ordered disk would miss an adoption onto the other, so it now falls back to that |
 | `a_disk_that_lost_some_replicas…` | It failed twice on a busy machine, with `fsck` in the middle of a repair. A killed server counts as up for 3 s, so the test could hear "done" before the restarted ones had registered. That cause is likely, not proven | Our first change asked for "done" a second time, which was **looser**: it would have hidden a "done" that came too early. As the reading proposed, the test now waits for each restarted server to have rejoined, and asks once |
+
+Someone who wrote neither then planted bugs under both forms of each. **Neither change stands as it was made.**
+
+**`same_bytes` had become weaker.** Seeds of 150 that it failed, with two disks in every server:
+
+| Planted | First form | f81ecff | Now |
+|---|---|---|---|
+| A short replica takes the seal's version on the ordered disk | 34 | 34 | 28 † |
+| It does so on the other disk instead | 33 | 33 | 31 † |
+| The ordered disk is right, and the other takes it as well | 38 | **0** | 103 † |
+| Nothing | 0 | 0 | 0 |
+
+† On a later commit, where the seeds run differently. Beside the first two, the same rule gave 34, 34 and 106.
+
+A replica can be short by right only at its *lease's* version, which was seed 54711's case. At any other, every disk is now judged. At that one,
+the ordered disk is, or failing that all of them.
+
+**`a_disk_that_lost_some_replicas…` had been right, and our guess at the cause was wrong.** Ten at a time on busy cores, it failed 43 runs of 100 in its
+first form and 42 in its second. In all 85, a replica that the test had cut short was back at its full length, with zeros in the middle. Its last small
+append was still in the journal, and the replay at start had written that beyond the end of the file. An audit compares lengths, so only the scrubber
+would have found it. A replay now lists such a replica as damaged, and `a_replay_does_not_hide_that_a_file_was_cut_short` pins that. Both forms then
+passed 200 runs of 200, so the test is back as it first was.
+
+The two forms were equally strict. Each caught, 10 times of 10, an audit that overlooks missing replicas, and one that overlooks short ones. Neither
+is a check that "done" doesn't come early: with `repair status` always saying so, they failed 0 and 1 times of 10, since they go on to wait for the disks.
