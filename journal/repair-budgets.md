@@ -80,7 +80,18 @@ That is slower towards the end, but too short to show it flat. The answers still
 
 A third soak, at commit 1c62cb7, ran the full 30 minutes. Disk (396 to 438 MB), descriptors and the chunkservers' memory (about 235 MB for the six)
 were flat after the first few minutes. The five coordinators together went 20, 30, 33 and 35 MB at minutes 1, 10, 20 and 30. That is 40 kB a minute
-each towards the end, which we put down to the remembered answers, so it is bounded but **not flat**.
+each towards the end. We put it down to the answers that the catalog remembers, two for each file that the soak makes and removes. Three soaks side
+by side, at 2238b8b, showed that to be so. These are the five coordinators together, in MB:
+
+| Minute | 5 | 15 | 25 | 35 | 45 | 55 |
+|---|---|---|---|---|---|---|
+| The soak as it is | 20.1 | 25.8 | 27.0 | 28.0 | 29.5 | 32.4 |
+| Without the file that comes and goes | 17.5 | 21.6 | 22.9 | 23.8 | 23.8 | 23.4 |
+| As it is, after 300,000 calls of `mkdir` | 169 | 164 | 164 | 163 | 163 | |
+
+With no changes to names it is flat after half an hour, and with the table of answers already full it is flat throughout. While that table filled,
+a follower went from 12 MB at 25,000 answers to 29 at 100,000, and stayed between 31 and 41 from 125,000 to 300,000. So **it is bounded, at about
+30 MB a coordinator** more than an empty one takes. The soak alone would get there in about 14 hours.
 
 On a quiet machine, `scenarios/large/rack-of-40.toml` at b997701 had a p99 of 3.9 ms before the kill, and 11 ms over the 23 s from 2 s after it.
 Every chunk was back at three copies 6.3 s after the kill, so most of that window is after the repair.

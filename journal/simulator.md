@@ -111,5 +111,12 @@ Seeds 0 to 99,999 pass at commit f81ecff: 462 simulated hours and 23.8 million a
 sweeps before it did not. Seed 35907 found a reader that forgot a writer whose records then dropped out at a second seal. Seeds 2815 and 15429 found
 look-backs that were repeated for every record. Seed 54711 found a mistake in a checker.
 
-Five probes never ran. Two are for secured clusters, which have seeds of their own, and one is the alarm of S19, which must stay quiet. The others
-are "a copy arrived damaged" and "a look-back passes over a damaged chunk".
+Five probes never ran in that sweep, and no seed shortened a chunkserver's `lull_time`. Now half do, and one seed in 16 is secured. In seeds 0 to 19,999,
+which pass at 6e169d5, a hand-over came in a lull in 2,005, and the two probes of secured clusters ran in 451 and 1,235. "A copy arrived damaged" is
+gone: a server verifies each frame before its store sees it, so only the store's own test can get there. Three are left that no storm reaches:
+
+| Probe | Why not | What does |
+|---|---|---|
+| A server shows a decision that the leader never made | It is S19's alarm, and a storm that raises it fails | The story of coordinators restored from a backup |
+| A look-back passes over a damaged chunk | One frame would have to be bad on all three holders, which is more than is promised | `a_copy_that_is_damaged_or_lost_or_trimmed…` |
+| A replay leaves a hole in a replica | No fault cuts synced bytes off a file and leaves the journal | `a_replay_does_not_hide_that_a_file_was_cut_short` |
