@@ -1,6 +1,6 @@
 # What grew badly at 4,000 servers and 47 million chunks
 
-`tallyfs-lab scale` took every figure here, on a 32-core VM that other work kept at a load average of 35 to 165.
+`tallyfs-lab scale` took the figures here. Until [the quiet machine](#misses-that-were-the-machines), that was on a 32-core VM that other work kept at a load average of 35 to 165.
 [docs/scale.md](../docs/scale.md) has the final ones. Befores and afters are from different moments, so trust the CPU costs more than the times.
 
 ## A quorum round for every heartbeat
@@ -31,7 +31,7 @@ a lease at a time. Plain 40-byte rows were rejected on paper: they would have ma
 
 What is left is mostly page faults. Huge pages (`MIMALLOC_ALLOW_THP=1`) looked like the cure, and weren't: 6.1 and 4.4 s with them, 4.6 s
 without, and 4 B more for each chunk. With the snapshots out of the page cache, five members on one crowded disk took 12 s in two runs of three.
-Reading ahead, and loading on several threads, are the next things to try.
+Reading ahead, and loading on several threads, would be the next things to try.
 
 ## A flood of look-ups held up seals
 
@@ -46,6 +46,59 @@ Leases slowed from 3 ms to 56 and stayed there, with cores to spare. We first bl
 measurement timed seals by accusing 100 servers a second, so in a few minutes all 4,000 were benched. Placement then weighed every one of them three
 times, with a system call each, under the lock that heartbeats need. A storm in the network could bench a real fleet too, so placement now weighs
 a sample of 32 to 63. The measurement was also wrong to do that, and now moves leases as a client does, which benches nobody.
+
+## Misses that were the machine's
+
+Three goals were missed on the busy VM, and we expected to find a lock or a scan behind each. The same code on a quiet one met them all at the first try.
+
+| | Busy | Quiet |
+|---|---|---|
+| Lease and seal p99, during a snapshot | 25 and 32 ms | 12 and 18 ms |
+| During a rack's loss | 111 and 136 ms | 11 and 13 ms |
+| A cold restart | 5, 12 and 12 s | 5.2 s |
+| Look-ups a second | 6,500 to 51,000 | 55,000, all that were offered |
+
+So nothing was changed for them. A profile during a rack's loss has a fifth of the leader's time in the survey, on its own thread, and nothing else above
+5% but the network and that survey's random numbers. The longest piece of work that we found on the serving threads is repair's look over the fleet, about 6 ms four times a
+second, of which 4 hold the roster. It fits a p99 of 10 ms at rest, and is the first thing to move if that must come down. A profiler is load too: with `perf`
+copying stacks on an 8-core VM, the rack's p99s were 30 and 36 ms.
+
+## An idle server's memory is mostly the program
+
+`ps` showed up to 16.9 MiB for the largest of 1,000 servers, and 17 to 18 on the busy VM. Only 2.5 to 4.5 were its own. The kernel maps 64 KiB around each page of code that is
+touched, so what counts is how scattered that code is.
+
+| One of six servers, after an append | Code in the program | Resident code | `ps` |
+|---|---|---|---|
+| Before | 24.3 MB | 8.3 MiB | 14.5 MiB |
+| Thin LTO and 4 codegen units, which we had expected to do it | 23.0 MB | 7.7 MiB | 14.1 MiB |
+| Both kinds of node started through a boxed future | 24.4 MB | 6.1 MiB | 12.5 MiB |
+
+A map of the resident pages showed why. An `async fn` is compiled in the crate that awaits it, so Raft and the chunkserver were both compiled in the binary's crate,
+shuffled together over 7 MB. A function that returns a box keeps its code at home. Boxing only the coordinator gets all but 0.7 MiB of the gain. Dropping the
+program's pages with `madvise` after the start was rejected on paper: it would change the figure, and free nothing.
+
+A server that had been busy also kept its peak for good: the largest had 41 MiB at the end of a load, and 100 s later. With `MIMALLOC_PURGE_DELAY=0` it had 18, so that
+is the allocator, which returns memory only while it is being asked for more. That setting would cost a busy server a page fault for every buffer. A server now prompts
+the allocator every 10 s, which helps less than we hoped: 30 MiB became 27 in half a minute. What other threads' heaps hold seems to be out of its reach.
+
+## Unused leases kept three cores busy
+
+A lease's servers exchanged four pings every 100 ms for the minute that it outlives its last append. Nearly all of the cost is waking up: `strace` shows a timer of 100 ms
+waking a process twice, and a wake-up costs about 65 µs on a VM.
+
+Slowing all four down would hide a frozen primary, since only its secondaries can accuse it, and they don't see the append that waits for it. So one secondary keeps the pace. The
+other three slow down after a second, and the first append or read sends a ping at once. `an_append_after_a_lull_waits_no_longer_for_a_paused_server` fails without that.
+
+| 1,000 servers with 300 unused leases, in cores | 8-core VM | 32-core VM |
+|---|---|---|
+| Before | 3.57 | 2.9, when it was busy |
+| Three pings of the four once a second | 2.55 | |
+| And disks rest 10 s between scrubs, not 1. We had guessed that was worth 0.3 | 2.50 | 2.17 |
+| Those three every 5 s, and no timer for the watcher that keeps the pace | | 1.76 to 1.87 |
+
+The primary's own tick, ten times a second, is another 0.4 on the 8-core VM. Having the client prod a secondary would let the last ping slow down too, but puts one more party
+in every failover.
 
 ## Smaller things
 
