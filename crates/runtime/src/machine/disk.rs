@@ -14,6 +14,10 @@ use rustix::io::retry_on_intr;
 use super::Machine;
 use crate::disk::{Disk, Entry, File, Io, Mode, Space};
 
+/// The page cache takes a long write in huge pages. Those are seldom ones that were lately in use, and in a VM each
+/// must then be faulted in by the host, which costs more than the rest of an append does.
+const STRIDE_BYTES: usize = 512 << 10;
+
 thread_local! {
     static MAY_BLOCK: Cell<bool> = const { Cell::new(false) };
 }
@@ -126,12 +130,13 @@ impl File for OpenFile {
                 pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
             let mut unwritten = &mut slices[..];
             while !unwritten.is_empty() {
-                let written = retry_on_intr(|| rustix::io::pwritev(file, unwritten, position))?;
+                let stride = next_stride(unwritten, position);
+                let written = retry_on_intr(|| rustix::io::pwritev(file, &stride, position))?;
                 if written == 0 {
                     return Err(io::ErrorKind::WriteZero.into());
                 }
-                position += written as u64;
                 IoSlice::advance_slices(&mut unwritten, written);
+                position += written as u64;
             }
             Ok(())
         })
@@ -156,4 +161,16 @@ impl File for OpenFile {
     fn lock(&self) -> Io<()> {
         self.call(|file| Ok(file.try_lock()?))
     }
+}
+
+/// What to write in one call, at `position`. A long write is cut at multiples of the stride.
+fn next_stride<'a>(slices: &'a [IoSlice], position: u64) -> Vec<IoSlice<'a>> {
+    let is_long = slices.iter().map(|slice| slice.len()).sum::<usize>() > STRIDE_BYTES;
+    let mut room_bytes = STRIDE_BYTES - if is_long { position as usize % STRIDE_BYTES } else { 0 };
+    let cut = |slice: &'a IoSlice| {
+        let bytes = slice.len().min(room_bytes);
+        room_bytes -= bytes;
+        (bytes > 0).then(|| IoSlice::new(&slice[..bytes]))
+    };
+    slices.iter().map_while(cut).collect()
 }
