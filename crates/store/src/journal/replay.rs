@@ -42,7 +42,7 @@ impl Shared {
                 let path = self.path_of(handle, handle.lease.version);
                 runtime::on_disk_thread(async move { replay(path, entries).await.map(|it| (handle, it)) })
             });
-            let mut replays = replays.buffer_unordered(self.tuning.concurrent_syncs);
+            let mut replays = replays.buffer_unordered(self.tuning.concurrent_scans);
             while let Some((handle, replayed)) = replays.try_next().await? {
                 if let Some(Replayed { before, written }) = replayed {
                     filled.entry(handle).or_insert_with(|| vec![before]).extend(written);
@@ -80,10 +80,10 @@ async fn replay(path: PathBuf, entries: Vec<(u32, Bytes)>) -> io::Result<Option<
     };
     runtime::probe("a start replays the journal");
     let (before, mut written) = (0..file.length().await?, Vec::new());
-    for (position, bytes) in entries {
-        let position = u64::from(position);
-        written.push(position..position + bytes.len() as u64);
-        file.write_at(position, vec![bytes]).await?;
+    for run in entries.chunk_by(|(position, bytes), (next, _)| position + bytes.len() as u32 == *next) {
+        let (position, pieces) = (u64::from(run[0].0), run.iter().map(|(_, bytes)| bytes.clone()));
+        written.push(position..position + pieces.clone().map(|bytes| bytes.len() as u64).sum::<u64>());
+        file.write_at(position, pieces.collect()).await?;
     }
     file.sync().await?;
     Ok(Some(Replayed { before, written }))
