@@ -5,6 +5,8 @@ use std::time::Duration;
 use runtime::Instant;
 
 const WINDOW: Duration = Duration::from_secs(1);
+/// An append waits for the slowest of three disks, and should take no more than twice this.
+const SLOW_TIME: Duration = Duration::from_millis(25);
 const MAX_SAMPLES: usize = 1024;
 
 #[derive(Clone, Copy, Default)]
@@ -21,11 +23,21 @@ pub(crate) struct Meter {
     /// The latest of the window's.
     latencies: Vec<Duration>,
     last_window: Load,
+    last_sync: Option<Instant>,
+    last_slow_sync: Option<Instant>,
 }
 
 impl Meter {
     pub fn new(now: Instant) -> Self {
-        Self { window_began: now, bytes: 0, syncs: 0, latencies: Vec::new(), last_window: Load::default() }
+        Self {
+            window_began: now,
+            bytes: 0,
+            syncs: 0,
+            latencies: Vec::new(),
+            last_window: Load::default(),
+            last_sync: None,
+            last_slow_sync: None,
+        }
     }
 
     pub fn record(&mut self, now: Instant, bytes: u64, latency: Duration) {
@@ -36,6 +48,19 @@ impl Meter {
             None => self.latencies.push(latency),
         }
         self.syncs += 1;
+        self.last_sync = Some(now);
+        if latency > SLOW_TIME {
+            self.last_slow_sync = Some(now);
+        }
+    }
+
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        self.last_sync.is_some_and(|last| now - last < WINDOW)
+    }
+
+    /// When appends will stop counting as slow, unless another is.
+    pub fn strained_until(&self) -> Option<Instant> {
+        self.last_slow_sync.map(|last| last + SLOW_TIME)
     }
 
     pub fn load(&mut self, now: Instant) -> Load {
@@ -47,11 +72,12 @@ impl Meter {
         let elapsed = now - self.window_began;
         if elapsed >= WINDOW {
             self.latencies.sort_unstable();
-            let last_window = Load {
+            self.last_window = Load {
                 bytes_per_second: (self.bytes as f64 / elapsed.as_secs_f64()) as u64,
                 latency: self.latencies.get(self.latencies.len() * 99 / 100).copied().unwrap_or_default(),
             };
-            *self = Self { last_window, ..Self::new(now) };
+            self.latencies.clear();
+            (self.window_began, self.bytes, self.syncs) = (now, 0, 0);
         }
     }
 }

@@ -3,9 +3,11 @@
 use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::{Handle, Summary, Version};
+use runtime::Instant;
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
@@ -13,6 +15,9 @@ use crate::layout::{CHUNKS, INCOMING};
 use crate::store::{Shared, to_the_end};
 use crate::table::Damage;
 use crate::verify::Verifier;
+
+/// Appends may be slow for reasons of their own, and a copy must still get on.
+const LONGEST_WAIT_FOR_APPENDS: Duration = Duration::from_millis(100);
 
 /// A copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
 pub struct Incoming {
@@ -70,6 +75,29 @@ impl Incoming {
             self.sync().await?;
         }
         Ok(())
+    }
+
+    /// Like [`write`](Self::write), but until `deadline` it gives way to the disk's appends, if there are any: one
+    /// piece of one copy is written at a time, and it waits a little while appends are slow.
+    pub async fn write_between_appends(&mut self, piece: Bytes, deadline: Instant) -> Result<(), StoreError> {
+        let shared = self.shared.clone();
+        if !shared.meter.lock().is_in_use(runtime::now()) {
+            return self.write(piece).await;
+        }
+        let _turn = runtime::timeout_at(deadline, shared.copy_turn.lock()).await;
+        let deadline = deadline.min(runtime::now() + LONGEST_WAIT_FOR_APPENDS);
+        while let Some(relief) =
+            { shared.meter.lock().strained_until() }.filter(|relief| runtime::now() < deadline.min(*relief))
+        {
+            runtime::probe("a copy waits for slow appends");
+            runtime::sleep_until(relief.min(deadline)).await;
+        }
+        self.write(piece).await?;
+        self.sync().await
+    }
+
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes
     }
 
     /// Flushes what has been written, so that it doesn't pile up for an append to wait behind.

@@ -46,6 +46,8 @@ pub(crate) struct Shared {
     pub directory_syncs: DirectorySyncs,
     pub read_slots: Semaphore,
     pub scan_slots: Semaphore,
+    /// Held by the one copy that is writing between appends.
+    pub copy_turn: tokio::sync::Mutex<()>,
     pub health: Mutex<Health>,
     pub meter: Mutex<Meter>,
     /// Something was written or removed since the disk was last looked at.
@@ -243,6 +245,7 @@ impl Shared {
             directory_syncs: DirectorySyncs::default(),
             read_slots: Semaphore::new(tuning.concurrent_reads),
             scan_slots: Semaphore::new(tuning.concurrent_scans),
+            copy_turn: tokio::sync::Mutex::default(),
             health: Mutex::new(Health::new(space)),
             meter: Mutex::new(Meter::new(runtime::now())),
             active: AtomicBool::new(false),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use protocol::frame::{self, BadFrame};
 use protocol::messages::data::{MAX_READ_BYTES, ReportDamage};
-use protocol::messages::orders::{Adopt, MakeCopy};
+use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::messages::replication::Fetch;
 use protocol::{Holder, Refusal, Summary};
 
@@ -41,16 +41,22 @@ pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refus
     let _slot = server.maintenance.copy_slots.acquire().await.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;
     let mut gatherer = Gatherer::new(&server, &order);
-    let (length, mut written) = (chunk.summary.length as usize, 0);
-    while written < length {
+    let length = chunk.summary.length as usize;
+    while incoming.written_bytes() < length {
         let mut frames = gatherer.next_frames().await?;
-        let is_in_the_way = !order.spread_over.is_zero() && store.report().append_bytes_per_second > 0;
-        let slice_bytes = if is_in_the_way { slice_bytes(length, order.spread_over) } else { length };
+        let spread_over = match order.pace {
+            Pace::SpreadOver(time) => time,
+            Pace::GiveWayFor(time) => {
+                incoming.write_between_appends(frames, began + time).await?;
+                continue;
+            }
+        };
+        let is_in_the_way = !spread_over.is_zero() && store.report().append_bytes_per_second > 0;
+        let slice_bytes = if is_in_the_way { slice_bytes(length, spread_over) } else { length };
         while !frames.is_empty() {
-            runtime::sleep_until(began + order.spread_over.mul_f64(written as f64 / length as f64)).await;
-            let slice = frames.split_to(slice_bytes.min(frames.len()));
-            written += slice.len();
-            incoming.write(slice).await?;
+            let share_done = incoming.written_bytes() as f64 / length as f64;
+            runtime::sleep_until(began + spread_over.mul_f64(share_done)).await;
+            incoming.write(frames.split_to(slice_bytes.min(frames.len()))).await?;
             if is_in_the_way {
                 incoming.sync().await?;
             }

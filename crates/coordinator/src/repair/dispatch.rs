@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Handle;
+use protocol::messages::orders::Pace;
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -51,7 +52,7 @@ struct Job {
     row: Row,
     to: Move,
     sources: Vec<DiskNumber>,
-    spread_over: Duration,
+    pace: Pace,
 }
 
 enum Step {
@@ -167,8 +168,8 @@ impl Work {
         }
         let bytes = row.summary().length.into();
         cycle.budget.spend(&flow, bytes, now);
-        let spread_over = cycle.budget.time_for(&flow, bytes).min(LONGEST_SPREAD);
-        Step::Start(Job { handle, row: *row, to, sources, spread_over })
+        let pace = Pace::SpreadOver(cycle.budget.time_for(&flow, bytes).min(LONGEST_SPREAD));
+        Step::Start(Job { handle, row: *row, to, sources, pace })
     }
 
     fn finish(&mut self, job: &Job, outcome: Result<(), String>, retry_time: Duration) {
@@ -200,7 +201,7 @@ impl Job {
 
     async fn run(self, leader: Arc<Leader>) {
         let Self { handle, row, to, .. } = self;
-        let outcome = errands::copy(&leader, handle, row.version, to, &self.sources, self.spread_over).await;
+        let outcome = errands::copy(&leader, handle, row.version, to, &self.sources, self.pace).await;
         if let (Ok(()), Some(replaced)) = (&outcome, to.instead_of) {
             reconcile::collect(&leader, replaced, &[handle]).await;
         }

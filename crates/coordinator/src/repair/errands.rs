@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use protocol::messages::orders::{Adopt, Discard, MakeCopy};
+use protocol::messages::orders::{Adopt, Discard, MakeCopy, Pace};
 use protocol::{Addr, Handle, Refusal, Request, Version};
 use rpc::CallError;
 
@@ -82,7 +82,7 @@ pub async fn copy(
     version: Version,
     to: Move,
     sources: &[DiskNumber],
-    spread_over: Duration,
+    pace: Pace,
 ) -> Result<(), String> {
     let mut outcome = Ok(());
     for attempt in 0..VOUCHES {
@@ -91,8 +91,8 @@ pub async fn copy(
             (Plea::new(catalog, handle, version, to.target), sources)
         });
         let plea = plea.ok_or("the chunk, or the disk that it was to be copied to, is gone")?;
-        let order = MakeCopy { adopt: plea.adopt.clone(), sources, spread_over };
-        if let Err(error) = call(leader, &plea.addr, to.target, &order, spread_over).await {
+        let order = MakeCopy { adopt: plea.adopt.clone(), sources, pace };
+        if let Err(error) = call(leader, &plea.addr, to.target, &order, pace.delay()).await {
             runtime::probe("a copy failed");
             tracing::debug!(%handle, to = %plea.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;

@@ -1,7 +1,7 @@
 //! Bringing a sealed lease's chunks to three holders at the seal's version (S11, S13).
 //!
 //! Nobody can read such a chunk until a holder has adopted it, and readers can't trust it against duplicates
-//! until three have. So this starts the moment that the seal commits, and waits for no grace period or budget.
+//! until three have. So this waits for no grace period or budget, but only lets the next lease's appends go first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use protocol::messages::orders::Examine;
+use protocol::messages::orders::{Examine, Pace};
 use protocol::{ChunkIndex, Handle, Incarnation, LeaseId, Summary, Version};
 
 use super::errands::{self, Plea};
@@ -57,6 +57,7 @@ impl Mending {
 
 async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
     let tuning = &leader.tuning.repair;
+    runtime::sleep(tuning.head_start).await;
     let mut chunks = BTreeMap::<ChunkIndex, Case>::new();
     let (mut patience, mut pause) = (tuning.adopt_patience, tuning.tick / 8);
     while let Some((originals, rows)) =
@@ -218,7 +219,10 @@ impl Case {
         let target = target.ok_or(errands::NO_TARGET)?;
         let to = Move { target, instead_of: self.displaced_by(leader, target, row) };
         self.failed_target = Some(target);
-        let copied = errands::copy(leader, self.handle, self.version, to, &sources, Duration::ZERO).await;
+        // A dead server leaves an open chunk in each of its leases, just when their writers have a backlog.
+        let can_wait = self.confirmed.len() == 2;
+        let pace = if can_wait { Pace::GiveWayFor(leader.tuning.repair.order_time) } else { Pace::FLAT_OUT };
+        let copied = errands::copy(leader, self.handle, self.version, to, &sources, pace).await;
         if copied.as_ref().is_err_and(|reason| reason == errands::NO_SOURCE) {
             // Those that confirmed it may have lost it since, and it can't be sealed again while they count.
             self.confirmed.clear();

@@ -8,6 +8,8 @@ pub struct Tuning {
     pub tick: Duration,
     /// How long a server has to carry out an order, beyond any time that it is told to take.
     pub order_time: Duration,
+    /// How long a failed lease's writers have the disks to themselves, before its chunks are mended.
+    pub head_start: Duration,
     /// How long the other disks are waited for once one has adopted a sealed chunk, before it is copied instead.
     pub adopt_patience: Duration,
     /// What keeps failing is tried again sooner than this at first, and later on no more often.
@@ -42,6 +44,7 @@ impl Default for Tuning {
         Self {
             tick: Duration::from_millis(250),
             order_time: Duration::from_secs(20),
+            head_start: Duration::from_millis(100),
             adopt_patience: Duration::from_millis(200),
             retry_time: Duration::from_secs(2),
             roll_call_time: Duration::from_secs(15),

@@ -11,7 +11,9 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Register, View};
-use protocol::messages::orders::{Adopt, Audit, Discard, Fence, MakeCopy, Nudge, Scrub, Scrubbed, Testimony};
+use protocol::messages::orders::{
+    Adopt, Audit, Discard, Fence, MakeCopy, Nudge, Pace, Scrub, Scrubbed, Testimony,
+};
 use protocol::{Addr, ChunkIndex, ChunkSize, Decision, DiskId, Handle, Incarnation, Offset, Refusal};
 use rpc::{CallError, Coordinators, Identity, Router};
 use serde::{Deserialize, Serialize};
@@ -185,7 +187,9 @@ impl StandIn {
 
     async fn copy(self: Arc<Self>, order: MakeCopy) -> Result<(), Refusal> {
         let Adopt { handle, version, summary, .. } = order.adopt;
-        runtime::sleep(order.spread_over).await;
+        if let Pace::SpreadOver(time) = order.pace {
+            runtime::sleep(time).await;
+        }
         self.changes.lock().insert(handle, Some(Item { handle, version, length: summary.length }));
         Ok(())
     }

@@ -72,8 +72,26 @@ pub struct MakeCopy {
     pub adopt: Adopt,
     /// The first is used until it fails or gives a bad frame, then the next, and so on round.
     pub sources: Vec<Holder>,
+    pub pace: Pace,
+}
+
+/// How a copy keeps out of the way of appends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
     /// Take at least this long, so that the disks see a trickle and not a burst.
-    pub spread_over: Duration,
+    SpreadOver(Duration),
+    /// Go as fast as the target's disk can without slowing its appends. After this long, go flat out.
+    GiveWayFor(Duration),
+}
+
+impl Pace {
+    pub const FLAT_OUT: Self = Self::SpreadOver(Duration::ZERO);
+
+    /// The most that it adds to a copy's time.
+    pub fn delay(self) -> Duration {
+        let (Self::SpreadOver(time) | Self::GiveWayFor(time)) = self;
+        time
+    }
 }
 
 /// Asks for the verified prefix of a sealed chunk's replica, in order to seal it again (S13).
