@@ -11,6 +11,7 @@ mod heartbeat;
 mod leases;
 mod maintenance;
 mod meter;
+mod peak;
 mod peers;
 mod prefix;
 mod primary;

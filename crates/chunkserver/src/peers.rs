@@ -14,6 +14,7 @@ use runtime::{Instant, Task};
 use tokio::sync::{Notify, watch};
 
 use crate::Tuning;
+use crate::peak::Peak;
 use crate::replica::Replica;
 use crate::server::Server;
 
@@ -27,6 +28,10 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 const LULL_INTERVALS: u32 = 10;
 /// In a lull, keepalives are this many times as far apart.
 const LULL_SLOWDOWN: u32 = 50;
+
+/// A lease that takes this many records in each keepalive interval has its peers asked as many times. The silence
+/// is then noticed sooner, and the keepalives are still fewer than its batches.
+const BUSY_FACTOR: u32 = 4;
 
 pub(crate) struct Peers {
     identity: Identity,
@@ -53,6 +58,7 @@ struct Link {
     lull: Duration,
     last_needed: Mutex<Instant>,
     needed_again: Notify,
+    busy_until: Mutex<Instant>,
     /// Each [`Vigil::Always`] holds a clone.
     always_needed: Arc<()>,
 }
@@ -61,30 +67,22 @@ struct Link {
 /// lease, each time adding to the load.
 struct Tolerance {
     least: Duration,
-    slowest_reply: Duration,
-    noted: Instant,
+    slowest_reply: Peak,
 }
 
 impl Tolerance {
     fn silence(&self, now: Instant) -> Duration {
-        self.least + 2 * self.faded(now)
+        self.least + 2 * self.slowest_reply.at(now)
     }
 
     fn note_reply(&mut self, took: Duration, now: Instant) {
-        if took > self.faded(now) {
-            (self.slowest_reply, self.noted) = (took.min(4 * self.least), now);
-        }
-    }
-
-    fn faded(&self, now: Instant) -> Duration {
-        self.slowest_reply.mul_f64(0.5_f64.powf((now - self.noted).div_duration_f64(HALF_LIFE)))
+        self.slowest_reply.note(took.min(4 * self.least), now);
     }
 }
 
 impl Peers {
     pub fn new(identity: Identity, tuning: &Tuning) -> Self {
-        let tolerance =
-            Tolerance { least: tuning.silence_time, slowest_reply: Duration::ZERO, noted: Instant::BOOT };
+        let tolerance = Tolerance { least: tuning.silence_time, slowest_reply: Peak::new(HALF_LIFE) };
         let tolerance = Arc::new(Mutex::new(tolerance));
         Self { identity, keepalive_interval: tuning.keepalive_interval, tolerance, peers: Mutex::default() }
     }
@@ -104,6 +102,7 @@ impl Peers {
             lull: self.keepalive_interval * LULL_INTERVALS,
             last_needed: Mutex::new(runtime::now()),
             needed_again: Notify::new(),
+            busy_until: Mutex::new(Instant::BOOT),
             always_needed: Arc::default(),
         });
         let keepalive = Task::spawn(link.clone().keep_alive(self.keepalive_interval, self.tolerance.clone()));
@@ -149,6 +148,9 @@ impl Link {
     /// Waits for the next keepalive's turn. The first need after a lull gets one at once, so a silent peer holds
     /// that append up no longer than any other.
     async fn until_due(&self, interval: Duration) {
+        if runtime::now() < *self.busy_until.lock() {
+            return runtime::sleep(interval / BUSY_FACTOR).await;
+        }
         if Arc::strong_count(&self.always_needed) > 1 || self.last_needed.lock().elapsed() < self.lull {
             return runtime::sleep(interval).await;
         }
@@ -207,9 +209,13 @@ pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<
     let keeping_vigil = async {
         let _held = (vigil == Vigil::Always).then(|| peer.link.always_needed.clone());
         loop {
-            let used = replica.next_sync();
+            let (used, (index, before)) = (replica.next_sync(), replica.open_chunk());
             peer.link.note_need();
             runtime::sleep(peer.link.lull / 2).await;
+            let (later_index, after) = replica.open_chunk();
+            if later_index > index || after.records - before.records >= BUSY_FACTOR * LULL_INTERVALS / 2 {
+                *peer.link.busy_until.lock() = runtime::now() + peer.link.lull;
+            }
             used.await;
         }
     };

@@ -18,8 +18,8 @@ use crate::heartbeat::Pulse;
 use crate::leases::Leases;
 use crate::maintenance::Maintenance;
 use crate::meter::Meter;
+use crate::peak::Peak;
 use crate::peers::Peers;
-use crate::primary::Intake;
 use crate::{Config, Tuning};
 
 /// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
@@ -30,6 +30,8 @@ const REMEMBER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Well within the margin that a coordinator adds when it accepts a loss.
 const LAG_ENTRIES: u64 = 1 << 16;
+
+const OVERLOAD_HALF_LIFE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Server {
     pub addr: Addr,
@@ -45,7 +47,8 @@ pub(crate) struct Server {
     pub pulse: Pulse,
     pub maintenance: Maintenance,
     pub meter: Mutex<Meter>,
-    pub intake: Intake,
+    /// How long this server's leases have lately waited for two replicas at once, which is load and nobody's fault.
+    pub overload: Mutex<Peak>,
     pub primary_room: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,
     /// For the bytes that go along with the answers to tails.
@@ -67,7 +70,7 @@ impl Server {
             pulse: Pulse::default(),
             maintenance: Maintenance::new(identity.clone(), &config.tuning),
             meter: Mutex::new(Meter::new(runtime::now())),
-            intake: Intake::new(&config.tuning),
+            overload: Mutex::new(Peak::new(OVERLOAD_HALF_LIFE)),
             primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
             secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
             tail_room: Semaphore::new(config.tuning.tail_bytes),

@@ -12,12 +12,9 @@ pub struct Tuning {
     pub eager_bytes: usize,
     /// What one lease may have taken from writers and not yet committed.
     pub lease_queue_bytes: usize,
-    /// The same for all of a primary's leases together. A lease with nothing queued is exempt.
+    /// The same for all of a primary's leases together.
     pub primary_queue_bytes: usize,
-    /// A server that is behind takes from writers what it commits in this time, plus `least_intake_bytes`.
-    pub queue_time: Duration,
-    pub least_intake_bytes: usize,
-    /// A lease with no more than this queued doesn't wait its turn behind other leases.
+    /// A lease with no more than this queued is exempt from that, and so doesn't wait behind a flood.
     pub quiet_bytes: usize,
     /// What a server may have taken as a secondary and not yet synced.
     pub secondary_queue_bytes: usize,
@@ -57,11 +54,9 @@ impl Default for Tuning {
             batches_in_flight: 32,
             eager_bytes: 32 << 10,
             lease_queue_bytes: 16 << 20,
-            primary_queue_bytes: 64 << 20,
-            queue_time: Duration::from_millis(50),
-            least_intake_bytes: 2 << 20,
-            quiet_bytes: 64 << 10,
-            secondary_queue_bytes: 192 << 20,
+            primary_queue_bytes: 48 << 20,
+            quiet_bytes: 512 << 10,
+            secondary_queue_bytes: 256 << 20,
             writer_table_entries: 1 << 18,
             idle_time: Duration::from_secs(60),
             lull_time: Duration::from_secs(30),

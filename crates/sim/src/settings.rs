@@ -136,6 +136,7 @@ impl Dice<'_> {
         tuning.scrub_bytes_per_second = self.0.spread(4 << 20..=64 << 20) as u64;
         self.vary_ms(&mut tuning.tick, 100, 1000);
         self.vary_ms(&mut tuning.order_time, 1000, 20_000);
+        self.vary_ms(&mut tuning.head_start, 1, 300);
         self.vary_ms(&mut tuning.adopt_patience, 1, 1000);
         self.vary_ms(&mut tuning.retry_time, 1000, 4000);
         self.vary_ms(&mut tuning.roll_call_time, 500, 15_000);
@@ -165,8 +166,6 @@ impl Dice<'_> {
         self.vary(&mut tuning.eager_bytes, 1, chunk_bytes / 8);
         self.vary(&mut tuning.lease_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.primary_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary_ms(&mut tuning.queue_time, 1, 200);
-        self.vary(&mut tuning.least_intake_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.quiet_bytes, 1, chunk_bytes);
         self.vary(&mut tuning.secondary_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.writer_table_entries, 8, 200);
@@ -183,6 +182,8 @@ impl Dice<'_> {
     fn tune_store(&self, tuning: &mut store::Tuning, chunk_bytes: usize) {
         tuning.reserve_bytes = self.0.spread(1..=2048) as u64;
         self.vary(&mut tuning.concurrent_syncs, 1, 4);
+        self.vary_ms(&mut tuning.window_time, 1, 200);
+        self.vary(&mut tuning.least_window_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.journal_below_bytes, 1, chunk_bytes);
         tuning.journal_segment_bytes = self.0.spread(4096..=65_536) as u64;
         self.vary_ms(&mut tuning.journal_segment_time, 50, 5000);

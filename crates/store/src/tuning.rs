@@ -6,6 +6,9 @@ use std::time::Duration;
 pub struct Tuning {
     /// How many replicas may be writing and syncing at once. Each takes a thread while it does.
     pub concurrent_syncs: usize,
+    /// Those syncs hold what the disk gets through in this time, plus `least_window_bytes`. The rest wait in memory.
+    pub window_time: Duration,
+    pub least_window_bytes: usize,
     /// A group of appends smaller than this costs the disk less to write twice than to sync by itself.
     pub journal_below_bytes: usize,
     /// The journal grows, as it is used, to four segments at most. Each is at most 1/200 of the disk.
@@ -15,7 +18,7 @@ pub struct Tuning {
     /// The journal is emptied once nothing has been added for this long.
     pub journal_idle_time: Duration,
     pub concurrent_reads: usize,
-    /// How many replicas may be being read from end to end, to verify them.
+    /// How many replicas may be being read from end to end, or replayed from the journal.
     pub concurrent_scans: usize,
     /// The files kept open between uses. Each sync, read, scan and copy under way may hold one more.
     pub open_files: usize,
@@ -41,6 +44,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             concurrent_syncs: 64,
+            window_time: Duration::from_millis(40),
+            least_window_bytes: 4 << 20,
             journal_below_bytes: 48 << 10,
             journal_segment_bytes: 64 << 20,
             journal_segment_time: Duration::from_secs(20),

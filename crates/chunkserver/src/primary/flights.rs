@@ -7,6 +7,8 @@ use std::time::Duration;
 use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
 use runtime::Instant;
 
+use crate::Tuning;
+use crate::peak::Peak;
 use crate::prefix::Prefix;
 use crate::replica::Batch;
 
@@ -38,12 +40,17 @@ struct Flight {
 }
 
 impl Flight {
-    /// The seat that is far behind both others, if there is one.
-    fn laggard(&self, now: Instant) -> Option<usize> {
+    /// How long each seat took, or has taken so far, quickest first.
+    fn ranking(&self, now: Instant) -> [(Duration, usize); 3] {
         let mut seats = [0, 1, 2].map(|seat| (self.synced_in[seat].unwrap_or(now - self.sent), seat));
         seats.sort_unstable();
-        let [_, (second, _), (slowest, seat)] = seats;
-        (slowest > second * LAG_FACTOR + LAG_FLOOR).then_some(seat)
+        seats
+    }
+
+    /// The seat that is far behind both others, and more than `excused`, if there is one.
+    fn laggard(&self, excused: Duration, now: Instant) -> Option<usize> {
+        let [_, (second, _), (slowest, seat)] = self.ranking(now);
+        (slowest > second * LAG_FACTOR + LAG_FLOOR + excused).then_some(seat)
     }
 }
 
@@ -55,10 +62,10 @@ pub(super) struct Flights {
     pub last_confirmed: Round,
     /// How long batches have waited for a laggard, since the last that had none.
     lagged: Duration,
+    /// As of the last tick.
+    excused: Duration,
     /// How long batches have waited since the last commit.
     waited: Duration,
-    /// How long the last batch took to commit.
-    last_took: Duration,
 }
 
 impl Flights {
@@ -69,8 +76,8 @@ impl Flights {
             last_begun: Round::default(),
             last_confirmed: Round::default(),
             lagged: Duration::ZERO,
+            excused: Duration::ZERO,
             waited: Duration::ZERO,
-            last_took: Duration::ZERO,
         }
     }
 
@@ -81,11 +88,6 @@ impl Flights {
     /// The offset up to which all three replicas have synced.
     pub fn commit(&self) -> Offset {
         self.committed.end()
-    }
-
-    /// How long batches are taking, by the last that was committed and the oldest that isn't.
-    pub fn delay(&self, now: Instant) -> Duration {
-        self.last_took.max(self.flights.front().map_or(Duration::ZERO, |oldest| now - oldest.sent))
     }
 
     pub fn begin_round(&mut self) -> Round {
@@ -114,8 +116,8 @@ impl Flights {
         {
             self.committed.grow(flight.index, flight.summary);
             self.confirmed(flight.round);
-            (self.waited, self.last_took) = (Duration::ZERO, now - flight.sent);
-            if flight.laggard(now).is_none() {
+            self.waited = Duration::ZERO;
+            if flight.laggard(self.excused, now).is_none() {
                 self.lagged = Duration::ZERO;
             }
         }
@@ -123,15 +125,16 @@ impl Flights {
 
     /// Counts one tick of waiting, and names a seat to suspect if there has been too much. Counting ticks
     /// rather than time keeps a primary from blaming others for a pause of its own.
-    pub fn tick(
-        &mut self,
-        tick: Duration,
-        slow_time: Duration,
-        stuck_time: Duration,
-        now: Instant,
-    ) -> Option<usize> {
+    ///
+    /// A flooded disk lets quiet files pass, so two replicas may sync at once what the third has in line. A lag counts
+    /// only beyond the `overload` that all of this server's leases are seeing.
+    pub fn tick(&mut self, tuning: &Tuning, overload: &mut Peak, now: Instant) -> Option<usize> {
+        let &Tuning { keepalive_interval: tick, slow_time, stuck_time, .. } = tuning;
         let oldest = self.flights.front()?;
-        let laggard = oldest.laggard(now).filter(|&seat| oldest.synced_in[seat].is_none());
+        let [_, (second, _), _] = oldest.ranking(now);
+        overload.note(second.min(4 * slow_time), now);
+        self.excused = 2 * overload.at(now);
+        let laggard = oldest.laggard(self.excused, now).filter(|&seat| oldest.synced_in[seat].is_none());
         self.waited += tick;
         self.lagged += laggard.map_or(Duration::ZERO, |_| tick);
         if (laggard.is_none() || self.lagged < slow_time) && self.waited < stuck_time {

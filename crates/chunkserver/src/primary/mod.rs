@@ -1,11 +1,10 @@
 //! The primary's part: order appends, replicate them, and acknowledge what all three replicas have synced.
 //!
 //! [`sequencer`] picks offsets and [`flights`] moves the commit mark. Neither does any IO. [`pipeline`] is the
-//! task that carries batches between them and the replicas, and this file is where appends come in, as fast as
-//! [`intake`] lets them. Readers come in through [`mod@tail`].
+//! task that carries batches between them and the replicas, and this file is where appends come in. Readers come in
+//! through [`mod@tail`].
 
 mod flights;
-mod intake;
 mod pipeline;
 mod sequencer;
 mod tail;
@@ -27,7 +26,6 @@ use runtime::{Instant, Task};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use self::flights::{Flights, Round};
-pub(crate) use self::intake::Intake;
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
 pub(crate) use self::tail::tail;
@@ -77,11 +75,11 @@ struct Unanswered {
     room: Room,
 }
 
-/// An append's share of the intake, of its lease's queue, and of the server's.
+/// An append's share of its lease's queue, and of the server's.
 pub(crate) struct Room {
     asked: Instant,
-    bytes: usize,
-    _permits: [Option<OwnedSemaphorePermit>; 3],
+    _in_lease: OwnedSemaphorePermit,
+    _in_server: Option<OwnedSemaphorePermit>,
 }
 
 impl InOrder<Append> for Server {
@@ -93,20 +91,16 @@ impl InOrder<Append> for Server {
         let acquire = |room: &Arc<Semaphore>, most: usize| {
             room.clone().acquire_many_owned(payload_bytes.min(most) as u32)
         };
-        // A quiet file doesn't queue behind a flood, nor one with prompt disks behind one whose disks are stuck.
-        let queued_bytes = || lease_bytes - primary.room.available_permits();
-        let is_quiet = || queued_bytes() + payload_bytes <= self.tuning.quiet_bytes;
-        let is_prompt = |state: &State| state.flights.delay(runtime::now()) < self.tuning.queue_time / 2;
-        let in_intake = tokio::select! {
-            biased;
-            () = primary.until(|state| is_quiet() || is_prompt(state)) => None,
-            share = self.intake.enter(payload_bytes) => Some(share),
-        };
-        let is_exempt = is_quiet() || queued_bytes() == 0;
         let in_lease = acquire(&primary.room, lease_bytes).await.map_err(|_| Refusal::NoLease)?;
-        let in_server = if is_exempt { None } else { acquire(&self.primary_room, server_bytes).await.ok() };
-        let permits = [in_intake, Some(in_lease), in_server];
-        Ok((primary, Room { asked, bytes: payload_bytes, _permits: permits }))
+        // An append leaves the server's line as soon as its own file is quiet.
+        let is_quiet =
+            || lease_bytes - primary.room.available_permits() <= self.tuning.quiet_bytes.max(payload_bytes);
+        let in_server = tokio::select! {
+            biased;
+            () = primary.until(|_| is_quiet()) => None,
+            room = acquire(&self.primary_room, server_bytes) => room.ok(),
+        };
+        Ok((primary, Room { asked, _in_lease: in_lease, _in_server: in_server }))
     }
 
     fn take(
@@ -192,7 +186,6 @@ impl Primary {
         if committed.is_empty() {
             return;
         }
-        server.intake.note_committed(committed.iter().map(|append| append.room.bytes).sum());
         let (file, now, mut meter) = (self.replica.lease.file, runtime::now(), server.meter.lock());
         for append in &committed {
             meter.count(file, append.offsets.len() as u32, append.payload_bytes, now - append.room.asked);

@@ -167,9 +167,8 @@ impl Pipeline {
         if now - state.last_append >= tuning.idle_time {
             state.hand_over(true);
         }
-        if let Some(seat) =
-            state.flights.tick(tuning.keepalive_interval, tuning.slow_time, tuning.stuck_time, now)
-        {
+        let suspect = state.flights.tick(tuning, &mut self.server.overload.lock(), now);
+        if let Some(seat) = suspect {
             runtime::probe("a slow replica is suspected");
             let (server, lease, accused) = (self.server.clone(), self.lease, self.seats[seat]);
             runtime::spawn(async move { drop(server.accuse(lease, accused, Cause::Slow).await) });

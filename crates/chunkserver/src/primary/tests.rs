@@ -12,6 +12,7 @@ use runtime::Instant;
 use super::flights::Flights;
 use super::sequencer::{Records, Rejection, Sequencer};
 use crate::Tuning;
+use crate::peak::Peak;
 use crate::replica::Batch;
 
 const LEASE: LeaseId = LeaseId { file: FileId(1), version: Version(1) };
@@ -134,7 +135,7 @@ fn the_commit_mark_waits_for_all_three_syncs_of_every_earlier_batch() {
 
 #[test]
 fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
-    let suspect_after_a_second = |others_synced_at: Option<u64>| {
+    let suspect_after_a_second = |others_synced_at: Option<u64>, other_leases_wait_ms| {
         let (mut sequencer, mut flights) =
             (sequencer(9, &Tuning::default()), Flights::new(chunk_size(), ChunkIndex(0)));
         append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
@@ -142,12 +143,16 @@ fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
         others_synced_at
             .iter()
             .for_each(|&millis| [0, 2].into_iter().for_each(|seat| flights.synced(round, seat, at(millis))));
-        let Tuning { keepalive_interval, slow_time, stuck_time, .. } = Tuning::default();
-        (3..13).find_map(|tick| flights.tick(keepalive_interval, slow_time, stuck_time, at(tick * 100)))
+        let mut overload = Peak::new(Duration::from_secs(1));
+        (3..13).find_map(|tick| {
+            overload.note(Duration::from_millis(other_leases_wait_ms), at(tick * 100));
+            flights.tick(&Tuning::default(), &mut overload, at(tick * 100))
+        })
     };
-    assert_eq!(suspect_after_a_second(Some(2)), Some(1));
-    assert_eq!(suspect_after_a_second(Some(200)), None);
-    assert_eq!(suspect_after_a_second(None), None);
+    assert_eq!(suspect_after_a_second(Some(2), 0), Some(1));
+    assert_eq!(suspect_after_a_second(Some(2), 500), None);
+    assert_eq!(suspect_after_a_second(Some(200), 0), None);
+    assert_eq!(suspect_after_a_second(None, 0), None);
 }
 
 #[test]

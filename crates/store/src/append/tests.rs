@@ -1,0 +1,116 @@
+use std::iter;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
+use runtime::Instant;
+
+use super::backlog::{Append, Backlog, Group};
+use crate::{StoreError, Tuning};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// A backlog whose replicas are numbered, and whose waiters are their appends' positions.
+struct Disk {
+    backlog: Backlog<u32>,
+    ends: [u32; 64],
+    now: Instant,
+}
+
+fn handle(replica: usize) -> Handle {
+    LeaseId { file: FileId(replica as u64), version: Version(1) }.handle(ChunkIndex(0))
+}
+
+impl Disk {
+    fn new() -> Self {
+        let tuning = Tuning { least_window_bytes: 4 * MIB, ..Tuning::default() };
+        Self { backlog: Backlog::new(&tuning), ends: [0; 64], now: Instant::BOOT }
+    }
+
+    fn append(&mut self, replica: usize, bytes: usize) {
+        // Slowly enough that the window stays at its least.
+        self.now = self.now + Duration::from_secs(1);
+        let position = self.ends[replica];
+        if position == 0 {
+            self.backlog.open(handle(replica), self.now);
+        }
+        let append = Append { frames: vec![Bytes::from(vec![0; bytes])], queued: self.now, waiter: position };
+        self.backlog.push(handle(replica), position, append).unwrap();
+        self.ends[replica] += bytes as u32;
+    }
+
+    fn alone(&mut self) -> Vec<Group<u32>> {
+        self.now = self.now + Duration::from_secs(1);
+        iter::from_fn(|| self.backlog.next_alone(self.now)).collect()
+    }
+
+    fn sync(&mut self, groups: Vec<Group<u32>>) {
+        groups.into_iter().for_each(|group| drop(self.backlog.settle(group, &Ok(()), self.now)));
+    }
+
+    /// The replica of each group in turn, until none is left.
+    fn drain(&mut self) -> Vec<usize> {
+        let mut order = Vec::new();
+        while let groups = self.alone()
+            && !groups.is_empty()
+        {
+            order.extend(groups.iter().map(|group| group.handle.lease.file.0 as usize));
+            self.sync(groups);
+        }
+        order
+    }
+}
+
+#[test]
+fn only_a_small_group_of_a_replica_that_has_a_file_goes_to_the_journal() {
+    let mut disk = Disk::new();
+    (0..2).for_each(|replica| disk.append(replica, KIB));
+    assert!(!disk.backlog.has_work_for_journal());
+    disk.drain();
+
+    (0..2).for_each(|replica| disk.append(replica, KIB));
+    disk.append(1, 100 * KIB);
+    let round: Vec<_> = disk.backlog.next_round().iter().map(|group| group.handle).collect();
+    assert_eq!(round, [handle(0)]);
+    assert_eq!(disk.alone()[0].bytes, 101 * KIB);
+}
+
+#[test]
+fn a_flood_waits_outside_the_window_where_its_groups_grow() {
+    let mut disk = Disk::new();
+    (0..8).for_each(|replica| disk.append(replica, MIB));
+    let first = disk.alone();
+    assert_eq!(first.len(), 4);
+
+    (0..8).for_each(|replica| disk.append(replica, MIB));
+    assert!(disk.alone().is_empty());
+    disk.sync(first);
+    assert!(disk.alone().iter().any(|group| group.bytes == 2 * MIB));
+}
+
+#[test]
+fn a_quiet_replica_passes_a_flood() {
+    let mut disk = Disk::new();
+    (0..40).for_each(|replica| disk.append(replica, 4 * MIB));
+    disk.append(40, 64 * KIB);
+    assert_eq!(disk.drain()[0], 40);
+}
+
+#[test]
+fn quiet_replicas_dont_starve_a_busy_one() {
+    let mut disk = Disk::new();
+    disk.append(0, 60 * MIB);
+    (1..64).for_each(|replica| disk.append(replica, 256 * KIB));
+    assert_eq!(disk.drain().iter().position(|replica| *replica == 0), Some(4));
+}
+
+#[test]
+fn a_failure_takes_the_later_appends_with_it() {
+    let mut disk = Disk::new();
+    disk.append(0, 10);
+    let group = disk.alone().remove(0);
+    disk.append(0, 10);
+    assert_eq!(disk.backlog.settle(group, &Err(StoreError::Full), disk.now).waiters, [0, 10]);
+    assert!(disk.alone().is_empty() && !disk.backlog.has_work_for_journal());
+}
