@@ -80,9 +80,14 @@ impl Callers {
 
 /// Runs `work` to its end, without waiting for any task or thread that it leaves behind.
 pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Result<()>>) -> Result<()> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if let Some(threads) = threads {
-        builder.worker_threads(threads.get());
+    let k = runtime::knob(if threads.is_some() { "K_ST" } else { "K_CT" }, threads.map_or(32, NonZero::get));
+    let mut builder = if k == 0 {
+        tokio::runtime::Builder::new_current_thread()
+    } else {
+        tokio::runtime::Builder::new_multi_thread()
+    };
+    if k > 0 {
+        builder.worker_threads(k);
     }
     let tokio = builder.enable_all().build().context("can't start threads")?;
     let result = tokio.block_on(work);
