@@ -11,7 +11,7 @@ use crate::process::{self, Signal};
 use crate::{Error, Manifest, Node, Plan, Role, about};
 
 const POLL: Duration = Duration::from_millis(20);
-const START_TIME: Duration = Duration::from_secs(180);
+pub(crate) const START_TIME: Duration = Duration::from_secs(180);
 /// Longer than a node gives itself to leave.
 const STOP_TIME: Duration = Duration::from_secs(5);
 

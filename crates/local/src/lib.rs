@@ -35,6 +35,8 @@ pub enum Error {
     NodeExited { name: String, log: PathBuf, last_words: String },
     #[error("the cluster didn't become ready: {reason}; see the logs in {}", logs.display())]
     NotReady { reason: String, logs: PathBuf },
+    #[error("the dev cluster in {} didn't become ready; start it again, or name another cluster", .0.display())]
+    NeverStarted(PathBuf),
 }
 
 /// Names the file in an error about it.

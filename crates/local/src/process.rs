@@ -1,6 +1,8 @@
 //! Processes on this machine: signalling them, measuring them, and tying their lives together.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::{Child, Command};
 use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
@@ -86,6 +88,18 @@ pub(crate) fn by_command_line() -> BTreeMap<Vec<String>, u32> {
         Some((line.split_terminator('\0').map(str::to_owned).collect(), pid))
     });
     processes.collect()
+}
+
+/// This user's processes that were run as `program subcommand`, from whichever directory.
+pub(crate) fn named(program: &str, subcommand: &str) -> Vec<u32> {
+    let user = rustix::process::getuid().as_raw();
+    let is_ours = |pid| fs::metadata(format!("/proc/{pid}")).is_ok_and(|facts| facts.uid() == user);
+    let is_named = |argv: &[String]| matches!(argv, [path, first, ..] if Path::new(path).ends_with(program) && first == subcommand);
+    by_command_line()
+        .into_iter()
+        .filter(|(argv, pid)| is_named(argv) && is_ours(*pid))
+        .map(|(_, pid)| pid)
+        .collect()
 }
 
 /// The line in `/proc/PID/stat`, from its third field on.

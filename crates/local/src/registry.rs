@@ -1,16 +1,21 @@
 //! How a command with no `--cluster` finds this user's running `dev` clusters.
 //!
 //! Each leaves a link to its directory, named for its process, in a directory that only this user can write.
-//! All of it is a convenience, so failures are silent.
+//! All of it is a convenience, so failures to keep that list are silent.
 
 use std::cmp::Reverse;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
+use crate::cluster::START_TIME;
 use crate::plan::Saved;
 use crate::ports::DEFAULT_FIRST_PORT;
-use crate::{Manifest, process};
+use crate::{Error, Manifest, process};
+
+/// How long a `dev` process is given to list itself.
+const LISTING_TIME: Duration = Duration::from_secs(2);
 
 /// Keeps a cluster listed until dropped.
 pub struct Listing(PathBuf);
@@ -28,19 +33,72 @@ pub fn list(dir: &Path) -> Option<Listing> {
 
 /// Each running cluster and its directory, the latest to start first.
 pub fn running() -> Vec<(PathBuf, Manifest)> {
-    let links = registry().and_then(|registry| fs::read_dir(registry).ok()).into_iter().flatten().flatten();
-    let mut clusters: Vec<_> = links
-        .filter_map(|link| {
-            if !process::is_alive(link.file_name().to_str()?.parse().ok()?) {
-                _ = fs::remove_file(link.path());
-            }
-            let dir = fs::read_link(link.path()).ok()?;
-            let manifest = Manifest::read(&Manifest::path_in(&dir)).ok()?;
-            Some((link.metadata().ok()?.modified().ok()?, dir, manifest))
-        })
-        .collect();
-    clusters.sort_by_key(|(started, ..)| Reverse(*started));
-    clusters.into_iter().map(|(_, dir, manifest)| (dir, manifest)).collect()
+    let listed = registry().map(|registry| listed_in(&registry)).unwrap_or_default();
+    listed.into_iter().filter_map(|dev| Some((dev.dir.clone(), dev.manifest()?))).collect()
+}
+
+/// The cluster that was started last, if any. If it is still starting, this tells `on_wait` and waits for it: going
+/// on to another would send data to the wrong place.
+pub fn await_latest(on_wait: impl FnOnce(&Path)) -> Result<Option<(PathBuf, Manifest)>, Error> {
+    registry()
+        .map_or(Ok(None), |registry| await_latest_in(&registry, process::named("tallyfs", "dev"), on_wait))
+}
+
+fn await_latest_in(
+    registry: &Path,
+    launched: Vec<u32>,
+    on_wait: impl FnOnce(&Path),
+) -> Result<Option<(PathBuf, Manifest)>, Error> {
+    // After `tallyfs dev &`, the next command can get here before that has listed itself.
+    let is_unlisted = |pid: &u32| process::is_alive(*pid) && !registry.join(pid.to_string()).is_symlink();
+    wait_while(LISTING_TIME, || launched.iter().any(is_unlisted));
+
+    let Some(latest) = listed_in(registry).into_iter().next() else { return Ok(None) };
+    if latest.manifest().is_none() {
+        on_wait(&latest.dir);
+        wait_while(START_TIME, || latest.manifest().is_none() && process::is_alive(latest.pid));
+    }
+    match latest.manifest() {
+        Some(manifest) => Ok(Some((latest.dir, manifest))),
+        None => Err(Error::NeverStarted(latest.dir)),
+    }
+}
+
+fn wait_while(at_most: Duration, holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while holds() && began.elapsed() < at_most {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+struct Dev {
+    pid: u32,
+    dir: PathBuf,
+    started: SystemTime,
+}
+
+impl Dev {
+    /// It has none until it is ready.
+    fn manifest(&self) -> Option<Manifest> {
+        Manifest::read(&Manifest::path_in(&self.dir)).ok()
+    }
+}
+
+/// The latest to start comes first.
+fn listed_in(registry: &Path) -> Vec<Dev> {
+    let read = |link: fs::DirEntry| {
+        let pid = link.file_name().to_str()?.parse().ok()?;
+        if !process::is_alive(pid) {
+            _ = fs::remove_file(link.path());
+        }
+        // One whose directory has been removed will never have a manifest.
+        let dir = fs::read_link(link.path()).ok().filter(|dir| dir.exists())?;
+        Some(Dev { pid, dir, started: link.metadata().ok()?.modified().ok()? })
+    };
+    let mut listed: Vec<_> =
+        fs::read_dir(registry).into_iter().flatten().flatten().filter_map(read).collect();
+    listed.sort_by_key(|dev| Reverse(dev.started));
+    listed
 }
 
 /// A cluster can't change its addresses, so the default ports stay with one for as long as its data exists.
@@ -62,4 +120,41 @@ fn registry() -> Option<PathBuf> {
     _ = DirBuilder::new().mode(0o700).create(&path);
     let facts = fs::symlink_metadata(&path).ok()?;
     (facts.is_dir() && facts.uid() == user && facts.mode() & 0o022 == 0).then_some(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    fn become_ready(dir: &Path, cluster: &str) {
+        let manifest =
+            Manifest { cluster: cluster.into(), http: String::new(), gateway: None, nodes: vec![] };
+        crate::write_json(&Manifest::path_in(dir), &manifest).unwrap();
+    }
+
+    #[test]
+    fn a_cluster_that_is_starting_is_waited_for_and_never_passed_over() {
+        let [registry, old, new] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let (registry, old, new) = (registry.path(), old.path(), new.path());
+        relink(&registry.join(std::process::id().to_string()), old);
+        become_ready(old, "old");
+
+        let mut dev = Command::new("sleep").arg("60").spawn().unwrap();
+        let pid = dev.id();
+        let found = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(50));
+                relink(&registry.join(pid.to_string()), new)
+            });
+            await_latest_in(registry, vec![pid], |dir| become_ready(dir, "new"))
+        });
+        assert_eq!(found.unwrap().unwrap().1.cluster, "new");
+
+        fs::remove_file(Manifest::path_in(new)).unwrap();
+        let found = await_latest_in(registry, vec![pid], |_| dev.kill().unwrap());
+        assert!(matches!(found, Err(Error::NeverStarted(dir)) if dir == new));
+        dev.wait().unwrap();
+    }
 }

@@ -15,9 +15,10 @@ use crate::scan;
 
 /// Where the command line would look, given no address.
 #[pyfunction]
-pub fn dev_cluster() -> String {
-    let latest = local::registry::running().into_iter().next();
-    latest.map_or(local::DEFAULT_COORDINATOR.to_owned(), |(_, manifest)| manifest.cluster)
+pub fn dev_cluster(py: Python<'_>) -> PyResult<String> {
+    let latest = py.detach(|| local::registry::await_latest(|_| ()));
+    let latest = latest.map_err(|error| raise(Error::Unreachable(error.to_string())))?;
+    Ok(latest.map_or(local::DEFAULT_COORDINATOR.to_owned(), |(_, manifest)| manifest.cluster))
 }
 
 #[pyclass(frozen, module = "tallyfs._native")]

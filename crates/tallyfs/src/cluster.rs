@@ -1,13 +1,15 @@
 //! Which cluster a command is for, and how long it keeps trying.
 
+use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Result;
 use client::{AppendOptions, Client, ReadOptions, Tuning};
-use local::registry;
+use local::{DEFAULT_COORDINATOR, registry};
 use protocol::Addr;
 
+use crate::exit::Exit;
 use crate::login::Login;
 use crate::output::say;
 use crate::units;
@@ -84,12 +86,18 @@ pub fn split(addrs: &str) -> Vec<Addr> {
 }
 
 fn find_dev_cluster() -> Vec<Addr> {
-    let running = registry::running();
-    let Some((dir, latest)) = running.first() else { return split(local::DEFAULT_COORDINATOR) };
-    if running.len() > 1 {
+    let waiting = |dir: &Path| say!("tallyfs: waiting for the dev cluster in {} to start", dir.display());
+    let latest = registry::await_latest(waiting).unwrap_or_else(|error| {
+        say!("tallyfs: {error}");
+        std::process::exit(Exit::Unreachable as i32)
+    });
+    let Some((dir, latest)) = latest else {
+        say!("tallyfs: no dev cluster is running, so trying {DEFAULT_COORDINATOR}; --cluster picks another");
+        return split(DEFAULT_COORDINATOR);
+    };
+    if let count @ 2.. = registry::running().len() {
         say!(
-            "tallyfs: using the latest of {} dev clusters, in {}; --cluster picks another",
-            running.len(),
+            "tallyfs: using the latest of {count} dev clusters, in {}; --cluster picks another",
             dir.display()
         );
     }
