@@ -78,6 +78,10 @@ impl Callers {
     }
 }
 
+/// Each disk bounds its own threads, and this must never be what stops them: a thread that has synced a new replica
+/// waits for another to sync its name, and a pool full of those would wait for ever.
+const MOST_DISK_THREADS: usize = 1 << 16;
+
 /// Runs `work` to its end, without waiting for any task or thread that it leaves behind.
 pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Result<()>>) -> Result<()> {
     let k = runtime::knob(if threads.is_some() { "K_ST" } else { "K_CT" }, threads.map_or(32, NonZero::get));
@@ -89,6 +93,7 @@ pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Resu
     if k > 0 {
         builder.worker_threads(k);
     }
+    builder.max_blocking_threads(MOST_DISK_THREADS);
     let tokio = builder.enable_all().build().context("can't start threads")?;
     let result = tokio.block_on(work);
     // Tasks that saw their runtime being torn down would take it for a fault, so it lasts until the exit.
@@ -100,5 +105,27 @@ pub async fn leave_in_time(leaving: impl Future<Output = ()>) {
     tracing::info!("stopping");
     if runtime::timeout(LEAVE_TIME, leaving).await.is_err() {
         tracing::warn!("stopped without having handed everything over");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use tokio::sync::Barrier;
+
+    #[test]
+    fn every_sync_of_a_dozen_disks_can_wait_for_another_thread() {
+        let syncs = 12 * store::Tuning::default().concurrent_syncs;
+        let all_there = Arc::new(Barrier::new(syncs + 1));
+        let work = async {
+            for all_there in vec![all_there.clone(); syncs] {
+                runtime::spawn_on_disk_thread(async move { _ = all_there.wait().await });
+            }
+            runtime::timeout(Duration::from_secs(30), all_there.wait()).await.expect("each gets a thread");
+            Ok(())
+        };
+        super::block_on(None, work).unwrap();
     }
 }
