@@ -34,6 +34,7 @@ pub struct Tuning {
     /// A lease that has batches out, and commits none for this long, is ended whoever is at fault.
     pub stuck_time: Duration,
 
+    /// This many that keep to a pace, and as many again that go flat out.
     pub copies_at_once: usize,
     pub copy_piece_bytes: u32,
     /// How many replicas' newest orders are remembered one by one (S20).

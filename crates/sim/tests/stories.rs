@@ -9,7 +9,11 @@ use futures::future::join_all;
 use protocol::frame::{Header, Kind};
 use protocol::messages::admin::Status;
 use protocol::messages::data::{Append, Tail};
-use protocol::{ChunkIndex, Lease, Offset, Refusal, Sequence, WriterId};
+use protocol::messages::orders::{Adopt, MakeCopy, Pace};
+use protocol::{
+    ChunkIndex, Decision, FileId, Lease, LeaseId, LogIndex, Offset, Refusal, Reign, Sequence, Summary,
+    WriterId,
+};
 use rpc::{CallError, Connection, Identity};
 use runtime::{now, sleep};
 use tallyfs_sim::{Cluster, Node, Settings};
@@ -135,6 +139,38 @@ fn an_append_after_a_lull_waits_no_longer_for_a_paused_server() {
             assert!(paused.elapsed() < SECOND * 6 / 10, "seat {seat} took {:?}", paused.elapsed());
             frozen.resume();
         }
+        cluster.calm_down().await;
+    });
+}
+
+#[test]
+fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
+    tell(async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
+        let lease = lease(cluster);
+        let [target, source, _] = &lease.seats;
+        let connection = Connection::open(target.addr.clone(), Identity::client());
+        let order = |index, sources, pace| {
+            let handle = LeaseId { file: FileId(999), ..lease.id }.handle(ChunkIndex(index));
+            let summary = Summary { length: 1000, ..Summary::default() };
+            let decision = Decision { index: LogIndex(0), reign: Reign(0) };
+            let (disk, version) = (target.disk, lease.id.version);
+            let adopt = Adopt { decision, disk, handle, version, summary };
+            connection.send(&MakeCopy { adopt, sources, pace }, &[])
+        };
+
+        // A frozen source keeps these busy for seconds, and they are more than a server does at once.
+        let frozen = cluster.seats(&lease)[1].machine.clone();
+        frozen.pause();
+        let _patient: Vec<_> =
+            (1..50).map(|index| order(index, vec![source.holder()], Pace::GiveWayFor(20 * SECOND))).collect();
+        sleep(SECOND / 10).await;
+
+        // One with no source says so as soon as it has its turn.
+        let urgent = runtime::timeout(SECOND, order(0, vec![], Pace::FLAT_OUT)).await;
+        assert_eq!(urgent.unwrap(), Err(CallError::Refused(Refusal::NoReplica)));
+        frozen.resume();
         cluster.calm_down().await;
     });
 }

@@ -81,7 +81,7 @@ impl Incoming {
     /// piece of one copy is written at a time, and it waits a little while appends are slow.
     pub async fn write_between_appends(&mut self, piece: Bytes, deadline: Instant) -> Result<(), StoreError> {
         let shared = self.shared.clone();
-        if !shared.meter.lock().is_in_use(runtime::now()) {
+        if runtime::now() >= deadline || !shared.meter.lock().is_in_use(runtime::now()) {
             return self.write(piece).await;
         }
         let _turn = runtime::timeout_at(deadline, shared.copy_turn.lock()).await;

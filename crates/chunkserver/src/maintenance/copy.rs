@@ -10,7 +10,7 @@ use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::messages::replication::Fetch;
 use protocol::{Holder, Refusal, Summary};
 
-use super::adopt_in_turn;
+use super::{Maintenance, adopt_in_turn};
 use crate::server::Server;
 
 const FETCH_TIME: Duration = Duration::from_secs(3);
@@ -38,7 +38,9 @@ pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refus
         Ok(false) | Err(Refusal::DiskFailed(_)) => {}
         Err(refusal) => return Err(refusal),
     }
-    let _slot = server.maintenance.copy_slots.acquire().await.expect("it is never closed");
+    let Maintenance { paced_copy_slots, urgent_copy_slots, .. } = &server.maintenance;
+    let slots = if order.pace == Pace::FLAT_OUT { urgent_copy_slots } else { paced_copy_slots };
+    let _slot = slots.acquire().await.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;
     let mut gatherer = Gatherer::new(&server, &order);
     let length = chunk.summary.length as usize;

@@ -30,7 +30,9 @@ pub(crate) struct Maintenance {
     claims: Claims,
     /// Copies have connections of their own, so that no batch waits behind one.
     sources: Pool,
-    copy_slots: Semaphore,
+    paced_copy_slots: Semaphore,
+    /// A chunk that is down to one copy doesn't wait for copies that are taking their time.
+    urgent_copy_slots: Semaphore,
     /// The last replica scrubbed on each disk.
     scrubbed_to: Mutex<BTreeMap<DiskId, Handle>>,
     complaint_slots: Semaphore,
@@ -41,7 +43,8 @@ impl Maintenance {
         Self {
             claims: Claims::new(tuning.claims_remembered),
             sources: Pool::new(identity),
-            copy_slots: Semaphore::new(tuning.copies_at_once),
+            paced_copy_slots: Semaphore::new(tuning.copies_at_once),
+            urgent_copy_slots: Semaphore::new(tuning.copies_at_once),
             scrubbed_to: Mutex::default(),
             complaint_slots: Semaphore::new(scrub::COMPLAINTS_AT_ONCE),
         }

@@ -229,3 +229,25 @@ fn the_report_shows_the_load_and_an_idle_disk_is_left_alone() {
         );
     });
 }
+
+#[test]
+fn a_copy_stops_giving_way_to_appends_at_its_deadline() {
+    world::run(0, async |world| {
+        let machine = world.machine("a");
+        let disk = machine.disk();
+        let work = async move {
+            let (store, copy) = (open().await, Sample::small(1));
+            Sample::small(0).write(&store, 1).await;
+            let mut incoming = store.receive(copy.handle, SEALED, copy.whole()).await.unwrap();
+            let (syncs, deadline) = (disk.syncs(), runtime::now() + Duration::from_millis(500));
+            incoming.write_between_appends(copy.frames[0].clone(), deadline).await.unwrap();
+            assert_eq!(disk.syncs(), syncs + 1);
+            for frame in &copy.frames[1..] {
+                incoming.write_between_appends(frame.clone(), runtime::now()).await.unwrap();
+            }
+            assert_eq!(disk.syncs(), syncs + 1);
+            incoming.finish().await.unwrap();
+        };
+        machine.run(work).await;
+    });
+}
