@@ -134,6 +134,24 @@ fn the_commit_mark_waits_for_all_three_syncs_of_every_earlier_batch() {
 }
 
 #[test]
+fn no_overload_excuses_a_hung_replica_for_seven_seconds() {
+    let (mut sequencer, mut flights) =
+        (sequencer(9, &Tuning::default()), Flights::new(chunk_size(), ChunkIndex(0)));
+    append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
+    let batch = sequencer.next_batch(false).unwrap();
+    let mut stuck = Flights::new(chunk_size(), ChunkIndex(0));
+    stuck.launch(&batch, at(0));
+    let round = flights.launch(&batch, at(60_000));
+    [0, 2].into_iter().for_each(|seat| flights.synced(round, seat, at(60_002)));
+    let mut overload = Peak::new(Duration::from_secs(1));
+    let suspect = (601..670).find_map(|tick| {
+        stuck.tick(&Tuning::default(), &mut overload, at(tick * 100));
+        flights.tick(&Tuning::default(), &mut overload, at(tick * 100))
+    });
+    assert_eq!(suspect, Some(1));
+}
+
+#[test]
 fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
     let suspect_after_a_second = |others_synced_at: Option<u64>, other_leases_wait_ms| {
         let (mut sequencer, mut flights) =

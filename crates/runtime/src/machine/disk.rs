@@ -202,3 +202,28 @@ fn start_writeback(file: &fs::File, position: u64, bytes: usize) {
     // SAFETY: it takes no pointers, and the file is open.
     unsafe { libc::sync_file_range(descriptor, position as _, bytes as _, libc::SYNC_FILE_RANGE_WRITE) };
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_write_lands_whole_however_its_pieces_lie_across_strides() {
+        let dir = tempfile::tempdir().unwrap();
+        // The kernel takes only 1,024 pieces in a call.
+        let (crumbs, mixed) = (vec![3; 5000], [0, 1, 700, 0, 4096].repeat(1000));
+        let long = vec![STRIDE_BYTES - 1, 2, STRIDE_BYTES, 3 * STRIDE_BYTES + 5];
+        for (nth, lengths) in [crumbs, mixed, long, vec![STRIDE_BYTES], vec![0]].iter().enumerate() {
+            for position in [0, 1, STRIDE_BYTES - 1, STRIDE_BYTES] {
+                let whole: Bytes = (0..lengths.iter().sum()).map(|at: usize| (at % 251) as u8).collect();
+                let mut rest = whole.clone();
+                let pieces = lengths.iter().map(|length| rest.split_to(*length)).collect();
+                let path = dir.path().join(format!("{nth}-{position}"));
+                let file = Machine.open(&path, Mode::Create).await.unwrap();
+                file.write_at(position as u64, pieces).await.unwrap();
+                let written = fs::read(&path).unwrap();
+                assert!(written.get(position..).unwrap_or_default() == whole, "case {nth}, at {position}");
+            }
+        }
+    }
+}
