@@ -123,7 +123,8 @@ mod tests {
             for all_there in vec![all_there.clone(); syncs] {
                 runtime::spawn_on_disk_thread(async move { _ = all_there.wait().await });
             }
-            runtime::timeout(Duration::from_secs(30), all_there.wait()).await.expect("each gets a thread");
+            let meeting = runtime::timeout(Duration::from_secs(30), all_there.wait()).await;
+            anyhow::ensure!(meeting.is_ok(), "some never got a thread");
             Ok(())
         };
         super::block_on(None, work).unwrap();
