@@ -124,3 +124,18 @@ passed 200 runs of 200, so the test is back as it first was.
 
 The two forms were equally strict. Each caught, 10 times of 10, an audit that overlooks missing replicas, and one that overlooks short ones. Neither
 is a check that "done" doesn't come early: with `repair status` always saying so, they failed 0 and 1 times of 10, since they go on to wait for the disks.
+
+## An independent check of the changes from 2238b8b to d15fc21
+
+Each is at least as strict as what it replaced.
+
+| Change | Verdict | How we know |
+|---|---|---|
+| `read_once` (76cfa48) | Stricter | All that it excuses was excused before. With every reader made to allow repeats, it failed 10 seeds of 1,989. With its old excuse put back, those 10 passed |
+| Two scripted reads that now expect `Unsettled`, not a repeat (76cfa48) | Stricter | Both fail under that plant. The old behaviour is still tested, behind `allow_repeats` |
+| `same_bytes` (d6cb618) | Stricter | By reading: the replicas that it judges always include the one that it judged before |
+| `length_on` parses the identity file (7cc9a59) | As strict | By reading: rot reaches only the first of the two copies, and where no disk matches, its one caller judges them all |
+| `a_disk_that_lost_some_replicas…` (4bfde88) | As it first was | The file is the same, byte for byte, as before cf362a3 |
+| The probe "a copy arrived damaged" is gone (8e60514) | Nothing lost | A server verifies each frame before the store sees it. A store test still feeds it a damaged copy |
+
+The other changes to tests are renames and additions.
