@@ -121,7 +121,7 @@ impl Peer {
 
     /// The connection for a lease's batches.
     pub fn lane(&self, lease: LeaseId) -> Connection {
-        let lane = &mut self.link.lanes.lock()[lease.file.0 as usize % runtime::knob("K_L", LANES)];
+        let lane = &mut self.link.lanes.lock()[lease.file.0 as usize % LANES];
         lane.take_if(|connection| connection.is_closed());
         lane.get_or_insert_with(|| Connection::open(self.link.addr.clone(), self.link.identity.clone()))
             .clone()

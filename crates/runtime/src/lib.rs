@@ -13,11 +13,3 @@ mod task;
 pub use clock::{Clock, Elapsed, Instant, now, sleep, sleep_until, timeout, timeout_at, wall_time};
 pub use host::{Entered, Host, enter, jitter, probe, random, random_below};
 pub use task::{Task, give_way, on_disk_thread, spawn, spawn_on_disk_thread};
-
-/// A switch between the candidates of an experiment, from the environment.
-pub fn knob(name: &str, default: usize) -> usize {
-    static KNOBS: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter(|it| it.0.starts_with("K_")).map(|it| (it.0, it.1.parse().unwrap())).collect()
-    });
-    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

@@ -43,10 +43,10 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            concurrent_syncs: runtime::knob("K_S", 64),
+            concurrent_syncs: 64,
             window_time: Duration::from_millis(40),
             least_window_bytes: 4 << 20,
-            journal_below_bytes: runtime::knob("K_T", 48) << 10,
+            journal_below_bytes: 48 << 10,
             journal_segment_bytes: 64 << 20,
             journal_segment_time: Duration::from_secs(20),
             journal_idle_time: Duration::from_secs(1),

@@ -84,14 +84,9 @@ const MOST_DISK_THREADS: usize = 1 << 16;
 
 /// Runs `work` to its end, without waiting for any task or thread that it leaves behind.
 pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Result<()>>) -> Result<()> {
-    let k = runtime::knob(if threads.is_some() { "K_ST" } else { "K_CT" }, threads.map_or(32, NonZero::get));
-    let mut builder = if k == 0 {
-        tokio::runtime::Builder::new_current_thread()
-    } else {
-        tokio::runtime::Builder::new_multi_thread()
-    };
-    if k > 0 {
-        builder.worker_threads(k);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = threads {
+        builder.worker_threads(threads.get());
     }
     builder.max_blocking_threads(MOST_DISK_THREADS);
     let tokio = builder.enable_all().build().context("can't start threads")?;

@@ -136,9 +136,6 @@ impl File for OpenFile {
                     return Err(io::ErrorKind::WriteZero.into());
                 }
                 IoSlice::advance_slices(&mut unwritten, written);
-                if written == STRIDE_BYTES && crate::knob("K_N", 0) == 1 {
-                    start_writeback(file, position, written);
-                }
                 position += written as u64;
             }
             Ok(())
@@ -146,24 +143,7 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> Io<()> {
-        self.call(|file| {
-            file.sync_data()?;
-            if crate::knob("K_D", 0) == 1 {
-                // Two files in three, as if only a chunk's primary kept it in the cache.
-                let facts = file.metadata()?;
-                let number =
-                    std::os::unix::fs::MetadataExt::ino(&facts).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 40;
-                if !number.is_multiple_of(3) && facts.len() >= 4096 {
-                    rustix::fs::fadvise(
-                        file,
-                        0,
-                        std::num::NonZero::new(facts.len() & !4095),
-                        Advice::DontNeed,
-                    )?;
-                }
-            }
-            Ok(())
-        })
+        self.call(|file| file.sync_data())
     }
 
     fn length(&self) -> Io<u64> {
@@ -185,22 +165,14 @@ impl File for OpenFile {
 
 /// What to write in one call, at `position`. A long write is cut at multiples of the stride.
 fn next_stride<'a>(slices: &'a [IoSlice], position: u64) -> Vec<IoSlice<'a>> {
-    let stride_bytes = crate::knob("K_R", STRIDE_BYTES >> 10) << 10;
-    let is_long = slices.iter().map(|slice| slice.len()).sum::<usize>() > stride_bytes;
-    let mut room_bytes = stride_bytes - if is_long { position as usize % stride_bytes } else { 0 };
+    let is_long = slices.iter().map(|slice| slice.len()).sum::<usize>() > STRIDE_BYTES;
+    let mut room_bytes = STRIDE_BYTES - if is_long { position as usize % STRIDE_BYTES } else { 0 };
     let cut = |slice: &'a IoSlice| {
         let bytes = slice.len().min(room_bytes);
         room_bytes -= bytes;
         (bytes > 0).then(|| IoSlice::new(&slice[..bytes]))
     };
     slices.iter().map_while(cut).collect()
-}
-
-#[allow(unsafe_code)]
-fn start_writeback(file: &fs::File, position: u64, bytes: usize) {
-    let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
-    // SAFETY: it takes no pointers, and the file is open.
-    unsafe { libc::sync_file_range(descriptor, position as _, bytes as _, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 #[cfg(test)]
