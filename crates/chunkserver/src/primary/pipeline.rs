@@ -75,18 +75,24 @@ impl Pipeline {
 
     async fn replicate(&mut self) -> Result<Infallible, End> {
         let primary = self.primary.clone();
-        let mut tick = runtime::sleep(self.server.tuning.keepalive_interval);
+        let interval = self.server.tuning.keepalive_interval;
+        let (mut tick, mut is_resting) = (runtime::sleep(interval), false);
         loop {
             tokio::select! {
                 biased;
                 () = &mut tick => {
                     self.tick(&mut primary.state.lock());
-                    tick = runtime::sleep(self.server.tuning.keepalive_interval);
+                    // With nothing in flight, there is nobody to find slow.
+                    is_resting = self.answers.is_empty();
+                    tick = runtime::sleep(if is_resting { 10 * interval } else { interval });
                 }
                 Some(answer) = self.answers.next() => self.hear(answer, &mut primary.state.lock())?,
                 () = primary.work.notified() => {}
             }
             self.advance(&primary)?;
+            if is_resting && !self.answers.is_empty() {
+                (tick, is_resting) = (runtime::sleep(interval), false);
+            }
         }
     }
 
