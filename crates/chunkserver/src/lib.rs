@@ -25,6 +25,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use protocol::messages::data::{Append, Ping};
 use protocol::messages::replication::Replicate;
 use protocol::vitals::{ChunkserverVitals, Probe};
@@ -69,6 +70,8 @@ pub enum StartError {
     OtherCluster { ours: ClusterId, theirs: ClusterId },
 }
 
+pub type Watcher = fn(&mut Router, Probe<ChunkserverVitals>);
+
 /// A running chunkserver.
 pub struct Chunkserver {
     server: Arc<Server>,
@@ -83,10 +86,14 @@ impl Chunkserver {
     }
 
     /// Lets `watch` add to what the server answers on its port.
-    pub async fn start_watched(
-        config: Config,
-        watch: impl FnOnce(&mut Router, Probe<ChunkserverVitals>),
-    ) -> Result<Self, StartError> {
+    ///
+    /// The box has this crate's code compiled together, and not scattered through its caller's, so that a server
+    /// touches fewer of the program's pages.
+    pub fn start_watched(config: Config, watch: Watcher) -> BoxFuture<'static, Result<Self, StartError>> {
+        Box::pin(Self::launch(config, watch))
+    }
+
+    async fn launch(config: Config, watch: Watcher) -> Result<Self, StartError> {
         if config.disks.is_empty() || config.coordinators.is_empty() {
             return Err(StartError::Incomplete);
         }
