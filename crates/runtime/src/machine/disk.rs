@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::fs;
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -136,6 +137,9 @@ impl File for OpenFile {
                     return Err(io::ErrorKind::WriteZero.into());
                 }
                 IoSlice::advance_slices(&mut unwritten, written);
+                if written == STRIDE_BYTES {
+                    start_writeback(file, position, written);
+                }
                 position += written as u64;
             }
             Ok(())
@@ -173,6 +177,15 @@ fn next_stride<'a>(slices: &'a [IoSlice], position: u64) -> Vec<IoSlice<'a>> {
         (bytes > 0).then(|| IoSlice::new(&slice[..bytes]))
     };
     slices.iter().map_while(cut).collect()
+}
+
+/// Gives the disk one stride to get on with, while the next is copied. A failure is left for the next sync to report.
+#[allow(unsafe_code)]
+fn start_writeback(file: &fs::File, position: u64, bytes: usize) {
+    // SAFETY: it takes no pointers, and the file is open.
+    unsafe {
+        libc::sync_file_range(file.as_raw_fd(), position as _, bytes as _, libc::SYNC_FILE_RANGE_WRITE)
+    };
 }
 
 #[cfg(test)]
