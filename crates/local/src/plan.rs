@@ -251,7 +251,7 @@ impl Plan {
     /// The servers share this machine's cores.
     fn threads_per_node(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        cores.div_ceil(self.saved.shape.servers).clamp(2, 8)
+        cores.div_ceil(self.saved.shape.servers).clamp(2, 4)
     }
 }
 

@@ -21,7 +21,7 @@ pub struct Options {
     /// A TOML file with any of these options, and "cluster", as keys. Flags win
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Threads for the network [default: one a core]
+    /// Threads for the network [default: one a core, and at most 4 in a chunkserver]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<usize>>,
     /// Listen beyond this machine even without --credentials

@@ -1,4 +1,5 @@
 use std::convert::Infallible;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -7,6 +8,9 @@ use protocol::{Addr, Role};
 
 use crate::exit::Exit;
 use crate::{Global, node, signals, units};
+
+/// Enough for a gigabyte a second. More would mostly be busy waking each other.
+const MOST_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
 
 /// Run a storage server, which joins the cluster by itself
 #[derive(clap::Args)]
@@ -42,7 +46,8 @@ impl Chunkserver {
         if config.disks.is_empty() {
             return Err(Exit::Usage.because("say where to keep chunks, with --dir"));
         }
-        node::block_on(self.node.threads, serve(config))
+        let usual = std::thread::available_parallelism().map(|cores| cores.min(MOST_THREADS));
+        node::block_on(self.node.threads.or(usual.ok()), serve(config))
     }
 }
 
