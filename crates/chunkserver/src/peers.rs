@@ -40,6 +40,17 @@ pub(crate) struct Peers {
     peers: Mutex<BTreeMap<Incarnation, Weak<Peer>>>,
 }
 
+/// Which of the connections to a peer a lease's batches take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Lane(usize);
+
+impl Lane {
+    /// Files of small records go together, so that one packet carries the batches of many.
+    pub fn of(lease: LeaseId, has_small_records: bool) -> Self {
+        Self(if has_small_records { 0 } else { lease.file.0 as usize % LANES })
+    }
+}
+
 /// Another server process. It is watched for as long as some lease holds on to it.
 pub(crate) struct Peer {
     link: Arc<Link>,
@@ -119,9 +130,8 @@ impl Peer {
         self.link.control.get(&self.link.addr)
     }
 
-    /// The connection for a lease's batches.
-    pub fn lane(&self, lease: LeaseId) -> Connection {
-        let lane = &mut self.link.lanes.lock()[lease.file.0 as usize % LANES];
+    pub fn lane(&self, Lane(number): Lane) -> Connection {
+        let lane = &mut self.link.lanes.lock()[number];
         lane.take_if(|connection| connection.is_closed());
         lane.get_or_insert_with(|| Connection::open(self.link.addr.clone(), self.link.identity.clone()))
             .clone()

@@ -14,7 +14,7 @@ use rpc::{CallError, Connection};
 
 use super::flights::Round;
 use super::{Primary, Stage, State};
-use crate::peers::Peer;
+use crate::peers::{Lane, Peer};
 use crate::replica::Batch;
 use crate::server::{PATIENCE, Server};
 
@@ -41,8 +41,9 @@ pub(super) struct Pipeline {
     lease: LeaseId,
     seats: [Incarnation; 3],
     secondaries: [Arc<Peer>; 2],
-    /// Kept for the whole lease, so that batches arrive in the order sent.
-    lanes: [Connection; 2],
+    /// These change only while no batch is out, so that batches arrive in the order sent.
+    lane: Lane,
+    connections: [Connection; 2],
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
     /// The last bare confirmation that was begun, and whether it is still out.
     last_confirm: Round,
@@ -52,10 +53,12 @@ pub(super) struct Pipeline {
 impl Pipeline {
     pub fn new(server: Arc<Server>, primary: Arc<Primary>, lease: &Lease) -> Self {
         let secondaries = lease.secondaries().map(|seat| server.peers.get(seat));
+        let lane = Lane::of(lease.id, false);
         Self {
             lease: lease.id,
             seats: lease.seats.each_ref().map(|seat| seat.incarnation),
-            lanes: secondaries.each_ref().map(|peer| peer.lane(lease.id)),
+            lane,
+            connections: secondaries.each_ref().map(|peer| peer.lane(lane)),
             answers: FuturesUnordered::new(),
             last_confirm: Round::default(),
             confirming: false,
@@ -115,6 +118,7 @@ impl Pipeline {
     }
 
     fn send(&mut self, mut batch: Batch, round: Round, commit: Offset) -> Result<(), End> {
+        self.choose_lane(&batch);
         let replica = &self.primary.replica;
         let offset = replica.chunk_size.start_of(batch.index) + u64::from(batch.position);
         let request = Replicate { lease: self.lease, offset, commit };
@@ -124,11 +128,20 @@ impl Pipeline {
         let own = replica.write(batch, request.commit).map_err(|_| End::Fenced)?;
         let synced = move |seat, outcome| Answer::Synced { round, seat, outcome };
         self.answers.push(own.map(move |outcome| synced(OWN, outcome.map_err(Into::into))).boxed());
-        for (seat, lane) in (OWN + 1..).zip(&self.lanes) {
-            self.answers
-                .push(lane.send(&request, &frames).map(move |reply| synced(seat, reply.map(drop))).boxed());
+        for (seat, connection) in (OWN + 1..).zip(&self.connections) {
+            self.answers.push(
+                connection.send(&request, &frames).map(move |reply| synced(seat, reply.map(drop))).boxed(),
+            );
         }
         Ok(())
+    }
+
+    fn choose_lane(&mut self, next: &Batch) {
+        let lane = Lane::of(self.lease, next.follows_small_records());
+        if lane != self.lane && self.answers.is_empty() {
+            runtime::probe("a lease changes lanes");
+            (self.lane, self.connections) = (lane, self.secondaries.each_ref().map(|peer| peer.lane(lane)));
+        }
     }
 
     /// Begins a round that needs no disk, for all the reads that are waiting.
