@@ -14,8 +14,8 @@ pub struct Tuning {
     pub lease_queue_bytes: usize,
     /// The same for all of a primary's leases together.
     pub primary_queue_bytes: usize,
-    /// A lease with no more than this queued is exempt from that, and so doesn't wait behind a flood.
-    pub quiet_bytes: usize,
+    /// Each lease has this much besides, so that a quiet file never waits behind a flood.
+    pub own_queue_bytes: usize,
     /// What a server may have taken as a secondary and not yet synced.
     pub secondary_queue_bytes: usize,
     /// How many writers, and how many of their records, a primary remembers before it hands over (S8).
@@ -55,8 +55,8 @@ impl Default for Tuning {
             batches_in_flight: 32,
             eager_bytes: 32 << 10,
             lease_queue_bytes: 16 << 20,
-            primary_queue_bytes: 48 << 20,
-            quiet_bytes: 512 << 10,
+            primary_queue_bytes: 32 << 20,
+            own_queue_bytes: 512 << 10,
             secondary_queue_bytes: 256 << 20,
             writer_table_entries: 1 << 18,
             idle_time: Duration::from_secs(60),

@@ -166,7 +166,7 @@ impl Dice<'_> {
         self.vary(&mut tuning.eager_bytes, 1, chunk_bytes / 8);
         self.vary(&mut tuning.lease_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.primary_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut tuning.quiet_bytes, 1, chunk_bytes);
+        self.vary(&mut tuning.own_queue_bytes, 1, chunk_bytes);
         self.vary(&mut tuning.secondary_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut tuning.writer_table_entries, 8, 200);
         self.vary_ms(&mut tuning.keepalive_interval, 100, 500);

@@ -36,10 +36,12 @@ pub(crate) struct Primary {
     replica: Arc<Replica>,
     state: Mutex<State>,
     room: Arc<Semaphore>,
+    /// Its own part of the server's queue, which no flood of another file can take, nor a lease that is stuck.
+    own_room: Arc<Semaphore>,
     lull_time: Duration,
     /// Wakes the pipeline.
     work: Notify,
-    /// Wakes reads and admissions: the commit mark moved, a round was confirmed, room was freed, or the primary stopped.
+    /// Wakes reads: the commit mark moved, a round was confirmed, or the primary stopped.
     news: Notify,
 }
 
@@ -79,7 +81,7 @@ struct Unanswered {
 pub(crate) struct Room {
     asked: Instant,
     _in_lease: OwnedSemaphorePermit,
-    _in_server: Option<OwnedSemaphorePermit>,
+    _in_server: OwnedSemaphorePermit,
 }
 
 impl InOrder<Append> for Server {
@@ -87,19 +89,17 @@ impl InOrder<Append> for Server {
 
     async fn admit(&self, request: &Append, payload_bytes: usize) -> Self::Admission {
         let (primary, asked) = (self.leases.primary(request.lease)?, runtime::now());
-        let (lease_bytes, server_bytes) = (self.tuning.lease_queue_bytes, self.tuning.primary_queue_bytes);
         let acquire = |room: &Arc<Semaphore>, most: usize| {
             room.clone().acquire_many_owned(payload_bytes.min(most) as u32)
         };
-        let in_lease = acquire(&primary.room, lease_bytes).await.map_err(|_| Refusal::NoLease)?;
-        // An append leaves the server's line as soon as its own file is quiet.
-        let is_quiet =
-            || lease_bytes - primary.room.available_permits() <= self.tuning.quiet_bytes.max(payload_bytes);
+        let in_lease =
+            acquire(&primary.room, self.tuning.lease_queue_bytes).await.map_err(|_| Refusal::NoLease)?;
         let in_server = tokio::select! {
             biased;
-            () = primary.until(|_| is_quiet()) => None,
-            room = acquire(&self.primary_room, server_bytes) => room.ok(),
+            room = acquire(&primary.own_room, self.tuning.own_queue_bytes) => room,
+            room = acquire(&self.primary_room, self.tuning.primary_queue_bytes) => room,
         };
+        let in_server = in_server.map_err(|_| Refusal::NoLease)?;
         Ok((primary, Room { asked, _in_lease: in_lease, _in_server: in_server }))
     }
 
@@ -134,6 +134,7 @@ impl Primary {
             replica,
             state: Mutex::new(state),
             room,
+            own_room: Arc::new(Semaphore::new(server.tuning.own_queue_bytes)),
             lull_time: server.tuning.lull_time,
             work: Notify::new(),
             news: Notify::new(),
@@ -194,7 +195,6 @@ impl Primary {
         for append in committed {
             append.responder.reply(Ok(Appended { offsets: append.offsets, commit }));
         }
-        self.news.notify_waiters();
     }
 
     /// The next batch that is worth sending, with its round and the commit mark to send along.
@@ -242,6 +242,7 @@ impl Primary {
         // The seal can count as finished whatever lies below the mark in our testimony.
         let _ = self.replica.confirm(state.flights.commit());
         self.room.close();
+        self.own_room.close();
         self.work.notify_one();
         self.news.notify_waiters();
     }
