@@ -17,6 +17,9 @@ use super::window::Window;
 use crate::{StoreError, Tuning};
 
 const MAX_ROUND_BYTES: usize = 4 << 20;
+/// A replica syncs its own file once the journal has stood in for this much of it. Left to a checkpoint, it could
+/// come to a whole segment, and every append on the disk would wait while that was written.
+const MAX_JOURNALED_BYTES: usize = 1 << 20;
 /// The quietest replicas may go out of turn, with one byte for every this many that go in turn.
 const QUIET_PART: usize = 8;
 const MAX_QUIET_CREDIT_BYTES: isize = 1 << 20;
@@ -38,6 +41,8 @@ struct Queue<W> {
     end: u32,
     waiting: VecDeque<Append<W>>,
     waiting_bytes: usize,
+    /// Since it last had a sync of its own.
+    journaled_bytes: usize,
     /// It is in a line, or has a group at the disk.
     is_busy: bool,
     is_closed: bool,
@@ -85,6 +90,7 @@ impl<W> Backlog<W> {
             end: 0,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
+            journaled_bytes: 0,
             is_busy: false,
             is_closed: false,
             failure: None,
@@ -143,6 +149,7 @@ impl<W> Backlog<W> {
             let queue = self.queues.get_mut(&handle).expect("a replica in line is open");
             if queue.suits_journal(self.journal_below_bytes) {
                 bytes += queue.waiting_bytes;
+                queue.journaled_bytes += queue.waiting_bytes;
                 groups.push(queue.take(handle, usize::MAX));
             } else {
                 self.for_own_sync.push(handle);
@@ -170,6 +177,7 @@ impl<W> Backlog<W> {
         let handle = self.for_own_sync.swap_remove(next);
         let queue = self.queues.get_mut(&handle).expect("a replica in line is open");
         let group = Group { is_in_window: true, ..queue.take(handle, room_bytes) };
+        queue.journaled_bytes = 0;
         self.window.enter(group.bytes);
         let earned =
             if next == oldest { (group.bytes / QUIET_PART) as isize } else { -(group.bytes as isize) };
@@ -208,7 +216,7 @@ impl<W> Queue<W> {
 
     /// A replay creates no file, so a replica's first group never does.
     fn suits_journal(&self, below_bytes: usize) -> bool {
-        self.position() > 0 && self.waiting_bytes < below_bytes
+        self.position() > 0 && self.waiting_bytes < below_bytes && self.journaled_bytes < MAX_JOURNALED_BYTES
     }
 
     fn bytes_per_second(&self, now: Instant) -> u64 {

@@ -78,6 +78,18 @@ fn only_a_small_group_of_a_replica_that_has_a_file_goes_to_the_journal() {
 }
 
 #[test]
+fn the_journal_stands_in_for_only_so_much_of_a_replica() {
+    let mut disk = Disk::new();
+    let syncs_alone = (0..70).filter(|_| {
+        disk.append(0, 32 * KIB);
+        let round = disk.backlog.next_round();
+        disk.sync(round);
+        !disk.drain().is_empty()
+    });
+    assert_eq!(syncs_alone.collect::<Vec<_>>(), [0, 33, 66]);
+}
+
+#[test]
 fn a_flood_waits_outside_the_window_where_its_groups_grow() {
     let mut disk = Disk::new();
     (0..8).for_each(|replica| disk.append(replica, MIB));
