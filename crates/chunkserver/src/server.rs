@@ -47,7 +47,7 @@ pub(crate) struct Server {
     pub pulse: Pulse,
     pub maintenance: Maintenance,
     pub meter: Mutex<Meter>,
-    /// How long this server's leases have lately waited for two replicas at once, which is load and nobody's fault.
+    /// How much of a lease's wait has lately been the load, and no one replica's fault.
     pub overload: Mutex<Peak>,
     pub primary_room: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,

@@ -186,7 +186,12 @@ impl Pipeline {
         if now - state.last_append >= tuning.idle_time {
             state.hand_over(true);
         }
-        let suspect = state.flights.tick(tuning, &mut self.server.overload.lock(), now);
+        let mut overload = self.server.overload.lock();
+        if self.server.primary_room.available_permits() == 0 {
+            // A flood gathers at whichever disk is a little slower than the rest, and that is no fault.
+            overload.note(2 * tuning.slow_time, now);
+        }
+        let suspect = state.flights.tick(tuning, &mut overload, now);
         if let Some(seat) = suspect {
             runtime::probe("a slow replica is suspected");
             let (server, lease, accused) = (self.server.clone(), self.lease, self.seats[seat]);
