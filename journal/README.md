@@ -56,6 +56,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Making faults from outside](making-faults-from-outside.md), since the binary has no switches for them.
 - [Judging a history](judging-a-history.md) without trusting any server, and what the first runs found.
 - [Faults on separate machines](faults-on-separate-machines.md), and hours of random ones.
+- [The tail on separate machines](tail-on-separate-machines.md): the slowest VM makes it.
 - [Measuring load](measuring-load.md) in a way that can be put beside Kafka's and BookKeeper's.
 - [An independent check](independent-check.md): eight findings, from the documents and the binary alone.
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.

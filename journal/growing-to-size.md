@@ -97,7 +97,7 @@ other three slow down after a second, and the first append or read sends a ping 
 | And disks rest 10 s between scrubs, not 1. We had guessed that was worth 0.3 | 2.50 | 2.17 |
 | Those three every 5 s, and no timer for the watcher that keeps the pace | | 1.76 to 1.87 |
 
-The primary's own tick, ten times a second, is another 0.4 on the 8-core VM. Having the client prod a secondary would let the last ping slow down too, but puts one more party
+The primary's own tick now slows down too while nothing is in flight. That saved 0.4 on the 8-core VM, and came after the table's last row. Having the client prod a secondary would let the last ping slow down too, but puts one more party
 in every failover.
 
 ## Smaller things
