@@ -46,13 +46,7 @@ impl Disk for Machine {
         at_path(path, move |path| {
             let mut options = fs::File::options();
             options.read(true).write(mode != Mode::Read).create(mode == Mode::Create);
-            let file = Arc::new(options.open(path)?);
-            // The experiment: K_DIRECT names the directories whose files are written past the page cache.
-            let dir = path.parent().and_then(Path::file_name).unwrap_or_default().to_string_lossy();
-            let is_direct = std::env::var("K_DIRECT").is_ok_and(|dirs| dirs.split(',').any(|it| it == dir));
-            let options = std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options, libc::O_DIRECT);
-            let direct = (is_direct && mode != Mode::Read).then(|| options.open(path)).transpose()?;
-            Ok(Arc::new(OpenFile(file, direct.map(Arc::new))) as Arc<dyn File>)
+            Ok(Arc::new(OpenFile(Arc::new(options.open(path)?))) as Arc<dyn File>)
         })
     }
 
@@ -101,7 +95,7 @@ impl Disk for Machine {
     }
 }
 
-struct OpenFile(Arc<fs::File>, Option<Arc<fs::File>>);
+struct OpenFile(Arc<fs::File>);
 
 impl OpenFile {
     fn call<T: Send + 'static>(
@@ -132,11 +126,6 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, mut position: u64, pieces: Vec<Bytes>) -> Io<()> {
-        let bytes = pieces.iter().map(Bytes::len).sum::<usize>();
-        let is_whole_pages = position.is_multiple_of(4096) && bytes.is_multiple_of(4096);
-        if let Some(direct) = self.1.clone().filter(|_| is_whole_pages || bytes >= 48 << 10) {
-            return self.call(move |file| write_direct(file, &direct, position, &pieces, bytes));
-        }
         self.call(move |file| {
             let mut slices: Vec<_> =
                 pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
@@ -188,26 +177,6 @@ fn next_stride<'a>(slices: &'a [IoSlice], position: u64) -> Vec<IoSlice<'a>> {
         (bytes > 0).then(|| IoSlice::new(&slice[..bytes]))
     };
     slices.iter().map_while(cut).collect()
-}
-
-/// Whole pages go straight to the disk, from an aligned copy. The two ragged ends go through the page cache.
-fn write_direct(
-    file: &fs::File,
-    direct: &fs::File,
-    position: u64,
-    pieces: &[Bytes],
-    bytes: usize,
-) -> io::Result<()> {
-    use std::os::unix::fs::FileExt;
-    let mut buffer = Vec::<u8>::with_capacity(bytes + 2 * 4096);
-    let start = buffer.as_ptr().align_offset(4096) + position as usize % 4096;
-    buffer.resize(start, 0);
-    pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
-    let (head, rest) = buffer[start..].split_at((position.next_multiple_of(4096) - position) as usize);
-    let (pages, tail) = rest.split_at(rest.len() / 4096 * 4096);
-    file.write_all_at(head, position)?;
-    direct.write_all_at(pages, position + head.len() as u64)?;
-    file.write_all_at(tail, position + (bytes - tail.len()) as u64)
 }
 
 /// Gives the disk one stride to get on with, while the next is copied. A failure is left for the next sync to report.
