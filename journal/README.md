@@ -10,6 +10,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Suspicion time](suspicion-time.md): 250 ms of silence, just over one TCP retransmission.
 - [Blame and patience](blame-and-patience.md): a failure counts against all three servers, and lateness is heeded less each time.
 - [Waiting on silence](waiting-on-silence.md): four waits in a partition, each sized for something else.
+- [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
 - [Tenure](tenure.md): a lease stays put for a minute.
 - [Placement](placement.md): hashed rings for few copysets, and bookings for even load.
 
@@ -20,7 +21,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The write path](write-path.md): small appends share a sync in a journal, and large ones sync their own files.
 - [Fan-out or a chain](fan-out-or-chain.md): both were built, and fan-out stayed.
 - [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
-- [Floods](floods.md): a server takes only what it will commit soon, so a quiet file isn't stuck behind a loud one.
+- [Floods](floods.md): they wait in the store's memory, where a quiet file can pass. Holding them at the door cost a quarter of the disk.
 - [The appender](appender.md): no task and no timer for a record.
 - [Duplicates](duplicates.md): a reader looks back, and a cursor carries what a look-back can't find.
 - [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.

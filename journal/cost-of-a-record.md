@@ -59,12 +59,28 @@ The two columns are from different sittings on the same kind of VM, so only the 
 
 With the journal, one run of small on a busy VM of another kind made 288,000 records a second.
 
-Thread counts were left alone. In one run each, small made 217,000 records a second with 2 threads a server and 177,000 with 32, and lone was the same with both.
+## One event loop, or several threads
+
+In a work-stealing scheduler a wake-up tends to rouse a second thread, and waking an idle core in a VM is dear. So we tried each server on a single event loop
+(`K_ST=0` in commit d15fc21). Medians of three on a quiet EPYC VM, in short runs:
+
+| | One loop | 2 threads | 6 threads |
+|---|---|---|---|
+| lone, p50 in ms | 0.71 | 0.75 | 0.88 |
+| small, records/s, and s/GB | 202,000, 34 | 187,000, 48 | 172,000, 58 |
+| orchard, s/GB | 14.3 | 15.4 | 16.0 |
+| orchard on tmpfs, MB/s | 1,490 | 1,800 | 2,170 |
+| small on tmpfs, records/s | 267,000 | 385,000 | 379,000 |
+| hot on tmpfs with TLS, MB/s | 436 | 576 | 663 |
+
+One loop is better wherever the disk is the limit, and a third worse wherever it isn't. It would also do 3,000 TLS handshakes one after another in a failover. The default is now **four threads
+at most**, and `--threads` changes it. A scheduler that starts as one loop and spills over was sketched and not built: on small a single loop is always busy, so it would spill just where it shouldn't.
+
+**One lane.** With a single connection between two servers, small gained 5 to 29% in all six pairs of runs, since a packet then carries more batches. But a busy file would hold up every other
+on a link that it fills. So only files of small records share a lane, and a lease changes lanes when it has nothing in flight.
 
 ## What is left
 
-**Small is far short of a million, and orchard costs half as much CPU again as it should.** And on this VM a lone append spends about half a millisecond in software. With one thread in each
-process it took 0.33 ms against 0.62, and half the CPU: in a work-stealing scheduler a wake-up tends to rouse a second thread, and
-waking an idle core in a VM is dear. That points to one event loop a core, each owning its leases and their connections, and to
-requests that carry several writers' records. Neither has been built. Nor have cached reads been tried without a disk thread
-(`RWF_NOWAIT`), since reading already passes its aim.
+**Small is about half way to a million on tmpfs, and orchard's CPU is nowhere near a third of BookKeeper's.** In a profile of orchard, 85% is the kernel: five copies through TCP, three into the page cache,
+the block layer and wake-ups. In small no function has over 3%, and the largest part is TCP's cost for each short write. Requests that carry several writers' records, and batches that carry several
+files', are what we would build next. A lone append is 0.31 ms of disk, and eight thread wake-ups in a row. Only polling would halve it.

@@ -6,38 +6,53 @@ Offered twice what it can take, a cluster should keep its throughput, and still 
 writers, and let a file with nothing queued skip the line for that. But what it had taken was then in line at the disks: more than a second's worth
 on a 120 MB/s disk, and a quiet file's sync waits for all of it.
 
-## The options
+## The first answer: take less at the door
 
-- **A smaller fixed limit.** One that suits a cheap disk is a few milliseconds of a fast one.
-- **A window for each lease**, adapting to its latency. Not built: it shares the disk equally between files, so on paper the 478 writers of the hottest
-  would wait tens of seconds while a file with two waited for nothing.
-- **A window for the server**, of what it has committed lately. It needs no measure of latency, and grows by itself until the disks are the limit.
-
-## The choice
-
-The last (`chunkserver/src/primary/intake.rs`): 50 ms of commits plus 2 MiB, first come first served. Two kinds of append skip it. One is to a file with
-under 64 KiB queued. The other is to a lease whose batches take under 25 ms, so a cluster that keeps up never meets the window, and leases stuck on a paused
-server don't hold up the others.
-
-At first that was decided once, on arrival. On a starved machine the quiet file's latency then ran away to seconds. The likely cause was that one burst took it past
-64 KiB, its connections joined the flood's line, and the backlog that built up there made the next burst. An append now leaves the line as soon as its own file is quiet,
-and the runaway wasn't seen again.
+A primary took only what it had committed in the last 50 ms, plus 2 MiB, and quiet files skipped the line (`chunkserver/src/primary/intake.rs`, as of
+2238b8b). A fixed limit wouldn't do, since one that suits a cheap disk is a few milliseconds of a fast one.
 
 `scenarios/speed/flood-slow-disks.toml` cut to 8 s, on a quiet 32-core VM, before the store had a journal. The disks can take 250 MB/s. Medians of three, but one
 run for the first row:
 
-| `queue_time` | Throughput | The quiet file's p99 | Largest chunkserver | orchard's closed loop on such disks, and its p99 |
-|---|---|---|---|---|
-| 5 s, which is no window | 243 MB/s | Over 1% never answered | 263 MiB | 227 MB/s, 1.3 s |
-| 100 ms | 218 MB/s | 336 ms | 147 MiB | 204 MB/s, 1.9 s |
-| **50 ms** | 208 MB/s | 256 ms | 138 MiB | 195 MB/s, 2.6 s |
+| The window | Throughput | The quiet file's p99 | orchard's closed loop on such disks |
+|---|---|---|---|
+| None | 243 MB/s | Over 1% never answered | 227 MB/s |
+| 100 ms | 218 MB/s | 336 ms | 204 MB/s |
+| 50 ms | 208 MB/s | 256 ms | 195 MB/s |
 
-So the window isn't free: it costs a seventh of a saturated slow disk, and the busy files wait longer. It narrowly misses both aims, 250 ms and nine tenths of the
-peak, and no setting meets the two at once. A shorter queue shares each sync between fewer bytes, and 300 files with 64 KiB each that skip the line are a queue of their own.
-Serving quiet files first at the disk, and not only at the door, is the next thing to try.
+No setting met both aims. We shipped it without measuring it on a fast disk, **and that was a mistake**. There it cost orchard over a quarter: 343 to 393 MB/s
+with it, and 500 and 553 without. A window at the door lets a flood in a trickle at a time, and each drop becomes a sync of its own. The disk got
+80,000 requests for what took 51,000 without it.
 
-With the store's journal, on a busy VM, the whole scenario passed once, with 201 MB/s and 232 ms, and the closed loop made 190 MB/s. The flood's own writers can wait long: with the time to
-settle cut from 20 s to 3, as it was for the table, some records sent in the first second were still unanswered 14 s later, which the lab reports under its rule 5.
+## The second: give the disk less
+
+The queue has to be somewhere. In the disk's hands it can't be reordered or added to, and in the writers' sockets it can't be merged. In the store's memory
+it can be both. So the window moved (`store/src/append/`):
+
+- The disk is given 4 MiB plus what it syncs in 40 ms. The rest waits by replica, and grows into large groups, which is what a saturated disk needs.
+- The oldest group goes first, but the replicas with the lowest rates may go out of turn with one byte in nine. We didn't build fair queueing between files: on
+  paper it gives the 478 writers of the hottest what it gives a file with one, and fills the disk with small syncs.
+- Small groups go by the journal, which the window doesn't hold back.
+- At the door there are only fixed limits, for memory. Each lease has 512 KiB of its own, so neither a flood nor a stuck lease can shut it out.
+
+Single runs of the whole scenario, on a busy 32-core Xeon VM. [performance.md](../docs/performance.md) has the figures from a quiet one.
+
+| Slow disks | Throughput | The quiet file's p99 | Stored twice |
+|---|---|---|---|
+| The window remembers 40 ms | 224 MB/s | 650 ms | 1.1% |
+| The same with a smaller window, and half the queue | 223 MB/s | 736 and 875 ms | 0.02 and 0.65% |
+| **It remembers 320 ms** | 217 and 214 MB/s | 220 and 243 ms | None |
+| The same, at 2 MiB plus 30 ms | 202 MB/s | 136 ms | 1.2% |
+
+**Shrinking the window did nothing at first.** A trace of every group showed 13 to 23 MB at the disk, where 6 were meant. Syncs that share a flush end together,
+so a window that remembers only 40 ms sees one whole flush as its rate, and is as large as the last one was.
+
+**Leases began to end for no fault.** A flood gathers at whichever disk is slightly the slowest, and with quiet files passing, two replicas may sync at once
+what the third has in line. That looked like a sick disk. A lag now counts only beyond twice what the server's leases are waiting for two replicas at once. That wasn't
+enough on a fast disk, where the next run ended ten leases, so a primary that is pushing writers back also excuses 2.8 s. The price is that in a flood a hung disk is suspected
+after up to 7 s and not 0.7, and one that takes a few seconds for each sync may not be suspected at all.
+
+The flood's own writers wait as long as their backlog takes, which in an open loop at twice the ceiling is as long as the flood lasted.
 
 ## When they share a client
 
@@ -45,8 +60,8 @@ A server pushes back by not reading a connection, so a quiet file also waits beh
 sockets, and the batching of small records. Instead a file moves to a second connection when its answers take over 100 ms *and* it is busy. The commit mark in every
 answer already says how fast the whole file grows, so the protocol didn't change (`client/src/append/flood.rs`).
 
-`cargo run --release --example beside_a_flood` on slow disks, on a busy VM, one run each: the quiet files' p50 and p99 were 223 and 358 ms on one connection, and 60 and
-190 ms on two.
+`cargo run --release --example beside_a_flood` on slow disks, on a busy VM, with the first answer, one run each: the quiet files' p50 and p99 were 223 and 358 ms on one
+connection, and 60 and 190 ms on two.
 
 ## Stuck readers
 

@@ -29,7 +29,7 @@ The stall is the longest append when the hottest file's primary is paused, under
 
 A kill needs no timer. Under the same load it ends 120 to 150 leases at once, and the longest append took 83, 98 and 121 ms. On the busy VM,
 `scenarios/speed/kill.toml` on tmpfs missed its 200 ms in three runs of four (110, 232, 232 and 260 ms), though most successors were announced within 75 ms.
-Where the rest of the time went there wasn't found. Neither fault has been timed at this rate on a real disk.
+[failover-under-load.md](failover-under-load.md) has both faults on a real disk, and where that time went.
 
 `scenarios/speed/long-overload.toml` offers slow disks twice what they can take for ten minutes. On the same busy VM, with the shipped times,
 12 leases were ended, all for a slow replica and none for silence. 0.02% of the bytes were stored twice, and throughput was 90% of the disks'
@@ -37,6 +37,6 @@ bandwidth. There was no storm.
 
 ## The choice
 
-250 ms, with keepalives every 100 ms. It is about the longest that keeps a pause's stall within 600 ms with room for the failover itself. 100 ms raised no
+250 ms, with keepalives every 100 ms, or 25 for a busy lease. It is about the longest that keeps a pause's stall within 600 ms with room for the failover itself. 100 ms raised no
 false alarm either, but it is less than one TCP retransmission timeout, 200 ms, so on a real network a single lost keepalive would end every
 lease that two servers share. Loopback loses nothing, and can't show that.

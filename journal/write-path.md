@@ -52,7 +52,7 @@ server, which allows 240 MB/s.
 - **The slow disk's model flatters the baseline**, since syncs that wait together cost it no more than one. On a real spinning
   disk each file's sync is a seek, and a higher threshold should win. That wasn't measured.
 
-`O_DIRECT` and recycled files were measured with fio only: three writers, each syncing every write, in writes a second.
+`O_DIRECT` and recycled files were first measured with fio: three writers, each syncing every write, in writes a second.
 
 | | Over old blocks | Lengthening the file | Into `fallocate`d blocks |
 |---|---|---|---|
@@ -60,8 +60,7 @@ server, which allows 240 MB/s.
 | 256 KiB, buffered / direct | 4,660 / 4,510 | 3,000 / 3,130 | 2,930 / 3,850 |
 
 Old blocks are worth a factor of two, so the journal uses its files again, and writes zeros ahead of small rounds the first time.
-Chunks can't count on a supply of deleted ones. `O_DIRECT` for chunks would send every tailing reader to the disk. For the
-journal it might save 0.03 ms, which is untried.
+Chunks can't count on a supply of deleted ones. `O_DIRECT` was [built later](#the-page-cache).
 
 ## Against the baseline
 
@@ -86,18 +85,43 @@ this write path, and none of the work on CPU and admission that came just before
     scripts/bench hot --warmup 1 --seconds 2                                # and small, and lone
     scripts/bench-slow-disk orchard --warmup 2 --seconds 3
 
-## What is still missed
+## The page cache
 
-- **The ladder's 80% of the ceiling isn't shown.** In the steadier sitting, single runs held 400 MB/s six times in seven at 48 or
-  96 KiB (the miss, at 58 ms, had 4 MiB chunks), and 475 once: 60 and 72% of the median ceiling.
-  In the other, 350 MB/s held once in three. Writing 1.2 times the bytes caps us at
-  83% before any sync is paid for. Only a store that leaves cold files' records in a shared log for good could do much better.
-- **These runs are seconds long**, and so inside the disk's burst. One run of 21 s at 400 MB/s fell behind throughout, but fio's
-  ceiling over its 25 GB was then 313. A short run also ends before the last segments' second write: `small` writes every byte
-  twice, and so can't sustain more than half the ceiling, about 230,000 records a second.
-- **`lone` can't reach 0.46 ms on this disk.** Three syncs at once, over old blocks, take 0.31 ms in fio alone.
-- **Admission costs the slow disk.** With a server taking only what it commits in 50 ms, orchard there gave 189 MB/s, and 193 with the
-  journal off; at 100 ms, 198; at 150 ms, 206. Those were single runs on a busy machine.
+**Long writes were dear.** A profile of orchard on a Xeon VM put a quarter of the servers' CPU in the first touch of new pages. The kernel takes a write of
+megabytes in huge pages, and our reading is that those are the ones which a VM has given back to its host. fio agreed: 3.3 s/GB and 1,300 MB/s in writes
+of 4 MiB, and 0.6 s/GB and 1,600 in writes of 512 KiB. So a long write is now cut into strides, and each is started on its way to the disk while the next
+is copied. The switches are in commit d15fc21.
+
+| hot, MB/s and s/GB | Xeon, Linux 7.3, busy, one run | EPYC, Linux 6.18, quiet, median (worst) of three |
+|---|---|---|
+| One write | 312, 9.5 | 576 (524), 4.0 |
+| Strides of 512 KiB | 573, 4.3 | 521 (476), 4.1 |
+| **And early writeback** | 608, 4.3 | 567 (556), 4.1 |
+
+We nearly dropped the early writeback, which is the product's one `unsafe` call, for gaining little on the first machine. On the second it repays what the strides cost.
+
+**Caching only one replica of three** (the same commit) saved 15% of the CPU on the Xeon and nothing that we could see on the EPYC, and no throughput on either. Reading
+back fell from 6,600 to 2,700 MB/s, unless readers were taught which replica is cached. Dropped.
+
+**`O_DIRECT`** is commit df34417, and the next removes it. Three alternating runs on the Xeon, which other work disturbed badly, so these are the best of each:
+
+| | lone, p50 | small | orchard | Read back |
+|---|---|---|---|---|
+| **Buffered** | 0.58 ms | 253,000/s | 546 MB/s | 8,600 MB/s |
+| The journal direct | 0.62 ms | 223,000/s | 512 MB/s | 8,400 MB/s |
+| Chunks too | 0.59 ms | 219,000/s | 400 MB/s | 2,200 MB/s |
+
+**A lone writer stalled for 27 to 94 ms now and then.** Its appends all went by the journal, so a checkpoint found 32 MB of its file unsynced, and wrote that in one go. A
+replica now syncs its own file for each MiB, and the longest append in the same run was 4 ms.
+
+## Small records are bound by the disk
+
+No setting moved small much, in single runs on the Xeon: thresholds of 16, 48 and 128 KiB gave 205,000, 229,000 and 241,000 records a second, and batches that wait for 0, 32 and 256 KiB
+238,000, 229,000 and 216,000. The disk was taking 1.2 GB/s throughout, 1.6 times the replicas' bytes. Segments of 512 MiB gave 266,000, but only by putting the second write off
+until the run was over, so they weren't kept.
+
+To do much better, cold files' records would have to stay in a shared log for good. That needs an index and a cleaner, and a replica would no longer be one plain file. It wasn't built.
+[performance.md](../docs/performance.md) has where the targets stand, and [floods.md](floods.md) how the disk is shared out when it is saturated.
 
 ## What went wrong, and can the tests fail?
 

@@ -1,0 +1,42 @@
+# A failover on a busy disk
+
+## The problem
+
+At 50 MB/s, or on tmpfs, a killed primary stalled its writers for 23 to 121 ms. But `scenarios/speed/kill.toml` and `pause.toml` offer a real disk
+250 MB/s over 300 files, and there a kill cost 409 ms and a pause 792. The aims are 200 and 600, with the p99 back under 50 ms in two seconds.
+
+We had guessed that the coordinators were slow, since their log shares that disk. Timestamps at each step, for the 123 leases that one kill ended, said not:
+
+| Milliseconds after the first suspicion | End committed | Witnesses heard | Next lease granted | Announced | First append | Its acknowledgement |
+|---|---|---|---|---|---|---|
+| The median lease | 15 | 19 | 31 | 43 | 81 | 160 |
+
+The disks were slow. The new leases' backlog met all the tidying-up of the old ones: each sealed chunk is synced, verified and renamed on two disks, and copied to
+a third, and that was exempt from repair's budgets.
+
+## What was tried
+
+Each row adds to the one above. The longest append, in single runs on a busy 32-core Xeon VM; [performance.md](../docs/performance.md) has a quiet one's.
+
+| | Kill | Pause |
+|---|---|---|
+| At first | 301, 409, 727 ms | 792 ms |
+| Copies give way to appends | 140 to 291 ms in eight runs | 601 to 712 ms in six |
+| Mending starts 500 ms late | 125 ms | 599 ms |
+| **It starts 100 ms late, and a busy lease's keepalives go every 25 ms** | 67 ms | 517 ms |
+| And a disk adopts four chunks at a time, or two | 115, 127, 121 ms | 510, 446, 410 ms |
+
+- **Copies give way at the target's disk, not by a budget.** The coordinator hears of latency once a second, and this is over in less. One piece of one copy is written at a
+  time, and it waits up to 100 ms while appends are taking over 25. After 20 s it goes flat out, as it does at once for a chunk with one holder left. So on a strained disk
+  a sealed chunk has two holders for longer, and a reader that starts among resent records waits longer for it.
+- **A head start of 100 ms** costs tails little, since the new lease has nothing for them before then either.
+- **Limiting adoptions** gained nothing beyond the spread of these runs, and a slow adoption gets a chunk copied needlessly. It was dropped.
+- **Keepalives.** Silence counts from a keepalive's sending, so the interval adds to the 250 ms. Shortening it everywhere would cost an idle cluster four times as much. Only a lease with
+  40 records a second asks for it.
+
+What is left of a pause is 275 ms to notice it, and the time that a disk at 70% takes to clear the backlog.
+
+## The server's return
+
+Three seconds after a kill the p99 rose again, to 80 or 100 ms for most of a second. That was the restarted server replaying its journal, an entry at a time into 64 files at once, on the
+disk that all six share. It now joins entries into runs, and takes eight files at a time. The p99 over that and the following seconds went from 68 to 83 ms to 25 to 75.
