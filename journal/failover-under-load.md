@@ -21,7 +21,7 @@ Each row adds to the one above. The longest append, in single runs on a busy 32-
 | | Kill | Pause |
 |---|---|---|
 | At first | 301, 409, 727 ms | 792 ms |
-| Copies give way to appends | 140 to 291 ms in eight runs | 601 to 712 ms in six |
+| Copies give way to appends | 140 to 291 ms in nine runs | 601 to 712 ms in six |
 | Mending starts 500 ms late | 125 ms | 599 ms |
 | **It starts 100 ms late, and a busy lease's keepalives go every 25 ms** | 67 ms | 517 ms |
 | And a disk adopts four chunks at a time, or two | 115, 127, 121 ms | 510, 446, 410 ms |

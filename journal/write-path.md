@@ -59,7 +59,7 @@ server, which allows 240 MB/s.
 | 8 KiB, buffered / direct | 9,560 / 10,600 | 4,630 / 5,790 | 4,600 / 5,660 |
 | 256 KiB, buffered / direct | 4,660 / 4,510 | 3,000 / 3,130 | 2,930 / 3,850 |
 
-Old blocks are worth a factor of two, so the journal uses its files again, and writes zeros ahead of small rounds the first time.
+Old blocks are worth a factor of two, so the journal uses its files again, and writes zeros ahead of small bundles the first time.
 Chunks can't count on a supply of deleted ones. `O_DIRECT` was [built later](#the-page-cache).
 
 ## Against the baseline
@@ -132,7 +132,7 @@ ever given for its replica, and not only what was confirmed.
 The store's own tests found that a journal makes a nearly full disk full and not full by turns, so the last of a disk is now kept for
 replicas; and that it held twice the files open that it was allowed.
 
-Then eleven bugs were planted by hand. Eight were caught: skipping the sync of a round, of a new segment's name, of a checkpoint or
+Then eleven bugs were planted by hand. Eight were caught: skipping the sync of a bundle, of a new segment's name, of a checkpoint or
 of a replay; retrying a failed sync; a replay that creates files, or ignores checksums; and cutting a replica under its old name with
-no checkpoint. Three weren't: ignoring the salt, writing rounds after a failed one, and seed 45's own bug. Each now has a test in
+no checkpoint. Three weren't: ignoring the salt, writing bundles after a failed one, and seed 45's own bug. Each now has a test in
 `store/tests/store/journal.rs` that catches it.

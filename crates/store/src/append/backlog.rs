@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::window::Window;
 use crate::{StoreError, Tuning};
 
-const MAX_ROUND_BYTES: usize = 4 << 20;
+const MAX_BUNDLE_BYTES: usize = 4 << 20;
 /// A replica syncs its own file once the journal has stood in for this much of it. Left to a checkpoint, it could
 /// come to a whole segment, and every append on the disk would wait while that was written.
 const MAX_JOURNALED_BYTES: usize = 1 << 20;
@@ -140,10 +140,10 @@ impl<W> Backlog<W> {
         !self.for_own_sync.is_empty() && self.window.room(now).is_some()
     }
 
-    /// The groups for the journal's next round. Those that have outgrown it while they waited change lines.
-    pub fn next_round(&mut self) -> Vec<Group<W>> {
+    /// The groups for the journal's next bundle. Those that have outgrown it while they waited change lines.
+    pub fn next_bundle(&mut self) -> Vec<Group<W>> {
         let (mut groups, mut bytes) = (Vec::with_capacity(self.for_journal.len()), 0);
-        while bytes < MAX_ROUND_BYTES
+        while bytes < MAX_BUNDLE_BYTES
             && let Some(handle) = self.for_journal.pop_front()
         {
             let queue = self.queues.get_mut(&handle).expect("a replica in line is open");

@@ -49,7 +49,7 @@ pub(crate) struct WritePath {
 
 struct State {
     backlog: Backlog<Waiter>,
-    /// A thread is writing the journal's rounds.
+    /// A thread is writing the journal's bundles.
     is_journaling: bool,
     /// A thread is on its way to sync a group alone. If there is more to do, it calls the next.
     has_called_syncer: bool,
@@ -175,9 +175,9 @@ impl Shared {
         self.file(handle, replica, mode).await
     }
 
-    /// Writes rounds of the journal, for as long as any group is waiting for one.
+    /// Writes bundles of the journal, for as long as any group is waiting for one.
     async fn sync_together(self: Arc<Self>) {
-        while let Some(groups) = self.next_round() {
+        while let Some(groups) = self.next_bundle() {
             let bytes = groups.iter().map(|group| group.bytes).sum();
             let writable = self.check_writable().is_ok() && !groups.is_empty();
             let mut turn = if writable { self.take_turn(groups.len(), bytes).await } else { None };
@@ -200,10 +200,10 @@ impl Shared {
         }
     }
 
-    fn next_round(self: &Arc<Self>) -> Option<Vec<Group>> {
+    fn next_bundle(self: &Arc<Self>) -> Option<Vec<Group>> {
         let mut state = self.write_path.state.lock();
         state.is_journaling = state.backlog.has_work_for_journal();
-        let groups = state.is_journaling.then(|| state.backlog.next_round());
+        let groups = state.is_journaling.then(|| state.backlog.next_bundle());
         self.dispatch(state);
         groups
     }

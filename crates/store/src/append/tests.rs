@@ -72,8 +72,8 @@ fn only_a_small_group_of_a_replica_that_has_a_file_goes_to_the_journal() {
 
     (0..2).for_each(|replica| disk.append(replica, KIB));
     disk.append(1, 100 * KIB);
-    let round: Vec<_> = disk.backlog.next_round().iter().map(|group| group.handle).collect();
-    assert_eq!(round, [handle(0)]);
+    let bundle: Vec<_> = disk.backlog.next_bundle().iter().map(|group| group.handle).collect();
+    assert_eq!(bundle, [handle(0)]);
     assert_eq!(disk.alone()[0].bytes, 101 * KIB);
 }
 
@@ -82,8 +82,8 @@ fn the_journal_stands_in_for_only_so_much_of_a_replica() {
     let mut disk = Disk::new();
     let syncs_alone = (0..70).filter(|_| {
         disk.append(0, 32 * KIB);
-        let round = disk.backlog.next_round();
-        disk.sync(round);
+        let bundle = disk.backlog.next_bundle();
+        disk.sync(bundle);
         !disk.drain().is_empty()
     });
     assert_eq!(syncs_alone.collect::<Vec<_>>(), [0, 33, 66]);
@@ -146,9 +146,9 @@ fn every_append_is_settled_once_and_in_order_whatever_becomes_of_its_group() {
                     }
                     1 => at_disk.extend(disk.alone()),
                     2 if random.one_in(3) => {
-                        disk.backlog.next_round().into_iter().for_each(|group| disk.backlog.turn_away(group))
+                        disk.backlog.next_bundle().into_iter().for_each(|group| disk.backlog.turn_away(group))
                     }
-                    2 => at_disk.extend(disk.backlog.next_round()),
+                    2 => at_disk.extend(disk.backlog.next_bundle()),
                     _ if !at_disk.is_empty() => {
                         let group = at_disk.swap_remove(random.below(at_disk.len()));
                         let replica = group.handle.lease.file.0 as usize;

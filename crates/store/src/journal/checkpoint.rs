@@ -151,7 +151,7 @@ impl Shared {
             file.sync().await
         };
         blanking.await.map_err(|error| self.write_failed(&error))?;
-        // No round is under way, whose replicas would be borrowers that no segment mentions yet.
+        // No bundle is under way, whose replicas would be borrowers that no segment mentions yet.
         let _head = self.journal.head.lock().await;
         let mut state = self.journal.state.lock();
         let retired = state.live.pop_front().expect("only one retires at a time");
@@ -175,7 +175,7 @@ impl Shared {
 }
 
 impl State {
-    /// How far each replica must be synced before the oldest segment can go, if that takes no more rounds.
+    /// How far each replica must be synced before the oldest segment can go, if that takes no more bundles.
     fn owed_by_oldest(&self) -> Option<Vec<(Handle, u32)>> {
         let oldest = self.live.front().filter(|oldest| oldest.closed)?;
         Some(oldest.ends.iter().map(|(handle, end)| (*handle, *end)).collect())

@@ -1,12 +1,12 @@
-//! What a segment of the journal holds: rounds, each of which was one write and one sync.
+//! What a segment of the journal holds: bundles, each of which was one write and one sync.
 
 use bytes::{Buf, BufMut, Bytes};
 use protocol::frame::crc;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 
-/// A round fills whole pages, so that writing one never puts an earlier one at risk.
+/// A bundle fills whole pages, so that writing one never puts an earlier one at risk.
 pub(super) const PAGE_BYTES: usize = 4096;
-const ROUND_HEADER_BYTES: usize = 16;
+const BUNDLE_HEADER_BYTES: usize = 16;
 const ENTRY_HEADER_BYTES: usize = 24;
 
 /// Bytes that belong in a replica's file.
@@ -17,14 +17,14 @@ pub struct JournalEntry<'a> {
     pub bytes: &'a [u8],
 }
 
-/// A round being put together.
-pub(super) struct Round(Vec<u8>);
+/// A bundle being put together.
+pub(super) struct Bundle(Vec<u8>);
 
-impl Round {
+impl Bundle {
     pub fn with_room_for(entries: usize, bytes: usize) -> Self {
-        let mut round = Vec::with_capacity(entries * ENTRY_HEADER_BYTES + bytes + 2 * PAGE_BYTES);
-        round.resize(ROUND_HEADER_BYTES, 0);
-        Self(round)
+        let mut bundle = Vec::with_capacity(entries * ENTRY_HEADER_BYTES + bytes + 2 * PAGE_BYTES);
+        bundle.resize(BUNDLE_HEADER_BYTES, 0);
+        Self(bundle)
     }
 
     pub fn push(&mut self, handle: Handle, position: u32, frames: &[Bytes]) {
@@ -37,32 +37,32 @@ impl Round {
     }
 
     pub fn finish(self, salt: u64) -> Bytes {
-        let Self(mut round) = self;
-        let length = round.len();
-        round[4..8].copy_from_slice(&(length as u32).to_le_bytes());
-        round[8..16].copy_from_slice(&salt.to_le_bytes());
-        let checksum = crc(&round[4..]);
-        round[..4].copy_from_slice(&checksum.to_le_bytes());
-        round.resize(length.next_multiple_of(PAGE_BYTES), 0);
-        round.into()
+        let Self(mut bundle) = self;
+        let length = bundle.len();
+        bundle[4..8].copy_from_slice(&(length as u32).to_le_bytes());
+        bundle[8..16].copy_from_slice(&salt.to_le_bytes());
+        let checksum = crc(&bundle[4..]);
+        bundle[..4].copy_from_slice(&checksum.to_le_bytes());
+        bundle.resize(length.next_multiple_of(PAGE_BYTES), 0);
+        bundle.into()
     }
 }
 
-/// The entries in a segment's file, up to the first round that is torn, or left from an earlier use of the file.
+/// The entries in a segment's file, up to the first bundle that is torn, or left from an earlier use of the file.
 pub fn journal_entries(mut segment: &[u8]) -> impl Iterator<Item = JournalEntry<'_>> {
     let mut first_salt = None;
-    let rounds = std::iter::from_fn(move || {
-        let mut header = segment.get(..ROUND_HEADER_BYTES)?;
+    let bundles = std::iter::from_fn(move || {
+        let mut header = segment.get(..BUNDLE_HEADER_BYTES)?;
         let (checksum, length, salt) =
             (header.get_u32_le(), header.get_u32_le() as usize, header.get_u64_le());
-        let entries = segment.get(ROUND_HEADER_BYTES..length)?;
+        let entries = segment.get(BUNDLE_HEADER_BYTES..length)?;
         if salt != *first_salt.get_or_insert(salt) || checksum != crc(&segment[4..length]) {
             return None;
         }
         segment = segment.get(length.next_multiple_of(PAGE_BYTES)..).unwrap_or_default();
         Some(entries)
     });
-    rounds.flat_map(|mut entries| std::iter::from_fn(move || take_entry(&mut entries)))
+    bundles.flat_map(|mut entries| std::iter::from_fn(move || take_entry(&mut entries)))
 }
 
 fn take_entry<'a>(entries: &mut &'a [u8]) -> Option<JournalEntry<'a>> {

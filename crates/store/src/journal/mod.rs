@@ -20,22 +20,22 @@ use runtime::Instant;
 use runtime::disk::{self, File, Mode};
 use tokio::sync::Notify;
 
+use self::format::{Bundle, PAGE_BYTES};
 pub use self::format::{JournalEntry, journal_entries};
-use self::format::{PAGE_BYTES, Round};
 pub(crate) use self::replay::read_segments;
 use crate::StoreError;
 use crate::layout::{JOURNAL, SEGMENTS, segment_path};
 use crate::store::Shared;
 
-/// Syncing over old blocks takes less than half as long as syncing new ones. So a round this small, which is all
+/// Syncing over old blocks takes less than half as long as syncing new ones. So a bundle this small, which is all
 /// latency, writes zeros for the next few to land on if it has to lengthen its file.
-const SMALL_ROUND_BYTES: usize = 32 << 10;
+const SMALL_BUNDLE_BYTES: usize = 32 << 10;
 const ZEROS_AHEAD_BYTES: usize = 256 << 10;
 const LEAST_SHARE_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Journal {
-    /// The segment being filled. Locked for the whole of a round, and before `state`.
+    /// The segment being filled. Locked for the whole of a bundle, and before `state`.
     head: tokio::sync::Mutex<Option<Head>>,
     state: Mutex<State>,
     /// Held while segments are given up, or their files removed.
@@ -65,14 +65,14 @@ struct Segment {
     file: SegmentFile,
     begun: Instant,
     filled_bytes: u64,
-    /// It takes no more rounds.
+    /// It takes no more bundles.
     closed: bool,
     /// How far into each replica its entries reach.
     ends: BTreeMap<Handle, u32>,
 }
 
 struct Head {
-    /// Drawn for each use of a file, so that nothing left from an earlier one passes for a round: not even a record
+    /// Drawn for each use of a file, so that nothing left from an earlier one passes for a bundle: not even a record
     /// that was made to look like one.
     salt: u64,
 }
@@ -119,7 +119,7 @@ impl Borrower {
 pub(crate) struct Turn<'a> {
     shared: &'a Shared,
     head: tokio::sync::MutexGuard<'a, Option<Head>>,
-    round: Round,
+    bundle: Bundle,
     ends: Vec<(Handle, u32)>,
 }
 
@@ -173,8 +173,8 @@ impl Shared {
             self.journal.segment_begun.notify_one();
             *head = Some(Head { salt: runtime::random() });
         }
-        let round = Round::with_room_for(entries, bytes);
-        Some(Turn { shared: self, head, round, ends: Vec::with_capacity(entries) })
+        let bundle = Bundle::with_room_for(entries, bytes);
+        Some(Turn { shared: self, head, bundle, ends: Vec::with_capacity(entries) })
     }
 
     async fn blank_segment(&self) -> Option<SegmentFile> {
@@ -215,7 +215,7 @@ impl Turn<'_> {
         state.borrowers.len() < self.shared.tuning.open_files || state.borrowers.contains_key(&handle)
     }
 
-    /// Writes to a replica's file, of which all before `position` is durable, and adds the same to the round.
+    /// Writes to a replica's file, of which all before `position` is durable, and adds the same to the bundle.
     pub async fn append(&mut self, handle: Handle, position: u32, frames: Vec<Bytes>) -> io::Result<()> {
         let shared = self.shared;
         let borrower = match shared.journal.borrower(handle) {
@@ -229,7 +229,7 @@ impl Turn<'_> {
         let end = position + frames.iter().map(Bytes::len).sum::<usize>() as u32;
         borrower.file.write_at(position.into(), frames.clone()).await?;
         borrower.journaled.store(end, SeqCst);
-        self.round.push(handle, position, &frames);
+        self.bundle.push(handle, position, &frames);
         self.ends.push((handle, end));
         let is_new = shared.journal.state.lock().borrowers.insert(handle, borrower).is_none();
         if is_new {
@@ -244,26 +244,26 @@ impl Turn<'_> {
             return Ok(());
         }
         let (journal, segment_bytes) = (&self.shared.journal, self.shared.segment_bytes());
-        let round = self.round.finish(self.head.as_ref().expect("a turn has a segment").salt);
+        let bundle = self.bundle.finish(self.head.as_ref().expect("a turn has a segment").salt);
         let (file, position, zeros_bytes, is_full) = {
             let mut state = journal.state.lock();
             let segment = state.head();
             segment.ends.extend(self.ends);
             let position = segment.filled_bytes;
-            segment.filled_bytes += round.len() as u64;
+            segment.filled_bytes += bundle.len() as u64;
             let end = segment.filled_bytes;
-            let wants_zeros = end > segment.file.length && round.len() <= SMALL_ROUND_BYTES;
+            let wants_zeros = end > segment.file.length && bundle.len() <= SMALL_BUNDLE_BYTES;
             let room_bytes = segment_bytes.next_multiple_of(PAGE_BYTES as u64).saturating_sub(end);
             let zeros_bytes = if wants_zeros { end.min(ZEROS_AHEAD_BYTES as u64).min(room_bytes) } else { 0 };
             segment.file.length = segment.file.length.max(end + zeros_bytes);
             (segment.file.file.clone(), position, zeros_bytes, end >= segment_bytes)
         };
         let writing = async {
-            file.write_at(position, vec![round, vec![0; zeros_bytes as usize].into()]).await?;
+            file.write_at(position, vec![bundle, vec![0; zeros_bytes as usize].into()]).await?;
             file.sync().await
         };
         let outcome = writing.await;
-        // A replay would stop at a failed round, so none may follow it (S6).
+        // A replay would stop at a failed bundle, so none may follow it (S6).
         if is_full || outcome.is_err() {
             journal.close_head(&mut self.head);
         }

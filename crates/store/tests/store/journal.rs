@@ -227,7 +227,7 @@ fn a_failed_append_does_not_come_back_after_a_seal() {
 }
 
 #[test]
-fn rounds_left_from_a_files_earlier_use_do_not_count() {
+fn bundles_left_from_a_files_earlier_use_do_not_count() {
     let use_twice = async |disk: Volume| {
         let (store, [earlier, later]) = (open().await, [0, 1].map(Sample::small));
         append_each(&store, &earlier).await;
@@ -240,7 +240,7 @@ fn rounds_left_from_a_files_earlier_use_do_not_count() {
 }
 
 #[test]
-fn appends_after_a_failed_round_outlast_a_power_cut() {
+fn appends_after_a_failed_bundle_outlast_a_power_cut() {
     let fail_and_go_on = async |disk: Volume| {
         let tuning = Tuning { journal_idle_time: Duration::from_secs(60), ..Tuning::default() };
         let (store, unlucky) = (Store::open(Path::new(DIR), tuning).await.unwrap(), Sample::small(1));
