@@ -1,5 +1,7 @@
 //! The other servers that this one shares leases with: connections to them, and keepalives.
 
+mod cadence;
+
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -11,8 +13,10 @@ use protocol::messages::heartbeat::Cause;
 use protocol::{Addr, Incarnation, LeaseId, Seat};
 use rpc::{Connection, Identity, Pool};
 use runtime::{Instant, Task};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
+use self::cadence::Cadence;
+pub(crate) use self::cadence::Vigil;
 use crate::Tuning;
 use crate::peak::Peak;
 use crate::replica::Replica;
@@ -23,15 +27,6 @@ const LANES: usize = 4;
 
 /// How fast the memory of a slow reply fades.
 const HALF_LIFE: Duration = Duration::from_secs(5);
-
-/// A lull begins when no lease has needed a peer for this many keepalive intervals.
-const LULL_INTERVALS: u32 = 10;
-/// In a lull, keepalives are this many times as far apart.
-const LULL_SLOWDOWN: u32 = 50;
-
-/// A lease that takes this many records in each keepalive interval has its peers asked as many times. The silence
-/// is then noticed sooner, and the keepalives are still fewer than its batches.
-const BUSY_FACTOR: u32 = 4;
 
 pub(crate) struct Peers {
     identity: Identity,
@@ -66,12 +61,7 @@ struct Link {
     lanes: Mutex<[Option<Connection>; LANES]>,
     /// Sent again after every keepalive that fails.
     trouble: watch::Sender<Cause>,
-    lull: Duration,
-    last_needed: Mutex<Instant>,
-    needed_again: Notify,
-    busy_until: Mutex<Instant>,
-    /// Each [`Vigil::Always`] holds a clone.
-    always_needed: Arc<()>,
+    cadence: Cadence,
 }
 
 /// How much silence is suspicious. Under overload every reply is late, and a fixed time would end lease after
@@ -110,13 +100,9 @@ impl Peers {
             control: Pool::new(self.identity.clone()),
             lanes: Mutex::default(),
             trouble: watch::Sender::new(Cause::Silent),
-            lull: self.keepalive_interval * LULL_INTERVALS,
-            last_needed: Mutex::new(runtime::now()),
-            needed_again: Notify::new(),
-            busy_until: Mutex::new(Instant::BOOT),
-            always_needed: Arc::default(),
+            cadence: Cadence::new(self.keepalive_interval),
         });
-        let keepalive = Task::spawn(link.clone().keep_alive(self.keepalive_interval, self.tolerance.clone()));
+        let keepalive = Task::spawn(link.clone().keep_alive(self.tolerance.clone()));
         let peer = Arc::new(Peer { link, _keepalive: keepalive });
         peers.retain(|_, peer| peer.strong_count() > 0);
         peers.insert(seat.incarnation, Arc::downgrade(&peer));
@@ -126,7 +112,7 @@ impl Peers {
 
 impl Peer {
     pub fn control(&self) -> Connection {
-        self.link.note_need();
+        self.link.cadence.note_need();
         self.link.control.get(&self.link.addr)
     }
 
@@ -139,39 +125,19 @@ impl Peer {
 }
 
 impl Link {
-    async fn keep_alive(self: Arc<Self>, interval: Duration, tolerance: Arc<Mutex<Tolerance>>) {
+    async fn keep_alive(self: Arc<Self>, tolerance: Arc<Mutex<Tolerance>>) {
         loop {
             let connection = self.control.get(&self.addr);
             if self.ping(&connection, &tolerance).await {
                 tokio::select! {
                     biased;
                     _ = connection.closed() => self.raise(Cause::Gone),
-                    () = self.until_due(interval) => {}
+                    () = self.cadence.until_due() => {}
                 }
             } else {
                 connection.close("no answer to a keepalive");
-                runtime::sleep(interval).await;
+                runtime::sleep(self.cadence.interval).await;
             }
-        }
-    }
-
-    /// Waits for the next keepalive's turn. The first need after a lull gets one at once, so a silent peer holds
-    /// that append up no longer than any other.
-    async fn until_due(&self, interval: Duration) {
-        if runtime::now() < *self.busy_until.lock() {
-            return runtime::sleep(interval / BUSY_FACTOR).await;
-        }
-        if Arc::strong_count(&self.always_needed) > 1 || self.last_needed.lock().elapsed() < self.lull {
-            return runtime::sleep(interval).await;
-        }
-        runtime::probe("keepalives slow down for an unused lease");
-        let _ = runtime::timeout(interval * LULL_SLOWDOWN, self.needed_again.notified()).await;
-    }
-
-    fn note_need(&self) {
-        let now = runtime::now();
-        if now - std::mem::replace(&mut *self.last_needed.lock(), now) >= self.lull {
-            self.needed_again.notify_one();
         }
     }
 
@@ -207,32 +173,11 @@ impl Link {
     }
 }
 
-/// When a lease has a peer watched closely.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Vigil {
-    WhileInUse,
-    /// An append to a silent primary is seen by nobody, so one secondary can't wait for that.
-    Always,
-}
-
 pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>, vigil: Vigil) {
-    let keeping_vigil = async {
-        let _held = (vigil == Vigil::Always).then(|| peer.link.always_needed.clone());
-        loop {
-            let (used, (index, before)) = (replica.next_sync(), replica.open_chunk());
-            peer.link.note_need();
-            runtime::sleep(peer.link.lull / 2).await;
-            let (later_index, after) = replica.open_chunk();
-            if later_index > index || after.records - before.records >= BUSY_FACTOR * LULL_INTERVALS / 2 {
-                *peer.link.busy_until.lock() = runtime::now() + peer.link.lull;
-            }
-            used.await;
-        }
-    };
     tokio::select! {
         biased;
         () = accuse_in_trouble(&server, &replica, &peer) => {}
-        () = keeping_vigil => {}
+        _ = peer.link.cadence.follow(&replica, vigil) => {}
     }
 }
 

@@ -1,0 +1,88 @@
+//! How often a peer gets a keepalive: as often as the busiest lease that it has a seat in calls for.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use runtime::Instant;
+use tokio::sync::Notify;
+
+use crate::replica::Replica;
+
+/// A lull begins when no lease has needed a peer for this many keepalive intervals.
+const LULL_INTERVALS: u32 = 10;
+/// In a lull, keepalives are this many times as far apart.
+const LULL_SLOWDOWN: u32 = 50;
+
+/// A lease that takes this many records in each keepalive interval has its peers asked as many times. The silence
+/// is then noticed sooner, and the keepalives are still fewer than its records.
+const BUSY_FACTOR: u32 = 4;
+
+/// When a lease has a peer watched closely.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Vigil {
+    WhileInUse,
+    /// An append to a silent primary is seen by nobody, so one secondary can't wait for that.
+    Always,
+}
+
+pub(super) struct Cadence {
+    pub interval: Duration,
+    last_needed: Mutex<Instant>,
+    needed_again: Notify,
+    busy_until: Mutex<Instant>,
+    /// Each [`Vigil::Always`] holds a clone.
+    always_needed: Arc<()>,
+}
+
+impl Cadence {
+    pub fn new(interval: Duration) -> Self {
+        Self {
+            interval,
+            last_needed: Mutex::new(runtime::now()),
+            needed_again: Notify::new(),
+            busy_until: Mutex::new(Instant::BOOT),
+            always_needed: Arc::default(),
+        }
+    }
+
+    /// Waits for the next keepalive's turn. The first need after a lull gets one at once, so a silent peer holds
+    /// that append up no longer than any other.
+    pub async fn until_due(&self) {
+        if runtime::now() < *self.busy_until.lock() {
+            return runtime::sleep(self.interval / BUSY_FACTOR).await;
+        }
+        if Arc::strong_count(&self.always_needed) > 1 || self.last_needed.lock().elapsed() < self.lull() {
+            return runtime::sleep(self.interval).await;
+        }
+        runtime::probe("keepalives slow down for an unused lease");
+        let _ = runtime::timeout(self.interval * LULL_SLOWDOWN, self.needed_again.notified()).await;
+    }
+
+    pub fn note_need(&self) {
+        let now = runtime::now();
+        if now - std::mem::replace(&mut *self.last_needed.lock(), now) >= self.lull() {
+            self.needed_again.notify_one();
+        }
+    }
+
+    /// Keeps up with how much one lease is used, until this is dropped.
+    pub async fn follow(&self, replica: &Replica, vigil: Vigil) -> Infallible {
+        let _held = (vigil == Vigil::Always).then(|| self.always_needed.clone());
+        loop {
+            let (used, (index, before)) = (replica.next_sync(), replica.open_chunk());
+            self.note_need();
+            runtime::sleep(self.lull() / 2).await;
+            let (later_index, after) = replica.open_chunk();
+            if later_index > index || after.records - before.records >= BUSY_FACTOR * LULL_INTERVALS / 2 {
+                *self.busy_until.lock() = runtime::now() + self.lull();
+            }
+            used.await;
+        }
+    }
+
+    fn lull(&self) -> Duration {
+        self.interval * LULL_INTERVALS
+    }
+}
