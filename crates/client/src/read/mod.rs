@@ -33,7 +33,7 @@ pub(crate) use self::fetch::Reputations;
 pub use self::record::{Record, RecordKind};
 use self::scan::Scan;
 use self::scope::Purpose;
-use self::sieve::{Sieve, Sifted};
+use self::sieve::{Counted, Sieve, Sifted};
 use self::source::Source;
 pub use self::split::Split;
 use crate::{Client, Error};
@@ -106,6 +106,7 @@ impl Client {
         let (file, source) = (opened.file, self.source(opened, options.give_up_after));
         let allows_repeats = options.allow_repeats || matches!(options.from, Start::End | Start::Last(_));
         let source = Source { hold_back_for: options.hold_back_for, allows_repeats, ..source };
+        let mut counted = Counted::default();
         let cursor = match options.from {
             Start::Cursor(ref cursor) if cursor.file != file => {
                 return Err(Error::Invalid(format!(
@@ -121,10 +122,12 @@ impl Client {
                     options.to = Some(options.to.map_or(end, |to| to.min(end)));
                 }
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
-                Cursor::at_boundary(file, source.find_last(count, end).await?)
+                let start;
+                (start, counted) = source.find_last(count, end).await?;
+                Cursor::at_boundary(file, start)
             }
         };
-        Ok(Reader::new(&source, cursor, &options, Purpose::Retrace))
+        Ok(Reader::new(&source, cursor, &options, Purpose::Retrace, counted))
     }
 
     fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> Source {
@@ -135,11 +138,17 @@ impl Client {
 
 impl Reader {
     /// `retrace_as` is how to read what others deliver, from the cursor's origin to its place.
-    fn new(source: &Source, cursor: Cursor, options: &ReadOptions, retrace_as: Purpose) -> Self {
+    fn new(
+        source: &Source,
+        cursor: Cursor,
+        options: &ReadOptions,
+        retrace_as: Purpose,
+        counted: Counted,
+    ) -> Self {
         let purpose = if options.follow { Purpose::Follow } else { Purpose::Snapshot };
         let boundary = if cursor.is_boundary { cursor.offset } else { source.chunk_start(cursor.offset) };
         let mut sieve = Sieve::new(source, Scan::new(source, purpose, boundary, options.to), &cursor);
-        (sieve.keeps_all_frames, sieve.retrace_as) = (options.frames, retrace_as);
+        (sieve.keeps_all_frames, sieve.retrace_as, sieve.counted) = (options.frames, retrace_as, counted);
         sieve.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
         let batches = stream::unfold(sieve, |mut sieve| async { Some((sieve.next().await, sieve)) });
         let (batches, ready, source) = (batches.boxed(), Vec::new().into_iter(), source.clone());
@@ -157,7 +166,7 @@ impl Reader {
                 return Ok(Some(record));
             }
             self.review_doubts(self.source.client.tuning().settle_time);
-            let Some(Sifted { records, end, may_drop_out }) =
+            let Some(Sifted { records, end, may_drop_out, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {
                 return Ok(None);

@@ -9,7 +9,7 @@ use protocol::{ChunkIndex, Offset};
 use super::cutter::{Cutter, Frame};
 use super::scan::Scan;
 use super::scope::Purpose;
-use super::sieve::Sieve;
+use super::sieve::{Counted, Sieve, Sifted};
 use super::source::Source;
 use super::survey::Survey;
 use super::{Cursor, Record, RecordKind};
@@ -36,8 +36,10 @@ impl Source {
     }
 
     /// Where the last `count` records before `end` start. It reads a chunk at a time, backwards.
-    pub async fn find_last(&self, mut count: u64, end: Offset) -> Result<Offset, Error> {
-        let (mut found, mut until) = (end, end);
+    ///
+    /// A seal may settle before they are read again, so it also says which resent records it took for first copies.
+    pub async fn find_last(&self, mut count: u64, end: Offset) -> Result<(Offset, Counted), Error> {
+        let (mut found, mut until, mut counted) = (end, end, Counted::default());
         while count > 0
             && let Some(from) = self.chunk_before(until).await?
         {
@@ -46,20 +48,26 @@ impl Source {
                 Scan::new(self, Purpose::Snapshot, from, Some(until)),
                 &Cursor::at_boundary(self.file, from),
             );
-            let mut offsets = VecDeque::new();
+            // Each has its offset, and its name too if it was resent.
+            let mut last = VecDeque::new();
             loop {
-                match sieve.next().await {
-                    Ok(Some(sifted)) => offsets.extend(sifted.records.iter().map(|record| record.offset)),
+                let Sifted { records, resent, .. } = match sieve.next().await {
+                    Ok(Some(sifted)) => sifted,
                     Ok(None) => break,
-                    Err(Error::Trimmed { .. }) => return Ok(found),
+                    Err(Error::Trimmed { .. }) => return Ok((found, counted)),
                     Err(error) => return Err(error),
+                };
+                let named = records.iter().map(|record| (record.offset, (record.writer, record.sequence)));
+                for (offset, name) in named.filter(|(_, name)| !counted.contains(name)) {
+                    last.push_back((offset, resent.binary_search(&offset).is_ok().then_some(name)));
                 }
-                offsets.drain(..(offsets.len() as u64).saturating_sub(count) as usize);
+                last.drain(..(last.len() as u64).saturating_sub(count) as usize);
             }
-            count -= offsets.len() as u64;
-            (found, until) = (offsets.front().copied().unwrap_or(found), from);
+            count -= last.len() as u64;
+            (found, until) = (last.front().map_or(found, |(offset, _)| *offset), from);
+            counted.extend(last.into_iter().filter_map(|(_, name)| name));
         }
-        Ok(found)
+        Ok((found, counted))
     }
 
     /// The start of the last chunk that may hold something before `offset`. Indices can skip by thousands (S12).

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use protocol::frame::Kind;
-use protocol::{Offset, WriterId};
+use protocol::frame::{Header, Kind};
+use protocol::{Offset, Sequence, WriterId};
+use rustc_hash::FxHashSet;
 
 use super::cutter::Frame;
 use super::duplicates::{Duplicates, LookBack, Verdict};
@@ -20,6 +21,8 @@ const MOST_GROWTH: usize = 16;
 /// Some records, and the frame boundary after them.
 pub struct Sifted {
     pub records: Vec<Record>,
+    /// The offsets of those that had been sent before.
+    pub resent: Vec<Offset>,
     pub end: Offset,
     /// They are from a provisional chunk or an unsealed lease (S13).
     pub may_drop_out: bool,
@@ -41,7 +44,11 @@ pub struct Sieve {
     /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
     pub from_beginning: bool,
     pub keeps_all_frames: bool,
+    /// Resent records that have been counted as first copies. They are given, whatever a look-back would find by now.
+    pub counted: Counted,
 }
+
+pub type Counted = FxHashSet<(WriterId, Sequence)>;
 
 impl Sieve {
     pub fn new(source: &Source, scan: Scan, cursor: &Cursor) -> Self {
@@ -60,6 +67,7 @@ impl Sieve {
             has_looked_back: false,
             from_beginning: false,
             keeps_all_frames: false,
+            counted: Counted::default(),
         }
     }
 
@@ -74,13 +82,17 @@ impl Sieve {
             }
             self.from_beginning &= self.unjudged.is_empty();
         }
-        let mut records = Vec::with_capacity(self.unjudged.len());
+        let (mut records, mut resent) = (Vec::with_capacity(self.unjudged.len()), Vec::new());
         while let Some(frame) = self.unjudged.front() {
             self.first_passed =
                 self.first_passed.or(Some(frame.offset).filter(|offset| *offset >= self.from));
             let kind = match frame.header.kind {
                 _ if frame.offset < self.from => None,
                 Kind::Pad => Some(RecordKind::Pad),
+                _ if self.counted.remove(&(frame.header.writer, frame.header.sequence)) => {
+                    self.duplicates.judge(frame.offset, &Header { kind: Kind::Record, ..frame.header });
+                    Some(RecordKind::Record)
+                }
                 _ => match self.duplicates.judge(frame.offset, &frame.header) {
                     Verdict::First => Some(RecordKind::Record),
                     Verdict::Duplicate => Some(RecordKind::Duplicate),
@@ -94,6 +106,7 @@ impl Sieve {
             };
             let frame = self.unjudged.pop_front().expect("it was just judged");
             if let Some(kind) = kind.filter(|kind| self.keeps_all_frames || *kind == RecordKind::Record) {
+                resent.extend(matches!(frame.header.kind, Kind::Resent { .. }).then_some(frame.offset));
                 let record = Record::new(frame, kind);
                 if kind == RecordKind::Record {
                     self.duplicates.handle_delivery(&record, self.scan.may_drop_out());
@@ -102,7 +115,7 @@ impl Sieve {
             }
         }
         let end = self.unjudged.front().map_or(self.scan.at(), |frame| frame.offset);
-        Ok(Some(Sifted { records, end, may_drop_out: self.scan.may_drop_out() }))
+        Ok(Some(Sifted { records, resent, end, may_drop_out: self.scan.may_drop_out() }))
     }
 
     /// Shows the filter the frames in `range`, so that it can judge a record that `writer` has resent.

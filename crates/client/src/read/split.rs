@@ -94,7 +94,7 @@ impl Client {
         let is_boundary = source.chunk_start(split.from) == split.from;
         let cursor =
             Cursor { origin: Some(split.origin), ..Cursor::new(split.file, split.from, is_boundary) };
-        Ok(Reader::new(&source, cursor, &options, Purpose::OtherSplits))
+        Ok(Reader::new(&source, cursor, &options, Purpose::OtherSplits, Default::default()))
     }
 }
 

@@ -188,6 +188,20 @@ fn a_reader_that_allows_repeats_goes_round_a_seal_that_does_not_settle() {
     });
 }
 
+#[test]
+fn the_last_records_are_as_many_as_asked_for_though_a_seal_settles_after_they_were_counted() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..4).map(first));
+        stage.add_chunk(1, [again(2), again(3)]);
+        for (count, expected) in [(1, &[3][..]), (2, &[2, 3]), (3, &[1, 2, 3])] {
+            stage.script().layout.chunks[0].provisional = true;
+            let mut reader = stage.reader(Start::Last(count)).await;
+            stage.script().layout.chunks[0].provisional = false;
+            assert_eq!(drain(&mut reader).await, (expected.to_vec(), Ok(())));
+        }
+    });
+}
+
 async fn read_split(stage: &Stage, split: &Split) -> (Vec<u64>, Result<(), Error>) {
     drain(&mut stage.client.read_split(split).await.unwrap()).await
 }
