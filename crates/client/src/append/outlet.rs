@@ -284,6 +284,15 @@ impl Outlet {
         Duty::Sleep
     }
 
+    pub fn awaits_answers(&self) -> bool {
+        self.state.lock().wire_bytes > 0
+    }
+
+    /// Whether a request has failed since the last acknowledgement.
+    pub fn has_failed(&self) -> bool {
+        self.state.lock().primary_trouble.is_some()
+    }
+
     pub fn version(&self) -> Version {
         self.state.lock().route.version()
     }
