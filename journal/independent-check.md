@@ -55,3 +55,16 @@ Its scripts were run again, unchanged, on commit b997701: three runs with 38 fau
 cursor repeated one. **One run was flagged**: two reads that began at an offset, during a fault, gave 20 records whose first copy lay before that
 offset. The documents allowed that while the first copy's chunk had no holder, which fits its history. It could also repeat records between a job's
 splits, and [has been fixed](duplicates.md#a-look-back-no-longer-guesses).
+
+## The third check
+
+A third checker listed 38 promises afresh from the brief and the documents, and checked 35, with only the binary, the Python wheel and the compiled Rust client. On
+commit d5c81ad it recorded 66 histories through all four interfaces: 5.2 million acknowledged records (46 GB), 44 million read back, and 513 faults, some under loads that
+delayed acknowledgements by 29 s. Each of its 21 rules failed on a history that was spoiled for it. No data was lost, and none of the five promises was broken. Its data was in memory, so it says
+nothing of syncs, and it left out slow disks, clocks, security, backups and retention by age.
+
+| Finding | What was done |
+|---|---|
+| `tail -n 5` printed nothing, and exited 0, on a file of 110 records. Counting backwards it gave up on a seal after 3 s, and took resent copies for records. Reading forwards the seal had settled, and it dropped them | The reader now gives what was counted. Failing instead would have made `tail -f` useless for as long as an old lease's servers were away. `the_last_records_are_as_many…` fails without the fix |
+| About one SIGTERM in 75 stored records twice. The server exited, and reset its connections, before a writer had read its last acknowledgements. In one case the writer had heard of the next lease first | The server lingers for 250 ms, and a writer waits a little for answers that are still out. Neither has a test of ours that is sure to hit the race |
+| `stat` counts duplicates | Documented |
