@@ -40,9 +40,11 @@ pub(crate) struct Peers {
 pub(crate) struct Lane(usize);
 
 impl Lane {
+    pub const SHARED: Self = Self(0);
+
     /// Files of small records go together, so that one packet carries the batches of many.
     pub fn of(lease: LeaseId, has_small_records: bool) -> Self {
-        Self(if has_small_records { 0 } else { lease.file.0 as usize % LANES })
+        if has_small_records { Self::SHARED } else { Self(lease.file.0 as usize % LANES) }
     }
 }
 

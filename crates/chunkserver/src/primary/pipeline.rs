@@ -53,7 +53,7 @@ pub(super) struct Pipeline {
 impl Pipeline {
     pub fn new(server: Arc<Server>, primary: Arc<Primary>, lease: &Lease) -> Self {
         let secondaries = lease.secondaries().map(|seat| server.peers.get(seat));
-        let lane = Lane::of(lease.id, false);
+        let lane = Lane::SHARED;
         Self {
             lease: lease.id,
             seats: lease.seats.each_ref().map(|seat| seat.incarnation),
