@@ -38,6 +38,8 @@ use self::source::Source;
 pub use self::split::Split;
 use crate::{Client, Error};
 
+const DROPPED_OUT: &str = "a failover dropped some of the last records, which were never acknowledged, as they were being read; read again";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Start {
     /// The oldest record that hasn't been trimmed.
@@ -98,6 +100,8 @@ pub struct Reader {
     source: Source,
     /// Asks what has become of the chunks that the cursor has doubts about.
     review: Option<Task<Vec<Chunk>>>,
+    /// Where the last records that it was asked for start, and how many of them it has yet to give.
+    owed: Option<(Offset, u64)>,
 }
 
 impl Client {
@@ -106,7 +110,6 @@ impl Client {
         let (file, source) = (opened.file, self.source(opened, options.give_up_after));
         let allows_repeats = options.allow_repeats || matches!(options.from, Start::End | Start::Last(_));
         let source = Source { hold_back_for: options.hold_back_for, allows_repeats, ..source };
-        let mut counted = Counted::default();
         let cursor = match options.from {
             Start::Cursor(ref cursor) if cursor.file != file => {
                 return Err(Error::Invalid(format!(
@@ -118,16 +121,19 @@ impl Client {
             Start::Beginning => Cursor::at_boundary(file, source.locate(Default::default(), 1).await?.start),
             Start::End | Start::Last(_) => {
                 let end = source.find_end().await?;
+                let is_to_the_end = !options.follow && options.to.is_none();
                 if !options.follow {
                     options.to = Some(options.to.map_or(end, |to| to.min(end)));
                 }
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
-                let start;
-                (start, counted) = source.find_last(count, end).await?;
-                Cursor::at_boundary(file, start)
+                let last = source.find_last(count, end).await?;
+                let cursor = Cursor::at_boundary(file, last.start);
+                let mut reader = Reader::new(&source, cursor, &options, Purpose::Retrace, last.resent);
+                reader.owed = is_to_the_end.then_some((last.start, last.records));
+                return Ok(reader);
             }
         };
-        Ok(Reader::new(&source, cursor, &options, Purpose::Retrace, counted))
+        Ok(Reader::new(&source, cursor, &options, Purpose::Retrace, Counted::default()))
     }
 
     fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> Source {
@@ -152,7 +158,8 @@ impl Reader {
         sieve.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
         let batches = stream::unfold(sieve, |mut sieve| async { Some((sieve.next().await, sieve)) });
         let (batches, ready, source) = (batches.boxed(), Vec::new().into_iter(), source.clone());
-        let mut reader = Self { batches, ready, ready_may_drop_out: false, cursor, source, review: None };
+        let mut reader =
+            Self { batches, ready, ready_may_drop_out: false, cursor, source, review: None, owed: None };
         reader.review_doubts(Duration::ZERO);
         reader
     }
@@ -169,7 +176,7 @@ impl Reader {
             let Some(Sifted { records, end, may_drop_out, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {
-                return Ok(None);
+                return self.check_nothing_is_owed().await.map(|()| None);
             };
             (self.ready, self.ready_may_drop_out) = (records.into_iter(), may_drop_out);
             if end >= self.cursor.offset {
@@ -178,12 +185,20 @@ impl Reader {
         }
     }
 
+    /// Records that were counted may have dropped out since (S13). A short answer mustn't pass for the whole.
+    async fn check_nothing_is_owed(&mut self) -> Result<(), Error> {
+        let Some((offset, 1..)) = self.owed else { return Ok(()) };
+        let were_trimmed = self.source.locate(Default::default(), 1).await?.start > offset;
+        if were_trimmed { Ok(()) } else { Err(Error::Unavailable(DROPPED_OUT.to_owned())) }
+    }
+
     /// The next record, if it has already arrived. When there is none is a good time to flush output.
     pub fn next_ready(&mut self) -> Option<Record> {
         let record = self.ready.next()?;
         self.cursor.origin.get_or_insert(record.offset);
         if record.kind == RecordKind::Record {
             self.cursor.doubts.handle_delivery(&record, self.ready_may_drop_out);
+            self.owed = self.owed.map(|(start, records)| (start, records.saturating_sub(1)));
         }
         Some(record)
     }

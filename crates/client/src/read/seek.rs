@@ -15,6 +15,14 @@ use super::survey::Survey;
 use super::{Cursor, Record, RecordKind};
 use crate::{Client, Error};
 
+/// A file's last records, as they were when counted. A seal may settle, or be made again, before they are read.
+pub struct Last {
+    pub start: Offset,
+    pub records: u64,
+    /// Those that were resent, and were taken for first copies.
+    pub resent: Counted,
+}
+
 impl Source {
     /// A frame boundary after every record that has been acknowledged.
     pub async fn find_end(&self) -> Result<Offset, Error> {
@@ -36,11 +44,9 @@ impl Source {
     }
 
     /// Where the last `count` records before `end` start. It reads a chunk at a time, backwards.
-    ///
-    /// A seal may settle before they are read again, so it also says which resent records it took for first copies.
-    pub async fn find_last(&self, mut count: u64, end: Offset) -> Result<(Offset, Counted), Error> {
-        let (mut found, mut until, mut counted) = (end, end, Counted::default());
-        while count > 0
+    pub async fn find_last(&self, count: u64, end: Offset) -> Result<Last, Error> {
+        let (mut found, mut until) = (Last { start: end, records: 0, resent: Counted::default() }, end);
+        while found.records < count
             && let Some(from) = self.chunk_before(until).await?
         {
             let mut sieve = Sieve::new(
@@ -54,20 +60,20 @@ impl Source {
                 let Sifted { records, resent, .. } = match sieve.next().await {
                     Ok(Some(sifted)) => sifted,
                     Ok(None) => break,
-                    Err(Error::Trimmed { .. }) => return Ok((found, counted)),
+                    Err(Error::Trimmed { .. }) => return Ok(found),
                     Err(error) => return Err(error),
                 };
                 let named = records.iter().map(|record| (record.offset, (record.writer, record.sequence)));
-                for (offset, name) in named.filter(|(_, name)| !counted.contains(name)) {
+                for (offset, name) in named.filter(|(_, name)| !found.resent.contains(name)) {
                     last.push_back((offset, resent.binary_search(&offset).is_ok().then_some(name)));
                 }
-                last.drain(..(last.len() as u64).saturating_sub(count) as usize);
+                last.drain(..(last.len() as u64).saturating_sub(count - found.records) as usize);
             }
-            count -= last.len() as u64;
-            (found, until) = (last.front().map_or(found, |(offset, _)| *offset), from);
-            counted.extend(last.into_iter().filter_map(|(_, name)| name));
+            found.records += last.len() as u64;
+            (found.start, until) = (last.front().map_or(found.start, |(offset, _)| *offset), from);
+            found.resent.extend(last.into_iter().filter_map(|(_, name)| name));
         }
-        Ok((found, counted))
+        Ok(found)
     }
 
     /// The start of the last chunk that may hold something before `offset`. Indices can skip by thousands (S12).

@@ -202,6 +202,19 @@ fn the_last_records_are_as_many_as_asked_for_though_a_seal_settles_after_they_we
     });
 }
 
+#[test]
+fn a_reader_of_the_last_records_says_so_if_some_drop_out_after_they_were_counted() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..4).map(first));
+        stage.script().layout.chunks[0].provisional = true;
+        let mut reader = stage.reader(Start::Last(2)).await;
+        stage.script().layout.chunks.clear();
+        stage.add_chunk(0, (0..3).map(first));
+        let (sequences, end) = drain(&mut reader).await;
+        assert!(sequences == [2] && matches!(end, Err(Error::Unavailable(_))), "{sequences:?}, {end:?}");
+    });
+}
+
 async fn read_split(stage: &Stage, split: &Split) -> (Vec<u64>, Result<(), Error>) {
     drain(&mut stage.client.read_split(split).await.unwrap()).await
 }
