@@ -66,5 +66,11 @@ nothing of syncs, and it left out slow disks, clocks, security, backups and rete
 | Finding | What was done |
 |---|---|
 | `tail -n 5` printed nothing, and exited 0, on a file of 110 records. Counting backwards it gave up on a seal after 3 s, and took resent copies for records. Reading forwards the seal had settled, and it dropped them | The reader now gives what was counted. Failing instead would have made `tail -f` useless for as long as an old lease's servers were away. `the_last_records_are_as_many…` fails without the fix |
-| About one SIGTERM in 75 stored records twice. The server exited, and reset its connections, before a writer had read its last acknowledgements. In one case the writer had heard of the next lease first | The server lingers for 250 ms, and a writer waits a little for answers that are still out. Neither has a test of ours that is sure to hit the race |
+| About one SIGTERM in 75 stored records twice. The server exited, and reset its connections, before a writer had read its last acknowledgements. In one case the writer had heard of the next lease first | A former primary lingers for a second. A lease says if it follows a hand-over, and a writer then waits as long for answers that are still out. `news_of_a_hand_over…` tells that story |
 | `stat` counts duplicates | Documented |
+
+**Both first fixes were incomplete**, as a fourth checker found by running that harness again.
+
+- The writer had guessed from recent traffic whether the old primary was alive, and waited only 5 ms if in doubt, so as not to lengthen a pause's stall. On a starved machine
+  that stored ten records twice. No guess from timing can be right there, so the coordinator now says.
+- `Last(n)` could still end short, and cleanly, when unacknowledged records that it had counted dropped out at a second seal. It now ends in an error.

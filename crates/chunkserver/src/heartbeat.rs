@@ -23,9 +23,6 @@ const RETRY_TIME: Duration = Duration::from_millis(200);
 /// A server calls itself unhealthy after this long without a view, which is longer than an election.
 const OUT_OF_TOUCH_TIME: Duration = Duration::from_secs(5);
 
-/// Exiting resets connections, and a writer would lose the last acknowledgements if it had yet to read them.
-const LINGER_TIME: Duration = Duration::from_millis(250);
-
 #[derive(Default)]
 pub(crate) struct Pulse {
     beat_now: Notify,
@@ -182,5 +179,4 @@ pub(crate) async fn leave(server: &Server) {
         runtime::sleep(RETRY_TIME / 10).await;
         server.pulse.next_view().await;
     }
-    runtime::sleep(LINGER_TIME).await;
 }

@@ -24,6 +24,7 @@ mod witness;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use protocol::messages::data::{Append, Ping};
@@ -69,6 +70,9 @@ pub enum StartError {
     )]
     OtherCluster { ours: ClusterId, theirs: ClusterId },
 }
+
+/// Exiting resets connections, so a primary gives its last acknowledgements this long to be read.
+const LINGER_TIME: Duration = Duration::from_secs(1);
 
 pub type Watcher = fn(&mut Router, Probe<ChunkserverVitals>);
 
@@ -130,9 +134,12 @@ impl Chunkserver {
     ///
     /// That needs the coordinator, so callers set a deadline.
     pub async fn leave(&self) {
+        let (as_primary, _) = self.server.leases.count_seats();
         heartbeat::leave(&self.server).await;
+        let lingered = runtime::now() + if as_primary > 0 { LINGER_TIME } else { Duration::ZERO };
         // If this fails, the next start replays the journal.
         futures::future::join_all(self.server.disks.iter().map(store::Store::checkpoint)).await;
+        runtime::sleep_until(lingered).await;
     }
 }
 

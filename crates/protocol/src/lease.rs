@@ -49,6 +49,8 @@ pub struct Lease {
     pub unrecorded: ChunkIndex,
     /// The first chunk that the lease doesn't cover.
     pub limit: ChunkIndex,
+    /// The last primary gave its lease back, having answered every append that it took.
+    pub follows_hand_over: bool,
 }
 
 impl Lease {

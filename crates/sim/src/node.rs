@@ -37,7 +37,7 @@ pub struct Node {
     /// Each with the directory that it is mounted at.
     pub disks: Vec<(PathBuf, Volume)>,
     /// `SIGTERM`.
-    pub(crate) terminate: Notify,
+    pub terminate: Notify,
     program: RefCell<Option<Program>>,
     /// How many faults are keeping it down.
     stops: Cell<u32>,

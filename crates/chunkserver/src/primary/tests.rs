@@ -26,8 +26,14 @@ fn chunk_size() -> ChunkSize {
 fn sequencer(limit: u32, tuning: &Tuning) -> Sequencer {
     let seats =
         [1, 2, 3].map(|n| Seat { addr: "server".into(), disk: DiskId(n), incarnation: Incarnation(n) });
-    let lease =
-        Lease { id: LEASE, seats, first: ChunkIndex(0), unrecorded: ChunkIndex(0), limit: ChunkIndex(limit) };
+    let lease = Lease {
+        id: LEASE,
+        seats,
+        first: ChunkIndex(0),
+        unrecorded: ChunkIndex(0),
+        limit: ChunkIndex(limit),
+        follows_hand_over: false,
+    };
     Sequencer::new(&lease, chunk_size(), tuning)
 }
 

@@ -288,11 +288,6 @@ impl Outlet {
         self.state.lock().wire_bytes > 0
     }
 
-    /// Whether a request has failed since the last acknowledgement.
-    pub fn has_failed(&self) -> bool {
-        self.state.lock().primary_trouble.is_some()
-    }
-
     pub fn version(&self) -> Version {
         self.state.lock().route.version()
     }

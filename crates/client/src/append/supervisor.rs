@@ -1,7 +1,6 @@
 //! The one task behind an outlet. It finds leases, notices stalls, and gives up on records that are overdue.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
@@ -44,11 +43,8 @@ async fn seek_lease(outlet: &Outlet) {
     let (past, began) = (outlet.version(), runtime::now());
     let before = outlet.connection().map(|connection| (connection.answered(), connection));
     let reply = client.call_within(&AwaitLease { file: outlet.file, past }, tuning.connect_time).await;
-    if matches!(&reply, Ok(Some(lease)) if lease.id.version > past) {
-        let has_spoken =
-            before.as_ref().is_some_and(|(answered, connection)| connection.answered() > *answered);
-        let is_there = has_spoken || outlet.has_failed();
-        hear_out(outlet, if is_there { tuning.doubt_time } else { tuning.shortest_backoff }).await;
+    if matches!(&reply, Ok(Some(lease)) if lease.id.version > past && lease.follows_hand_over) {
+        hear_out(outlet).await;
     }
     if outlet.handle_lease(reply)
         && let Some((answered, connection)) = before
@@ -67,11 +63,12 @@ async fn seek_lease(outlet: &Outlet) {
 
 /// A primary answers everything before it hands over, but news of its successor can overtake the answers. A record
 /// that was sent again without waiting for them would be stored twice.
-async fn hear_out(outlet: &Outlet, at_most: Duration) {
-    let deadline = runtime::now() + at_most;
+async fn hear_out(outlet: &Outlet) {
+    let tuning = outlet.client.tuning();
+    let deadline = runtime::now() + tuning.ping_time;
     while outlet.awaits_answers() && runtime::now() < deadline {
         runtime::probe("an appender waits for a former primary's answers");
-        runtime::sleep(outlet.client.tuning().shortest_backoff / 4).await;
+        runtime::sleep(tuning.shortest_backoff / 4).await;
     }
 }
 

@@ -157,6 +157,7 @@ fn lease(version: u32, first: u32) -> Lease {
         first: ChunkIndex(first),
         unrecorded: ChunkIndex(first),
         limit: ChunkIndex(first + 100),
+        follows_hand_over: false,
     }
 }
 

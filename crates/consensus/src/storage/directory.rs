@@ -15,7 +15,7 @@ use crate::StartError;
 use crate::history::RaftId;
 
 /// Covers every file in the directory.
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u16 = 2;
 const MAGIC: [u8; 8] = *b"TLFSRAFT";
 
 const LOCK: &str = "lock";

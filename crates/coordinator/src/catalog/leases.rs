@@ -106,7 +106,14 @@ impl Catalog {
         assert!(x != y && y != z && x != z, "a lease's seats are on three servers");
 
         let id = LeaseId { file, version: self.raise_version(file) };
-        let lease = Lease { id, seats, first, unrecorded: first, limit: beyond(first, reach) };
+        let lease = Lease {
+            id,
+            seats,
+            first,
+            unrecorded: first,
+            limit: beyond(first, reach),
+            follows_hand_over: false,
+        };
         self.indices.enter_lease(&lease);
         let (commit, open_chunk) = (self.chunk_size().start_of(first), Summary::default());
         self.leases.insert(
@@ -183,6 +190,10 @@ impl Catalog {
         self.record_finished(progress.lease, chunks);
         self.raise_version(progress.lease.file);
         self.close(progress.lease, self.leases[&progress.lease].lease.unrecorded, next);
+        let next = self.current_lease(progress.lease.file).map(|grant| grant.lease.id);
+        if let Some(grant) = next.and_then(|id| self.leases.get_mut(&id)) {
+            Arc::make_mut(grant).lease.follows_hand_over = true;
+        }
         Ok(())
     }
 
