@@ -56,6 +56,11 @@ So run all of `scripts/plant` after a change to failover or repair, and not only
 does rest on the stale replicas of a chunk that is short of holders (S13). Deleting those takes four edits, because the leader and
 the catalog each refuse twice.
 
+## A story that lost its teeth
+
+When leases began to change lanes, the story of a batch that arrives after a second seal still passed, but so did its plant. Its batch now needed a new connection, which
+the story's partition prevented, so it never arrived at all. A lease now starts on the lane that small records use, and the plant is caught again. Only `scripts/plant` could have shown that.
+
 ## What this says of the seeds
 
 Three of sixteen shortcuts get past 600 random seeds. So a bug of that depth would likely get past the seeds of `scripts/test` too, and is
