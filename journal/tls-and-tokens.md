@@ -54,8 +54,16 @@ Orchard in RAM, 7 GB a run, on 32 cores that other work kept at a load of about 
 | Secured | 7.5 to 11.8, median 7.9 | 1.9 to 2.4 | 325 to 725 |
 
 The throughputs are mostly the other work's noise. The CPU figures say that an open cluster pays nothing, and that TLS
-takes about a third more. So **where CPU is the limit, expect about 75%, which misses the goal of 85%**. Where the disks
-are the limit it should be far closer, but that has yet to be measured on a quiet machine.
+takes about a third more. So **where CPU is the limit, expect about 75%, which misses the goal of 85%**.
+
+Where the disk is the limit, TLS costs no throughput that we can see. Orchard on [a quiet VM](../docs/performance.md), as medians of three runs in turn, with their range:
+
+| | MB/s | Servers' CPU s/GB | Read back, MB/s |
+|---|---|---|---|
+| Open | 336 (306 to 468) | 18.1 (17.7 to 18.4) | 7,740 (7,610 to 7,940) |
+| Secured | 339 (333 to 343) | 23.0 (21.1 to 23.2) | 5,940 (5,760 to 6,150) |
+
+That is 101%, and 72% in the round where the open run was fastest. Reading back is bound by CPU, and keeps 77%.
 
 Each byte is encrypted three times and decrypted three times. Even so, AES-GCM was only 5% of a secured run's profile,
 against 11% in `memmove` (not all of it for TLS) and 4% in the allocator: rustls allocates and copies each 16 KiB record.
