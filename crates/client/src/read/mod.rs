@@ -33,12 +33,11 @@ pub(crate) use self::fetch::Reputations;
 pub use self::record::{Record, RecordKind};
 use self::scan::Scan;
 use self::scope::Purpose;
-use self::sieve::{Counted, Sieve, Sifted};
+use self::seek::Last;
+use self::sieve::{Sieve, Sifted};
 use self::source::Source;
 pub use self::split::Split;
 use crate::{Client, Error};
-
-const DROPPED_OUT: &str = "a failover dropped some of the last records, which were never acknowledged, as they were being read; read again";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Start {
@@ -100,8 +99,6 @@ pub struct Reader {
     source: Source,
     /// Asks what has become of the chunks that the cursor has doubts about.
     review: Option<Task<Vec<Chunk>>>,
-    /// Where the last records that it was asked for start, and how many of them it has yet to give.
-    owed: Option<(Offset, u64)>,
 }
 
 impl Client {
@@ -110,6 +107,7 @@ impl Client {
         let (file, source) = (opened.file, self.source(opened, options.give_up_after));
         let allows_repeats = options.allow_repeats || matches!(options.from, Start::End | Start::Last(_));
         let source = Source { hold_back_for: options.hold_back_for, allows_repeats, ..source };
+        let mut last = Last::default();
         let cursor = match options.from {
             Start::Cursor(ref cursor) if cursor.file != file => {
                 return Err(Error::Invalid(format!(
@@ -126,14 +124,14 @@ impl Client {
                     options.to = Some(options.to.map_or(end, |to| to.min(end)));
                 }
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
-                let last = source.find_last(count, end).await?;
-                let cursor = Cursor::at_boundary(file, last.start);
-                let mut reader = Reader::new(&source, cursor, &options, Purpose::Retrace, last.resent);
-                reader.owed = is_to_the_end.then_some((last.start, last.records));
-                return Ok(reader);
+                last = source.find_last(count, end).await?;
+                if !is_to_the_end {
+                    last.records = 0;
+                }
+                Cursor::at_boundary(file, last.start)
             }
         };
-        Ok(Reader::new(&source, cursor, &options, Purpose::Retrace, Counted::default()))
+        Ok(Reader::new(&source, cursor, &options, Purpose::Retrace, last))
     }
 
     fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> Source {
@@ -144,22 +142,15 @@ impl Client {
 
 impl Reader {
     /// `retrace_as` is how to read what others deliver, from the cursor's origin to its place.
-    fn new(
-        source: &Source,
-        cursor: Cursor,
-        options: &ReadOptions,
-        retrace_as: Purpose,
-        counted: Counted,
-    ) -> Self {
+    fn new(source: &Source, cursor: Cursor, options: &ReadOptions, retrace_as: Purpose, last: Last) -> Self {
         let purpose = if options.follow { Purpose::Follow } else { Purpose::Snapshot };
         let boundary = if cursor.is_boundary { cursor.offset } else { source.chunk_start(cursor.offset) };
         let mut sieve = Sieve::new(source, Scan::new(source, purpose, boundary, options.to), &cursor);
-        (sieve.keeps_all_frames, sieve.retrace_as, sieve.counted) = (options.frames, retrace_as, counted);
+        (sieve.keeps_all_frames, sieve.retrace_as, sieve.owed) = (options.frames, retrace_as, last);
         sieve.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
         let batches = stream::unfold(sieve, |mut sieve| async { Some((sieve.next().await, sieve)) });
         let (batches, ready, source) = (batches.boxed(), Vec::new().into_iter(), source.clone());
-        let mut reader =
-            Self { batches, ready, ready_may_drop_out: false, cursor, source, review: None, owed: None };
+        let mut reader = Self { batches, ready, ready_may_drop_out: false, cursor, source, review: None };
         reader.review_doubts(Duration::ZERO);
         reader
     }
@@ -176,7 +167,7 @@ impl Reader {
             let Some(Sifted { records, end, may_drop_out, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {
-                return self.check_nothing_is_owed().await.map(|()| None);
+                return Ok(None);
             };
             (self.ready, self.ready_may_drop_out) = (records.into_iter(), may_drop_out);
             if end >= self.cursor.offset {
@@ -185,20 +176,12 @@ impl Reader {
         }
     }
 
-    /// Records that were counted may have dropped out since (S13). A short answer mustn't pass for the whole.
-    async fn check_nothing_is_owed(&mut self) -> Result<(), Error> {
-        let Some((offset, 1..)) = self.owed else { return Ok(()) };
-        let were_trimmed = self.source.locate(Default::default(), 1).await?.start > offset;
-        if were_trimmed { Ok(()) } else { Err(Error::Unavailable(DROPPED_OUT.to_owned())) }
-    }
-
     /// The next record, if it has already arrived. When there is none is a good time to flush output.
     pub fn next_ready(&mut self) -> Option<Record> {
         let record = self.ready.next()?;
         self.cursor.origin.get_or_insert(record.offset);
         if record.kind == RecordKind::Record {
             self.cursor.doubts.handle_delivery(&record, self.ready_may_drop_out);
-            self.owed = self.owed.map(|(start, records)| (start, records.saturating_sub(1)));
         }
         Some(record)
     }

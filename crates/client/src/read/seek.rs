@@ -4,23 +4,25 @@ use std::collections::VecDeque;
 
 use protocol::frame::Kind;
 use protocol::messages::layout::Beyond;
-use protocol::{ChunkIndex, Offset};
+use protocol::{ChunkIndex, Offset, Sequence, WriterId};
+use rustc_hash::FxHashSet;
 
 use super::cutter::{Cutter, Frame};
 use super::scan::Scan;
 use super::scope::Purpose;
-use super::sieve::{Counted, Sieve, Sifted};
+use super::sieve::{Sieve, Sifted};
 use super::source::Source;
 use super::survey::Survey;
 use super::{Cursor, Record, RecordKind};
 use crate::{Client, Error};
 
 /// A file's last records, as they were when counted. A seal may settle, or be made again, before they are read.
+#[derive(Default)]
 pub struct Last {
     pub start: Offset,
     pub records: u64,
     /// Those that were resent, and were taken for first copies.
-    pub resent: Counted,
+    pub resent: FxHashSet<(WriterId, Sequence)>,
 }
 
 impl Source {
@@ -45,7 +47,7 @@ impl Source {
 
     /// Where the last `count` records before `end` start. It reads a chunk at a time, backwards.
     pub async fn find_last(&self, count: u64, end: Offset) -> Result<Last, Error> {
-        let (mut found, mut until) = (Last { start: end, records: 0, resent: Counted::default() }, end);
+        let (mut found, mut until) = (Last { start: end, ..Last::default() }, end);
         while found.records < count
             && let Some(from) = self.chunk_before(until).await?
         {

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use protocol::frame::{Header, Kind};
-use protocol::{Offset, Sequence, WriterId};
-use rustc_hash::FxHashSet;
+use protocol::{Offset, WriterId};
 
 use super::cutter::Frame;
 use super::duplicates::{Duplicates, LookBack, Verdict};
 use super::scan::Scan;
 use super::scope::Purpose;
+use super::seek::Last;
 use super::source::Source;
 use super::{Cursor, Record, RecordKind};
 use crate::Error;
@@ -44,11 +44,9 @@ pub struct Sieve {
     /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
     pub from_beginning: bool,
     pub keeps_all_frames: bool,
-    /// Resent records that have been counted as first copies. They are given, whatever a look-back would find by now.
-    pub counted: Counted,
+    /// What has been counted, and has yet to be given, whatever a look-back would find by now.
+    pub owed: Last,
 }
-
-pub type Counted = FxHashSet<(WriterId, Sequence)>;
 
 impl Sieve {
     pub fn new(source: &Source, scan: Scan, cursor: &Cursor) -> Self {
@@ -67,7 +65,7 @@ impl Sieve {
             has_looked_back: false,
             from_beginning: false,
             keeps_all_frames: false,
-            counted: Counted::default(),
+            owed: Last::default(),
         }
     }
 
@@ -76,7 +74,7 @@ impl Sieve {
         if self.unjudged.is_empty() {
             match self.scan.next().await {
                 Ok(Some(frames)) => self.unjudged = frames.into(),
-                Ok(None) => return Ok(None),
+                Ok(None) => return self.check_nothing_is_owed().await.map(|()| None),
                 Err(Error::Trimmed { start }) if self.from_beginning => self.scan.skip_to(start),
                 Err(error) => return Err(error),
             }
@@ -89,7 +87,7 @@ impl Sieve {
             let kind = match frame.header.kind {
                 _ if frame.offset < self.from => None,
                 Kind::Pad => Some(RecordKind::Pad),
-                _ if self.counted.remove(&(frame.header.writer, frame.header.sequence)) => {
+                _ if self.owed.resent.remove(&(frame.header.writer, frame.header.sequence)) => {
                     self.duplicates.judge(frame.offset, &Header { kind: Kind::Record, ..frame.header });
                     Some(RecordKind::Record)
                 }
@@ -109,6 +107,7 @@ impl Sieve {
                 resent.extend(matches!(frame.header.kind, Kind::Resent { .. }).then_some(frame.offset));
                 let record = Record::new(frame, kind);
                 if kind == RecordKind::Record {
+                    self.owed.records = self.owed.records.saturating_sub(1);
                     self.duplicates.handle_delivery(&record, self.scan.may_drop_out());
                 }
                 records.push(record);
@@ -116,6 +115,16 @@ impl Sieve {
         }
         let end = self.unjudged.front().map_or(self.scan.at(), |frame| frame.offset);
         Ok(Some(Sifted { records, resent, end, may_drop_out: self.scan.may_drop_out() }))
+    }
+
+    /// Records that were counted may have dropped out since (S13). A short answer mustn't pass for the whole.
+    async fn check_nothing_is_owed(&mut self) -> Result<(), Error> {
+        if self.owed.records == 0 || self.source.locate(Default::default(), 1).await?.start > self.owed.start
+        {
+            return Ok(());
+        }
+        let reason = "a failover dropped some of the last records, which were never acknowledged; read again";
+        Err(Error::Unavailable(reason.to_owned()))
     }
 
     /// Shows the filter the frames in `range`, so that it can judge a record that `writer` has resent.

@@ -210,8 +210,11 @@ fn a_reader_of_the_last_records_says_so_if_some_drop_out_after_they_were_counted
         let mut reader = stage.reader(Start::Last(2)).await;
         stage.script().layout.chunks.clear();
         stage.add_chunk(0, (0..3).map(first));
-        let (sequences, end) = drain(&mut reader).await;
-        assert!(sequences == [2] && matches!(end, Err(Error::Unavailable(_))), "{sequences:?}, {end:?}");
+        assert_eq!(reader.next().await.unwrap().unwrap().sequence.0, 2);
+        // Python polls like this, with a new call each time.
+        let polls = std::future::poll_fn(|context| std::pin::pin!(reader.next()).poll(context));
+        let end = runtime::timeout(Duration::from_secs(1), polls).await;
+        assert!(matches!(end, Ok(Err(Error::Unavailable(_)))), "{end:?}");
     });
 }
 
