@@ -74,3 +74,9 @@ nothing of syncs, and it left out slow disks, clocks, security, backups and rete
 - The writer had guessed from recent traffic whether the old primary was alive, and waited only 5 ms if in doubt, so as not to lengthen a pause's stall. On a starved machine
   that stored ten records twice. No guess from timing can be right there, so the coordinator now says.
 - `Last(n)` could still end short, and cleanly, when unacknowledged records that it had counted dropped out at a second seal. It now ends in an error.
+
+A fifth ran it on those fixes: 42 histories passed, and none of 635 SIGTERMs stored anything twice, which is weak evidence against a rate of one in 769. It found that the new error could take
+over a minute to come in Python, because the check behind it was begun afresh at each poll. With that mended, the harness passes whole at commit 320f680, in a run of our own.
+
+Two of the harness's rules were changed by its checkers, and we read both changes. One asked `locate` once, and then read disks while replicas were being moved. It now stops the moves first, and still fails
+if a replica is removed. The other now accepts the new error, but only if reading again gives exactly the right records.

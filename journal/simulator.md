@@ -111,7 +111,9 @@ Seeds 0 to 99,999 pass at commit f81ecff: 462 simulated hours and 23.8 million a
 sweeps before it did not. Seed 35907 found a reader that forgot a writer whose records then dropped out at a second seal. Seeds 2815 and 15429 found
 look-backs that were repeated for every record. Seed 54711 found a mistake in a checker.
 
-Five probes never ran in that sweep, and no seed shortened a chunkserver's `lull_time`. Now half do, and one seed in 16 is secured. In seeds 0 to 19,999,
+Seeds 400,000 to 499,999, which had never been run, pass at 320f680, with the present write path: 483 simulated hours.
+
+Five probes never ran in the first sweep, and no seed shortened a chunkserver's `lull_time`. Now half do, and one seed in 16 is secured. In seeds 0 to 19,999,
 which pass at 6e169d5, a hand-over came in a lull in 2,005, and the two probes of secured clusters ran in 451 and 1,235. "A copy arrived damaged" is
 gone: a server verifies each frame before its store sees it, so only the store's own test can get there. Three are left that no storm reaches:
 
