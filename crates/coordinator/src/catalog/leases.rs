@@ -190,9 +190,8 @@ impl Catalog {
         self.record_finished(progress.lease, chunks);
         self.raise_version(progress.lease.file);
         self.close(progress.lease, self.leases[&progress.lease].lease.unrecorded, next);
-        let next = self.current_lease(progress.lease.file).map(|grant| grant.lease.id);
-        if let Some(grant) = next.and_then(|id| self.leases.get_mut(&id)) {
-            Arc::make_mut(grant).lease.follows_hand_over = true;
+        if let Some(next) = self.current_lease(progress.lease.file).map(|grant| grant.lease.id) {
+            self.grant_mut(next).lease.follows_hand_over = true;
         }
         Ok(())
     }
