@@ -17,6 +17,9 @@ pub(crate) const SEGMENTS: usize = 4;
 /// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.
 pub const INCOMING: &str = "incoming-";
 
+/// Begins the name of an empty file in the journal's directory, which says that a replay left a hole in a replica.
+pub(crate) const HOLE: &str = "hole-";
+
 pub fn identity_path(dir: &Path) -> PathBuf {
     dir.join(IDENTITY)
 }

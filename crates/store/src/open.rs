@@ -1,7 +1,7 @@
 //! Start-up: taking a directory, and finding out what it holds.
 //!
-//! The journal is replayed. No replica is read, and none is cut. A tail that doesn't verify may be torn or may be rotten, and only a
-//! seal can say which (S11).
+//! The journal is replayed. No replica is read, unless a replay left a hole in it, and none is cut. A tail that
+//! doesn't verify may be torn or may be rotten, and only a seal can say which (S11).
 
 use std::io;
 use std::path::Path;
@@ -15,7 +15,6 @@ use crate::identity::Identity;
 use crate::layout::{CHUNKS, IDENTITY, INCOMING, JOURNAL, LOCK, QUARANTINE, RESERVE, parse_replica_name};
 use crate::receive::discard;
 use crate::store::Shared;
-use crate::table::Damage;
 use crate::{OpenError, Tuning};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a probe may leave
@@ -23,7 +22,7 @@ use crate::{OpenError, Tuning};
 const BLANK_NAMES: [&str; 4] = ["lost+found", LOCK, "identity.draft", RESERVE];
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Shared, OpenError> {
+pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Arc<Shared>, OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     disk::create_dir_all(dir).await.map_err(failed)?;
     check_ours(dir, &disk::list(dir).await.map_err(failed)?)?;
@@ -41,8 +40,9 @@ pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Shared, OpenError
             disk::create_dir_all(&dir.join(name)).await.map_err(failed)?;
         }
     }
-    let shared = Shared::new(dir, tuning, lock, identity, disk::space(dir).await.map_err(failed)?);
+    let shared = Arc::new(Shared::new(dir, tuning, lock, identity, disk::space(dir).await.map_err(failed)?));
     shared.find_replicas().await.map_err(failed)?;
+    shared.look_into_holes().await.map_err(failed)?;
     if length_of(RESERVE).is_none_or(|length| length < shared.reserve_bytes())
         && let Err(error) = shared.fill_reserve().await
     {
@@ -96,7 +96,7 @@ impl Shared {
     async fn find_replicas(&self) -> io::Result<()> {
         let chunks = self.dir.join(CHUNKS);
         disk::sync_dir(&chunks).await?;
-        let holed = self.replay_journal().await?;
+        self.replay_journal().await?;
         for entry in disk::list(&chunks).await? {
             let Some((handle, version)) = parse_replica_name(&entry.name).filter(|_| !entry.is_dir) else {
                 let path = chunks.join(&entry.name);
@@ -117,13 +117,6 @@ impl Shared {
                 if let Err(error) = self.quarantine_file(handle, other.min(version)).await {
                     self.write_failed(&error);
                 }
-            }
-        }
-        let mut table = self.table.lock();
-        for handle in holed {
-            if table.get(handle).is_some_and(|replica| replica.version == handle.lease.version) {
-                runtime::probe("a replay leaves a hole in a replica");
-                table.note_damage(handle, Damage::Unverifiable);
             }
         }
         Ok(())

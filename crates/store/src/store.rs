@@ -61,7 +61,7 @@ pub(crate) struct Shared {
 impl Store {
     /// Locks `dir`, and formats it as a new disk if it is empty or missing.
     pub async fn open(dir: &Path, tuning: Tuning) -> Result<Self, OpenError> {
-        let shared = Arc::new(crate::open::open(dir, tuning).await?);
+        let shared = crate::open::open(dir, tuning).await?;
         let keepers = [Task::spawn(shared.clone().watch()), Task::spawn(shared.clone().keep_journal())];
         Ok(Self { _keepers: Arc::new(keepers), shared })
     }

@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod format;
+mod holes;
 mod replay;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -25,10 +24,8 @@ pub(crate) fn read_segments(dir: &Path) -> impl Stream<Item = io::Result<(PathBu
 
 impl Shared {
     /// Leaves the journal empty. It comes before anything looks at a replica.
-    ///
-    /// Returns those that it left with a hole. Their files had been short, which their lengths no longer show.
-    pub async fn replay_journal(&self) -> io::Result<Vec<Handle>> {
-        let mut filled = BTreeMap::<Handle, Vec<Range<u64>>>::new();
+    pub async fn replay_journal(&self) -> io::Result<()> {
+        self.note_holes().await?;
         let mut segments = read_segments(&self.dir);
         while let Some((path, segment)) = segments.try_next().await? {
             let mut replicas = BTreeMap::<Handle, Vec<(u32, Bytes)>>::new();
@@ -40,18 +37,12 @@ impl Shared {
             }
             let replays = stream::iter(replicas).map(|(handle, entries)| {
                 let path = self.path_of(handle, handle.lease.version);
-                runtime::on_disk_thread(async move { replay(path, entries).await.map(|it| (handle, it)) })
+                runtime::on_disk_thread(replay(path, entries))
             });
-            let mut replays = replays.buffer_unordered(self.tuning.concurrent_scans);
-            while let Some((handle, replayed)) = replays.try_next().await? {
-                if let Some(Replayed { before, written }) = replayed {
-                    filled.entry(handle).or_insert_with(|| vec![before]).extend(written);
-                }
-            }
+            replays.buffer_unordered(self.tuning.concurrent_scans).try_collect::<()>().await?;
             disk::remove(&path).await?;
         }
-        disk::sync_dir(&self.dir.join(JOURNAL)).await?;
-        Ok(filled.into_iter().filter_map(|(handle, ranges)| has_hole(ranges).then_some(handle)).collect())
+        disk::sync_dir(&self.dir.join(JOURNAL)).await
     }
 
     pub(super) async fn replay_into(&self, handle: Handle, file: &dyn File) -> io::Result<()> {
@@ -66,30 +57,15 @@ impl Shared {
     }
 }
 
-struct Replayed {
-    /// What the file held already.
-    before: Range<u64>,
-    written: Vec<Range<u64>>,
-}
-
-async fn replay(path: PathBuf, entries: Vec<(u32, Bytes)>) -> io::Result<Option<Replayed>> {
+async fn replay(path: PathBuf, entries: Vec<(u32, Bytes)>) -> io::Result<()> {
     let file = match disk::open(&path, Mode::Update).await {
         // Its name was durable before its first entry was written, so it has since been removed or sealed.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         other => other?,
     };
     runtime::probe("a start replays the journal");
-    let (before, mut written) = (0..file.length().await?, Vec::new());
     for run in entries.chunk_by(|(position, bytes), (next, _)| position + bytes.len() as u32 == *next) {
-        let (position, pieces) = (u64::from(run[0].0), run.iter().map(|(_, bytes)| bytes.clone()));
-        written.push(position..position + pieces.clone().map(|bytes| bytes.len() as u64).sum::<u64>());
-        file.write_at(position, pieces.collect()).await?;
+        file.write_at(run[0].0.into(), run.iter().map(|(_, bytes)| bytes.clone()).collect()).await?;
     }
-    file.sync().await?;
-    Ok(Some(Replayed { before, written }))
-}
-
-fn has_hole(mut ranges: Vec<Range<u64>>) -> bool {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.into_iter().try_fold(0, |end, range| (range.start <= end).then(|| end.max(range.end))).is_none()
+    file.sync().await
 }

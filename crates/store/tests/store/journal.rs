@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
 use tallyfs_store::{Inspection, Store, Tuning, inspect, journal_entries, replica_path, segment_paths};
-use world::Volume;
+use world::{Machine, Volume};
 
 use crate::faults::{DIR, open};
 use crate::sample::{LEASED, SEALED, Sample, until};
@@ -96,6 +96,63 @@ fn a_replay_does_not_hide_that_a_file_was_cut_short() {
             assert_eq!(store.damaged(), [cut.handle]);
         },
     );
+}
+
+/// Leaves a replica whose file has lost its middle, and whose end is in the journal.
+async fn cut_short_under_the_journal(machine: &Machine) -> Sample {
+    let sample = || Sample::new(0, [100_000, 100_000, 1000, 1000]);
+    machine.run(async move { append_each(&open().await, &sample()).await }).await;
+    machine.cut_power();
+    let cutting = async move {
+        let file = runtime::disk::open(&path_of(&sample()), runtime::disk::Mode::Update).await.unwrap();
+        file.set_length(sample().prefixes[1].length.into()).await.unwrap();
+        file.sync().await.unwrap();
+    };
+    machine.run(cutting).await;
+    sample()
+}
+
+#[test]
+fn a_hole_is_not_forgotten_wherever_the_start_that_made_it_is_cut_off() {
+    for steps in 0..100 {
+        world::run(steps, async move |world| {
+            let machine = world.machine("a");
+            let handle = cut_short_under_the_journal(&machine).await.handle;
+            let _starting = machine.spawn(async { drop(open().await) });
+            let _ = runtime::timeout(Duration::from_secs(1), machine.steps(steps)).await;
+            for _ in 0..2 {
+                if steps % 2 == 0 {
+                    machine.cut_power()
+                } else {
+                    machine.crash()
+                }
+                assert_eq!(machine.run(async { open().await.damaged() }).await, [handle]);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_hole_is_forgotten_once_its_replica_is_mended_or_gone() {
+    for is_mended in [true, false] {
+        world::run(0, async move |world| {
+            let machine = world.machine("a");
+            let sample = cut_short_under_the_journal(&machine).await;
+            let dealing_with_it = async move {
+                let store = open().await;
+                if !is_mended {
+                    return store.delete(sample.handle).await.unwrap();
+                }
+                let mut copy = store.receive(sample.handle, LEASED, sample.whole()).await.unwrap();
+                copy.write(sample.frames.concat().into()).await.unwrap();
+                copy.finish().await.unwrap();
+            };
+            machine.run(dealing_with_it).await;
+            machine.crash();
+            assert_eq!(machine.run(async { open().await.damaged() }).await, []);
+            assert!(!machine.disk().files().iter().any(|(path, _)| path.starts_with("/disk/journal")));
+        });
+    }
 }
 
 #[test]
