@@ -54,7 +54,7 @@ impl Meter {
         }
     }
 
-    pub fn is_in_use(&self, now: Instant) -> bool {
+    pub fn is_taking_appends(&self, now: Instant) -> bool {
         self.last_sync.is_some_and(|last| now - last < WINDOW)
     }
 

@@ -81,7 +81,7 @@ impl Incoming {
     /// piece of one copy is written at a time, and it waits a little while appends are slow.
     pub async fn write_between_appends(&mut self, piece: Bytes, deadline: Instant) -> Result<(), StoreError> {
         let shared = self.shared.clone();
-        if runtime::now() >= deadline || !shared.meter.lock().is_in_use(runtime::now()) {
+        if runtime::now() >= deadline || !self.is_in_the_way() {
             return self.write(piece).await;
         }
         let _turn = runtime::timeout_at(deadline, shared.copy_turn.lock()).await;
@@ -94,6 +94,11 @@ impl Incoming {
         }
         self.write(piece).await?;
         self.sync().await
+    }
+
+    /// Whether the disk is taking appends, which would wait behind this copy's flushes.
+    pub fn is_in_the_way(&self) -> bool {
+        self.shared.meter.lock().is_taking_appends(runtime::now())
     }
 
     pub fn written_bytes(&self) -> usize {

@@ -9,6 +9,8 @@ use protocol::messages::data::{MAX_READ_BYTES, ReportDamage};
 use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::messages::replication::Fetch;
 use protocol::{Holder, Refusal, Summary};
+use runtime::Instant;
+use store::{Incoming, StoreError};
 
 use super::{Maintenance, adopt_in_turn};
 use crate::server::Server;
@@ -43,28 +45,38 @@ pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refus
     let _slot = slots.acquire().await.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;
     let mut gatherer = Gatherer::new(&server, &order);
-    let length = chunk.summary.length as usize;
-    while incoming.written_bytes() < length {
-        let mut frames = gatherer.next_frames().await?;
-        let spread_over = match order.pace {
-            Pace::SpreadOver(time) => time,
-            Pace::GiveWayFor(time) => {
-                incoming.write_between_appends(frames, began + time).await?;
-                continue;
-            }
-        };
-        let is_in_the_way = !spread_over.is_zero() && store.report().append_bytes_per_second > 0;
-        let slice_bytes = if is_in_the_way { slice_bytes(length, spread_over) } else { length };
-        while !frames.is_empty() {
-            let share_done = incoming.written_bytes() as f64 / length as f64;
-            runtime::sleep_until(began + spread_over.mul_f64(share_done)).await;
-            incoming.write(frames.split_to(slice_bytes.min(frames.len()))).await?;
-            if is_in_the_way {
-                incoming.sync().await?;
-            }
+    while incoming.written_bytes() < chunk.summary.length as usize {
+        let frames = gatherer.next_frames().await?;
+        // Neither pace can stand in for the other. A budget sets a rate for a long repair, from latencies that are
+        // a second old. The copies after a failover are over sooner than that, so only the disk can time them.
+        match order.pace {
+            Pace::SpreadOver(time) => trickle(&mut incoming, frames, chunk.summary, began, time).await?,
+            Pace::GiveWayFor(time) => incoming.write_between_appends(frames, began + time).await?,
         }
     }
     Ok(incoming.finish().await?)
+}
+
+/// Writes each byte no sooner than it is due, if the whole chunk is to take `spread_over`.
+async fn trickle(
+    incoming: &mut Incoming,
+    mut frames: Bytes,
+    whole: Summary,
+    began: Instant,
+    spread_over: Duration,
+) -> Result<(), StoreError> {
+    let length = whole.length as usize;
+    let is_sliced = !spread_over.is_zero() && incoming.is_in_the_way();
+    let slice_bytes = if is_sliced { slice_bytes(length, spread_over) } else { length };
+    while !frames.is_empty() {
+        let share_done = incoming.written_bytes() as f64 / length as f64;
+        runtime::sleep_until(began + spread_over.mul_f64(share_done)).await;
+        incoming.write(frames.split_to(slice_bytes.min(frames.len()))).await?;
+        if is_sliced {
+            incoming.sync().await?;
+        }
+    }
+    Ok(())
 }
 
 /// An append waits for whatever flush is under way, however low the copy's average rate. So a tighter budget has
