@@ -125,24 +125,28 @@ fn a_primary_paused_under_500_appenders_does_not_become_a_second_writer() {
 
 #[test]
 fn news_of_a_hand_over_that_overtakes_an_acknowledgement_stores_nothing_twice() {
-    tell(async |cluster, client| {
-        let appender = client.appender(PATH).await.unwrap();
-        cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
-        let (old, network) = (lease(cluster), cluster.world.network());
-        let [primary, ..] = cluster.seats(&old);
-        network.cut(&primary.machine, &cluster.operator);
-        let ack = cluster.append(&appender, "b".into()).await.unwrap();
-        sleep(SECOND / 20).await;
+    // The acknowledgement is held for 0.1 to 0.95 s after the hand-over, and a writer waits for one second.
+    for back_off in [Duration::ZERO, SECOND * 4 / 10, SECOND * 85 / 100] {
+        tell(async move |cluster, client| {
+            let appender = client.appender(PATH).await.unwrap();
+            cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+            let (old, network) = (lease(cluster), cluster.world.network());
+            let [primary, ..] = cluster.seats(&old);
+            network.cut(&primary.machine, &cluster.operator);
+            let ack = cluster.append(&appender, "b".into()).await.unwrap();
+            sleep(SECOND / 20).await;
 
-        primary.terminate.notify_one();
-        while lease(cluster).id == old.id {
-            sleep(SECOND / 100).await;
-        }
-        sleep(SECOND / 10).await;
-        network.mend(&primary.machine, &cluster.operator);
-        ack.await.unwrap();
-        assert_eq!(read(&client, true).await, "a b pad");
-    });
+            primary.terminate.notify_one();
+            while lease(cluster).id == old.id {
+                sleep(SECOND / 100).await;
+            }
+            sleep(SECOND / 10).await;
+            network.mend_with_back_off(&primary.machine, &cluster.operator, back_off);
+            ack.await.unwrap();
+            assert_eq!(read(&client, true).await, "a b pad");
+            cluster.calm_down().await;
+        });
+    }
 }
 
 #[test]

@@ -99,6 +99,13 @@ impl Network {
         wires.retransmit();
     }
 
+    /// Like [`mend`](Self::mend), for a story that has to know how long the held bytes then take to be sent again.
+    pub fn mend_with_back_off(&self, from: &Machine, to: &Machine, back_off: Duration) {
+        let mut wires = self.wires();
+        remove_one(&mut wires.cuts, from, to);
+        wires.retransmit_after(|_| back_off);
+    }
+
     /// Holds back both directions of every connection that `caller` opens to `callee`, and of no other.
     pub fn raise_firewall(&self, caller: &Machine, callee: &Machine) {
         self.wires().firewalls.push((caller.hardware.id, callee.hardware.id));

@@ -15,6 +15,7 @@ use tokio::io::ReadBuf;
 use tokio::sync::mpsc;
 
 use super::{Conditions, MachineId, Overheard};
+use crate::Random;
 use crate::timeline::Timeline;
 
 const FIRST_FREE_PORT: u16 = 32768;
@@ -410,11 +411,14 @@ impl Wires {
 
     /// Tries again with the held packets that can now get through.
     pub fn retransmit(&mut self) {
+        self.retransmit_after(|random| random.time(Duration::from_millis(1)..=LONGEST_RETRANSMISSION));
+    }
+
+    pub fn retransmit_after(&mut self, back_off: impl Fn(&Random) -> Duration) {
         for id in mem::take(&mut self.held) {
             let Some(ends) = self.connections.get(&id.connection) else { continue };
             if self.passes([ends[0].machine, ends[1].machine], id.side) {
-                let back_off = self.timeline.random.time(Duration::from_millis(1)..=LONGEST_RETRANSMISSION);
-                self.deliver_at(self.timeline.now() + back_off, id);
+                self.deliver_at(self.timeline.now() + back_off(&self.timeline.random), id);
             } else {
                 self.held.push(id);
             }
