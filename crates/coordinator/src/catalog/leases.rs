@@ -74,10 +74,11 @@ impl Catalog {
         seats.map(|(_, lease)| &*self.leases[lease])
     }
 
-    /// As happens for want of other racks. The chunks that such a lease finishes will need spreading.
-    pub fn is_in_one_rack(&self, grant: &Grant) -> bool {
-        let rack = |seat: usize| Some(&self.server(self.disk(grant.disks[seat]).server)?.rack);
-        rack(0).is_some_and(|first| (1..3).all(|seat| rack(seat) == Some(first)))
+    /// How many racks a lease is in. If that is fewer than it could be, the chunks that it finishes will need spreading.
+    pub fn racks_of(&self, grant: &Grant) -> usize {
+        let [a, b, c] =
+            grant.disks.map(|disk| self.server(self.disk(disk).server).map(|server| &server.rack));
+        1 + usize::from(b != a) + usize::from(c != a && c != b)
     }
 
     pub fn assignments(&self, incarnation: Incarnation) -> Vec<Assignment> {
@@ -103,7 +104,11 @@ impl Catalog {
             return Err(Refusal::Unavailable("a server restarted as it was given a lease".to_owned()));
         };
         let [x, y, z] = seats.each_ref().map(|seat| seat.incarnation);
-        assert!(x != y && y != z && x != z, "a lease's seats are on three servers");
+        if x == y || y == z || x == z {
+            return Err(Refusal::Unavailable(
+                "a disk moved to another server as it was given a lease".to_owned(),
+            ));
+        }
 
         let id = LeaseId { file, version: self.raise_version(file) };
         let lease = Lease {

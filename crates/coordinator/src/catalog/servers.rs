@@ -42,7 +42,8 @@ pub struct Server {
     pub incarnation: Incarnation,
     /// Those that are present or absent.
     pub disks: Vec<DiskNumber>,
-    /// How many it had when none was last absent. Those that it lacks were replaced once it has as many again.
+    /// How many it had when none was last absent, and any that have moved here since. Those that it lacks were
+    /// replaced once it has as many again.
     pub bays: usize,
     pub mode: Mode,
 }
@@ -121,11 +122,14 @@ impl Catalog {
         });
         let before = self.take_server(number);
         let had = before.as_ref().map_or(&[][..], |server| &server.disks);
+        let is_moved = |id: &&DiskId| self.disk_number(**id).is_some_and(|it| self.disk(it).server != number);
+        let moved = disks.iter().filter(is_moved).count();
         let mut disks: Vec<_> = disks.into_iter().map(|id| self.attach_disk(id, number)).collect();
 
-        // With fewer new disks than missing ones, there is no telling which of those were replaced.
+        // With fewer new disks than missing ones, there is no telling which of those were replaced. And one that
+        // has moved here replaces nothing: two machines may only have swapped addresses.
         let missing: Vec<_> = had.iter().copied().filter(|disk| !disks.contains(disk)).collect();
-        let bays = before.as_ref().map_or(0, |server| server.bays.min(had.len())).max(disks.len());
+        let bays = before.as_ref().map_or(0, |server| server.bays.min(had.len()) + moved).max(disks.len());
         let replaced = disks.len() == bays;
         for disk in missing {
             self.disks[&disk].state = if replaced { DiskState::Destroyed } else { DiskState::Absent };
@@ -166,16 +170,18 @@ impl Catalog {
         });
         let before = self.disks.insert(number, Disk { id, server, state: DiskState::Present });
         if let Some(before) = before.filter(|before| before.state != DiskState::Destroyed) {
-            self.detach_disk(number, before.server);
+            self.detach_disk(number, before);
         }
         number
     }
 
     /// A disk has moved to another address. A server that is left with none is no more.
-    fn detach_disk(&mut self, disk: DiskNumber, from: ServerNumber) {
+    fn detach_disk(&mut self, disk: DiskNumber, Disk { server: from, state, .. }: Disk) {
         let Some(mut server) = self.take_server(from) else { return };
         server.disks.retain(|other| *other != disk);
-        self.end_leases_naming(server.incarnation, Reason::Restarted);
+        if state == DiskState::Present {
+            self.end_leases_naming(server.incarnation, Reason::Restarted);
+        }
         if !server.disks.is_empty() {
             self.put_server(from, server);
         }

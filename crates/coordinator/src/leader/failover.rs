@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::messages::orders::{Fence, Testimony};
-use protocol::{Chunk, ChunkIndex};
+use protocol::{Chunk, ChunkIndex, Incarnation};
 use runtime::Instant;
 
 use super::Leader;
@@ -23,6 +23,8 @@ const LONGEST_RETRY_TIME: Duration = Duration::from_millis(250);
 /// The answers so far, by seat.
 struct Hearing {
     testimony: [Option<Testimony>; 3],
+    /// Who ran each disk when its testimony came.
+    given_by: [Option<Incarnation>; 3],
     /// Worth a brief wait: not accused, not known to be down, and not yet answered or failed to.
     expected: [bool; 3],
     /// Set by the first answer.
@@ -37,6 +39,15 @@ impl Hearing {
     /// That a disk is destroyed, or that the lease has run out, is seen only by looking.
     fn next_look(&self, now: Instant) -> Instant {
         self.wait_ends.filter(|_| self.is_waiting(now)).unwrap_or(now + LONGEST_RETRY_TIME)
+    }
+
+    /// Withdraws what a restarted witness said if it has restarted again, since its disk may now hold more, or
+    /// less. Says whether it did.
+    fn withdraw_if_outdated(&mut self, seat: usize, run_by: Option<Incarnation>) -> bool {
+        let has_restarted = run_by.is_some() && run_by != self.given_by[seat];
+        self.testimony[seat]
+            .take_if(|it| has_restarted && matches!(it, Testimony::Restarted { .. }))
+            .is_some()
     }
 
     /// `None` if the lease has been sealed meanwhile, by its primary's release.
@@ -67,7 +78,9 @@ impl Leader {
             accused != Some(grant.lease.seats[seat].incarnation)
                 && self.roster.read().is_answering(grant.disks[seat])
         });
-        let mut hearing = Hearing { testimony: Default::default(), expected, wait_ends: None };
+        let (testimony, given_by) = Default::default();
+        let mut hearing = Hearing { testimony, given_by, expected, wait_ends: None };
+        let run_by = |seat: usize| self.read(|catalog| catalog.incarnation_of(grant.disks[seat]));
         let mut fences: FuturesUnordered<_> =
             (0..3).map(|seat| self.fence(grant, seat, Duration::ZERO)).collect();
         loop {
@@ -76,7 +89,7 @@ impl Leader {
                 Some((seat, delay, answer)) = fences.next() => {
                     hearing.expected[seat] = false;
                     if answer.is_some() {
-                        hearing.testimony[seat] = answer;
+                        (hearing.testimony[seat], hearing.given_by[seat]) = (answer, run_by(seat));
                         hearing.wait_ends.get_or_insert(runtime::now() + self.tuning.witness_time);
                     } else {
                         let delay = (2 * delay).clamp(FIRST_RETRY_TIME, LONGEST_RETRY_TIME);
@@ -84,6 +97,10 @@ impl Leader {
                     }
                 }
                 () = runtime::sleep_until(hearing.next_look(runtime::now())) => {}
+            }
+            for seat in (0..3).filter(|seat| hearing.withdraw_if_outdated(*seat, run_by(*seat))) {
+                runtime::probe("a witness that restarts again is asked again");
+                fences.push(self.fence(grant, seat, Duration::ZERO));
             }
             if self.try_to_seal(grant, &hearing, runs_out).await {
                 return;

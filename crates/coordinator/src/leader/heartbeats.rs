@@ -73,7 +73,7 @@ impl Leader {
             DiskHealth::Healthy => {
                 let roster = self.roster.read();
                 let should_move = roster.should_vacate(grant.disks[seat])
-                    || (roster.can_spread() && catalog.is_in_one_rack(grant));
+                    || (roster.can_spread() && catalog.racks_of(grant) == 1);
                 return (grant.stage == Stage::Active && should_move).then_some(Command::HandOver(lease.id));
             }
         };

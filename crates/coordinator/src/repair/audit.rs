@@ -151,13 +151,16 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
 
 async fn act(leader: Arc<Leader>, disk: DiskNumber, finding: Option<Finding>, is_undecided: bool) {
     let (mut is_clean, mut is_complete) = (false, false);
-    if let Some(Finding { differences: Differences { missing, strays }, is_partial, .. }) = finding
+    if let Some(Finding { differences: Differences { missing, mismatched, strays }, is_partial, .. }) =
+        finding
         && let Ok(lacked_nothing) = reconcile::strike_missing(&leader, disk, &missing).await
     {
         is_complete = !is_partial;
-        leader.repair.audits.lock().busy(disk).is_trusted |= is_complete;
+        // Other disks' spares go on the strength of this one, so what it holds in doubt is looked into first.
+        let is_vouched_for = reconcile::settle_strays(&leader, disk, &mismatched).await && is_complete;
+        leader.repair.audits.lock().busy(disk).is_trusted |= is_vouched_for;
         let has_no_strays = reconcile::settle_strays(&leader, disk, &strays).await;
-        is_clean = is_complete && lacked_nothing && has_no_strays && !is_undecided;
+        is_clean = is_vouched_for && lacked_nothing && has_no_strays && !is_undecided;
     }
     let mut audits = leader.repair.audits.lock();
     let audit = audits.busy(disk);
@@ -200,15 +203,19 @@ struct Finding {
 
 impl Finding {
     fn new(catalog: &Catalog, disk: DiskNumber, expected: &Digests, listing: Listing) -> Self {
-        let is_as_counted = |held: &Item| matches!(catalog.judge(disk, held.handle), Replica::Counted(row) if item(held.handle.lease.file, &row) == *held);
-        let (counted, strays): (Vec<_>, Vec<_>) = listing.items.iter().copied().partition(is_as_counted);
-        let found: Digests = counted.iter().collect();
+        let (mut found, mut differences) = (Digests::default(), Differences::default());
+        for held in &listing.items {
+            match catalog.judge(disk, held.handle) {
+                Replica::Counted(row) if item(held.handle.lease.file, &row) == *held => found.add(held),
+                Replica::Counted(_) => differences.mismatched.push(*held),
+                _ => differences.strays.push(*held),
+            }
+        }
         let short = listing.buckets.iter().filter(|bucket| found.differ_in(expected, **bucket));
         let mut short_buckets: BTreeMap<_, _> = short.map(|bucket| (*bucket, BTreeSet::new())).collect();
         for held in &listing.items {
             short_buckets.entry(held.bucket()).and_modify(|handles| _ = handles.insert(held.handle));
         }
-        let differences = Differences { missing: Vec::new(), strays };
         Self { disk, differences, short_buckets, is_partial: listing.more }
     }
 }

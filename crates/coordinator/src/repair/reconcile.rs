@@ -26,7 +26,9 @@ const DELETIONS_PER_COPY: u64 = 3;
 pub struct Differences {
     /// As the table has them. The disk has nothing under these handles.
     pub missing: Vec<Item>,
-    /// As the disk has them. The table doesn't count on these, or not at this version and length.
+    /// As the disk has them. The table counts on these, but at another version or length.
+    pub mismatched: Vec<Item>,
+    /// As the disk has them. The table doesn't count on these.
     pub strays: Vec<Item>,
 }
 
@@ -51,7 +53,7 @@ pub async fn strike_missing(leader: &Arc<Leader>, disk: DiskNumber, missing: &[I
     Ok(is_clean)
 }
 
-/// Puts each stray to use, or has it collected. Returns whether none is left to come back to.
+/// Puts each to use, or has it struck off or collected. Returns whether none is left to come back to.
 pub async fn settle_strays(leader: &Arc<Leader>, disk: DiskNumber, strays: &[Item]) -> bool {
     let incarnation = || leader.read(|catalog| catalog.incarnation_of(disk));
     let (audited, mut is_clean) = (incarnation(), true);

@@ -133,12 +133,13 @@ pub async fn keep_surveying(leader: Arc<Leader>) {
     }
 }
 
-/// Whether every chunk can be seen to have three good holders, without looking at any.
+/// Whether every chunk can be seen to have three good holders, and no lease is adding any that need spreading,
+/// without looking at the table.
 fn is_calm(catalog: &Catalog, fleet: &Fleet) -> bool {
     let is_fine =
         |disk| fleet.site(disk).standing == Standing::Up || catalog.table().holding(disk).chunks == 0;
     catalog.table().short().is_empty()
-        && (fleet.racks < 2 || !catalog.leases().any(|grant| catalog.is_in_one_rack(grant)))
+        && catalog.leases().all(|grant| catalog.racks_of(grant) >= fleet.racks)
         && fleet.damaged.is_empty()
         && fleet.takers.is_empty()
         && catalog.disks().all(|(disk, _)| is_fine(disk))

@@ -59,6 +59,38 @@ fn a_disk_takes_its_chunks_with_it_to_a_new_address() {
 }
 
 #[test]
+fn servers_that_swap_addresses_do_not_have_each_others_disks_taken_for_destroyed() {
+    let mut log = Log::new(3, 3);
+    register(&mut log, 0, 101, &[1]);
+    assert_eq!(states(&log, [0, 1]), [Absent, Present]);
+    register(&mut log, 0, 201, &[1]);
+    assert_eq!(states(&log, [0, 1]), [Absent, Present]);
+
+    let file = log.create("/file");
+    register(&mut log, 3, 3, &[3]);
+    let mut terms = terms([0, 2, 3]);
+    (terms.seats[0].disk, terms.seats[0].incarnation) = (DiskId(1), Incarnation(201));
+    log.apply(Command::Grant { file, terms }).unwrap();
+    register(&mut log, 1, 100, &[0]);
+    assert_eq!(states(&log, [0, 1]), [Present, Present]);
+    assert!(log.current_lease(file).unwrap().stage.is_open(), "it never ran the disk that turned up");
+
+    register(&mut log, 0, 301, &[9]);
+    assert_eq!(states(&log, [1, 9]), [Destroyed, Present]);
+}
+
+#[test]
+fn a_lease_that_was_placed_while_a_disk_moved_is_refused_if_two_seats_share_a_server() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/file");
+    register(&mut log, 1, 1, &[1, 0]);
+    let mut terms = terms([0, 1, 2]);
+    terms.seats[0] = Seat { disk: DiskId(0), ..terms.seats[1].clone() };
+    assert!(log.apply(Command::Grant { file, terms }).is_err());
+    assert_eq!(log.leases().count(), 0);
+}
+
+#[test]
 fn a_catalog_restored_from_a_backup_does_not_own_the_decisions_that_it_lost() {
     let mut log = Log::new(0, 1);
     let (mut restored, kept) = (log.clone(), log.decision());

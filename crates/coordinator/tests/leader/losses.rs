@@ -1,7 +1,12 @@
-//! Disks that rot, vanish or are cloned under an open lease.
+//! Disks that rot, vanish, go back in time or are cloned under an open lease.
+
+use std::path::PathBuf;
 
 use client::ReadOptions;
+use protocol::ChunkIndex;
 use protocol::messages::upkeep::{Keep, Trim};
+use runtime::disk::Mode;
+use world::Pace;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, FILE, scripted};
@@ -65,6 +70,65 @@ fn a_lease_whose_disks_are_all_gone_raises_an_alarm_until_it_is_trimmed_away() {
         });
         assert_eq!(reading.await.unwrap().offset, end);
         assert!(!cluster.has_alarm("is lost").await);
+    });
+}
+
+#[test]
+fn a_witness_that_came_back_on_an_old_image_is_heard_again_when_it_has_its_data() {
+    scripted(6, |cluster| async move {
+        let (lease, seats) = cluster.lease().await;
+        let old = seats[0].disk().image();
+        // They end in the middle of a chunk, so the reported commit mark is beyond all that the old image has.
+        cluster.append(30).await;
+        runtime::sleep(3 * SECOND).await;
+        seats.iter().for_each(|seat| seat.crash());
+        let newest = seats[0].disk().image();
+        seats[0].disk().restore(&old);
+        seats[1..].iter().for_each(|seat| seat.disk().wipe());
+        seats.iter().for_each(|seat| cluster.restart(seat));
+        runtime::sleep(20 * SECOND).await;
+        assert!(cluster.has_alarm("back with their data").await);
+
+        seats[0].crash();
+        seats[0].disk().restore(&newest);
+        cluster.restart(&seats[0]);
+        cluster.until_catalog(|it| it.lease(lease.id).is_none() && it.provisional(lease.id).is_none()).await;
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_spare_is_not_deleted_on_the_strength_of_a_holder_whose_replica_was_listed_short() {
+    scripted(6, |cluster| async move {
+        let (lease, seats) = cluster.lease().await;
+        let old = seats[0].disk().image();
+        cluster.append(10).await;
+        runtime::sleep(5 * SECOND).await;
+        // The old image has only the start of this chunk, which has since been finished.
+        let path = format!("/data/chunks/{}.v{}", lease.id.handle(ChunkIndex(2)), lease.id.version);
+        let whole = seats[0].disk().read(&path).unwrap();
+
+        // The holder is quick to list what it has, and slow to say whether that will do.
+        seats[0].crash();
+        seats[0].disk().restore(&old);
+        cluster.restart(&seats[0]);
+        cluster.until_catalog(|it| it.server_run_by(lease.seats[0].incarnation).is_none()).await;
+        seats[0].disk().set_pace(Pace { sync: 2 * SECOND..=2 * SECOND, ..Pace::default() });
+
+        let mut idle = cluster.servers.iter().filter(|it| seats.iter().all(|seat| seat.name() != it.name()));
+        let (other, spare_path, spare) = (idle.next().unwrap(), PathBuf::from(&path), whole.clone());
+        let planting = async move {
+            let file = runtime::disk::open(&spare_path, Mode::Create).await.unwrap();
+            file.write_at(0, vec![spare.into()]).await.unwrap();
+        };
+        other.run(planting).await;
+        cluster.restart(other);
+
+        for _ in 0..3000 {
+            let copies = cluster.servers.iter().filter(|it| it.disk().read(&path).as_ref() == Some(&whole));
+            assert!(copies.count() >= 3);
+            runtime::sleep(SECOND / 100).await;
+        }
     });
 }
 

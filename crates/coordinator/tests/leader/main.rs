@@ -5,11 +5,13 @@ mod cluster;
 mod losses;
 mod partitions;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cluster::{FILE, addr, scripted};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Cause;
+use protocol::messages::upkeep::AskRepair;
 use tallyfs_coordinator::catalog::Stage;
 use world::Pace;
 
@@ -219,5 +221,29 @@ fn a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone() {
         let failovers = cluster.status().await.failover_count;
         assert!(failovers < 20, "{failovers} in five minutes");
         cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn the_census_counts_the_chunks_that_a_lease_in_two_racks_of_three_leaves_to_spread() {
+    scripted(6, |cluster| async move {
+        let rack = [&cluster.servers[0], &cluster.servers[3]];
+        rack.iter().for_each(|server| server.crash());
+        cluster.append(20).await;
+        rack.iter().for_each(|server| cluster.restart(server));
+        runtime::sleep(10 * SECOND).await;
+
+        cluster.append(20).await;
+        runtime::sleep(3 * SECOND).await;
+        let census =
+            async || cluster.with_client(|it| async move { it.call(&AskRepair).await.unwrap().census }).await;
+        while census().await.to_spread > 0 {
+            runtime::sleep(SECOND / 10).await;
+        }
+        let (_, catalog) = cluster.leader().await;
+        for row in catalog.table().pages().flat_map(|(_, rows)| rows) {
+            let rack = |disk| &catalog.server(catalog.disk(disk).server).unwrap().rack;
+            assert_eq!(row.holders.iter().map(rack).collect::<BTreeSet<_>>().len(), 3, "chunk {}", row.index);
+        }
     });
 }
