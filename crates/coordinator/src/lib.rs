@@ -1,7 +1,8 @@
 //! The coordinator: a replicated [`catalog`] of files, chunks and leases, and the work of its leader.
 //!
 //! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`] of a failed lease,
-//! and the [`roster`]'s placement. The `leader` moves messages for them, for one term at a time.
+//! and the [`roster`]'s placement. The `leader` moves messages for them, for one reign at a time, and runs
+//! [`repair`]. The `office` passes each request to it, or says who leads.
 
 mod backoff;
 pub mod catalog;

@@ -13,14 +13,15 @@ use super::{census, errands, expiry, propose};
 use crate::catalog::{Catalog, DiskNumber, Upkeep};
 use crate::leader::Leader;
 
-type Answer<T> = Result<T, Refusal>;
-
-async fn current_catalog(leader: &Leader) -> Answer<Catalog> {
+async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
     leader.confirm().await?;
     Ok(leader.read(Catalog::clone))
 }
 
-pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Answer<Vec<ServerFacts>> {
+pub async fn list_servers(
+    leader: Arc<Leader>,
+    ListServers: ListServers,
+) -> Result<Vec<ServerFacts>, Refusal> {
     let catalog = current_catalog(&leader).await?;
     let roster = leader.roster.read();
     let disk_facts = |disk: &DiskNumber| {
@@ -48,7 +49,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Answ
     Ok(facts.collect())
 }
 
-pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> Answer<()> {
+pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> Result<(), Refusal> {
     let catalog = current_catalog(&leader).await?;
     let number = catalog.find_server(&addr)?;
     let is_working = |disk: &DiskNumber| leader.roster.read().is_up(*disk);
@@ -62,7 +63,7 @@ pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> A
     propose(&leader, Upkeep::SetMode { addr, mode }).await.map(drop)
 }
 
-pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Answer<()> {
+pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Result<(), Refusal> {
     let catalog = current_catalog(&leader).await?;
     let server = catalog.server(catalog.find_server(&addr)?).expect("it was just found");
     let is_named = |number: &DiskNumber| disk.is_none_or(|id| catalog.disk(*number).id == id);
@@ -88,7 +89,7 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Answe
         .map(drop)
 }
 
-pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Answer<RepairFacts> {
+pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<RepairFacts, Refusal> {
     leader.confirm().await?;
     let (repair, census) = (&leader.repair, census(&leader).await);
     let (catalog, fleet) = repair.glance(&leader);
@@ -120,15 +121,15 @@ pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Answer<Rep
     })
 }
 
-pub async fn set_limits(leader: Arc<Leader>, SetLimits(limits): SetLimits) -> Answer<()> {
+pub async fn set_limits(leader: Arc<Leader>, SetLimits(limits): SetLimits) -> Result<(), Refusal> {
     propose(&leader, Upkeep::SetLimits(limits)).await.map(drop)
 }
 
-pub async fn rebalance(leader: Arc<Leader>, Rebalance: Rebalance) -> Answer<()> {
+pub async fn rebalance(leader: Arc<Leader>, Rebalance: Rebalance) -> Result<(), Refusal> {
     propose(&leader, Upkeep::BalancedTo(None)).await.map(drop)
 }
 
-pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Answer<Offset> {
+pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offset, Refusal> {
     let file = current_catalog(&leader).await?.resolve_file(&path)?;
     // Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
     let is_behind = |catalog: &Catalog| {
@@ -155,11 +156,14 @@ pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Answer<Offs
 pub async fn set_retention(
     leader: Arc<Leader>,
     SetRetention { path, retention }: SetRetention,
-) -> Answer<()> {
+) -> Result<(), Refusal> {
     propose(&leader, Upkeep::SetRetention { path, retention }).await.map(drop)
 }
 
-pub async fn ask_retention(leader: Arc<Leader>, ask: AskRetention) -> Answer<Option<RetentionFacts>> {
+pub async fn ask_retention(
+    leader: Arc<Leader>,
+    ask: AskRetention,
+) -> Result<Option<RetentionFacts>, Refusal> {
     let catalog = current_catalog(&leader).await?;
     Ok(catalog.retention_of(catalog.resolve(&ask.path)?).map(|(node, retention)| RetentionFacts {
         retention,
@@ -167,7 +171,10 @@ pub async fn ask_retention(leader: Arc<Leader>, ask: AskRetention) -> Answer<Opt
     }))
 }
 
-pub async fn list_trash(leader: Arc<Leader>, ListTrash { within }: ListTrash) -> Answer<Vec<Trashed>> {
+pub async fn list_trash(
+    leader: Arc<Leader>,
+    ListTrash { within }: ListTrash,
+) -> Result<Vec<Trashed>, Refusal> {
     let (catalog, limit) = (current_catalog(&leader).await?, leader.tuning.entries_per_page);
     let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
     let listing = runtime::on_disk_thread(async move {
@@ -177,7 +184,7 @@ pub async fn list_trash(leader: Arc<Leader>, ListTrash { within }: ListTrash) ->
     Ok(listing.await)
 }
 
-pub async fn undelete(leader: Arc<Leader>, Undelete { nonce, path, to }: Undelete) -> Answer<()> {
+pub async fn undelete(leader: Arc<Leader>, Undelete { nonce, path, to }: Undelete) -> Result<(), Refusal> {
     let catalog = current_catalog(&leader).await?;
     if let Some(answer) = catalog.answer_to(nonce) {
         return answer.clone().map(drop);
@@ -187,7 +194,7 @@ pub async fn undelete(leader: Arc<Leader>, Undelete { nonce, path, to }: Undelet
     propose(&leader, Upkeep::Undelete { nonce, node, to }).await.map(drop)
 }
 
-pub async fn empty_trash(leader: Arc<Leader>, EmptyTrash { within }: EmptyTrash) -> Answer<()> {
+pub async fn empty_trash(leader: Arc<Leader>, EmptyTrash { within }: EmptyTrash) -> Result<(), Refusal> {
     let catalog = current_catalog(&leader).await?;
     let listing = runtime::on_disk_thread(async move {
         let named = catalog.recoverable().filter(|(_, path)| path.is_within(&within));

@@ -1,6 +1,7 @@
 //! What a leader knows of the servers beyond the catalog: who is up, who can be trusted, and who is busy.
 //!
-//! None of it is replicated, and no promise rests on it. No IO: time is an argument.
+//! None of it is replicated. A promise rests only on [`Presence::last_heard`], from which a lease is taken to run
+//! out (S3). No IO: time is an argument.
 
 mod blame;
 mod bookings;
