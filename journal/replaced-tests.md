@@ -139,3 +139,18 @@ Each is at least as strict as what it replaced.
 | The probe "a copy arrived damaged" is gone (8e60514) | Nothing lost | A server verifies each frame before the store sees it. A store test still feeds it a damaged copy |
 
 The other changes to tests are renames and additions.
+
+## An independent reading of three more
+
+The first two are rules of [the third check's harness](independent-check.md), which isn't in this repository.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| **replicas**, which now stops repair's moves before it reads the disks | Yes. It asked `locate` once and then read for seconds, and nothing promises that a replica stays where it was. But it had first waited for `repair status` to say "done", and moves followed. That can be the system's fault: the census [missed such chunks](rereading-the-coordinator.md) for up to 30 s, and has been fixed. An open lease can still finish chunks after a true "done" | **Yes.** It demands the same three replicas with the same bytes. Stopping moves can't make one appear, and its author saw it fail with one removed. Neither form tests "done" |
+| **lastshrink**, which now accepts an error from `Last(n)` if reading again is exact | Yes. It took any error for a failure, and promise 13 has always been "a true end, or an error" | **For a short, clean end, yes. For errors it is looser than it need be.** It accepts any `Unhealthy`, however late, and so would pass a run that stalled for longer than a reader's 30 s. Like the old one, it passes when nothing drops out. So we looked at all three: in 8 runs of 8 at 320f680, the file had shrunk, and the error was the documented one, within 0.1 s |
+| `news_of_a_hand_over…`, first set up with a drain and then with SIGTERM | Yes. A drain waits for a heartbeat. After 0.76 s the cut-off writer rightly has the lease failed over (28 seeds of 30), and a failover may store a record twice. Promise 41 is about SIGTERM | **Strict, but it wasn't fair.** Without `hear_out` it failed 100 seeds of 100. But *with* it, it failed 14, and passed only by the luck of its five |
+
+Those 14 were the test's fault. A mended link sends again after a random back-off of up to 2 s, and a writer promises to wait for one. Every
+failure had run that second out, and every acknowledgement that came within it passed. The story now chooses the back-off, as 0, 0.4 and 0.85 s on every seed,
+and ends with every promise being checked. It passes 100 seeds of 100, and fails all 100 without `hear_out`, or without the primary's lingering, which the old form caught on 67.
+That change was made by this reader, so it still needs a reading by someone else.

@@ -136,3 +136,10 @@ Then eleven bugs were planted by hand. Eight were caught: skipping the sync of a
 of a replay; retrying a failed sync; a replay that creates files, or ignores checksums; and cutting a replica under its old name with
 no checkpoint. Three weren't: ignoring the salt, writing bundles after a failed one, and seed 45's own bug. Each now has a test in
 `store/tests/store/journal.rs` that catches it.
+
+## A hole that a replay leaves
+
+If a file has been cut short, a replay writes beyond its end, and the length then hides the loss from audits. At first that was noted only in memory, so a
+second start forgot it until a scrub. Not writing past the hole would be simplest, but throws away acknowledged frames that the other two replicas may have
+rotten. So an empty file notes the hole, *before* the replay, since a crash in the middle would hide it too. That takes one more reading of the journal at a start
+that has one, which we haven't timed. `a_hole_is_not_forgotten…` cuts a start off after each of its first hundred steps.
