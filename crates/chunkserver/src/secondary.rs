@@ -27,13 +27,14 @@ impl InOrder<Replicate> for Server {
         room: OwnedSemaphorePermit,
         responder: Responder<Replicate>,
     ) {
-        let writing = self.leases.secondary(request.lease).and_then(|replica| {
-            let batch = check_batch(&replica, request.offset, frames.freeze())?;
-            replica.write(batch, request.commit)
-        });
-        match writing {
-            Ok(synced) => runtime::spawn(async move {
-                responder.reply(synced.await);
+        let replica = match self.leases.secondary(request.lease) {
+            Ok(replica) => replica,
+            Err(refusal) => return responder.reply(Err(refusal)),
+        };
+        let batch = check_batch(&replica, request.offset, frames.freeze());
+        match batch.and_then(|batch| replica.take(batch, request.commit)) {
+            Ok(taken) => taken.write(move |synced| {
+                responder.reply(synced);
                 drop(room);
             }),
             Err(refusal) => responder.reply(Err(refusal)),

@@ -111,7 +111,21 @@ impl Store {
     /// It resolves once these bytes and all before them are durable and readable. After one fails, so do all later
     /// ones on that replica (S6). It is for the caller to bound how much it has queued.
     pub fn append(&self, handle: Handle, position: u32, frames: Vec<Bytes>) -> Syncing {
-        self.shared.append(handle, position, frames)
+        let (waiter, outcome) = tokio::sync::oneshot::channel();
+        self.append_then(handle, position, frames, |outcome| drop(waiter.send(outcome)));
+        Syncing(outcome)
+    }
+
+    /// Like [`append`](Self::append), but the outcome goes to `then`, which saves waking a task. `then` must not block.
+    /// It is never run on this thread during this call, so the caller may hold a lock that it takes.
+    pub fn append_then(
+        &self,
+        handle: Handle,
+        position: u32,
+        frames: Vec<Bytes>,
+        then: impl FnOnce(Result<(), StoreError>) + Send + 'static,
+    ) {
+        self.shared.append(handle, position, frames, Box::new(then));
     }
 
     /// No more appends will come. Those queued still complete. Closing twice, or what was never open, does nothing.

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use protocol::messages::data::{Append, Appended};
 use protocol::messages::heartbeat::Progress;
 use protocol::{Lease, Offset, Refusal};
-use rpc::{InOrder, Responder};
+use rpc::{CallError, InOrder, Responder};
 use runtime::{Instant, Task};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
@@ -55,6 +55,8 @@ struct State {
     unanswered: VecDeque<Unanswered>,
     /// The round that the latest read is waiting for.
     round_wanted: Round,
+    /// The first seat that failed to sync a batch, which ends the lease.
+    failure: Option<(usize, CallError)>,
 }
 
 /// A primary only ever moves down this list.
@@ -128,6 +130,7 @@ impl Primary {
             flights: Flights::new(replica.chunk_size, lease.first),
             unanswered: VecDeque::new(),
             round_wanted: Round::default(),
+            failure: None,
         };
         let room = Arc::new(Semaphore::new(server.tuning.lease_queue_bytes));
         let primary = Arc::new(Self {
@@ -163,7 +166,7 @@ impl Primary {
                 let end = state.sequencer.end();
                 state.unanswered.push_back(Unanswered { end, offsets, payload_bytes, responder, room });
                 if state.flights.len() > 0 && !state.sequencer.is_worth_sending(state.flights.len()) {
-                    // The next answer wakes the pipeline, and it could send nothing sooner.
+                    // The next commit wakes the pipeline, and it could send nothing sooner.
                     return;
                 }
             }
@@ -175,6 +178,27 @@ impl Primary {
         }
         drop(state);
         self.work.notify_one();
+    }
+
+    /// Takes one seat's answer for a batch, on whichever thread has it. Only a commit or a failure wakes the pipeline.
+    fn hear(&self, round: Round, seat: usize, outcome: Result<(), CallError>) {
+        let mut state = self.state.lock();
+        if state.stage == Stage::Stopped || state.failure.is_some() {
+            return;
+        }
+        let commit_before = state.flights.commit();
+        match outcome {
+            Ok(()) => state.flights.synced(round, seat, runtime::now()),
+            Err(error) => {
+                tracing::debug!(lease = %self.replica.lease, seat, %error, "a batch failed");
+                state.failure = Some((seat, error));
+            }
+        }
+        if state.flights.commit() > commit_before || state.failure.is_some() {
+            drop(state);
+            self.work.notify_one();
+            self.news.notify_waiters();
+        }
     }
 
     /// Answers every append that is at or below the commit mark, and no other (S5).

@@ -1,16 +1,15 @@
-//! The task that carries a primary's batches to the three replicas, and their answers back.
+//! The task that carries a primary's batches to the three replicas, and acts on their answers.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture, join};
 use protocol::messages::heartbeat::{Cause, Release};
 use protocol::messages::replication::{Confirm, Replicate};
 use protocol::{Incarnation, Lease, LeaseId, Offset, Refusal};
-use rpc::{CallError, Connection};
+use rpc::{CallError, Connection, Payload};
 
 use super::flights::Round;
 use super::{Primary, Stage, State};
@@ -22,11 +21,6 @@ use crate::server::{PATIENCE, Server};
 const OWN: usize = 0;
 
 const RETRY_TIME: Duration = Duration::from_millis(100);
-
-enum Answer {
-    Synced { round: Round, seat: usize, outcome: Result<(), CallError> },
-    Confirmed { round: Round, by_both: bool },
-}
 
 /// Why the pipeline stopped.
 enum End {
@@ -44,10 +38,9 @@ pub(super) struct Pipeline {
     /// These change only while no batch is out, so that batches arrive in the order sent.
     lane: Lane,
     connections: [Connection; 2],
-    answers: FuturesUnordered<BoxFuture<'static, Answer>>,
-    /// The last bare confirmation that was begun, and whether it is still out.
+    /// The last bare confirmation that was begun, and whether both secondaries gave it.
     last_confirm: Round,
-    confirming: bool,
+    confirming: Fuse<BoxFuture<'static, bool>>,
 }
 
 impl Pipeline {
@@ -59,9 +52,8 @@ impl Pipeline {
             seats: lease.seats.each_ref().map(|seat| seat.incarnation),
             lane,
             connections: secondaries.each_ref().map(|peer| peer.lane(lane)),
-            answers: FuturesUnordered::new(),
             last_confirm: Round::default(),
-            confirming: false,
+            confirming: Fuse::terminated(),
             secondaries,
             server,
             primary,
@@ -71,9 +63,7 @@ impl Pipeline {
     pub async fn run(mut self) {
         let Err(end) = self.replicate().await;
         self.primary.stop();
-        // The replica's own writes must be seen to their end, or it could never testify.
-        let answers = std::mem::take(&mut self.answers);
-        join(answers.count(), self.report(end)).await;
+        self.report(end).await;
     }
 
     async fn replicate(&mut self) -> Result<Infallible, End> {
@@ -84,16 +74,17 @@ impl Pipeline {
             tokio::select! {
                 biased;
                 () = &mut tick => {
-                    self.tick(&mut primary.state.lock());
+                    let state = &mut *primary.state.lock();
+                    self.tick(state);
                     // With nothing in flight, there is nobody to find slow.
-                    is_resting = self.answers.is_empty();
+                    is_resting = state.flights.len() == 0;
                     tick = runtime::sleep(if is_resting { 10 * interval } else { interval });
                 }
-                Some(answer) = self.answers.next() => self.hear(answer, &mut primary.state.lock())?,
+                by_both = &mut self.confirming => self.hear_confirm(by_both),
                 () = primary.work.notified() => {}
             }
             self.advance(&primary)?;
-            if is_resting && !self.answers.is_empty() {
+            if is_resting && primary.state.lock().flights.len() > 0 {
                 (tick, is_resting) = (runtime::sleep(interval), false);
             }
         }
@@ -103,82 +94,80 @@ impl Pipeline {
     fn advance(&mut self, primary: &Primary) -> Result<(), End> {
         primary.acknowledge(&self.server);
         while let Some((batch, round, commit)) = primary.launch() {
-            self.send(batch, round, commit)?;
+            self.send(batch, round, commit);
         }
         let state = &mut *primary.state.lock();
         match state.stage {
             Stage::Stopped => return Err(End::Fenced),
+            _ if let Some((seat, error)) = &state.failure => {
+                return Err(End::Failed { seat: *seat, cause: cause_of(error) });
+            }
             Stage::HandingOver { idle } if state.is_drained() => return Err(End::Drained { idle }),
             Stage::Serving | Stage::HandingOver { .. } => {}
         }
-        if !self.confirming && state.round_wanted > state.flights.last_confirmed.max(self.last_confirm) {
-            self.confirm(state)?;
+        if self.confirming.is_terminated()
+            && state.round_wanted > state.flights.last_confirmed.max(self.last_confirm)
+        {
+            self.confirm(state);
         }
         Ok(())
     }
 
-    fn send(&mut self, mut batch: Batch, round: Round, commit: Offset) -> Result<(), End> {
+    fn send(&mut self, mut batch: Batch, round: Round, commit: Offset) {
         self.choose_lane(&batch);
         let replica = &self.primary.replica;
         let offset = replica.chunk_size.start_of(batch.index) + u64::from(batch.position);
         let request = Replicate { lease: self.lease, offset, commit };
         batch.compact();
-        let frames = batch.frames.clone();
+        let (frames, bytes) = (batch.frames.clone(), batch.bytes());
 
-        let own = replica.write(batch, request.commit).map_err(|_| End::Fenced)?;
-        let synced = move |seat, outcome| Answer::Synced { round, seat, outcome };
-        self.answers.push(own.map(move |outcome| synced(OWN, outcome.map_err(Into::into))).boxed());
+        // Whatever fenced the replica, an order or a failed sync, is about to end the pipeline too.
+        let Ok(taken) = replica.take(batch, commit) else { return };
+        let own = self.listener(round, OWN);
+        taken.write(|synced| own(synced.map_err(Into::into)));
         for (seat, connection) in (OWN + 1..).zip(&self.connections) {
-            self.answers.push(
-                connection.send(&request, &frames).map(move |reply| synced(seat, reply.map(drop))).boxed(),
-            );
+            let write = |out: &mut Payload| frames.iter().for_each(|frame| out.share(frame));
+            if let Err(error) = connection.send_then(&request, bytes, write, self.listener(round, seat)) {
+                self.primary.hear(round, seat, Err(error));
+            }
         }
-        Ok(())
+    }
+
+    fn listener(&self, round: Round, seat: usize) -> impl FnOnce(Result<(), CallError>) + use<> {
+        let primary = Arc::downgrade(&self.primary);
+        move |outcome| {
+            if let Some(primary) = primary.upgrade() {
+                primary.hear(round, seat, outcome);
+            }
+        }
     }
 
     fn choose_lane(&mut self, next: &Batch) {
         let lane = Lane::of(self.lease, next.follows_small_records());
-        if lane != self.lane && self.answers.is_empty() {
+        if lane != self.lane && self.primary.state.lock().flights.len() == 1 {
             runtime::probe("a lease changes lanes");
             (self.lane, self.connections) = (lane, self.secondaries.each_ref().map(|peer| peer.lane(lane)));
         }
     }
 
     /// Begins a round that needs no disk, for all the reads that are waiting.
-    fn confirm(&mut self, state: &mut State) -> Result<(), End> {
+    fn confirm(&mut self, state: &mut State) {
         let request = Confirm { lease: self.lease, commit: state.flights.commit() };
-        let round = state.flights.begin_round();
-        (self.last_confirm, self.confirming) = (round, true);
-        self.primary.replica.confirm(request.commit).map_err(|_| End::Fenced)?;
+        self.last_confirm = state.flights.begin_round();
+        if self.primary.replica.confirm(request.commit).is_err() {
+            return;
+        }
         let [first, second] = self.secondaries.each_ref().map(|peer| peer.control().send(&request, &[]));
-        let answer = move |replies| Answer::Confirmed { round, by_both: matches!(replies, (Ok(_), Ok(_))) };
-        self.answers.push(join(first, second).map(answer).boxed());
-        Ok(())
+        self.confirming = join(first, second).map(|replies| matches!(replies, (Ok(_), Ok(_)))).boxed().fuse();
     }
 
-    fn hear(&mut self, answer: Answer, state: &mut State) -> Result<(), End> {
-        let confirmed_before = (state.flights.last_confirmed, state.flights.commit());
-        match answer {
-            Answer::Synced { round, seat, outcome: Ok(()) } => {
-                state.flights.synced(round, seat, runtime::now())
-            }
-            Answer::Synced { seat, outcome: Err(error), .. } => {
-                tracing::debug!(lease = %self.lease, seat, %error, "a batch failed");
-                return Err(End::Failed { seat, cause: cause_of(&error) });
-            }
-            Answer::Confirmed { round, by_both } => {
-                self.confirming = false;
-                if by_both {
-                    state.flights.confirmed(round);
-                } else {
-                    runtime::probe("a read's round fails");
-                }
-            }
-        }
-        if confirmed_before != (state.flights.last_confirmed, state.flights.commit()) {
+    fn hear_confirm(&self, by_both: bool) {
+        if by_both {
+            self.primary.state.lock().flights.confirmed(self.last_confirm);
             self.primary.news.notify_waiters();
+        } else {
+            runtime::probe("a read's round fails");
         }
-        Ok(())
     }
 
     fn tick(&self, state: &mut State) {

@@ -4,14 +4,14 @@ mod state;
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use protocol::messages::orders::Testimony;
 use protocol::{ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, Summary};
 use store::Store;
 use tokio::sync::Notify;
 
 pub(crate) use state::Batch;
-use state::ReplicaState;
+use state::{ReplicaState, Ticket};
 
 pub(crate) struct Replica {
     pub lease: LeaseId,
@@ -19,6 +19,33 @@ pub(crate) struct Replica {
     pub store: Store,
     state: Mutex<ReplicaState>,
     sync_returned: Notify,
+}
+
+/// A batch that a replica has taken.
+#[must_use = "a fence waits for its sync"]
+pub(crate) struct Taken<'a> {
+    replica: &'a Arc<Replica>,
+    batch: Batch,
+    ticket: Ticket,
+    _locked: MutexGuard<'a, ReplicaState>,
+}
+
+impl Taken<'_> {
+    /// Tells `then` once its sync has returned. `then` must not block.
+    pub fn write(self, then: impl FnOnce(Result<(), Refusal>) + Send + 'static) {
+        let Self { replica, batch, ticket, _locked } = self;
+        let (handle, weak) = (replica.lease.handle(batch.index), Arc::downgrade(replica));
+        replica.store.append_then(handle, batch.position, batch.frames, move |synced| {
+            if let Some(replica) = weak.upgrade() {
+                replica.state.lock().sync_returned(ticket, synced.is_ok());
+                replica.sync_returned.notify_waiters();
+            }
+            then(synced.map_err(|error| Refusal::DiskFailed(error.to_string())));
+        });
+        if batch.summary.padded {
+            replica.store.close(handle);
+        }
+    }
 }
 
 impl Replica {
@@ -31,30 +58,13 @@ impl Replica {
         self.state.lock().open_chunk()
     }
 
-    /// Takes a batch, and gives a future that ends when its sync has returned. A fence waits for that future,
-    /// so it must be run to its end.
-    ///
-    /// The check and the write happen under one lock, so no fence can fall between them (S4).
-    pub fn write(
-        self: &Arc<Self>,
-        batch: Batch,
-        commit: Offset,
-    ) -> Result<impl Future<Output = Result<(), Refusal>> + use<>, Refusal> {
-        let handle = self.lease.handle(batch.index);
+    /// Takes a batch only at the next offset, and only while not fenced. No fence can fall between that check and the
+    /// write, since the replica is locked for as long as the result lives (S4).
+    pub fn take(self: &Arc<Self>, batch: Batch, commit: Offset) -> Result<Taken<'_>, Refusal> {
         let mut state = self.state.lock();
         let ticket = state.take(&batch)?;
         state.learn_commit(commit);
-        let syncing = self.store.append(handle, batch.position, batch.frames);
-        if batch.summary.padded {
-            self.store.close(handle);
-        }
-        let replica = self.clone();
-        Ok(async move {
-            let synced = syncing.await;
-            replica.state.lock().sync_returned(ticket, synced.is_ok());
-            replica.sync_returned.notify_waiters();
-            synced.map_err(|error| Refusal::DiskFailed(error.to_string()))
-        })
+        Ok(Taken { replica: self, batch, ticket, _locked: state })
     }
 
     /// This replica's answer in a read's round (S15).

@@ -26,11 +26,11 @@ use crate::store::Shared;
 use crate::{StoreError, Tuning};
 
 type Outcome = Result<(), StoreError>;
-type Waiter = oneshot::Sender<Outcome>;
+type Waiter = Box<dyn FnOnce(Outcome) + Send>;
 type Group = backlog::Group<Waiter>;
 
 /// An append on its way to the disk. It gets there whether or not this is awaited.
-pub struct Syncing(oneshot::Receiver<Outcome>);
+pub struct Syncing(pub(crate) oneshot::Receiver<Outcome>);
 
 impl Future for Syncing {
     type Output = Outcome;
@@ -63,17 +63,16 @@ impl WritePath {
 }
 
 impl Shared {
-    pub fn append(self: &Arc<Self>, handle: Handle, position: u32, frames: Vec<Bytes>) -> Syncing {
-        let ((waiter, outcome), now) = (oneshot::channel(), runtime::now());
+    pub fn append(self: &Arc<Self>, handle: Handle, position: u32, frames: Vec<Bytes>, waiter: Waiter) {
+        let now = runtime::now();
         let mut state = self.write_path.state.lock();
         if position == 0 && !state.backlog.is_open(handle) && self.begin_replica(handle) {
             state.backlog.open(handle, now);
         }
         match state.backlog.push(handle, position, Append { frames, queued: now, waiter }) {
             Ok(()) => self.dispatch(state),
-            Err((error, waiter)) => drop(waiter.send(Err(error))),
+            Err((error, waiter)) => runtime::spawn(async { waiter(Err(error)) }),
         }
-        Syncing(outcome)
     }
 
     pub fn close(&self, handle: Handle) {
@@ -230,7 +229,9 @@ impl Shared {
     }
 }
 
-/// From a disk thread, each waiter would be woken by itself, and its answer would go in a packet of its own.
+/// A lone waiter is told on the spot. Many are left to a task, so that the disk needn't wait for what they do next.
 fn tell(waiters: Vec<Waiter>, outcome: Outcome) {
-    runtime::spawn(async move { waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone()))) });
+    let is_lone = waiters.len() == 1;
+    let tell_all = move || waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
+    if is_lone { tell_all() } else { runtime::spawn(async { tell_all() }) }
 }
