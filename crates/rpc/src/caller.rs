@@ -3,6 +3,7 @@
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -43,15 +44,25 @@ pub(crate) struct Caller {
 pub(crate) struct Replies {
     pub outbox: Outbox,
     pub overflowed: SetOnce<()>,
+    /// How many have room set aside, and are yet to be pushed.
+    owed: AtomicUsize,
 }
 
 impl Replies {
-    fn push(&self, to: Envelope, reply: &impl Serialize, payload: &[Bytes], room: OwnedSemaphorePermit) {
+    /// Returns whether it was the last that was owed.
+    fn push(
+        &self,
+        to: Envelope,
+        reply: &impl Serialize,
+        payload: &[Bytes],
+        room: OwnedSemaphorePermit,
+    ) -> bool {
         if self.outbox.backlog_bytes() > BACKLOG_BYTES {
             let _ = self.overflowed.set(());
         } else {
             self.outbox.push(to.call, to.method, reply, payload, Some(room));
         }
+        self.owed.fetch_sub(1, Relaxed) == 1
     }
 }
 
@@ -100,13 +111,16 @@ impl Caller {
         skipped.await.map_err(|_| io::ErrorKind::TimedOut)??;
         let room = self.room_for(0).await;
         self.replies.push(envelope, &Err::<(), _>(refusal), &[], room);
+        self.replies.outbox.send(false);
         Ok(())
     }
 
     async fn room_for(&mut self, reply_bytes: usize) -> OwnedSemaphorePermit {
         let least = if self.place.is_stranger() { STRANGERS_REPLY_BYTES } else { 0 };
         let bytes = reply_bytes.clamp(least, LARGEST_REPLY_BYTES) + REPLY_OVERHEAD_BYTES;
-        self.reply_room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed")
+        let room = self.reply_room.clone().acquire_many_owned(bytes as u32).await;
+        self.replies.owed.fetch_add(1, Relaxed);
+        room.expect("it is never closed")
     }
 
     pub async fn payload(&mut self, envelope: Envelope) -> io::Result<BytesMut> {
@@ -132,7 +146,8 @@ impl<R: Request> Responder<R> {
     pub(crate) fn send(mut self, reply: Result<R::Reply, Refusal>, payload: &[Bytes]) {
         let leaves_off = R::PAYLOAD_IS_OPTIONAL && self.replies.outbox.backlog_bytes() > REPLY_ROOM_BYTES;
         let room = self.room.take().expect("answering uses the responder up");
-        self.replies.push(self.envelope, &reply, if leaves_off { &[] } else { payload }, room);
+        let is_alone = self.replies.push(self.envelope, &reply, if leaves_off { &[] } else { payload }, room);
+        self.replies.outbox.send(is_alone);
     }
 }
 
@@ -140,6 +155,7 @@ impl<R: Request> Drop for Responder<R> {
     fn drop(&mut self) {
         if let Some(room) = self.room.take() {
             self.replies.push(self.envelope, &Err::<(), _>(Refusal::InDoubt), &[], room);
+            self.replies.outbox.send(false);
         }
     }
 }

@@ -91,8 +91,10 @@ impl Connection {
             calls.sent += 1;
             let call = calls.sent;
             calls.waiting.insert(call, Waiter::Pending(answer));
+            let is_alone = calls.waiting.len() == 1;
             drop(calls);
             self.shared.outbox.push(call, R::METHOD, &message, payload, None);
+            self.shared.outbox.send(is_alone);
         }
         Pending { reply, connection: self.clone(), request: PhantomData }
     }
@@ -119,8 +121,10 @@ impl Connection {
         calls.sent += 1;
         let call = calls.sent;
         calls.waiting.insert(call, Waiter::Callback(callback));
+        let is_alone = calls.waiting.len() == 1;
         drop(calls);
         self.shared.outbox.push_with(call, R::METHOD, &message, payload_bytes, write, None);
+        self.shared.outbox.send(is_alone);
         Ok(())
     }
 

@@ -13,6 +13,7 @@ mod pool;
 mod router;
 mod server;
 mod visit;
+mod wire;
 
 use protocol::{Addr, Refusal};
 

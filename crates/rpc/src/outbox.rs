@@ -1,25 +1,29 @@
 //! The sending half of a connection. Whatever piles up during one write goes out together in the next.
+//!
+//! A message that has its connection to itself is written by whoever pushes it, since waking a thread takes longer than
+//! a write. Any other is left to the connection's task, which lets it gather company.
 
-use std::io::{self, IoSlice};
-use std::mem;
-use std::time::Duration;
+use std::future::poll_fn;
+use std::io;
 
 use bytes::{Bytes, BytesMut};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use protocol::wire::Envelope;
-use runtime::Instant;
 use runtime::net::WriteHalf;
 use serde::Serialize;
-use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
+
+use crate::wire::Wire;
 
 /// Copying a piece shorter than this costs less than having the kernel gather it.
 const COPY_BELOW_BYTES: usize = 2 << 10;
-/// A message that follows the last write this closely is part of a burst. A lone one goes at once.
-const BURST_TIME: Duration = Duration::from_micros(100);
+/// A longer write would hold its pusher up for more time than it saved.
+const ON_THE_SPOT_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
+    /// Here for as long as the outbox is being drained. Locked before `queue`.
+    wire: Mutex<Option<Wire>>,
     queue: Mutex<Queue>,
     filled: Notify,
 }
@@ -69,6 +73,7 @@ impl Payload<'_> {
 }
 
 impl Outbox {
+    /// Queues a message, which must then be [sent](Self::send).
     pub fn push(
         &self,
         call: u64,
@@ -97,8 +102,28 @@ impl Outbox {
         write(&mut payload);
         assert_eq!(payload.bytes, payload_bytes, "a payload is as long as its envelope says");
         queue.room.extend(room);
-        drop(queue);
+    }
+
+    /// Sees to it that all that was pushed is written. `is_alone` says that no other call is under way.
+    pub fn send(&self, is_alone: bool) {
+        if is_alone
+            && self.backlog_bytes() < ON_THE_SPOT_BYTES
+            && let Some(mut wire) = self.wire.try_lock()
+            && let Some(wire) = wire.as_mut().filter(|wire| wire.is_idle())
+        {
+            self.load(wire);
+            if wire.try_write() {
+                return;
+            }
+        }
         self.filled.notify_one();
+    }
+
+    fn load(&self, wire: &mut Wire) {
+        let queue = &mut *self.queue.lock();
+        queue.cut_tail();
+        queue.bytes = 0;
+        wire.load(&mut queue.pieces, &mut queue.room);
     }
 
     /// What is waiting behind the write that is under way.
@@ -107,37 +132,33 @@ impl Outbox {
         queue.bytes + queue.tail.len()
     }
 
-    /// Writes whatever is pushed, until that fails.
-    pub async fn drain_into(&self, mut writer: WriteHalf) -> io::Error {
-        let mut last_written = Instant::BOOT;
+    /// Writes whatever is sent, until that fails. The writer is closed when this is dropped.
+    pub async fn drain_into(&self, writer: WriteHalf) -> io::Error {
+        let plug = Plug(&self.wire);
+        *self.wire.lock() = Some(Wire::new(writer));
         loop {
             self.filled.notified().await;
-            if last_written.elapsed() < BURST_TIME {
-                // Tasks that were woken together each have something to send, and one write can carry it all.
-                runtime::give_way().await;
-            }
-            let (pieces, _room) = {
-                let mut queue = self.queue.lock();
-                queue.cut_tail();
-                queue.bytes = 0;
-                (mem::take(&mut queue.pieces), mem::take(&mut queue.room))
-            };
-            if let Err(error) = write_all(&mut writer, &pieces).await {
+            // Tasks that were woken together each have something to send, and one write can carry it all.
+            runtime::give_way().await;
+            self.load(&mut plug.wire());
+            if let Err(error) = poll_fn(|context| plug.wire().poll_write(context)).await {
                 return error;
             }
-            last_written = runtime::now();
         }
     }
 }
 
-async fn write_all(writer: &mut WriteHalf, pieces: &[Bytes]) -> io::Result<()> {
-    let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
-    let mut unwritten = &mut slices[..];
-    while !unwritten.is_empty() {
-        match writer.write_vectored(unwritten).await? {
-            0 => return Err(io::ErrorKind::WriteZero.into()),
-            written => IoSlice::advance_slices(&mut unwritten, written),
-        }
+/// Keeps a wire in its outbox, which may outlive the connection.
+struct Plug<'a>(&'a Mutex<Option<Wire>>);
+
+impl Plug<'_> {
+    fn wire(&self) -> MappedMutexGuard<'_, Wire> {
+        MutexGuard::map(self.0.lock(), |wire| wire.as_mut().expect("only the plug takes it out"))
     }
-    writer.flush().await
+}
+
+impl Drop for Plug<'_> {
+    fn drop(&mut self) {
+        self.0.lock().take();
+    }
 }

@@ -1,0 +1,69 @@
+//! A socket's sending half, with the write that is under way. Any thread can carry that write on.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::{Buf, Bytes};
+use runtime::net::WriteHalf;
+use tokio::io::AsyncWrite;
+use tokio::sync::OwnedSemaphorePermit;
+
+pub(crate) struct Wire {
+    writer: WriteHalf,
+    unwritten: Vec<Bytes>,
+    /// Given back once all is written.
+    room: Vec<OwnedSemaphorePermit>,
+    is_idle: bool,
+    /// Met by [`try_write`](Self::try_write), and kept for the next poll. Nothing may be written after it.
+    failure: Option<io::Error>,
+}
+
+impl Wire {
+    pub fn new(writer: WriteHalf) -> Self {
+        Self { writer, unwritten: Vec::new(), room: Vec::new(), is_idle: true, failure: None }
+    }
+
+    /// All that was loaded has been written and flushed, so no task is waiting on the socket.
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
+    pub fn load(&mut self, pieces: &mut Vec<Bytes>, room: &mut Vec<OwnedSemaphorePermit>) {
+        self.unwritten.append(pieces);
+        self.room.append(room);
+        self.is_idle = false;
+    }
+
+    /// Writes what the socket takes now. Unless that is all, the wire must be polled.
+    pub fn try_write(&mut self) -> bool {
+        if let Poll::Ready(Err(error)) = self.poll_write(&mut Context::from_waker(Waker::noop())) {
+            self.failure = Some(error);
+        }
+        self.is_idle
+    }
+
+    pub fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        while !self.unwritten.is_empty() {
+            let slices: Vec<_> = self.unwritten.iter().map(|piece| IoSlice::new(piece)).collect();
+            match ready!(Pin::new(&mut self.writer).poll_write_vectored(context, &slices))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => self.advance(written),
+            }
+        }
+        ready!(Pin::new(&mut self.writer).poll_flush(context))?;
+        self.room.clear();
+        self.is_idle = true;
+        Poll::Ready(Ok(()))
+    }
+
+    fn advance(&mut self, mut bytes: usize) {
+        self.unwritten.retain_mut(|piece| {
+            let written = piece.len().min(bytes);
+            piece.advance(written);
+            bytes -= written;
+            !piece.is_empty()
+        });
+    }
+}
