@@ -1,4 +1,4 @@
-//! How often a peer gets a keepalive: as often as the busiest lease that it has a seat in calls for.
+//! How often a peer gets a keepalive: as often as the leases that it has a seat in call for.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ const LULL_INTERVALS: u32 = 10;
 /// In a lull, keepalives are this many times as far apart.
 const LULL_SLOWDOWN: u32 = 50;
 
-/// A lease that takes this many records in each keepalive interval has its peers asked as many times. The silence
-/// is then noticed sooner, and the keepalives are still fewer than its records.
+/// A busy peer is asked this many times as often. Each record keeps it busy for one of those keepalives, so they
+/// never outnumber the records.
 const BUSY_FACTOR: u32 = 4;
 
 /// When a lease has a peer watched closely.
@@ -50,7 +50,7 @@ impl Cadence {
     /// Waits for the next keepalive's turn. The first need after a lull gets one at once, so a silent peer holds
     /// that append up no longer than any other.
     pub async fn until_due(&self) {
-        if runtime::now() < *self.busy_until.lock() {
+        if self.is_busy() {
             return runtime::sleep(self.interval / BUSY_FACTOR).await;
         }
         if Arc::strong_count(&self.always_needed) > 1 || self.last_needed.lock().elapsed() < self.lull() {
@@ -58,6 +58,15 @@ impl Cadence {
         }
         runtime::probe("keepalives slow down for an unused lease");
         let _ = runtime::timeout(self.interval * LULL_SLOWDOWN, self.needed_again.notified()).await;
+    }
+
+    pub fn is_busy(&self) -> bool {
+        runtime::now() < *self.busy_until.lock()
+    }
+
+    fn note_records(&self, records: u32) {
+        let (now, mut busy_until) = (runtime::now(), self.busy_until.lock());
+        *busy_until = (now + self.lull()).min(now.max(*busy_until) + self.interval / BUSY_FACTOR * records);
     }
 
     pub fn note_need(&self) {
@@ -75,9 +84,8 @@ impl Cadence {
             self.note_need();
             runtime::sleep(self.lull() / 2).await;
             let (later_index, after) = replica.open_chunk();
-            if later_index > index || after.records - before.records >= BUSY_FACTOR * LULL_INTERVALS / 2 {
-                *self.busy_until.lock() = runtime::now() + self.lull();
-            }
+            let plenty = BUSY_FACTOR * LULL_INTERVALS;
+            self.note_records(if later_index > index { plenty } else { after.records - before.records });
             used.await;
         }
     }

@@ -74,8 +74,9 @@ struct Tolerance {
 }
 
 impl Tolerance {
-    fn silence(&self, now: Instant) -> Duration {
-        self.least + 2 * self.slowest_reply.at(now)
+    /// A busy peer gets half as long. A backlog is growing meanwhile, and there are many recent replies to go by.
+    fn silence(&self, is_busy: bool, now: Instant) -> Duration {
+        self.least / if is_busy { 2 } else { 1 } + 2 * self.slowest_reply.at(now)
     }
 
     fn note_reply(&mut self, took: Duration, now: Instant) {
@@ -147,7 +148,7 @@ impl Link {
     async fn ping(&self, connection: &Connection, tolerance: &Mutex<Tolerance>) -> bool {
         // Silence is counted in slices, so that a pause of our own counts as only one of them.
         const SLICES: u32 = 5;
-        let slice = tolerance.lock().silence(runtime::now()) / SLICES;
+        let slice = tolerance.lock().silence(self.cadence.is_busy(), runtime::now()) / SLICES;
         let mut reply = pin!(connection.send(&Ping, &[]));
         for waited in 0..2 * SLICES {
             if waited == SLICES {
@@ -162,7 +163,8 @@ impl Link {
                     self.raise(Cause::Gone);
                     break;
                 }
-                Err(runtime::Elapsed) => {}
+                // If a packet was lost, another shows TCP the gap at once. Its own timer would take 200 ms.
+                Err(runtime::Elapsed) => drop(connection.send(&Ping, &[])),
             }
         }
         false
