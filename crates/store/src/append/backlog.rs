@@ -61,7 +61,7 @@ pub(super) struct Group<W> {
     pub position: u32,
     pub bytes: usize,
     appends: Vec<Append<W>>,
-    is_in_window: bool,
+    entered_window: Option<Instant>,
 }
 
 /// What becomes of a group's replica once the group is settled.
@@ -176,7 +176,7 @@ impl<W> Backlog<W> {
 
         let handle = self.for_own_sync.swap_remove(next);
         let queue = self.queues.get_mut(&handle).expect("a replica in line is open");
-        let group = Group { is_in_window: true, ..queue.take(handle, room_bytes) };
+        let group = Group { entered_window: Some(now), ..queue.take(handle, room_bytes) };
         queue.journaled_bytes = 0;
         self.window.enter(group.bytes);
         let earned =
@@ -187,9 +187,9 @@ impl<W> Backlog<W> {
 
     /// Takes a group back from the disk, and lines its replica up again if more has come.
     pub fn settle(&mut self, group: Group<W>, outcome: &Result<(), StoreError>, now: Instant) -> Settled<W> {
-        let Group { handle, bytes, mut appends, is_in_window, .. } = group;
-        if is_in_window {
-            self.window.leave(bytes, now);
+        let Group { handle, bytes, mut appends, entered_window, .. } = group;
+        if let Some(entered) = entered_window {
+            self.window.leave(bytes, now - entered, now);
         }
         let queue = self.queues.get_mut(&handle).expect("a replica stays open while it is busy");
         if let Err(error) = outcome {
@@ -233,7 +233,7 @@ impl<W> Queue<W> {
             appends.push(append);
         }
         self.waiting_bytes -= bytes;
-        Group { handle, position, bytes, appends, is_in_window: false }
+        Group { handle, position, bytes, appends, entered_window: None }
     }
 }
 

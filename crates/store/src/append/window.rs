@@ -2,6 +2,9 @@
 //!
 //! What it has been given stands ahead of every later sync, and can't be reordered or added to. So it gets only about
 //! what it syncs in `window_time`, and a flood waits in memory, where its groups grow and a quiet file can pass them.
+//!
+//! It gets few syncs, too. An append that waits in memory waits once, and then goes with its replica's next group.
+//! If an earlier group is in a long queue in the kernel, it waits for that, and then goes through the queue itself.
 
 use std::time::Duration;
 
@@ -11,8 +14,13 @@ use crate::Tuning;
 
 /// Syncs end in bursts. A window that remembered only the last would be as large as that was, however long it took.
 const MEMORY: f64 = 8.0;
+/// A disk that takes long over even a lone sync is kept busy only by many. It gets one more for each of these.
+const TIME_PER_SYNC: Duration = Duration::from_micros(250);
+/// The quickest sync is taken to grow by a factor of e in this time, in case the disk has become slower.
+const QUICKEST_FADES_IN: Duration = Duration::from_secs(60);
 
 pub(super) struct Window {
+    least_syncs: usize,
     most_syncs: usize,
     least_bytes: usize,
     time: Duration,
@@ -20,18 +28,22 @@ pub(super) struct Window {
     syncing_bytes: usize,
     /// Fades by a factor of e in `MEMORY` times `time`, so at a steady rate it is what one `time` brings.
     synced_bytes: f64,
+    /// In units of `TIME_PER_SYNC`. It stands for a sync that met no queue.
+    quickest: f64,
     as_of: Instant,
 }
 
 impl Window {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
+            least_syncs: tuning.least_window_syncs,
             most_syncs: tuning.concurrent_syncs,
             least_bytes: tuning.least_window_bytes,
             time: tuning.window_time,
             syncs: 0,
             syncing_bytes: 0,
             synced_bytes: 0.0,
+            quickest: f64::INFINITY,
             as_of: Instant::BOOT,
         }
     }
@@ -40,7 +52,8 @@ impl Window {
     pub fn room(&mut self, now: Instant) -> Option<usize> {
         self.fade(now);
         let bytes = self.least_bytes + self.synced_bytes as usize;
-        let is_open = self.syncs < self.most_syncs && self.syncing_bytes < bytes;
+        let syncs = self.least_syncs.saturating_add(self.quickest as usize).min(self.most_syncs);
+        let is_open = self.syncs < syncs && self.syncing_bytes < bytes;
         is_open.then(|| (bytes - self.syncing_bytes).max(bytes / 2))
     }
 
@@ -49,15 +62,17 @@ impl Window {
         self.syncing_bytes += bytes;
     }
 
-    pub fn leave(&mut self, bytes: usize, now: Instant) {
+    pub fn leave(&mut self, bytes: usize, took: Duration, now: Instant) {
         self.fade(now);
         self.syncs -= 1;
         self.syncing_bytes -= bytes;
         self.synced_bytes += bytes as f64 / MEMORY;
+        self.quickest = self.quickest.min(took.div_duration_f64(TIME_PER_SYNC).max(0.5));
     }
 
     fn fade(&mut self, now: Instant) {
-        self.synced_bytes *= (-(now - self.as_of).div_duration_f64(self.time) / MEMORY).exp();
-        self.as_of = now;
+        let elapsed = now - std::mem::replace(&mut self.as_of, now);
+        self.synced_bytes *= (-elapsed.div_duration_f64(self.time) / MEMORY).exp();
+        self.quickest *= elapsed.div_duration_f64(QUICKEST_FADES_IN).exp();
     }
 }
