@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct Tuning {
     /// How many replicas may be writing and syncing at once. Each takes a thread while it does.
     pub concurrent_syncs: usize,
-    /// Only a disk that takes more at once without slowing down gets more than this many.
+    /// The quickest of disks gets only this many.
     pub least_window_syncs: usize,
     /// Those syncs hold what the disk gets through in this time, plus `least_window_bytes`. The rest wait in memory.
     pub window_time: Duration,
@@ -42,18 +42,14 @@ pub struct Tuning {
     pub lock_patience: Duration,
 }
 
-fn switch(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-
 impl Default for Tuning {
     fn default() -> Self {
         Self {
             concurrent_syncs: 64,
-            least_window_syncs: switch("K_S", 3),
-            window_time: Duration::from_millis(switch("K_W", 40) as u64),
-            least_window_bytes: switch("K_L", 4096) << 10,
-            journal_below_bytes: switch("K_T", 48) << 10,
+            least_window_syncs: 3,
+            window_time: Duration::from_millis(40),
+            least_window_bytes: 4 << 20,
+            journal_below_bytes: 48 << 10,
             journal_segment_bytes: 64 << 20,
             journal_segment_time: Duration::from_secs(20),
             journal_idle_time: Duration::from_secs(1),

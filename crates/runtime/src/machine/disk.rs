@@ -46,14 +46,7 @@ impl Disk for Machine {
         at_path(path, move |path| {
             let mut options = fs::File::options();
             options.read(true).write(mode != Mode::Read).create(mode == Mode::Create);
-            let is_replica = path.parent().is_some_and(|it| it.ends_with("chunks"));
-            let file = options.open(path)?;
-            let allocated = if is_replica && *AHEAD > 0 {
-                std::os::unix::fs::MetadataExt::blocks(&file.metadata()?) * 512
-            } else {
-                u64::MAX
-            };
-            Ok(Arc::new(OpenFile(Arc::new(file), allocated.into())) as Arc<dyn File>)
+            Ok(Arc::new(OpenFile(Arc::new(options.open(path)?))) as Arc<dyn File>)
         })
     }
 
@@ -102,10 +95,7 @@ impl Disk for Machine {
     }
 }
 
-static AHEAD: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| std::env::var("K_F").map_or(0, |it| it.parse::<u64>().unwrap() << 20));
-
-struct OpenFile(Arc<fs::File>, std::sync::atomic::AtomicU64);
+struct OpenFile(Arc<fs::File>);
 
 impl OpenFile {
     fn call<T: Send + 'static>(
@@ -136,23 +126,7 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, mut position: u64, pieces: Vec<Bytes>) -> Io<()> {
-        let end = position + pieces.iter().map(|it| it.len() as u64).sum::<u64>();
-        let allocated = self.1.load(std::sync::atomic::Ordering::Relaxed);
-        let wanted = if end > allocated {
-            (4 * end).max(*AHEAD).next_multiple_of(*AHEAD).min(64 << 20).max(end)
-        } else {
-            0
-        };
-        self.1.fetch_max(wanted, std::sync::atomic::Ordering::Relaxed);
         self.call(move |file| {
-            if wanted > 0 {
-                let _ = rustix::fs::fallocate(
-                    file,
-                    rustix::fs::FallocateFlags::KEEP_SIZE,
-                    allocated,
-                    wanted - allocated,
-                );
-            }
             let mut slices: Vec<_> =
                 pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
             let mut unwritten = &mut slices[..];

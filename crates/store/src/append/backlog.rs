@@ -137,7 +137,14 @@ impl<W> Backlog<W> {
     }
 
     pub fn has_work_alone(&mut self, now: Instant) -> bool {
-        !self.for_own_sync.is_empty() && self.window.room(now).is_some()
+        self.candidates().next().is_some() && self.window.room(now).is_some()
+    }
+
+    /// Those in the line that may go next. New replicas don't wait for each other, so as to share the directory's sync.
+    fn candidates(&self) -> impl Iterator<Item = (usize, &Queue<W>)> {
+        let only_new = self.window.has_enough_syncs();
+        let line = self.for_own_sync.iter().map(|handle| &self.queues[handle]).enumerate();
+        line.filter(move |(_, queue)| !only_new || queue.position() == 0)
     }
 
     /// The groups for the journal's next bundle. Those that have outgrown it while they waited change lines.
@@ -168,10 +175,9 @@ impl<W> Backlog<W> {
 
     /// The next group to sync its own file, if the disk should be given one now.
     pub fn next_alone(&mut self, now: Instant) -> Option<Group<W>> {
-        let line = || self.for_own_sync.iter().map(|handle| &self.queues[handle]).enumerate();
         let room_bytes = self.window.room(now)?;
-        let (oldest, _) = line().min_by_key(|(_, queue)| queue.waiting[0].queued)?;
-        let (quietest, _) = line().min_by_key(|(_, queue)| queue.bytes_per_second(now))?;
+        let (oldest, _) = self.candidates().min_by_key(|(_, queue)| queue.waiting[0].queued)?;
+        let (quietest, _) = self.candidates().min_by_key(|(_, queue)| queue.bytes_per_second(now))?;
         let next = if self.quiet_credit_bytes > 0 { quietest } else { oldest };
 
         let handle = self.for_own_sync.swap_remove(next);

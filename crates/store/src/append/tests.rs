@@ -103,6 +103,23 @@ fn a_flood_waits_outside_the_window_where_its_groups_grow() {
 }
 
 #[test]
+fn a_disk_gets_few_syncs_at_once_unless_even_its_quickest_is_slow() {
+    let syncs_after = |quickest_micros| {
+        let mut disk = Disk::new();
+        (0..64).for_each(|replica| disk.append(replica, KIB));
+        let mut groups = disk.alone();
+        for (micros, count) in [(quickest_micros, 1), (50_000, 63)] {
+            disk.now = disk.now + Duration::from_micros(micros);
+            disk.sync(groups.drain(..count).collect());
+        }
+        let now = disk.now;
+        (0..64).for_each(|replica| disk.append(replica, 50 * KIB));
+        iter::from_fn(|| disk.backlog.next_alone(now)).count()
+    };
+    assert_eq!((syncs_after(100), syncs_after(5000)), (3, 23));
+}
+
+#[test]
 fn a_quiet_replica_passes_a_flood() {
     let mut disk = Disk::new();
     (0..40).for_each(|replica| disk.append(replica, 4 * MIB));

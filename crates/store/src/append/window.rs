@@ -52,9 +52,13 @@ impl Window {
     pub fn room(&mut self, now: Instant) -> Option<usize> {
         self.fade(now);
         let bytes = self.least_bytes + self.synced_bytes as usize;
-        let syncs = self.least_syncs.saturating_add(self.quickest as usize).min(self.most_syncs);
-        let is_open = self.syncs < syncs && self.syncing_bytes < bytes;
+        let is_open = self.syncs < self.most_syncs && self.syncing_bytes < bytes;
         is_open.then(|| (bytes - self.syncing_bytes).max(bytes / 2))
+    }
+
+    /// Whether the disk has as many syncs as keep it busy.
+    pub fn has_enough_syncs(&self) -> bool {
+        self.syncs >= self.least_syncs.saturating_add(self.quickest as usize)
     }
 
     pub fn enter(&mut self, bytes: usize) {
