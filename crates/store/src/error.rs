@@ -30,6 +30,10 @@ pub enum StoreError {
     NoReplica,
     #[error("the disk is full; remove or trim files, or add disks")]
     Full,
+    #[error(
+        "the end of replica {0} is in the journal, and the disk is too full to replay it; free some space"
+    )]
+    Unreplayed(Handle),
     #[error("{0}")]
     Failed(String),
     #[error("replica {handle} takes no append at position {position}")]
@@ -49,6 +53,7 @@ impl From<StoreError> for Refusal {
         match error {
             StoreError::NoReplica => Self::NoReplica,
             StoreError::Full => Self::Full,
+            StoreError::Unreplayed(_) => Self::Unavailable(error.to_string()),
             StoreError::Failed(reason) => Self::DiskFailed(reason),
             StoreError::NotAppendable { .. } => Self::OutOfOrder,
             StoreError::Damaged { .. } | StoreError::BadCopy(_) => Self::Corrupt,

@@ -138,6 +138,9 @@ impl Shared {
         let space = disk::space(&self.dir.join(CHUNKS)).await?;
         let reserve_before = self.reserve_bytes();
         self.health.lock().space = space;
+        if self.is_replay_postponed() {
+            return Ok(());
+        }
         // On a disk that has shrunk, the reserve would take more than its share. A probe makes it afresh.
         if !self.needs_probe() && self.reserve_bytes() >= reserve_before {
             return Ok(());
@@ -167,7 +170,7 @@ impl Shared {
         self.check_identity().await
     }
 
-    async fn check_identity(&self) -> io::Result<()> {
+    pub async fn check_identity(&self) -> io::Result<()> {
         let ours = self.identity.lock().disk;
         match Identity::load(&self.dir).await.map_err(io::Error::other)? {
             Some((found, _)) if found.disk == ours => Ok(()),
@@ -186,10 +189,12 @@ impl Shared {
             self.release_reserve().await;
         }
         filled?;
-        file.sync().await
+        file.sync().await?;
+        // It is after a power cut that a replay may need it.
+        disk::sync_dir(&self.dir).await
     }
 
-    /// Makes a little room for renames and for the identity file. No data is let into it while the disk is full.
+    /// Makes a little room for renames, the identity file or a replay. No new data is let into it while the disk is full.
     pub async fn release_reserve(&self) {
         discard(&self.dir.join(RESERVE)).await;
     }

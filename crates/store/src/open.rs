@@ -33,17 +33,23 @@ pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Arc<Shared>, Open
     // The last process may have died between a rename and its sync. What we see now must stay.
     disk::sync_dir(dir).await.map_err(failed)?;
     let entries = disk::list(dir).await.map_err(failed)?;
-    let length_of = |name| entries.iter().find(|entry| entry.name == name).map(|entry| entry.length);
-    let identity = establish_identity(dir, length_of(CHUNKS).is_some()).await?;
+    let has = |name| entries.iter().any(|entry| entry.name == name);
+    let identity = establish_identity(dir, has(CHUNKS)).await?;
     for name in [CHUNKS, JOURNAL, QUARANTINE] {
-        if length_of(name).is_none() {
+        if !has(name) {
             disk::create_dir_all(&dir.join(name)).await.map_err(failed)?;
         }
     }
     let shared = Arc::new(Shared::new(dir, tuning, lock, identity, disk::space(dir).await.map_err(failed)?));
     shared.find_replicas().await.map_err(failed)?;
+    if shared.is_replay_postponed() {
+        shared.withhold_unreplayed().await.map_err(failed)?;
+    }
     shared.look_into_holes().await.map_err(failed)?;
-    if length_of(RESERVE).is_none_or(|length| length < shared.reserve_bytes())
+    // The replay may have used the reserve up.
+    let entries = disk::list(dir).await.map_err(failed)?;
+    if !shared.is_replay_postponed()
+        && !entries.iter().any(|entry| entry.name == RESERVE && entry.length >= shared.reserve_bytes())
         && let Err(error) = shared.fill_reserve().await
     {
         // A full disk must still open, to be read and deleted from.
@@ -96,7 +102,7 @@ impl Shared {
     async fn find_replicas(&self) -> io::Result<()> {
         let chunks = self.dir.join(CHUNKS);
         disk::sync_dir(&chunks).await?;
-        self.replay_journal().await?;
+        self.replay_or_postpone().await?;
         for entry in disk::list(&chunks).await? {
             let Some((handle, version)) = parse_replica_name(&entry.name).filter(|_| !entry.is_dir) else {
                 let path = chunks.join(&entry.name);

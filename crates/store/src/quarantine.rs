@@ -34,6 +34,9 @@ impl Shared {
         if !condemns(replica.info(handle)) {
             return Ok(false);
         }
+        if let Removal::Quarantine | Removal::Preserve = removal {
+            replica.check_replayed(handle)?;
+        }
         self.drain(handle).await;
         // So that it is the removal, on its own thread, that frees the blocks.
         self.table.lock().close_file(handle);

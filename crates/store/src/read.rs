@@ -24,6 +24,9 @@ impl Shared {
             let replica = self.table.lock().get(handle).filter(|replica| replica.version == version);
             let replica = replica.ok_or(StoreError::NoReplica)?;
             let length = length.min(replica.length.saturating_sub(position));
+            if replica.unreplayed_from.is_some_and(|from| position + length > from) {
+                return Err(StoreError::Unreplayed(handle));
+            }
             match self.read_file(handle, replica, position, length).await {
                 Ok(bytes) => return Ok(bytes),
                 // Its name may be changing. Under a claim, the table and the directory agree.

@@ -8,6 +8,8 @@ use protocol::{ChunkIndex, Handle, LeaseId, Version};
 use runtime::Instant;
 use runtime::disk::{File, Mode};
 
+use crate::StoreError;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaInfo {
     pub handle: Handle,
@@ -32,11 +34,17 @@ pub(crate) struct Replica {
     /// This process synced it, or has since emptied the page cache of it. Otherwise the cache may show bytes
     /// that an earlier process wrote, and that the disk never got.
     pub trusted: bool,
+    /// From here on its bytes may be only in the journal, which the disk has had no room to replay.
+    pub unreplayed_from: Option<u32>,
 }
 
 impl Replica {
     pub fn info(&self, handle: Handle) -> ReplicaInfo {
         ReplicaInfo { handle, version: self.version, length: self.length, open: self.open }
+    }
+
+    pub fn check_replayed(&self, handle: Handle) -> Result<(), StoreError> {
+        self.unreplayed_from.map_or(Ok(()), |_| Err(StoreError::Unreplayed(handle)))
     }
 }
 
@@ -75,7 +83,15 @@ impl Table {
         self.remove(handle);
         self.last_serial += 1;
         let serial = self.last_serial;
-        let replica = Replica { serial, version, named: version, length, open: false, trusted: true };
+        let replica = Replica {
+            serial,
+            version,
+            named: version,
+            length,
+            open: false,
+            trusted: true,
+            unreplayed_from: None,
+        };
         self.replicas.entry(handle).or_insert(replica)
     }
 
@@ -87,6 +103,10 @@ impl Table {
         self.replicas.remove(&handle);
         self.damaged.remove(&handle);
         self.files.remove(&handle);
+    }
+
+    pub fn note_replayed(&mut self) {
+        self.replicas.values_mut().for_each(|replica| replica.unreplayed_from = None);
     }
 
     pub fn all(&self) -> impl Iterator<Item = ReplicaInfo> {

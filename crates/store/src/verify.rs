@@ -142,6 +142,7 @@ impl Shared {
         at_most: u32,
         source: Source,
     ) -> Result<Scan, StoreError> {
+        replica.check_replayed(handle)?;
         let length = at_most.min(replica.length);
         if length == 0 {
             return Ok(Scan { summary: Summary::default(), fault: None });

@@ -9,7 +9,7 @@ mod scrub;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use protocol::frame::{self, BadFrame};
 use protocol::inventory::{Bucket, Item, Listing};
@@ -132,7 +132,8 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
         }
     };
     let discarding = stream::iter(order.replicas).map(discard_one).buffer_unordered(DISCARDS_AT_ONCE);
-    Ok(discarding.try_collect().await?)
+    // One that is refused mustn't keep back the others, which may free the room that it needs.
+    Ok(discarding.fold(Ok(()), |so_far, outcome| std::future::ready(so_far.and(outcome))).await?)
 }
 
 async fn audit(server: Arc<Server>, order: Audit) -> Result<Listing, Refusal> {

@@ -23,6 +23,7 @@ const FINISH_BY: f64 = 0.9;
 impl Shared {
     /// Keeps the journal short while appends come, empties it when they stop, and then removes its files.
     pub async fn keep_journal(self: Arc<Self>) {
+        self.finish_postponed_replay().await;
         loop {
             let (is_live, has_files) = {
                 let state = self.journal.state.lock();

@@ -3,16 +3,12 @@
 //! The file's length then hides the hole from audits. So a note of it is made before the replay, and every start
 //! verifies the replica until it is sound or gone.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
-use protocol::Handle;
 use runtime::disk::{self, Mode};
 
-use super::{journal_entries, read_segments};
 use crate::StoreError;
 use crate::layout::{HOLE, JOURNAL, parse_replica_name, replica_name};
 use crate::receive::discard;
@@ -20,15 +16,7 @@ use crate::store::Shared;
 
 impl Shared {
     pub(super) async fn note_holes(&self) -> io::Result<()> {
-        let mut journaled = BTreeMap::<Handle, Vec<Range<u64>>>::new();
-        let mut segments = read_segments(&self.dir);
-        while let Some((_, segment)) = segments.try_next().await? {
-            for entry in journal_entries(&segment) {
-                let start = u64::from(entry.position);
-                journaled.entry(entry.handle).or_default().push(start..start + entry.bytes.len() as u64);
-            }
-        }
-        for (handle, ranges) in journaled {
+        for (handle, ranges) in self.journaled_ranges().await? {
             let length = match disk::open(&self.path_of(handle, handle.lease.version), Mode::Read).await {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 file => file?.length().await?,

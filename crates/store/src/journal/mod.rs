@@ -7,6 +7,7 @@
 mod checkpoint;
 mod format;
 mod holes;
+mod postponed;
 mod replay;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -53,6 +54,8 @@ struct State {
     /// The replicas that live segments have bytes for, unless they have since been removed.
     borrowers: BTreeMap<Handle, Arc<Borrower>>,
     last_turn: Option<Instant>,
+    /// An earlier process's segments are still on the disk, which takes no writes until they have gone.
+    is_replay_postponed: bool,
 }
 
 #[derive(Clone)]

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -23,8 +24,21 @@ pub(crate) fn read_segments(dir: &Path) -> impl Stream<Item = io::Result<(PathBu
 }
 
 impl Shared {
-    /// Leaves the journal empty. It comes before anything looks at a replica.
-    pub async fn replay_journal(&self) -> io::Result<()> {
+    /// Which parts of which replicas the segments on the disk hold.
+    pub(super) async fn journaled_ranges(&self) -> io::Result<BTreeMap<Handle, Vec<Range<u64>>>> {
+        let mut journaled = BTreeMap::<Handle, Vec<Range<u64>>>::new();
+        let mut segments = read_segments(&self.dir);
+        while let Some((_, segment)) = segments.try_next().await? {
+            for entry in journal_entries(&segment) {
+                let start = u64::from(entry.position);
+                journaled.entry(entry.handle).or_default().push(start..start + entry.bytes.len() as u64);
+            }
+        }
+        Ok(journaled)
+    }
+
+    /// Leaves the journal empty. It comes before anything looks at a replica that the journal has bytes for.
+    pub(super) async fn replay_journal(&self) -> io::Result<()> {
         self.note_holes().await?;
         let mut segments = read_segments(&self.dir);
         while let Some((path, segment)) = segments.try_next().await? {
@@ -40,6 +54,10 @@ impl Shared {
                 runtime::on_disk_thread(replay(path, entries))
             });
             replays.buffer_unordered(self.tuning.concurrent_scans).try_collect::<()>().await?;
+            if self.is_replay_postponed() {
+                // A replica that was just deleted mustn't come back without its end.
+                self.sync_directory().await.map_err(io::Error::other)?;
+            }
             disk::remove(&path).await?;
         }
         disk::sync_dir(&self.dir.join(JOURNAL)).await

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod faults;
+mod full_start;
 mod journal;
 mod replicas;
 mod sample;
