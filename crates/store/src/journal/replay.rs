@@ -82,8 +82,14 @@ async fn replay(path: PathBuf, entries: Vec<(u32, Bytes)>) -> io::Result<()> {
         other => other?,
     };
     runtime::probe("a start replays the journal");
-    for run in entries.chunk_by(|(position, bytes), (next, _)| position + bytes.len() as u32 == *next) {
-        file.write_at(run[0].0.into(), run.iter().map(|(_, bytes)| bytes.clone()).collect()).await?;
-    }
+    let run = last_run(&entries);
+    file.write_at(run[0].0.into(), run.iter().map(|(_, bytes)| bytes.clone()).collect()).await?;
     file.sync().await
+}
+
+/// Of one replica's entries in one segment, those that its file may lack. What is missing between two of them was
+/// synced in the file itself before the second was written, and that made the earlier ones durable too.
+fn last_run(entries: &[(u32, Bytes)]) -> &[(u32, Bytes)] {
+    let mut runs = entries.chunk_by(|(position, bytes), (next, _)| position + bytes.len() as u32 == *next);
+    runs.next_back().expect("a replica is replayed because it has an entry")
 }
