@@ -7,7 +7,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 
 - [How servers learn of leases](how-servers-learn-of-leases.md): only through views, so a late grant can't revive a sealed lease.
 - [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
-- [Suspicion time](suspicion-time.md): 250 ms of silence, just over one TCP retransmission.
+- [Suspicion time](suspicion-time.md): 250 ms of silence, or half that under load, with keepalives that outrun TCP's timer.
 - [Blame and patience](blame-and-patience.md): a failure counts against all three servers, and lateness is heeded less each time.
 - [Waiting on silence](waiting-on-silence.md): four waits in a partition, each sized for something else.
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
@@ -19,6 +19,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The baseline](baseline.md): the first commit that worked, which every gain is measured against.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
 - [The write path](write-path.md): small appends share a sync in a journal, and large ones sync their own files.
+- [Syncs at once](syncs-at-once.md): a few, since waiting in memory is cheaper than waiting in the kernel.
 - [Fan-out or a chain](fan-out-or-chain.md): both were built, and fan-out stayed.
 - [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
 - [Floods](floods.md): they wait in the store's memory, where a quiet file can pass. Holding them at the door cost a quarter of the disk.

@@ -34,9 +34,33 @@ Each row adds to the one above. The longest append, in single runs on a busy 32-
 - **Keepalives.** Silence counts from a keepalive's sending, so the interval adds to the 250 ms. Shortening it everywhere would cost an idle cluster four times as much. Only a lease with
   40 records a second asks for it.
 
-What is left of a pause is 275 ms to notice it, and the time that a disk at 70% takes to clear the backlog.
+That left 275 ms to notice a pause, and as long again for a disk at 70% to clear the backlog, so `pause.toml` still missed its 600 ms in two runs of three on the quiet VM.
+
+## Noticing sooner
+
+A trace of every step, beside the disk's counters, showed the next leases announced 40 ms after the suspicion, and then the disk flat out for 280 ms. We had meant to send
+the oldest records first. On that trace a perfect order would have saved 60 to 80 ms, for an age in every batch. But the backlog is as large as the silence was long, so each
+millisecond of silence counts twice. A busy peer now gets [half the silence](suspicion-time.md#half-as-long-for-a-busy-peer).
+
+| `pause.toml`, on the Xeon | Longest append |
+|---|---|
+| 250 ms of silence | 519, 556 and 568 ms |
+| **125 ms** | 241, 258 and 271 ms |
 
 ## The server's return
 
 Three seconds after a kill the p99 rose again, to 80 or 100 ms for most of a second. That was the restarted server replaying its journal, an entry at a time into 64 files at once, on the
 disk that all six share. It now joins entries into runs, and takes eight files at a time. The p99 over that and the following seconds went from 68 to 83 ms to 25 to 75.
+
+It came back when appends began to give the disk [fewer syncs](syncs-at-once.md), and so got a smaller share of it beside a replay. Most of that replay was needless. A gap between two
+of a replica's entries is a group that synced the replica's own file, which made everything before it durable too.
+
+| The p99 from 2 s after a kill, two runs each | |
+|---|---|
+| Every entry, eight files at a time | 209 and 110 ms |
+| Two files at a time | 82 and 108 ms |
+| One at a time, which also starts slowest | 17 and 34 ms |
+| **Only the entries after a replica's last gap, eight at a time** | 30 and 17 ms |
+
+Only a gap within one segment counts. Our first idea was to look across all of them, which would have lost data: a crash in the middle of a replay can leave the
+middle segment removed, and that looks like a gap.

@@ -40,3 +40,22 @@ bandwidth. There was no storm.
 250 ms, with keepalives every 100 ms, or 25 for a busy lease. It is about the longest that keeps a pause's stall within 600 ms with room for the failover itself. 100 ms raised no
 false alarm either, but it is less than one TCP retransmission timeout, 200 ms, so on a real network a single lost keepalive would end every
 lease that two servers share. Loopback loses nothing, and can't show that.
+
+## Half as long for a busy peer
+
+250 ms left [too little room](failover-under-load.md#noticing-sooner) on a busy disk. What stood in the way of less was TCP's timer, and that runs only when nothing follows the lost packet.
+So an unanswered keepalive is now repeated five times within the silence, on the same connection, and the first repeat that arrives gets the lost one sent again at once.
+Two servers that share 40 records a second allow each other 125 ms. Idle ones keep 250, since they have no backlog to save and few replies to learn from.
+
+Leases ended in 17 s of packet loss between three servers and the rest, under 10 MB/s on 30 files, in three runs each. One false alarm ends several leases.
+
+| | 0.1% lost | 2% lost |
+|---|---|---|
+| 250 ms | 0, 0, 0 | 0, 0, 8 |
+| 125 ms | 41, 58, 74 | 72, 73, 112 |
+| **125 ms, with repeats** | 0, 0, 0 | 16, 20, 40 |
+
+So the price is paid on a very bad network, where it stored at most 0.01% twice. With no loss, `flood.toml`, `flood-slow-disks.toml` and `large/ladder.toml` on 16 cores raised
+no suspicion in 56,000 keepalives, and the slowest took 63 ms. A busy server that is really stopped for an eighth of a second now loses its leases, where it used to get away with it.
+
+Our first try at this table showed no false alarm in any row. The lab's `lossy` is between its target and the rest, and the target had been all the servers.
