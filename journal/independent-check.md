@@ -80,3 +80,32 @@ over a minute to come in Python, because the check behind it was begun afresh at
 
 Two of the harness's rules were changed by its checkers, and we read both changes. One asked `locate` once, and then read disks while replicas were being moved. It now stops the moves first, and still fails
 if a replica is removed. The other now accepts the new error, but only if reading again gives exactly the right records.
+
+## The fourth check
+
+Another checker listed the promises afresh, and recorded all four clients on commit e70993e. Unlike the earlier ones, it gave each node an ext4 file system of
+its own, and cut the power by shutting that down, so what hadn't been synced was really lost. With syncs made to do nothing, it failed as it should.
+
+| Finding | What was done |
+|---|---|
+| After a power cut on a full disk, the journal's replay had no room and the chunkserver exited, in 5 restarts of 6. The reserve lay unused. Nothing was lost, but nothing on the disk could be read or deleted, against promise 36 | Fixed: see below. The four tests in `store/tests/store/full_start.rs` failed before |
+| Python's `append` raised `NotFound` on a removed file | That is intended, and is now documented. [The rule was wrong](replaced-tests.md#an-independent-reading-of-the-fourth-checks-changes) |
+| Power cuts damaged identity files | The harness's fault, as a control without Tallyfs showed. See the same place |
+
+### A replay with no room
+
+A small append is acknowledged once the journal is synced, when its replica's own file may have no blocks for it yet. After a power cut, someone else can take those.
+
+| Option | Why not |
+|---|---|
+| Only give up the reserve | It is 256 KiB, and the journal can hold 256 MiB. It is the first step, though |
+| A reserve as large as the journal | Every disk would pay, and whatever filled the disk could take the room as it was freed |
+| Open without the entries | The disk would testify short, and a seal could drop acknowledged records (S10) |
+| Read through the journal, as an overlay | A second read path for a rare case. A seal renames the file, so the replay would still have to come first |
+| **Open as full, keep the segments, and withhold only the replicas that they name** | Chosen. Everything else is served, deletions make room, and the replay is tried again |
+
+The new test also showed that the reserve's *name* was never synced, so a power cut could take the reserve itself. And a batch of discards had stopped at its first
+refusal, which could now have kept back the deletions that make room.
+
+On three full ext4 disks after a power cut, with 2.4 MB in each journal, the servers started and an older file read whole. The newer one gave an error, and then all
+its 1,200 records once there was room, whether from `rm --purge` or from outside. The simulator's random runs don't reach this: none of 300 seeds did.

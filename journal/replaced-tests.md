@@ -153,4 +153,39 @@ The first two are rules of [the third check's harness](independent-check.md), wh
 Those 14 were the test's fault. A mended link sends again after a random back-off of up to 2 s, and a writer promises to wait for one. Every
 failure had run that second out, and every acknowledgement that came within it passed. The story now chooses the back-off, as 0, 0.4 and 0.85 s on every seed,
 and ends with every promise being checked. It passes 100 seeds of 100, and fails all 100 without `hear_out`, or without the primary's lingering, which the old form caught on 67.
-That change was made by this reader, so it still needs a reading by someone else.
+That change was made by this reader, so it had a reading by someone else, which follows.
+
+## An independent reading of ba8880a
+
+**The old test was wrong, and the new one is as strict.** `docs/protocol.md` already said that a writer waits "up to a second", and the old
+test failed it for not waiting 2.1 s. Seeds of 60 that each form failed:
+
+| The system | Old | New |
+|---|---|---|
+| As it is | 8 | 0 |
+| The writer doesn't wait | 60 | 60 |
+| It waits 0.5 s | 17 | 60 |
+| It waits 0.9 s | 9 | 60 |
+| The primary doesn't linger | 33 | 60 |
+| It lingers for 0.5 s | 13 | 28 |
+| Both wait for 2.5 s | 0 | 0 |
+
+The last row shows that the system *could* have been made to pass. But 2 s is only the longest back-off that the simulated network draws, and a real
+link can outlast any wait. Lingering for 2.5 s would also take most of the 3 s that a server has to stop.
+
+Two things were left over. Nothing tried a later acknowledgement any more, so `an_acknowledgement_that_is_later…` now does: it must cost one marked
+duplicate, and no more. And promise 41 excused only a *starved* writer, and named no time. It now gives the second, and a bad link too, which is **less than its
+words had promised**.
+
+## An independent reading of the fourth check's changes
+
+That harness isn't in this repository either. Its author kept each earlier form, and the reader compared them.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+|---|---|---|
+| **names** accepts `NotFound` from an append to a removed file | Yes. An appender that has learned of the removal doesn't queue the record, and says so at once. The API's own text allowed that, though `docs/python.md` didn't mention it until now | **Yes.** It is accepted for that one append only. An acknowledgement still fails the rule, and so does finding the record after `undelete` |
+| Its disks are mounted without `discard`, and trimmed between faults. With it, power cuts left some servers' identity files damaged | Yes: the imitated power cut lost *synced* data. With no Tallyfs at all, a loop of write, fsync, rename and directory sync was damaged by 119 of 711 such cuts under `discard,data=writeback`. Under the other three pairs of options it was 0 of 2,136. The reader ran that control again, and these are the reader's numbers | **Yes.** The faults, their timing and every rule are the same, and a canary still shows that each cut drops what wasn't synced |
+| One fault idles the client that reads `tail`'s output, and no longer freezes it | It was a new fault's first draft. A frozen reader of a pipe stalls the command that it is judging | No rule changed |
+| The histories that are doctored to test the rules come from another file | It decides nothing about the system | The same 15 must be caught |
+
+Its other changes add faults, and a fourth lane of them. That lane doesn't wait for repair between faults, and allows 90 s for it at the end, where the others allow 30.

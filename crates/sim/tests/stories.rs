@@ -123,30 +123,46 @@ fn a_primary_paused_under_500_appenders_does_not_become_a_second_writer() {
     });
 }
 
+/// Appends "a" and "b", and has the lease handed over while the acknowledgement of "b" is held. That is let go 0.1 s
+/// later, and then takes `back_off`.
+async fn overtake_an_acknowledgement(cluster: &Rc<Cluster>, client: &Client, back_off: Duration) {
+    let appender = client.appender(PATH).await.unwrap();
+    cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+    let (old, network) = (lease(cluster), cluster.world.network());
+    let [primary, ..] = cluster.seats(&old);
+    network.cut(&primary.machine, &cluster.operator);
+    let ack = cluster.append(&appender, "b".into()).await.unwrap();
+    sleep(SECOND / 20).await;
+
+    primary.terminate.notify_one();
+    while lease(cluster).id == old.id {
+        sleep(SECOND / 100).await;
+    }
+    sleep(SECOND / 10).await;
+    network.mend_with_back_off(&primary.machine, &cluster.operator, back_off);
+    ack.await.unwrap();
+}
+
 #[test]
 fn news_of_a_hand_over_that_overtakes_an_acknowledgement_stores_nothing_twice() {
     // The acknowledgement is held for 0.1 to 0.95 s after the hand-over, and a writer waits for one second.
     for back_off in [Duration::ZERO, SECOND * 4 / 10, SECOND * 85 / 100] {
         tell(async move |cluster, client| {
-            let appender = client.appender(PATH).await.unwrap();
-            cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
-            let (old, network) = (lease(cluster), cluster.world.network());
-            let [primary, ..] = cluster.seats(&old);
-            network.cut(&primary.machine, &cluster.operator);
-            let ack = cluster.append(&appender, "b".into()).await.unwrap();
-            sleep(SECOND / 20).await;
-
-            primary.terminate.notify_one();
-            while lease(cluster).id == old.id {
-                sleep(SECOND / 100).await;
-            }
-            sleep(SECOND / 10).await;
-            network.mend_with_back_off(&primary.machine, &cluster.operator, back_off);
-            ack.await.unwrap();
+            overtake_an_acknowledgement(cluster, &client, back_off).await;
             assert_eq!(read(&client, true).await, "a b pad");
             cluster.calm_down().await;
         });
     }
+}
+
+#[test]
+fn an_acknowledgement_that_is_later_than_a_writer_waits_costs_only_a_marked_duplicate() {
+    tell(async |cluster, client| {
+        overtake_an_acknowledgement(cluster, &client, 2 * SECOND).await;
+        assert_eq!(read(&client, true).await, "a b pad (b)");
+        assert_eq!(read(&client, false).await, "a b");
+        cluster.calm_down().await;
+    });
 }
 
 #[test]
