@@ -90,7 +90,7 @@ its own, and cut the power by shutting that down, so what hadn't been synced was
 |---|---|
 | After a power cut on a full disk, the journal's replay had no room and the chunkserver exited, in 5 restarts of 6. The reserve lay unused. Nothing was lost, but nothing on the disk could be read or deleted, against promise 36 | Fixed: see below. The four tests in `store/tests/store/full_start.rs` failed before |
 | Python's `append` raised `NotFound` on a removed file | That is intended, and is now documented. [The rule was wrong](replaced-tests.md#an-independent-reading-of-the-fourth-checks-changes) |
-| Power cuts damaged identity files | The harness's fault, as a control without Tallyfs showed. See the same place |
+| A power cut damaged a server's identity file | The harness's fault, as a control without Tallyfs showed. See the same place |
 
 ### A replay with no room
 
@@ -107,5 +107,6 @@ A small append is acknowledged once the journal is synced, when its replica's ow
 The new test also showed that the reserve's *name* was never synced, so a power cut could take the reserve itself. And a batch of discards had stopped at its first
 refusal, which could now have kept back the deletions that make room.
 
-On three full ext4 disks after a power cut, with 2.4 MB in each journal, the servers started and an older file read whole. The newer one gave an error, and then all
-its 1,200 records once there was room, whether from `rm --purge` or from outside. The simulator's random runs don't reach this: none of 300 seeds did.
+On three full ext4 disks, with the power cut after 2.4 MB of small records, the servers started. In two runs, a file whose lease was open gave an error and not a false end, and then all
+its 1,200 records once there was room: from `rm --purge` in one run, and from outside in the other. None of 300 of the simulator's random runs reached this, so
+`client/tests/cluster/full_start.rs` tells it on a whole cluster.

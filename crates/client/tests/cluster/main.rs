@@ -1,6 +1,7 @@
 //! What a user of the client sees of a whole cluster, one situation at a time.
 
 mod cluster;
+mod full_start;
 mod upkeep;
 
 use std::time::Duration;

@@ -1,0 +1,100 @@
+//! A power cut on full disks, which then have no room to replay their journals.
+
+use protocol::messages::data::Ping;
+use protocol::messages::heartbeat::Heartbeat;
+use protocol::messages::orders::{Discard, Fate};
+use protocol::messages::upkeep::EmptyTrash;
+use protocol::{FilePath, Handle};
+use runtime::disk::{self, Mode};
+use tallyfs_client::*;
+use world::Machine;
+
+use crate::cluster::{Cluster, FILE, SECOND, append, on_cluster};
+
+const OLD_FILES: usize = 12;
+const FRAME_BYTES: u64 = 1036;
+
+fn old_path(nth: usize) -> String {
+    format!("/old/{nth}")
+}
+
+async fn count_records(client: &Client, path: &str) -> Result<usize, Error> {
+    let (mut reader, mut count) = (client.reader(path, ReadOptions::default()).await?, 0);
+    while reader.next().await?.is_some() {
+        count += 1;
+    }
+    Ok(count)
+}
+
+/// Leaves old files on every server, and all but the first of the file's ten records in three journals alone.
+async fn cut_power_and_fill(cluster: &Cluster) -> Location {
+    for nth in 0..OLD_FILES {
+        append(&cluster.client.appender(&old_path(nth)).await.unwrap(), 40).await;
+    }
+    runtime::sleep(130 * SECOND).await;
+    let appender = cluster.appender(20 * SECOND).await;
+    for _ in 0..10 {
+        append(&appender, 1).await;
+    }
+    let (seats, chunk) = (cluster.seats().await, cluster.client.locate(FILE).await.unwrap().remove(0));
+    seats.iter().for_each(Machine::cut_power);
+    for seat in &seats {
+        let path = format!("/data/chunks/{}.v{}", chunk.handle, chunk.version);
+        let using_up_the_room = async move {
+            let file = disk::open(path.as_ref(), Mode::Update).await.unwrap();
+            file.set_length(FRAME_BYTES).await.unwrap();
+            disk::remove("/data/reserve".as_ref()).await.unwrap();
+        };
+        seat.run(using_up_the_room).await;
+        seat.disk().set_capacity(Some(seat.disk().used_bytes()));
+        cluster.start_server(seat);
+    }
+    runtime::sleep(10 * SECOND).await;
+    chunk
+}
+
+#[test]
+fn a_lease_waits_for_journals_that_have_no_room_and_a_purge_lets_it_be_sealed_whole() {
+    on_cluster(async |cluster| {
+        cut_power_and_fill(&cluster).await;
+        for nth in 0..OLD_FILES {
+            assert_eq!(count_records(&cluster.client, &old_path(nth)).await.unwrap(), 40);
+        }
+        count_records(&cluster.client, FILE).await.unwrap_err();
+
+        cluster.client.remove("/old", true).await.unwrap();
+        cluster.client.change(&EmptyTrash { within: FilePath::root() }).await.unwrap();
+        assert_eq!(cluster.read(Start::Beginning).await, Vec::from_iter(0..10));
+    });
+}
+
+#[test]
+fn a_discard_that_is_refused_does_not_keep_back_the_deletions_that_would_make_room() {
+    on_cluster(async |cluster| {
+        let (chunk, client) = (cut_power_and_fill(&cluster).await, &cluster.client);
+        let (addr, disk) = (&chunk.holders[0].addr, chunk.holders[0].disk);
+        let mut old: Vec<Handle> = Vec::new();
+        for nth in 0..OLD_FILES {
+            let chunks = client.locate(&old_path(nth)).await.unwrap().into_iter();
+            old.extend(chunks.filter(|it| it.holders.iter().any(|it| it.disk == disk)).map(|it| it.handle));
+        }
+        // The first call finds that its connection went with the power.
+        let _ = client.call_server(addr, &Ping, SECOND).await;
+        let incarnation = client.call_server(addr, &Ping, SECOND).await.unwrap();
+        let (disks, progress) = Default::default();
+        let beat = Heartbeat { incarnation, decision: None, disks, progress, leaving: false, appends: None };
+        let decision = client.call(&beat).await.unwrap().decision;
+
+        let mut replicas = vec![(chunk.handle, Fate::Quarantine); 100];
+        replicas.push((old[0], Fate::Delete));
+        let order = Discard { decision, incarnation, disk, replicas };
+        client.call_server(addr, &order, SECOND).await.unwrap_err();
+        let server =
+            cluster.servers.iter().find(|it| addr.to_string() == format!("{}:1", it.name())).unwrap();
+        let holds = |handle: Handle| {
+            let prefix = format!("/data/chunks/{handle}.");
+            server.disk().files().iter().any(|(path, _)| path.to_string_lossy().starts_with(&prefix))
+        };
+        assert!(holds(chunk.handle) && !holds(old[0]));
+    });
+}
