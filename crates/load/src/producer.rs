@@ -117,6 +117,8 @@ impl Producer {
             let record = Record { label: self.next, bytes: self.sizes.draw(&mut self.rng), due };
             self.next.sequence += 1;
             match observer.route(&record) {
+                // The set would allocate for each record, and poll it twice.
+                Route::To(path) if in_flight == 1 => self.outlet.deliver(record, path, observer).await,
                 Route::To(path) => flying.push(self.outlet.deliver(record, path, observer)),
                 Route::Skip => tokio::task::yield_now().await,
                 Route::Stop => sending = false,
