@@ -19,7 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 use protocol::Handle;
 use runtime::Task;
 use runtime::disk::{File, Mode};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use self::backlog::{Append, Backlog};
 use crate::store::Shared;
@@ -45,11 +45,13 @@ pub(crate) struct WritePath {
     /// Locked before the table.
     state: Mutex<State>,
     replica_ended: Notify,
+    /// Calls the journal's thread, which holds the store only while it works, and so ends with it.
+    journal_calls: mpsc::Sender<Arc<Shared>>,
 }
 
 struct State {
     backlog: Backlog<Waiter>,
-    /// A thread is writing the journal's bundles.
+    /// The journal's thread has been called, and has yet to run out of work.
     is_journaling: bool,
     /// A thread is on its way to sync a group alone. If there is more to do, it calls the next.
     has_called_syncer: bool,
@@ -58,7 +60,14 @@ struct State {
 impl WritePath {
     pub fn new(tuning: &Tuning) -> Self {
         let state = State { backlog: Backlog::new(tuning), is_journaling: false, has_called_syncer: false };
-        Self { state: Mutex::new(state), replica_ended: Notify::new() }
+        let (journal_calls, mut calls) = mpsc::channel::<Arc<Shared>>(1);
+        // The pool's threads take turns, so each would come with cold caches, and grow a heap of bundles of its own.
+        runtime::spawn_on_disk_thread(async move {
+            while let Some(shared) = calls.recv().await {
+                shared.sync_together().await;
+            }
+        });
+        Self { state: Mutex::new(state), replica_ended: Notify::new(), journal_calls }
     }
 }
 
@@ -119,7 +128,8 @@ impl Shared {
         let alone = backlog.has_work_alone(runtime::now()) && !mem::replace(has_called_syncer, true);
         drop(state);
         if together {
-            runtime::spawn_on_disk_thread(self.clone().sync_together());
+            // Only one call is ever out, so this fails only if the process is going down.
+            let _ = self.write_path.journal_calls.try_send(self.clone());
         }
         if alone {
             runtime::spawn_on_disk_thread(self.clone().sync_alone());
