@@ -84,12 +84,16 @@ if a replica is removed. The other now accepts the new error, but only if readin
 ## The fourth check
 
 Another checker listed the promises afresh, and recorded all four clients on commit e70993e. Unlike the earlier ones, it gave each node an ext4 file system of
-its own, and cut the power by shutting that down, so what hadn't been synced was really lost. With syncs made to do nothing, it failed as it should.
+its own, and cut the power by shutting that down, so what hadn't been synced was really lost. It checked 57 of 68 promises.
+Its last pass had 187 faults, 778 power cuts of a node, and 1,176,199 acknowledged records. None was lost, torn or reordered, and only the first finding below failed it. It caught
+all 15 doctored histories, and reported lost records when the journal's syncs were made to do nothing.
 
 | Finding | What was done |
 |---|---|
 | After a power cut on a full disk, the journal's replay had no room and the chunkserver exited, in 5 restarts of 6. The reserve lay unused. Nothing was lost, but nothing on the disk could be read or deleted, against promise 36 | Fixed: see below. The four tests in `store/tests/store/full_start.rs` failed before |
 | Python's `append` raised `NotFound` on a removed file | That is intended, and is now documented. [The rule was wrong](replaced-tests.md#an-independent-reading-of-the-fourth-checks-changes) |
+| The README's `dev &` and then `append` exited 4 if `dev` got the CPU 50 ms late, while it was still a shell | A command that finds no cluster at all now gives `dev` half a second to appear. With `dev` 0.1 s late, 3 runs of 4 had failed, and then none of 4 |
+| Appends stall for 11 to 12 s when a lease's three servers stop together | Nothing. That is the lease running out (S12) |
 | A power cut damaged a server's identity file | The harness's fault, as a control without Tallyfs showed. See the same place |
 
 ### A replay with no room

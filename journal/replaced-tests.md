@@ -186,6 +186,7 @@ That harness isn't in this repository either. Its author kept each earlier form,
 | **names** accepts `NotFound` from an append to a removed file | Yes. An appender that has learned of the removal doesn't queue the record, and says so at once. The API's own text allowed that, though `docs/python.md` didn't mention it until now | **Yes.** It is accepted for that one append only. An acknowledgement still fails the rule, and so does finding the record after `undelete` |
 | Its disks are mounted without `discard`, and trimmed between faults. With it, a power cut left a server's identity file damaged | Yes: the imitated power cut lost *synced* data. With no Tallyfs at all, a loop of write, fsync, rename and directory sync was damaged by 119 of 711 such cuts under `discard,data=writeback`. Under the other three pairs of options it was 0 of 2,136. The reader ran that control again, and these are the reader's numbers | **Yes.** The faults, their timing and every rule are the same, and a canary still shows that each cut drops what wasn't synced |
 | One fault idles the client that reads `tail`'s output, and no longer freezes it | Yes. It froze the pipe's reader during a SIGTERM, and `tail` then said, as it is meant to, that it would repeat records | **Yes.** No rule changed, and the disks go as quiet |
+| The README's probe has a list of `dev` clusters to itself, and stops `dev` if a line fails. It had hung once | Probably. It could pick up someone else's cluster, which its author reproduced. But that run's output wasn't kept, so **the cause isn't proven**: the race between `dev &` and `append` would have hung it too. That has been fixed in the system | **Yes.** The same commands, with no wait added, must give the same output |
 | The histories that are doctored to test the rules come from another file | It decides nothing about the system | The same 15 must be caught |
 
 Its other changes add faults, and a fourth lane of them. That lane doesn't wait for repair between faults, and allows 90 s for it at the end, where the others allow 30.

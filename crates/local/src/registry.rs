@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::fs::{self, DirBuilder};
+use std::net::TcpStream;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -12,10 +13,12 @@ use std::time::{Duration, Instant, SystemTime};
 use crate::cluster::START_TIME;
 use crate::plan::Saved;
 use crate::ports::DEFAULT_FIRST_PORT;
-use crate::{Error, Manifest, process};
+use crate::{DEFAULT_COORDINATOR, Error, Manifest, process};
 
 /// How long a `dev` process is given to list itself.
 const LISTING_TIME: Duration = Duration::from_secs(2);
+/// How long one that can't be seen yet is given.
+const LAUNCH_TIME: Duration = Duration::from_millis(500);
 
 /// Keeps a cluster listed until dropped.
 pub struct Listing(PathBuf);
@@ -40,8 +43,17 @@ pub fn running() -> Vec<(PathBuf, Manifest)> {
 /// The cluster that was started last, if any. If it is still starting, this tells `on_wait` and waits for it: going
 /// on to another would send data to the wrong place.
 pub fn await_latest(on_wait: impl FnOnce(&Path)) -> Result<Option<(PathBuf, Manifest)>, Error> {
-    registry()
-        .map_or(Ok(None), |registry| await_latest_in(&registry, process::named("tallyfs", "dev"), on_wait))
+    let Some(registry) = registry() else { return Ok(None) };
+    await_launch(&registry, DEFAULT_COORDINATOR, LAUNCH_TIME);
+    await_latest_in(&registry, process::named("tallyfs", "dev"), on_wait)
+}
+
+/// After `tallyfs dev &`, the next command can get here while that is still a shell. With nobody at `fallback` there
+/// is nowhere else to go, so little is lost by waiting.
+fn await_launch(registry: &Path, fallback: &str, at_most: Duration) {
+    let is_answered =
+        || fallback.parse().is_ok_and(|addr| TcpStream::connect_timeout(&addr, LAUNCH_TIME).is_ok());
+    wait_while(at_most, || listed_in(registry).is_empty() && !is_answered());
 }
 
 fn await_latest_in(
@@ -132,6 +144,23 @@ mod tests {
         let manifest =
             Manifest { cluster: cluster.into(), http: String::new(), gateway: None, nodes: vec![] };
         crate::write_json(&Manifest::path_in(dir), &manifest).unwrap();
+    }
+
+    #[test]
+    fn a_cluster_that_is_yet_to_be_launched_is_waited_for_only_if_there_is_no_other() {
+        let [registry, dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (registry, dir) = (registry.path(), dir.path());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        await_launch(registry, &listener.local_addr().unwrap().to_string(), Duration::MAX);
+
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(50));
+                relink(&registry.join(std::process::id().to_string()), dir)
+            });
+            await_launch(registry, "127.0.0.1:0", Duration::MAX);
+            assert_eq!(listed_in(registry).len(), 1);
+        });
     }
 
     #[test]
