@@ -113,4 +113,5 @@ refusal, which could now have kept back the deletions that make room.
 
 On three full ext4 disks, with the power cut after 2.4 MB of small records, the servers started. In two runs, a file whose lease was open gave an error and not a false end, and then all
 its 1,200 records once there was room: from `rm --purge` in one run, and from outside in the other. None of 300 of the simulator's random runs reached this, so
-`client/tests/cluster/full_start.rs` tells it on a whole cluster.
+`client/tests/cluster/full_start.rs` tells it on a whole cluster. The check's own fault, unchanged and at the seed of its report, then passed: six such cuts under
+load, with 42,377 acknowledged records, and replays that had to wait on all seven servers.
