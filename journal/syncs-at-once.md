@@ -58,3 +58,16 @@ Three syncs, and one more for each 250 µs of the disk's quickest, which is reme
 - A replica's first group doesn't count against this. A test showed that new replicas had stopped sharing their directory's sync, and a failover makes hundreds.
 - **The price:** appends get a smaller share of a disk beside anything that isn't so polite. That [showed at once](failover-under-load.md#the-servers-return), beside a journal's replay.
   And a disk that turns slow for good takes minutes to be given more.
+
+## One file alone
+
+On hot, a group took nearly all that the 500 writers had outstanding, and the disk then waited while they were answered and sent more. Three alternating runs on the Xeon:
+
+| A group with nobody in line behind it is at most | hot, MB/s | On the slow disk |
+|---|---|---|
+| The window | 605 to 656 | 104 and 105 |
+| 2 MiB | 504 to 523 | |
+| 4 MiB | 648 to 679 | 96 and 96 |
+| **1 MiB for each sync that the disk may have at once** | 664 to 697 | 103 and 104 |
+
+Strides of 1 MiB gained nothing, and cost hot a sixth more CPU.

@@ -181,6 +181,8 @@ impl<W> Backlog<W> {
         let next = if self.quiet_credit_bytes > 0 { quietest } else { oldest };
 
         let handle = self.for_own_sync.swap_remove(next);
+        let is_last_in_line = self.for_own_sync.is_empty();
+        let room_bytes = if is_last_in_line { room_bytes.min(self.window.lone_bytes()) } else { room_bytes };
         let queue = self.queues.get_mut(&handle).expect("a replica in line is open");
         let group = Group { entered_window: Some(now), ..queue.take(handle, room_bytes) };
         queue.journaled_bytes = 0;

@@ -120,6 +120,16 @@ fn a_disk_gets_few_syncs_at_once_unless_even_its_quickest_is_slow() {
 }
 
 #[test]
+fn a_replica_that_has_a_quick_disk_to_itself_leaves_some_for_its_next_group() {
+    let mut disk = Disk::new();
+    disk.append(0, KIB);
+    let first = disk.alone();
+    disk.sync(first);
+    (0..8).for_each(|_| disk.append(0, MIB));
+    assert_eq!(disk.alone()[0].bytes, 3 * MIB);
+}
+
+#[test]
 fn a_quiet_replica_passes_a_flood() {
     let mut disk = Disk::new();
     (0..40).for_each(|replica| disk.append(replica, 4 * MIB));

@@ -58,7 +58,17 @@ impl Window {
 
     /// Whether the disk has as many syncs as keep it busy.
     pub fn has_enough_syncs(&self) -> bool {
-        self.syncs >= self.least_syncs.saturating_add(self.quickest as usize)
+        self.syncs >= self.enough_syncs()
+    }
+
+    /// The largest group for a replica with nobody in line behind it. If it took all that its writers had sent, the
+    /// disk would be idle until they had been answered and had sent more. The dearer a sync, the more it may take.
+    pub fn lone_bytes(&self) -> usize {
+        self.enough_syncs().saturating_mul(1 << 20)
+    }
+
+    fn enough_syncs(&self) -> usize {
+        self.least_syncs.saturating_add(self.quickest as usize)
     }
 
     pub fn enter(&mut self, bytes: usize) {
