@@ -190,3 +190,13 @@ That harness isn't in this repository either. Its author kept each earlier form,
 | The histories that are doctored to test the rules come from another file | It decides nothing about the system | The same 15 must be caught |
 
 Its other changes add faults, and a fourth lane of them. That lane doesn't wait for repair between faults, and allows 90 s for it at the end, where the others allow 30.
+
+## A rare branch that the consensus seeds reached by luck
+
+`nothing_committed_is_lost_and_no_confirmed_read_is_stale` runs 200 seeds, and demanded that one reach "a coordinator's snapshot is ahead of its log". After a change to how connections
+write had shifted every seed, none did. No promise was broken. Only 20 seeds of the first 1,000 reach that branch, and all 1,000 pass, so about one change in 55 would fail the test in this way.
+
+The seeds, their faults and their checks are as they were, and so are the other ten probes. This one has moved to `a_member_that_stops_at_any_step_of_taking_a_snapshot_catches_up`, which kills a member, and
+cuts its power, at each of 60 steps after a snapshot begins to arrive. Fifteen of each 60 reach the branch, and every run ends with the same referee's check.
+
+**Neither form notices if the branch does nothing.** With its one write taken out, the new test passed, and so did the 1,000 seeds. We haven't found out whether openraft makes the same repair itself.

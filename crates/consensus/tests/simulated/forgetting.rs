@@ -3,7 +3,7 @@
 use protocol::Refusal;
 use protocol::messages::members::{AddMember, Condition, ForgetMember, Role};
 use tallyfs_consensus::{StartError, Tuning};
-use world::{Job, Pace, World};
+use world::{Job, Machine, Pace, World};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
 
@@ -26,6 +26,34 @@ fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
         assert_eq!(cluster.referee.borrow().terms, 1);
         assert!(world.probes().contains_key("a coordinator receives a snapshot"));
     });
+}
+
+#[test]
+fn a_member_that_stops_at_any_step_of_taking_a_snapshot_catches_up() {
+    let stop_after = |steps, stop: fn(&Machine)| {
+        world::run(steps, move |world| async move {
+            let tuning = Tuning { snapshot_after_bytes: 4000, ..Tuning::default() };
+            let cluster = Cluster::blank(&world, "m", 3, tuning);
+            cluster.init().await;
+            cluster.commit(10).await;
+            let [_, behind, _] = cluster.roles().await;
+            behind.machine.crash();
+            cluster.commit(300).await;
+            cluster.start(&behind);
+            let receiving =
+                async { while world.next_probe().await.0 != "a coordinator receives a snapshot" {} };
+            runtime::timeout(seconds(60), receiving).await.unwrap();
+            behind.machine.steps(steps).await;
+            stop(&behind.machine);
+            cluster.start(&behind);
+            cluster.settle().await;
+            world.probes().contains_key("a coordinator's snapshot is ahead of its log")
+        })
+    };
+    for stop in [Machine::crash, Machine::cut_power] {
+        let ahead = (1..=60).filter(|steps| stop_after(*steps, stop)).count();
+        assert!(ahead > 0, "no stop fell between saving the snapshot and cutting the log");
+    }
 }
 
 #[test]

@@ -13,13 +13,12 @@ use crate::cluster::{Cluster, Node, millis, seconds};
 const ERAS: usize = 3;
 const MAX_THREADS: usize = 8;
 
-const PROBES: [&str; 11] = [
+const PROBES: [&str; 10] = [
     "a coordinator receives a snapshot",
     "a coordinator rewrites a rotten file from memory",
     "a coordinator whose disk is gone loses its vote",
     "a coordinator's damaged data is set aside",
     "a coordinator's log has a torn tail",
-    "a coordinator's snapshot is ahead of its log",
     "a leader is cut off from its quorum",
     "a restarted coordinator won't back an older log than it heard of",
     "a snapshot's upper layers are merged",
