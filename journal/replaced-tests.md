@@ -200,3 +200,7 @@ The seeds, their faults and their checks are as they were, and so are the other 
 cuts its power, at each of 60 steps after a snapshot begins to arrive. Fifteen of each 60 reach the branch, and every run ends with the same referee's check.
 
 **Neither form notices if the branch does nothing.** With its one write taken out, the new test passed, and so did the 1,000 seeds. We haven't found out whether openraft makes the same repair itself.
+
+**An independent reading: the old demand was wrong, and the new test is as strict.** What failed was a claim about the seeds, and no check of the system. Run again, 8 of the first 600 seeds reached
+the branch, the earliest being 216, and all passed. The new test reached it 15 times under each kind of stop, and fails if it doesn't. Its member's log is only ever *short*, though. A log that *conflicts* with
+the snapshot takes the same branch, and neither form was sure to try that.
