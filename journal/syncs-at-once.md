@@ -56,6 +56,7 @@ Three syncs, and one more for each 250 µs of the disk's quickest, which is reme
 `large/ladder.toml`, with its 3,000 separate clients, went from a p99 of 186 ms at 350 MB/s to 25, in single runs.
 
 - A replica's first group doesn't count against this. A test showed that new replicas had stopped sharing their directory's sync, and a failover makes hundreds.
+  At first they only skipped the limit and still counted, and an independent reading showed that a stream of them could starve every older replica.
 - **The price:** appends get a smaller share of a disk beside anything that isn't so polite. That [showed at once](failover-under-load.md#the-servers-return), beside a journal's replay.
   And a disk that turns slow for good takes minutes to be given more.
 

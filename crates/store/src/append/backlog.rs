@@ -32,6 +32,8 @@ pub(super) struct Backlog<W> {
     for_journal: VecDeque<Handle>,
     for_own_sync: Vec<Handle>,
     window: Window,
+    /// The groups in the window that aren't their replicas' first.
+    later_syncs: usize,
     quiet_credit_bytes: isize,
 }
 
@@ -80,6 +82,7 @@ impl<W> Backlog<W> {
             for_journal: VecDeque::new(),
             for_own_sync: Vec::new(),
             window: Window::new(tuning),
+            later_syncs: 0,
             quiet_credit_bytes: MAX_QUIET_CREDIT_BYTES,
         }
     }
@@ -142,7 +145,7 @@ impl<W> Backlog<W> {
 
     /// Those in the line that may go next. New replicas don't wait for each other, so as to share the directory's sync.
     fn candidates(&self) -> impl Iterator<Item = (usize, &Queue<W>)> {
-        let only_new = self.window.has_enough_syncs();
+        let only_new = self.later_syncs >= self.window.enough_syncs();
         let line = self.for_own_sync.iter().map(|handle| &self.queues[handle]).enumerate();
         line.filter(move |(_, queue)| !only_new || queue.position() == 0)
     }
@@ -187,6 +190,7 @@ impl<W> Backlog<W> {
         let group = Group { entered_window: Some(now), ..queue.take(handle, room_bytes) };
         queue.journaled_bytes = 0;
         self.window.enter(group.bytes);
+        self.later_syncs += usize::from(group.position > 0);
         let earned =
             if next == oldest { (group.bytes / QUIET_PART) as isize } else { -(group.bytes as isize) };
         self.quiet_credit_bytes = MAX_QUIET_CREDIT_BYTES.min(self.quiet_credit_bytes + earned);
@@ -195,9 +199,13 @@ impl<W> Backlog<W> {
 
     /// Takes a group back from the disk, and lines its replica up again if more has come.
     pub fn settle(&mut self, group: Group<W>, outcome: &Result<(), StoreError>, now: Instant) -> Settled<W> {
-        let Group { handle, bytes, mut appends, entered_window, .. } = group;
+        let Group { handle, position, bytes, mut appends, entered_window } = group;
         if let Some(entered) = entered_window {
-            self.window.leave(bytes, now - entered, now);
+            self.window.leave(bytes, now);
+            self.later_syncs -= usize::from(position > 0);
+            if outcome.is_ok() {
+                self.window.note_sync(now - entered);
+            }
         }
         let queue = self.queues.get_mut(&handle).expect("a replica stays open while it is busy");
         if let Err(error) = outcome {

@@ -194,3 +194,24 @@ fn every_append_is_settled_once_and_in_order_whatever_becomes_of_its_group() {
         });
     }
 }
+
+#[test]
+fn a_stream_of_new_replicas_does_not_starve_an_old_one() {
+    let mut disk = Disk::new();
+    let mut syncing = VecDeque::new();
+    for replica in 0..64 {
+        disk.append(replica, KIB);
+        syncing.extend(disk.alone());
+        if replica == 0 {
+            disk.sync(syncing.drain(..).collect());
+        } else if replica == 6 {
+            disk.append(0, 100 * KIB);
+        } else if replica > 6 {
+            disk.sync(syncing.pop_front().into_iter().collect());
+        }
+        if syncing.iter().any(|group| group.handle == handle(0)) {
+            return;
+        }
+    }
+    panic!("57 later appends passed it");
+}

@@ -56,18 +56,14 @@ impl Window {
         is_open.then(|| (bytes - self.syncing_bytes).max(bytes / 2))
     }
 
-    /// Whether the disk has as many syncs as keep it busy.
-    pub fn has_enough_syncs(&self) -> bool {
-        self.syncs >= self.enough_syncs()
-    }
-
     /// The largest group for a replica with nobody in line behind it. If it took all that its writers had sent, the
     /// disk would be idle until they had been answered and had sent more. The dearer a sync, the more it may take.
     pub fn lone_bytes(&self) -> usize {
         self.enough_syncs().saturating_mul(1 << 20)
     }
 
-    fn enough_syncs(&self) -> usize {
+    /// How many syncs at once keep the disk busy.
+    pub fn enough_syncs(&self) -> usize {
         self.least_syncs.saturating_add(self.quickest as usize)
     }
 
@@ -76,11 +72,14 @@ impl Window {
         self.syncing_bytes += bytes;
     }
 
-    pub fn leave(&mut self, bytes: usize, took: Duration, now: Instant) {
+    pub fn leave(&mut self, bytes: usize, now: Instant) {
         self.fade(now);
         self.syncs -= 1;
         self.syncing_bytes -= bytes;
         self.synced_bytes += bytes as f64 / MEMORY;
+    }
+
+    pub fn note_sync(&mut self, took: Duration) {
         self.quickest = self.quickest.min(took.div_duration_f64(TIME_PER_SYNC).max(0.5));
     }
 
