@@ -61,5 +61,5 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Faults on separate machines](faults-on-separate-machines.md), and hours of random ones.
 - [The tail on separate machines](tail-on-separate-machines.md): the slowest VM makes it.
 - [Measuring load](measuring-load.md) in a way that can be put beside Kafka's and BookKeeper's.
-- [An independent check](independent-check.md): eight findings, from the documents and the binary alone.
+- [An independent check](independent-check.md): four rounds of it, from the documents and the binaries alone.
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.

@@ -35,7 +35,7 @@ A kill needs no timer. Under the same load it ends 120 to 150 leases at once, an
 12 leases were ended, all for a slow replica and none for silence. 0.02% of the bytes were stored twice, and throughput was 90% of the disks'
 bandwidth. There was no storm.
 
-## The choice
+## The first choice
 
 250 ms, with keepalives every 100 ms, or 25 for a busy lease. It is about the longest that keeps a pause's stall within 600 ms with room for the failover itself. 100 ms raised no
 false alarm either, but it is less than one TCP retransmission timeout, 200 ms, so on a real network a single lost keepalive would end every

@@ -27,7 +27,7 @@ pub struct Tuning {
 
     /// How often the replicas of a lease check on each other.
     pub keepalive_interval: Duration,
-    /// A peer is suspected after this much silence, or more if replies have lately been slow.
+    /// A peer is suspected after this much silence: half if it is busy, and more if replies have lately been slow.
     pub silence_time: Duration,
     /// A replica is suspected once it has held the other two up for this long, batch after batch.
     pub slow_time: Duration,
