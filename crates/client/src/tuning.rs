@@ -46,7 +46,7 @@ pub struct Tuning {
     pub locate_chunks: u32,
     /// How long a provisional chunk is waited for by `splits`, and by a reader that allows repeats (S16).
     pub settle_time: Duration,
-    /// How many writers a reader remembers, or up to 16 times as many if it keeps looking back. Forgetting one
+    /// How many writers a reader remembers, or up to 16 times as many if a look-back finds them. Forgetting one
     /// costs a look-back, never a duplicate.
     pub remembered_writers: usize,
 }

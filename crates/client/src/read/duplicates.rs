@@ -30,6 +30,8 @@ pub struct Duplicates {
     /// Every frame from here up to the reader's place is accounted for in `writers`.
     covered_from: Offset,
     limit: usize,
+    /// What a look-back that finds many writers may raise `limit` to.
+    most: usize,
 }
 
 #[derive(Default)]
@@ -123,7 +125,12 @@ impl Duplicates {
     /// For a reader that will show it every record from `start` on. It remembers about `limit` writers.
     pub fn new(start: Offset, limit: usize) -> Self {
         let (writers, doubts) = Default::default();
-        Self { writers, start, doubts, covered_from: start, limit }
+        Self { writers, start, doubts, covered_from: start, limit, most: limit }
+    }
+
+    /// Lets look-backs keep up to `most` writers, since one that runs out of room has to be made again.
+    pub(super) fn growing_to(self, most: usize) -> Self {
+        Self { most: most.max(self.limit), ..self }
     }
 
     /// Takes over from readers that had passed every frame from `origin` to this one's start.
@@ -157,7 +164,7 @@ impl Duplicates {
     }
 
     pub fn begin_look_back(&self, range: Range<Offset>, cause: WriterId) -> LookBack {
-        let room = self.limit.saturating_sub(self.writers.len());
+        let room = self.most.saturating_sub(self.writers.len());
         LookBack { range, cause, start: self.start, writers: FxHashMap::default(), room, overflowed: false }
     }
 
@@ -172,11 +179,7 @@ impl Duplicates {
         if !found.overflowed {
             self.covered_from = found.range.start;
         }
-    }
-
-    /// Doubles how many writers it remembers, up to `most`.
-    pub fn remember_more(&mut self, most: usize) {
-        self.limit = most.min(2 * self.limit);
+        self.limit = (2 * self.writers.len()).clamp(self.limit, self.most);
     }
 
     /// Forgets the writers heard from longest ago, and with them that part of the covered range.

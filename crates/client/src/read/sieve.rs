@@ -15,7 +15,7 @@ use super::source::Source;
 use super::{Cursor, Record, RecordKind};
 use crate::Error;
 
-/// A reader that keeps looking back may come to remember this many times the usual number of writers.
+/// A reader whose look-backs find many writers may come to remember this many times the usual number of writers.
 const MOST_GROWTH: usize = 16;
 
 /// Some records, and the frame boundary after them.
@@ -40,7 +40,6 @@ pub struct Sieve {
     first_passed: Option<Offset>,
     unjudged: VecDeque<Frame>,
     duplicates: Duplicates,
-    has_looked_back: bool,
     /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
     pub from_beginning: bool,
     pub keeps_all_frames: bool,
@@ -51,7 +50,8 @@ pub struct Sieve {
 impl Sieve {
     pub fn new(source: &Source, scan: Scan, cursor: &Cursor) -> Self {
         let (from, origin) = (cursor.offset, cursor.origin.unwrap_or(cursor.offset));
-        let mut duplicates = Duplicates::new(from, source.client.tuning().remembered_writers);
+        let limit = source.client.tuning().remembered_writers;
+        let mut duplicates = Duplicates::new(from, limit).growing_to(MOST_GROWTH * limit);
         duplicates.inherit(origin, cursor.doubts.clone());
         Self {
             source: source.clone(),
@@ -62,7 +62,6 @@ impl Sieve {
             first_passed: None,
             unjudged: VecDeque::new(),
             duplicates,
-            has_looked_back: false,
             from_beginning: false,
             keeps_all_frames: false,
             owed: Last::default(),
@@ -130,10 +129,6 @@ impl Sieve {
     /// Shows the filter the frames in `range`, so that it can judge a record that `writer` has resent.
     async fn look_back(&mut self, range: Range<Offset>, writer: WriterId) -> Result<(), Error> {
         runtime::probe("a reader looks back");
-        if std::mem::replace(&mut self.has_looked_back, true) {
-            // A reader that is short of room would otherwise look back for every resent record.
-            self.duplicates.remember_more(MOST_GROWTH * self.source.client.tuning().remembered_writers);
-        }
         let mut found = self.duplicates.begin_look_back(range.clone(), writer);
         // What this reader has delivered itself counts, even if it could yet drop out.
         let own = self.first_passed.expect("it is at or before this frame");
