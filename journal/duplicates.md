@@ -31,6 +31,10 @@ A full table also made a reader look back for *every* resent record that was a f
 Seed 5310 had two such readers still busy after 120 s. Each writer now has its own start of what is accounted for, so one look-back serves all
 its records. With that switched on as the same storm ended, they finished in about 5 s.
 
+A reader that keeps looking back used to double its table each time. Seed 507225 had one that was reopened every few records, so it began small again and again, and scanned the same
+long range three or four times over for each opening. It was still busy after 120 s. A look-back now has all the room that the reader may ever have, and the table grows only to fit what it
+finds. The same seed's readers are done in 42 s. Each opening still costs one scan, since a cursor doesn't carry the table.
+
 ## When the look-back can't read
 
 The first version waited 30 s for an unreadable chunk, and then delivered. That turns a long partition between the reader

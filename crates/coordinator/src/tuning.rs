@@ -22,6 +22,8 @@ pub struct Tuning {
     pub nudge_time: Duration,
     /// How long a primary has to hand over, before it is fenced.
     pub hand_over_time: Duration,
+    /// A slow disk that has this much waiting is overworked rather than sick. It is more than one lease can send.
+    pub swamped_bytes: u64,
     /// How long the other witnesses are waited for, once a live one has answered (S10).
     pub witness_time: Duration,
 
@@ -54,6 +56,7 @@ impl Default for Tuning {
             tenure: Duration::from_secs(60),
             nudge_time: Duration::from_millis(300),
             hand_over_time: Duration::from_secs(5),
+            swamped_bytes: 20 << 20,
             witness_time: Duration::from_millis(100),
             first_backoff: Duration::from_secs(1),
             longest_backoff: Duration::from_secs(60),

@@ -122,6 +122,7 @@ impl Dice<'_> {
         self.vary_ms(&mut tuning.tenure, 300, 10_000);
         self.vary_ms(&mut tuning.nudge_time, 100, 1000);
         self.vary_ms(&mut tuning.hand_over_time, 100, 5000);
+        self.vary(&mut tuning.swamped_bytes, 1, 1000);
         self.vary_ms(&mut tuning.witness_time, 1, 500);
         self.vary_ms(&mut tuning.first_backoff, 100, 1000);
         self.vary(&mut tuning.reserve_bytes, 1, 4096);

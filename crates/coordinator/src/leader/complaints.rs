@@ -93,7 +93,23 @@ impl Leader {
             runtime::probe("a suspicion is met with patience");
             return Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()));
         }
+        if suspect.cause == Cause::Slow && self.is_swamped(&grant, suspect.accused) {
+            runtime::probe("a lease is handed over from a swamped disk");
+            self.blame(&grant, Some(suspect.accused));
+            return self.move_on(Command::HandOver(suspect.lease)).await;
+        }
         self.end(suspect.lease, Reason::Suspected(suspect.cause), Some(suspect.accused)).await
+    }
+
+    /// Whether a seat is behind because of all that it is syncing. It will then get through what it has been sent,
+    /// which a failover would only have the writers send again.
+    fn is_swamped(&self, grant: &Grant, accused: Incarnation) -> bool {
+        let seat = grant.lease.seats.iter().position(|seat| seat.incarnation == accused);
+        let roster = self.roster.read();
+        seat.and_then(|seat| roster.report(grant.disks[seat])).is_some_and(|report| {
+            let waiting_bytes = report.append_bytes_per_second as f64 * report.append_latency.as_secs_f64();
+            waiting_bytes >= self.tuning.swamped_bytes as f64
+        })
     }
 
     fn heeds(&self, Suspect { lease, accused, cause, .. }: &Suspect) -> bool {
@@ -130,7 +146,12 @@ impl Leader {
         reason: Reason,
         accused: Option<Incarnation>,
     ) -> Result<(), Refusal> {
-        match self.propose(Command::End { lease, reason, accused }).await {
+        self.move_on(Command::End { lease, reason, accused }).await
+    }
+
+    /// It is just as well if somebody else has moved the lease on first.
+    async fn move_on(self: &Arc<Self>, command: Command) -> Result<(), Refusal> {
+        match self.propose(command).await {
             Ok(_) | Err(Refusal::NoLease) => Ok(()),
             Err(refusal) => Err(refusal),
         }
@@ -150,14 +171,17 @@ impl Leader {
             reason,
             Reason::Suspected(_) | Reason::NudgeUnanswered | Reason::HandOverOverdue | Reason::Damaged
         ) {
-            let granted = self.wards.lock()[&id].since;
-            self.read(|catalog| {
-                let incarnations = grant.lease.seats.iter().map(|seat| seat.incarnation);
-                let seats =
-                    incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == accused)));
-                self.roster.write().blame(&seats.collect::<Vec<_>>(), granted, now);
-            });
+            self.blame(grant, accused);
         }
         accused
+    }
+
+    fn blame(&self, grant: &Grant, accused: Option<Incarnation>) {
+        let Some(granted) = self.wards.lock().get(&grant.lease.id).map(|ward| ward.since) else { return };
+        self.read(|catalog| {
+            let incarnations = grant.lease.seats.iter().map(|seat| seat.incarnation);
+            let seats = incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == accused)));
+            self.roster.write().blame(&seats.collect::<Vec<_>>(), granted, runtime::now());
+        });
     }
 }
