@@ -103,7 +103,7 @@ It counted a stale replica as surplus while its removal was merely unsynced, and
 it had destroyed. It also gave readers two minutes to finish, which was a test of speed: one that remembered three writers,
 on 296-byte chunks located one at a time, looked back for nearly every resent record and was still delivering when time ran
 out. For a while such a reader was given longer, which was [the wrong cure](replaced-tests.md): seeds 2815 and 15429 then failed the longer limit
-too. Now a reader that keeps looking back doubles its table, up to 16 times `remembered_writers` (131,072 as shipped), and the limit is 120 s again.
+too. Now a reader that looks back may [grow its table](duplicates.md), up to 16 times `remembered_writers` (131,072 as shipped), and the limit is 120 s again.
 
 ## 100,000 seeds
 

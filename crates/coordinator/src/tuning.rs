@@ -22,7 +22,7 @@ pub struct Tuning {
     pub nudge_time: Duration,
     /// How long a primary has to hand over, before it is fenced.
     pub hand_over_time: Duration,
-    /// A slow disk that has this much waiting is overworked rather than sick. It is more than one lease can send.
+    /// A slow disk that syncs this much while its slower appends wait is taken for overworked, rather than sick.
     pub swamped_bytes: u64,
     /// How long the other witnesses are waited for, once a live one has answered (S10).
     pub witness_time: Duration,

@@ -39,6 +39,20 @@ fn a_record_within_one_read_is_not_copied() {
 }
 
 #[test]
+fn one_look_back_serves_more_writers_than_a_reader_usually_remembers() {
+    let mut duplicates = Duplicates::new(Offset(10), 2).growing_to(32);
+    let Verdict::LookBack(range) = duplicates.judge(Offset(10), &header(0, 0, Some(0))) else {
+        panic!("its first copy may be before the reader's start");
+    };
+    let mut found = duplicates.begin_look_back(range, WriterId(0));
+    (0..10).for_each(|writer| found.observe(Offset(writer), &header(writer, 0, None)));
+    duplicates.handle_look_back(found);
+    for writer in 0..10 {
+        assert_eq!(duplicates.judge(Offset(10 + writer), &header(writer, 0, Some(0))), Verdict::Duplicate);
+    }
+}
+
+#[test]
 fn a_cursor_survives_being_text_but_not_being_edited() {
     for is_boundary in [true, false] {
         let cursor = Cursor::new(FileId(7), Offset(4096), is_boundary);

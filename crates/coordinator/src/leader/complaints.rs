@@ -89,12 +89,17 @@ impl Leader {
         if !has_seat(suspect.accuser) || !has_seat(suspect.accused) {
             return Err(Refusal::Invalid(format!("lease {} doesn't name that server", suspect.lease)));
         }
+        if suspect.cause == Cause::Slow && grant.stage == Stage::HandOver {
+            // It is leaving already, and is fenced if that takes too long.
+            return self.confirm().await;
+        }
         if !self.heeds(&suspect) {
             runtime::probe("a suspicion is met with patience");
             return Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()));
         }
         if suspect.cause == Cause::Slow && self.is_swamped(&grant, suspect.accused) {
             runtime::probe("a lease is handed over from a swamped disk");
+            self.complaints.lock().note_lateness(suspect.lease.file, runtime::now(), &self.tuning);
             self.blame(&grant, Some(suspect.accused));
             return self.move_on(Command::HandOver(suspect.lease)).await;
         }
@@ -107,8 +112,8 @@ impl Leader {
         let seat = grant.lease.seats.iter().position(|seat| seat.incarnation == accused);
         let roster = self.roster.read();
         seat.and_then(|seat| roster.report(grant.disks[seat])).is_some_and(|report| {
-            let waiting_bytes = report.append_bytes_per_second as f64 * report.append_latency.as_secs_f64();
-            waiting_bytes >= self.tuning.swamped_bytes as f64
+            let backlog_bytes = report.append_bytes_per_second as f64 * report.append_latency.as_secs_f64();
+            backlog_bytes >= self.tuning.swamped_bytes as f64
         })
     }
 
