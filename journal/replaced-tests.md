@@ -204,3 +204,12 @@ cuts its power, at each of 60 steps after a snapshot begins to arrive. Fifteen o
 **An independent reading: the old demand was wrong, and the new test is as strict.** What failed was a claim about the seeds, and no check of the system. Run again, 8 of the first 600 seeds reached
 the branch, the earliest being 216, and all passed. The new test reached it 15 times under each kind of stop, and fails if it doesn't. Its member's log is only ever *short*, though. A log that *conflicts* with
 the snapshot takes the same branch, and neither form was sure to try that.
+
+## Copying that was over between two looks
+
+`repair_carries_on_when_the_leader_and_then_another_server_fail` gave up once, waiting to see a copy under way before it killed the leader. In 96 runs that printed every status, it
+happened once more: all twelve chunks were copied, half a second apart as the limit asks, and none of 330 looks fell within a copy. A chunk of one piece takes a few milliseconds.
+The test now also accepts that a copy has finished while other chunks still lack theirs. What it does after that is unchanged.
+
+Those runs showed a weakness of the system too. The scrubber spends from the same budgets, in whole replicas, so under a limit as tight as that test's 2 MB/s its debt held
+repair back for up to several seconds. That isn't mended.

@@ -181,7 +181,10 @@ fn repair_carries_on_when_the_leader_and_then_another_server_fail() {
     let leader = cluster.index_of(cluster.json("status")["leader"].as_str().unwrap()).unwrap();
     let first = cluster.fullest();
     cluster.kill_and_await_silence(&[first]);
-    cluster.await_repair("copying is under way", |it| it["copies_under_way"] != 0);
+    let mended = cluster.await_repair("the failovers are mended", |it| it["provisional_seals"] == 0);
+    cluster.await_repair("copying is under way", |it| {
+        it["under_replicated"] != 0 && (it["copies_under_way"] != 0 || it["copies"] != mended["copies"])
+    });
     let second =
         cluster.servers().into_iter().filter(|it| *it != first).max_by_key(|it| cluster.replicas(*it).len());
     cluster.kill(leader);
