@@ -209,7 +209,8 @@ the snapshot takes the same branch, and neither form was sure to try that.
 
 `repair_carries_on_when_the_leader_and_then_another_server_fail` gave up once, waiting to see a copy under way before it killed the leader. In 96 runs that printed every status, it
 happened once more: all twelve chunks were copied, half a second apart as the limit asks, and none of 330 looks fell within a copy. A chunk of one piece takes a few milliseconds.
-The test now also accepts that a copy has finished while other chunks still lack theirs. What it does after that is unchanged.
+The test now also accepts that fewer chunks lack a replica than did, while some still do. What it does after that is unchanged. An independent reading agreed that the old test was wrong. It found
+our first replacement less strict, since that counted a failover's copies too, and proposed counting the chunks.
 
 Those runs showed a weakness of the system too. The scrubber spends from the same budgets, in whole replicas, so under a limit as tight as that test's 2 MB/s its debt held
 repair back for up to several seconds. That isn't mended.

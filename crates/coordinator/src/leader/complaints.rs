@@ -89,16 +89,17 @@ impl Leader {
         if !has_seat(suspect.accuser) || !has_seat(suspect.accused) {
             return Err(Refusal::Invalid(format!("lease {} doesn't name that server", suspect.lease)));
         }
-        if suspect.cause == Cause::Slow && grant.stage == Stage::HandOver {
-            // It is leaving already, and is fenced if that takes too long.
-            return self.confirm().await;
+        let is_slow = suspect.cause == Cause::Slow;
+        if is_slow && self.wards.lock().get(&suspect.lease).is_some_and(|ward| ward.swamped) {
+            return self.move_on(Command::HandOver(suspect.lease)).await;
         }
         if !self.heeds(&suspect) {
             runtime::probe("a suspicion is met with patience");
             return Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()));
         }
-        if suspect.cause == Cause::Slow && self.is_swamped(&grant, suspect.accused) {
+        if is_slow && self.is_swamped(&grant, suspect.accused) {
             runtime::probe("a lease is handed over from a swamped disk");
+            self.wards.lock().entry(suspect.lease).and_modify(|ward| ward.swamped = true);
             self.complaints.lock().note_lateness(suspect.lease.file, runtime::now(), &self.tuning);
             self.blame(&grant, Some(suspect.accused));
             return self.move_on(Command::HandOver(suspect.lease)).await;

@@ -92,6 +92,8 @@ struct Ward {
     since: Instant,
     /// All three servers hold it, so clients may be told.
     announced: bool,
+    /// One of its disks was found overworked, so it is handed over however slow that disk then is.
+    swamped: bool,
     /// What its witnesses have verified, once the seal is overdue.
     verified: Vec<Chunk>,
 }

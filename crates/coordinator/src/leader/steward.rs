@@ -21,7 +21,7 @@ impl Leader {
         if wards.contains_key(&lease) {
             return;
         }
-        wards.insert(lease, Ward { since: runtime::now(), announced, verified: Vec::new() });
+        wards.insert(lease, Ward { since: runtime::now(), announced, swamped: false, verified: Vec::new() });
         let leader = self.clone();
         self.spawn(async move {
             leader.steward(lease).await;

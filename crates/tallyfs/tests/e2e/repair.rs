@@ -1,5 +1,6 @@
 //! The cluster heals itself, and keeps its size. What the commands say is checked against the disks themselves.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::{Deref, DerefMut};
@@ -181,9 +182,12 @@ fn repair_carries_on_when_the_leader_and_then_another_server_fail() {
     let leader = cluster.index_of(cluster.json("status")["leader"].as_str().unwrap()).unwrap();
     let first = cluster.fullest();
     cluster.kill_and_await_silence(&[first]);
-    let mended = cluster.await_repair("the failovers are mended", |it| it["provisional_seals"] == 0);
+    cluster.await_repair("the failovers are mended", |it| it["provisional_seals"] == 0);
+    let lacking = |status: &Value| status["under_replicated"].as_u64().unwrap();
+    let most = Cell::new(0);
     cluster.await_repair("copying is under way", |it| {
-        it["under_replicated"] != 0 && (it["copies_under_way"] != 0 || it["copies"] != mended["copies"])
+        most.set(most.get().max(lacking(it)));
+        lacking(it) != 0 && (it["copies_under_way"] != 0 || lacking(it) < most.get())
     });
     let second =
         cluster.servers().into_iter().filter(|it| *it != first).max_by_key(|it| cluster.replicas(*it).len());
