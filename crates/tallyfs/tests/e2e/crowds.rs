@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use client::{ReadOptions, Start};
 use local::{Manifest, Role};
+use protocol::messages::admin::Status;
 
 use crate::harness::{Cluster, PATIENCE, tallyfs};
 use crate::trial::{MB, Trial, acknowledged};
@@ -13,15 +14,26 @@ async fn everything_is_kept_through_a_stop_and_a_start(chunk_mib: u32, writers: 
     trial.rush(2, async |_, window| acknowledged(window, 100 * MB).await).await;
     trial.verify().await;
 
-    let (shape, manifest) = (*trial.cluster.plan().shape(), trial.cluster.manifest());
-    let chunks = current_chunks(&trial.cluster, files).await;
-    trial.cluster.stop();
-    assert_three_identical_replicas_in_three_racks(&manifest, &chunks);
-    trial.cluster.start(shape);
+    if trial.cluster.client().call(&Status).await.unwrap().failovers.is_empty() {
+        look_at_the_disks_while_stopped(&mut trial.cluster, files, 3).await;
+    } else {
+        // On a starved machine, false alarms can bench a whole rack. What is written meanwhile is spread later.
+        look_at_the_disks_while_stopped(&mut trial.cluster, files, 2).await;
+        trial.cluster.tallyfs("repair status --wait").run().ok();
+        look_at_the_disks_while_stopped(&mut trial.cluster, files, 3).await;
+    }
     trial.verify().await;
 
     trial.rush(1, async |_, window| acknowledged(window, MB).await).await;
     trial.verify().await;
+}
+
+async fn look_at_the_disks_while_stopped(cluster: &mut Cluster, files: usize, least_racks: usize) {
+    let (shape, manifest) = (*cluster.plan().shape(), cluster.manifest());
+    let chunks = current_chunks(cluster, files).await;
+    cluster.stop();
+    assert_three_identical_replicas(&manifest, &chunks, least_racks);
+    cluster.start(shape);
 }
 
 /// Each chunk's handle, and its length.
@@ -44,7 +56,11 @@ async fn current_chunks(cluster: &Cluster, files: usize) -> BTreeMap<String, usi
     chunks
 }
 
-fn assert_three_identical_replicas_in_three_racks(manifest: &Manifest, chunks: &BTreeMap<String, usize>) {
+fn assert_three_identical_replicas(
+    manifest: &Manifest,
+    chunks: &BTreeMap<String, usize>,
+    least_racks: usize,
+) {
     let mut replicas = BTreeMap::<String, Vec<_>>::new();
     for node in manifest.nodes.iter().filter(|node| node.role == Role::Chunkserver) {
         let disk = tallyfs(&format!("inspect --json {}", node.dir.display())).run().json();
@@ -59,7 +75,8 @@ fn assert_three_identical_replicas_in_three_racks(manifest: &Manifest, chunks: &
         let (racks, contents): (BTreeSet<_>, Vec<_>) = current
             .map(|(rack, replica)| (rack, std::fs::read(replica["path"].as_str().unwrap()).unwrap()))
             .unzip();
-        assert_eq!(racks.len(), 3, "chunk {handle}");
+        assert!(contents.len() >= 3, "chunk {handle} has {} replicas", contents.len());
+        assert!(racks.len() >= least_racks, "chunk {handle} is in {racks:?}");
         assert!(
             contents.iter().all(|bytes| bytes.len() >= length && *bytes == contents[0]),
             "chunk {handle}"
