@@ -218,7 +218,12 @@ repair back for up to several seconds. That isn't mended.
 ## Three racks, after false alarms
 
 Two of the tests in `e2e/crowds.rs` failed together, on a machine with a load average near 100. They have no faults, and found a chunk in two racks. Starved servers had been accused and benched, so some leases were
-placed in two racks, as they are meant to be, and the test looked before those chunks had been spread. It already allowed for a false alarm's third holder. Half the silence for a busy peer probably makes such alarms likelier.
+placed in two racks, as they are meant to be, and the test looked before those chunks had been spread. It already allowed for a false alarm's third holder. Half the silence for a busy peer probably makes such alarms likelier; that wasn't measured.
 
 With no failover the test is as it was. After one, it wants three identical replicas in at least two racks, and then, once repair is done, in three. With eight at a time on three cores, all 16 runs
-had false alarms, 80 chunks were in two racks at the first look, and none at the second.
+had false alarms, 80 chunks were in two racks at the first look, and none at the second. An independent reading found the old test wrong, and the new one as strict on what is promised. Neither limits the number of false alarms.
+
+## A harness that left its servers drained
+
+The repeat of the fourth check failed once: no append for 30 s, with two healthy servers. Its `drain` fault had struck twice and never put a server back in service, and then three of the other five
+were killed. Refusing was right. The fault now resumes its server, and nothing else changed. Another independent reading agreed. The refusal does say only "start more", where `server resume` was the cure.
