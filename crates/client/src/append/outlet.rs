@@ -217,7 +217,11 @@ impl Outlet {
             Err(error) => {
                 let answer = if error.is_in_doubt() { Answer::InDoubt } else { Answer::Refused };
                 if state.route.handle_failure(now, self.client.tuning()) {
-                    state.primary_trouble = Some(error.into());
+                    state.primary_trouble = Some(match error {
+                        CallError::Refused(refusal) => refusal.into(),
+                        // The cluster isn't out of reach unless its coordinators are.
+                        lost => Error::Unavailable(format!("the file has no working primary: {lost}")),
+                    });
                     self.news.notify_one();
                 }
                 answer

@@ -208,6 +208,14 @@ fn status_tells_a_healthy_cluster_from_one_that_cannot_take_appends() {
 }
 
 #[test]
+fn a_cluster_whose_coordinators_answer_is_unhealthy_and_not_unreachable() {
+    let mut cluster = Cluster::small();
+    cluster.tallyfs("append /log").feed("one\n").ok();
+    cluster.kill_together(&[1, 2, 3]);
+    cluster.tallyfs("append /log --timeout 1s").feed("two\n").fails(3, "not appended");
+}
+
+#[test]
 fn an_append_that_gets_no_answer_has_an_unknown_outcome() {
     let cluster = Cluster::small();
     let mut appender = cluster.tallyfs("append /log --acks --timeout 3s").start();
