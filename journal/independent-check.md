@@ -115,3 +115,17 @@ On three full ext4 disks, with the power cut after 2.4 MB of small records, the 
 its 1,200 records once there was room: from `rm --purge` in one run, and from outside in the other. None of 300 of the simulator's random runs reached this, so
 `client/tests/cluster/full_start.rs` tells it on a whole cluster. The check's own fault, unchanged and at the seed of its report, then passed: six such cuts under
 load, with 42,377 acknowledged records, and replays that had to wait on all seven servers.
+
+### After the last fixes
+
+Two full runs at 16434c3 were clean. More fixes followed, so two further checkers repeated it, and one added 20,000 readers that start among resent records.
+
+| Finding | What was done |
+|---|---|
+| With a lease's three servers dead, `append` timed out with exit 4 and "check the address", though the coordinators answered | Fixed. It exits 3, in 48 tries of 48 |
+| No append for 30 s | [The harness's fault](replaced-tests.md#a-harness-that-left-its-servers-drained) |
+| Seven gateway records stored but not acknowledged, in a rolling restart | The harness had hung up by itself, and its one retry met the stopped gateway. It now retries that case alone, and requires a 200. One checker proposed that and another judged it |
+
+At commit 5a665a4 the whole harness ran once, and was clean: 227 faults, 944 power cuts of a node, and 1,331,725 acknowledged records. That run checks 57 of the 72 promises listed.
+Scale, speed, clocks, long timers and systemd are among those that it doesn't. One checker couldn't see [the hand-over from an overworked disk](floods.md) happen, since nothing logs it,
+and found duplicates in most of its flooded files, in runs that had other faults too.
