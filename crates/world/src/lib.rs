@@ -25,8 +25,8 @@ mod scheduler;
 mod timeline;
 mod world;
 
-pub use disk::{Image, Pace, Volume};
-pub use machine::{Job, Machine};
+pub use disk::{Hang, Image, Pace, Volume};
+pub use machine::{CpuQuota, Job, Machine};
 pub use network::{Conditions, Network, Overheard};
 pub use random::Random;
 pub use world::{World, run};

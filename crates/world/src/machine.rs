@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 
@@ -22,6 +23,14 @@ pub struct Machine {
     pub(crate) hardware: Rc<Hardware>,
 }
 
+/// How much a starved process may run, as under a cgroup's limit.
+#[derive(Clone, Copy, Debug)]
+pub struct CpuQuota {
+    /// How many times its tasks may run in each period, each to an await.
+    pub steps: u64,
+    pub period: Duration,
+}
+
 /// What outlasts a process.
 pub(crate) struct Hardware {
     pub id: MachineId,
@@ -30,6 +39,7 @@ pub(crate) struct Hardware {
     /// By mount point, the root first.
     volumes: RefCell<Vec<(PathBuf, Volume)>>,
     powered: Cell<bool>,
+    pub cpu_quota: Cell<Option<CpuQuota>>,
     process: RefCell<Option<Rc<Process>>>,
 }
 
@@ -42,6 +52,7 @@ impl Hardware {
             clock: Arc::new(Clock::new(world.timeline().clone())),
             volumes: RefCell::new(vec![("/".into(), root)]),
             powered: Cell::new(true),
+            cpu_quota: Cell::default(),
             process: RefCell::default(),
         }
     }
@@ -135,6 +146,11 @@ impl Machine {
         }
     }
 
+    /// Starves this process and later ones, or with `None` lets them run freely from the end of the period.
+    pub fn set_cpu_quota(&self, quota: Option<CpuQuota>) {
+        self.hardware.cpu_quota.set(quota);
+    }
+
     /// Makes the monotonic clock run fast, or slow if negative.
     pub fn set_clock_drift(&self, parts_per_million: i64) {
         self.hardware.clock.set_drift(parts_per_million);
@@ -148,6 +164,7 @@ impl Machine {
         if let Some(process) = self.hardware.process.take() {
             process.life.end();
             self.world.scheduler().reap(&process);
+            self.hardware.volumes.borrow().iter().for_each(|(_, volume)| volume.abandon_hung_calls());
         }
     }
 

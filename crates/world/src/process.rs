@@ -7,7 +7,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Waker;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use runtime::disk::{Disk, Entry, File, Io, Mode, Space};
@@ -28,6 +28,9 @@ pub(crate) struct Process {
     /// While it is paused, the tasks that would have run.
     pub paused: RefCell<Option<Vec<Waker>>>,
     steps: Cell<u64>,
+    /// Under a CPU quota: the true time at which the period ends, and the steps that are left in it.
+    period_ends_at: Cell<Duration>,
+    steps_left: Cell<u64>,
     alarms: RefCell<Vec<(u64, oneshot::Sender<()>)>>,
 }
 
@@ -56,6 +59,8 @@ impl Process {
             life: Life::default(),
             paused: RefCell::default(),
             steps: Cell::new(0),
+            period_ends_at: Cell::default(),
+            steps_left: Cell::default(),
             alarms: RefCell::default(),
         })
     }
@@ -72,6 +77,17 @@ impl Process {
         let (alarm, rung) = oneshot::channel();
         self.alarms.borrow_mut().push((self.steps.get() + steps, alarm));
         rung
+    }
+
+    /// Takes a step out of the machine's CPU quota. If none is left, the error is the true time of the next period.
+    pub fn charge_step(&self) -> Result<(), Duration> {
+        let Some(quota) = self.hardware.cpu_quota.get() else { return Ok(()) };
+        if self.world.now() >= self.period_ends_at.get() {
+            self.period_ends_at.set(self.world.now() + quota.period);
+            self.steps_left.set(quota.steps);
+        }
+        self.steps_left.set(self.steps_left.get().checked_sub(1).ok_or(self.period_ends_at.get())?);
+        Ok(())
     }
 
     pub fn count_step(&self) {

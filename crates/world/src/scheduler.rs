@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::process::Process;
-use crate::timeline::Timeline;
+use crate::timeline::{Event, Timeline};
 
 /// Work takes time, so timers and packets land among the tasks, and a loop that never waits can't stop the clock.
 const STEP_TIME: Duration = Duration::from_micros(1);
@@ -96,6 +96,11 @@ impl Scheduler {
         task.bell.rung.store(false, Relaxed);
         if let Some(held_back) = &mut *process.paused.borrow_mut() {
             held_back.push(waker);
+            self.tasks.borrow_mut().insert(id, task);
+            return true;
+        }
+        if let Err(next_period) = process.charge_step() {
+            self.timeline.schedule(next_period, Event::Wake(waker));
             self.tasks.borrow_mut().insert(id, task);
             return true;
         }

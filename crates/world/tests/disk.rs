@@ -4,9 +4,13 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use runtime::disk::{self, File, Mode};
-use tallyfs_world::run;
+use runtime::timeout;
+use tallyfs_world::{Hang, run};
+
+const LONG: Duration = Duration::from_secs(60);
 
 async fn create(path: &str) -> Arc<dyn File> {
     let file = disk::open(Path::new(path), Mode::Create).await.unwrap();
@@ -139,5 +143,59 @@ fn disks_fill_up_rot_and_go_back_in_time() {
         assert_eq!(disk::list(Path::new("/data")).await.unwrap(), []);
         volume.restore(&image);
         assert_eq!(volume.read(path).unwrap(), b"old");
+    });
+}
+
+#[test]
+fn a_hung_call_neither_returns_nor_takes_effect_until_the_hang_ends() {
+    run(0, |world| async move {
+        let (volume, file) = (world.machine("driver").disk(), create("/file").await);
+        volume.hang(Hang::Syncs);
+        file.write_at(0, vec!["x".into()]).await.unwrap();
+        let mut sync = file.sync();
+        assert!(timeout(LONG, &mut sync).await.is_err());
+        volume.hang(Hang::AllCalls);
+        assert!(timeout(LONG, file.read_at(0, 1)).await.is_err());
+        assert_eq!(volume.hung_calls(), 2);
+        assert_eq!(volume.with_durable("/file", <[u8]>::len), Some(0));
+        volume.end_hang();
+        sync.await.unwrap();
+        assert_eq!(volume.with_durable("/file", <[u8]>::len), Some(1));
+    });
+}
+
+#[test]
+fn a_bad_sector_fails_until_it_is_written_whole_or_cut_off() {
+    run(0, |world| async move {
+        let (volume, file) = (world.machine("driver").disk(), create("/file").await);
+        file.write_at(0, vec![vec![1; 2000].into()]).await.unwrap();
+        assert!(volume.make_bad_sector("/file", 600));
+        file.read_at(0, 512).await.unwrap();
+        file.read_at(1024, 5000).await.unwrap();
+        file.read_at(0, 513).await.unwrap_err();
+        file.write_at(600, vec![vec![2; 1000].into()]).await.unwrap_err();
+        file.write_at(512, vec![vec![2; 512].into()]).await.unwrap();
+        file.read_at(0, 2000).await.unwrap();
+
+        assert!(volume.make_bad_sector("/file", 1999));
+        file.set_length(1600).await.unwrap();
+        file.read_at(0, 2000).await.unwrap_err();
+        file.set_length(1536).await.unwrap();
+        assert!(!volume.has_bad_sector("/file"));
+
+        assert!(volume.make_bad_sector("/file", 0));
+        volume.clear_bad_sectors();
+        assert_eq!(file.read_at(0, 1).await.unwrap(), [1][..]);
+    });
+}
+
+#[test]
+fn reads_share_a_limited_rate() {
+    run(0, |world| async move {
+        let (volume, file) = (world.machine("driver").disk(), create("/file").await);
+        file.write_at(0, vec![vec![1; 2000].into()]).await.unwrap();
+        volume.set_read_rate(Some(1000));
+        tokio::try_join!(file.read_at(0, 9000), file.read_at(1000, 1000)).unwrap();
+        assert_eq!((world.now().as_secs(), volume.bytes_read()), (3, 3000));
     });
 }

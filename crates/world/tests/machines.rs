@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use runtime::net::{self, Stream};
 use runtime::{sleep, timeout};
-use tallyfs_world::{Machine, World, run};
+use tallyfs_world::{CpuQuota, Machine, World, run};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const LONG: Duration = Duration::from_secs(60);
@@ -102,5 +102,20 @@ fn a_fast_clock_wakes_early() {
         machine.set_clock_drift(250_000);
         machine.run(async { sleep(Duration::from_secs(10)).await }).await;
         assert_eq!(world.now().as_millis(), 8000);
+    });
+}
+
+#[test]
+fn a_starved_process_runs_only_its_quota() {
+    run(0, |world| async move {
+        let machine = world.machine("a");
+        machine.set_cpu_quota(Some(CpuQuota { steps: 10, period: Duration::from_secs(1) }));
+        let hundred_steps = async {
+            for _ in 1..100 {
+                tokio::task::yield_now().await;
+            }
+        };
+        machine.run(hundred_steps).await;
+        assert_eq!(world.now().as_secs(), 9);
     });
 }

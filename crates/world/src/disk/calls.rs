@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use runtime::disk::{Entry, File, Io, Mode, Space};
@@ -12,10 +13,17 @@ use tokio::sync::oneshot;
 
 use super::contents::{Change, Inode};
 use super::names::{Node, key};
-use super::{ROOMY_BYTES, State, Volume, inode};
+use super::{Hang, ROOMY_BYTES, State, Volume, inode};
 use crate::process::Life;
 
 const EIO: i32 = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Call {
+    Read { bytes: usize },
+    Sync,
+    Other,
+}
 
 #[derive(Clone)]
 pub(crate) struct Access {
@@ -32,23 +40,33 @@ impl Access {
         &self,
         effect: impl FnOnce(&mut State) -> io::Result<T> + Send + 'static,
     ) -> Io<T> {
-        Box::pin(self.clone().perform(false, effect))
+        Box::pin(self.clone().perform(Call::Other, effect))
     }
 
     /// Like a real call on its thread, this goes on once begun, even if its future is dropped.
     async fn perform<T: Send + 'static>(
         self,
-        is_sync: bool,
+        call: Call,
         effect: impl FnOnce(&mut State) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let (timeline, pace) = {
-            let state = self.volume.0.lock();
-            (state.timeline.clone(), if is_sync { &state.pace.sync } else { &state.pace.call }.clone())
+        let (timeline, ends_at) = {
+            let mut state = self.volume.0.lock();
+            (state.timeline.clone(), state.book(call))
         };
         let (done, result) = oneshot::channel();
-        timeline.call_at(timeline.now() + timeline.random.time(pace), move || {
+        let volume = self.volume.clone();
+        let finish = move |state: &mut State| {
             if !self.life.is_over() {
-                let _ = done.send(effect(&mut self.volume.0.lock()));
+                let _ = done.send(effect(state));
+            }
+        };
+        timeline.call_at(ends_at, move || {
+            let state = &mut *volume.0.lock();
+            match state.hang {
+                Some(hang) if hang == Hang::AllCalls || call == Call::Sync => {
+                    state.hung_calls.push(Box::new(finish))
+                }
+                _ => finish(state),
             }
         });
         result.await.expect("a file is used only by the process that opened it")
@@ -88,7 +106,7 @@ impl Access {
                 state.names.sync(&path, up_to);
                 Ok(())
             };
-            access.perform(true, effect).await
+            access.perform(Call::Sync, effect).await
         })
     }
 
@@ -130,6 +148,20 @@ impl Access {
     }
 }
 
+impl State {
+    /// When a call that begins now will end. Reads at a limited rate wait for the reads before them.
+    fn book(&mut self, call: Call) -> Duration {
+        let mut starts_at = self.timeline.now();
+        if let (Call::Read { bytes }, Some(rate)) = (call, self.read_bytes_per_second) {
+            let transfer_time = Duration::from_secs_f64(bytes as f64 / rate as f64);
+            self.reads_end_at = self.reads_end_at.max(starts_at) + transfer_time;
+            starts_at = self.reads_end_at;
+        }
+        let pace = if call == Call::Sync { &self.pace.sync } else { &self.pace.call };
+        starts_at + self.timeline.random.time(pace.clone())
+    }
+}
+
 fn fail_if_due(failures_left: &mut u64) -> io::Result<()> {
     let Some(left) = failures_left.checked_sub(1) else { return Ok(()) };
     *failures_left = left;
@@ -156,18 +188,32 @@ impl OpenFile {
 
 impl File for OpenFile {
     fn read_at(&self, position: u64, length: usize) -> Io<Bytes> {
-        let inode = self.inode.clone();
-        self.access.call(move |state| {
-            fail_if_due(&mut state.failing_reads)?;
-            let contents = inode.lock();
-            let rest = contents.cached.get(position as usize..).unwrap_or_default();
-            Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
+        let (access, inode, position) = (self.access.clone(), self.inode.clone(), position as usize);
+        Box::pin(async move {
+            let bytes = inode.lock().within(position, length).len();
+            let effect = move |state: &mut State| {
+                fail_if_due(&mut state.failing_reads)?;
+                let contents = inode.lock();
+                let range = contents.within(position, length);
+                if contents.has_bad_sector_in(range.clone()) {
+                    state.bad_sector_errors += 1;
+                    return Err(io::Error::from_raw_os_error(EIO));
+                }
+                state.bytes_read += range.len() as u64;
+                Ok(Bytes::copy_from_slice(&contents.cached[range]))
+            };
+            access.perform(Call::Read { bytes }, effect).await
         })
     }
 
     fn write_at(&self, position: u64, pieces: Vec<Bytes>) -> Io<()> {
         self.change(move |state, inode| {
             let mut bytes = pieces.concat();
+            if inode.lock().must_read_bad_sector_to_write(position as usize..position as usize + bytes.len())
+            {
+                state.bad_sector_errors += 1;
+                return Err(io::Error::from_raw_os_error(EIO));
+            }
             let room =
                 (state.free_bytes() + inode.lock().cached.len() as u64).saturating_sub(position) as usize;
             let mut outcome = fail_if_due(&mut state.failing_writes);
@@ -197,7 +243,7 @@ impl File for OpenFile {
                 }
                 outcome
             };
-            access.perform(true, effect).await
+            access.perform(Call::Sync, effect).await
         })
     }
 

@@ -1,6 +1,7 @@
 //! A file's bytes: as they read back, and as the disk holds them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -9,7 +10,7 @@ use crate::Random;
 use crate::process::Life;
 
 /// The most that a disk writes all or nothing.
-const SECTOR_BYTES: usize = 512;
+pub(super) const SECTOR_BYTES: usize = 512;
 
 pub(super) type Inode = Arc<Mutex<Contents>>;
 
@@ -20,6 +21,8 @@ pub(super) struct Contents {
     /// Changes that no sync has covered yet, each with its number.
     dirty: VecDeque<(u64, Change)>,
     pub changes: u64,
+    /// The numbers of the sectors that can't be read.
+    pub bad_sectors: BTreeSet<usize>,
     /// Held for as long as the process lives and its handle is open.
     pub lock: Option<Weak<Life>>,
 }
@@ -59,6 +62,11 @@ impl Change {
     }
 }
 
+/// The numbers of the sectors that a range of bytes touches.
+fn sectors(bytes: Range<usize>) -> Range<usize> {
+    if bytes.is_empty() { 0..0 } else { bytes.start / SECTOR_BYTES..bytes.end.div_ceil(SECTOR_BYTES) }
+}
+
 fn write(file: &mut Vec<u8>, position: usize, bytes: &[u8]) {
     if bytes.is_empty() {
         return;
@@ -74,7 +82,29 @@ impl Contents {
         Arc::new(Mutex::new(Self { cached: bytes.clone(), durable: bytes, ..Self::default() }))
     }
 
+    /// The part of `length` bytes from `position` that the file has.
+    pub fn within(&self, position: usize, length: usize) -> Range<usize> {
+        position.min(self.cached.len())..position.saturating_add(length).min(self.cached.len())
+    }
+
+    pub fn has_bad_sector_in(&self, range: Range<usize>) -> bool {
+        self.bad_sectors.range(sectors(range)).next().is_some()
+    }
+
+    /// A write to part of a sector has to read the rest of it first.
+    pub fn must_read_bad_sector_to_write(&self, range: Range<usize>) -> bool {
+        self.bad_sectors.range(sectors(range.clone())).any(|sector| {
+            let held = self.within(sector * SECTOR_BYTES, SECTOR_BYTES);
+            held.start < range.start || range.end < held.end
+        })
+    }
+
     pub fn change(&mut self, change: Change) {
+        let replaced = match &change {
+            Change::Write { position, bytes } => sectors(*position..position + bytes.len()),
+            Change::SetLength(length) => length.div_ceil(SECTOR_BYTES)..usize::MAX,
+        };
+        self.bad_sectors.retain(|sector| !replaced.contains(sector));
         change.apply(&mut self.cached);
         self.changes += 1;
         self.dirty.push_back((self.changes, change));

@@ -5,16 +5,16 @@ mod contents;
 mod names;
 
 use std::collections::BTreeMap;
-use std::iter;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{iter, mem};
 
 use parking_lot::Mutex;
 
 pub(crate) use self::calls::Access;
-use self::contents::{Contents, Inode};
+use self::contents::{Contents, Inode, SECTOR_BYTES};
 use self::names::{Names, Node, Tree, key, parent};
 use crate::timeline::Timeline;
 
@@ -34,6 +34,25 @@ struct State {
     failing_writes: u64,
     failing_reads: u64,
     syncs: u64,
+    hang: Option<Hang>,
+    hung_calls: Vec<HungCall>,
+    read_bytes_per_second: Option<u64>,
+    /// The true time at which the reads that have begun will all have been transferred.
+    reads_end_at: Duration,
+    bytes_read: u64,
+    bad_sector_errors: u64,
+}
+
+/// What remains of a call that hangs: to take effect, and to return.
+type HungCall = Box<dyn FnOnce(&mut State) + Send>;
+
+/// Which calls to a hung disk never return.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hang {
+    /// The device is stuck, and the page cache still takes writes and serves reads.
+    Syncs,
+    /// The file system is stuck too.
+    AllCalls,
 }
 
 /// How long calls take.
@@ -69,6 +88,12 @@ impl Volume {
             failing_writes: 0,
             failing_reads: 0,
             syncs: 0,
+            hang: None,
+            hung_calls: Vec::new(),
+            read_bytes_per_second: None,
+            reads_end_at: Duration::ZERO,
+            bytes_read: 0,
+            bad_sector_errors: 0,
         })))
     }
 
@@ -97,6 +122,65 @@ impl Volume {
 
     pub fn fail_reads(&self, count: u64) {
         self.0.lock().failing_reads = count;
+    }
+
+    /// Calls neither return nor take effect until [`end_hang`](Self::end_hang), including those that have begun.
+    /// The hang outlasts crashes and power cuts.
+    pub fn hang(&self, hang: Hang) {
+        self.0.lock().hang = Some(hang);
+    }
+
+    /// The calls that hung return now, if their process still lives.
+    pub fn end_hang(&self) {
+        let state = &mut *self.0.lock();
+        state.hang = None;
+        mem::take(&mut state.hung_calls).into_iter().for_each(|finish| finish(state));
+    }
+
+    /// How many calls of the machine's process are hanging.
+    pub fn hung_calls(&self) -> usize {
+        self.0.lock().hung_calls.len()
+    }
+
+    /// Makes the 512-byte sector at `position` fail every read that touches it, as if it had left the page cache.
+    /// False if the file has no such byte.
+    ///
+    /// The sector is good again once it is written whole or cut off the file. A write to part of it fails.
+    pub fn make_bad_sector(&self, path: impl AsRef<Path>, position: usize) -> bool {
+        let Ok(inode) = self.0.lock().names.file(&key(path.as_ref())) else { return false };
+        let mut contents = inode.lock();
+        let exists = position < contents.cached.len();
+        if exists {
+            contents.bad_sectors.insert(position / SECTOR_BYTES);
+        }
+        exists
+    }
+
+    /// Every bad sector reads again, with the bytes that it had.
+    pub fn clear_bad_sectors(&self) {
+        let state = self.0.lock();
+        let all = files(&state.names.cached).chain(files(&state.names.durable));
+        all.for_each(|(_, inode)| inode.lock().bad_sectors.clear());
+    }
+
+    pub fn has_bad_sector(&self, path: impl AsRef<Path>) -> bool {
+        let inode = self.0.lock().names.file(&key(path.as_ref()));
+        inode.is_ok_and(|inode| !inode.lock().bad_sectors.is_empty())
+    }
+
+    /// How many reads and writes a bad sector has failed.
+    pub fn bad_sector_errors(&self) -> u64 {
+        self.0.lock().bad_sector_errors
+    }
+
+    /// All reads share this rate, first come first served, and the page cache doesn't help them. `None` is no limit.
+    pub fn set_read_rate(&self, bytes_per_second: Option<u64>) {
+        self.0.lock().read_bytes_per_second = bytes_per_second;
+    }
+
+    /// How many bytes reads have returned, whether or not anyone still waited for them.
+    pub fn bytes_read(&self) -> u64 {
+        self.0.lock().bytes_read
     }
 
     /// How many syncs have ended, of files or directories.
@@ -161,6 +245,11 @@ impl Volume {
     /// Drops every clean page from the page cache.
     pub fn evict(&self) {
         files(&self.0.lock().names.cached).for_each(|(_, inode)| inode.lock().evict());
+    }
+
+    /// Drops the calls that hang, which refer to this disk and would keep it in memory after the run.
+    pub(crate) fn abandon_hung_calls(&self) {
+        let _calls = mem::take(&mut self.0.lock().hung_calls);
     }
 
     pub(crate) fn cut_power(&self) {
