@@ -162,7 +162,7 @@ def names(c, _rng):
     exits(c, 0, "undelete", "/d/b")
     exits(c, 0, "append", "/d/b", stdin=b"a4\n")
     expect("undelete brings everything back", exits(c, 0, "cat", "/d/b"), b"a1\na2\na4\n")
-    exits(c, 0, "rm", "--purge", "/d/b")
+    exits(c, 0, "rm", "--purge", "--yes", "/d/b")
     exits(c, 1, "undelete", "/d/b")
 
 
@@ -170,17 +170,17 @@ def trim(c, _rng):
     for path in ("/t", "/r/sized", "/r/kept"):
         exits(c, 0, "append", path, stdin=LINES)
     exits(c, 0, "retention", "/r/kept", "--forever")
-    exits(c, 0, "retention", "/r", "--size", "2MiB")
+    exits(c, 0, "retention", "/r", "--size", "2MiB", "--yes")
     time.sleep(4)
     after = exits(c, 0, "cat", "/t", "--from", 2 * CHUNK)
-    exits(c, 0, "trim", "/t", "--before", 2 * CHUNK + CHUNK // 2)
+    exits(c, 0, "trim", "/t", "--yes", "--before", 2 * CHUNK + CHUNK // 2)
     expect("trim drops only whole chunks before the offset", exits(c, 0, "cat", "/t") == after, True)
     exits(c, 1, "cat", "/t", "--from", 5)
     expect("a trimmed offset is 410", request(c, "GET", "/t?from=5")[0], 410)
     kept = exits(c, 0, "cat", "/r/sized")
     expect("retention keeps at least its size", LINES.endswith(kept) and 2 * CHUNK <= len(kept) < len(LINES), True)
     expect("the nearer rule wins", exits(c, 0, "cat", "/r/kept") == LINES, True)
-    exits(c, 0, "trim", "/t", "--before", 2**60)
+    exits(c, 0, "trim", "/t", "--yes", "--before", 2**60)
     exits(c, 0, "append", "/t", stdin=b"later\n")
     expect("a trim past the end spares later records", exits(c, 0, "cat", "/t")[-6:], b"later\n")
 
@@ -254,7 +254,7 @@ def lost_lease(c, _rng):
     for node in holders:
         exits(c, 0, "server", "forget", node.addr, "--yes")
     time.sleep(5)
-    exits(c, 0, "trim", "/f", "--before", offset)
+    exits(c, 0, "trim", "/f", "--yes", "--before", offset)
     expect("records after a lost lease can be read", c.run("cat", "/f", "--timeout", "10s").stdout, b"later\n")
 
 

@@ -5,9 +5,17 @@ use std::time::{Duration, SystemTime};
 use bytesize::ByteSize;
 use protocol::{Addr, ChunkSize, Offset};
 
+const CENTURY: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
+
 pub fn bytes(text: &str) -> Result<u64, String> {
     let size = text.parse().or_else(|_| text.parse().map(|size: ByteSize| size.as_u64()));
     size.map_err(|_| "expected a size, such as 4096, 64KiB or 2GB".to_owned())
+}
+
+/// For a size that decides what is kept, where 7 read as bytes, and meant as gigabytes, would drop everything.
+pub fn bytes_with_unit(text: &str) -> Result<u64, String> {
+    let size = bytes(text).ok().filter(|_| has_unit(text));
+    size.ok_or_else(|| "expected a size with its unit, such as 500MB, 64GiB or 2TB".to_owned())
 }
 
 pub fn offset(text: &str) -> Result<Offset, String> {
@@ -18,14 +26,19 @@ pub fn chunk_size(text: &str) -> Result<ChunkSize, String> {
     Ok(ChunkSize::try_from(u32::try_from(bytes(text)?).unwrap_or(u32::MAX))?)
 }
 
-/// A bare number is seconds.
+/// A bare number is refused, even 0: one person's 7 is days, another's is seconds, and 0 often means "for ever".
 pub fn duration(text: &str) -> Result<Duration, String> {
-    const CENTURY: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
-    let time = match text.parse() {
-        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
-        Err(_) => humantime::parse_duration(text).ok(),
-    };
-    time.filter(|time| *time <= CENTURY).ok_or_else(|| "expected a time, such as 500ms, 30s or 2h".to_owned())
+    let time = humantime::parse_duration(text).ok().filter(|time| has_unit(text) && *time <= CENTURY);
+    time.ok_or_else(|| "expected a time with its unit, such as 500ms, 30s, 2h or 7d".to_owned())
+}
+
+/// For the load options of `bench`, which are in seconds so that one command line drives other systems too.
+pub fn seconds(text: &str) -> Result<Duration, String> {
+    duration(&if has_unit(text) { text.to_owned() } else { format!("{text}s") })
+}
+
+fn has_unit(text: &str) -> bool {
+    text.trim_end().ends_with(char::is_alphabetic)
 }
 
 pub fn addr(text: &str) -> Result<Addr, String> {

@@ -1,8 +1,9 @@
 use anyhow::Result;
 use protocol::messages::recovery::{self, AskLoss};
 
+use crate::Global;
+use crate::consent::Consent;
 use crate::output::say;
-use crate::{Global, consent};
 
 const WHAT_IS_LOST: &str = "\
 This gives up, for good, every decision that the coordinators no longer have.
@@ -18,9 +19,8 @@ pub struct AcceptLoss {
     /// Go ahead even though more than two servers are silent. They may know of more that was lost
     #[arg(long)]
     without_silent: bool,
-    /// Don't ask first
-    #[arg(long)]
-    yes: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 impl AcceptLoss {
@@ -39,9 +39,7 @@ impl AcceptLoss {
         if let Some(addr) = loss.silent.first() {
             say!("Servers yet to be heard from: {}, such as {addr}.", loss.silent.len());
         }
-        if !self.yes {
-            consent::ask(WHAT_IS_LOST)?;
-        }
+        self.consent.ask(WHAT_IS_LOST)?;
         say!("Waiting for the old leases to run out.");
         client.change(&recovery::AcceptLoss { without_silent: self.without_silent }).await?;
         say!("The cluster is running again. Check it with `tallyfs fsck`, and take a new backup.");

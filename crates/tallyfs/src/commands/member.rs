@@ -8,9 +8,10 @@ use protocol::messages::members::{
 };
 use serde_json::json;
 
+use crate::consent::Consent;
 use crate::exit::Exit;
 use crate::output::{self, say};
-use crate::{Global, consent, units};
+use crate::{Global, units};
 
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -46,9 +47,8 @@ enum Action {
         /// If most coordinators are destroyed, go on from the survivors' copy, which may lack the latest changes
         #[arg(long)]
         accept_loss: bool,
-        /// Don't ask first
-        #[arg(short, long)]
-        yes: bool,
+        #[command(flatten)]
+        consent: Consent,
     },
 }
 
@@ -71,7 +71,7 @@ impl Member {
                 client.change(&RemoveMember { addr: addr.clone() }).await?;
                 say!("{addr} is no longer a member, and can be stopped");
             }
-            Action::Forget { addr, accept_loss, yes } => {
+            Action::Forget { addr, accept_loss, consent } => {
                 let warning = if accept_loss {
                     format!(
                         "Whatever only {addr} and the other destroyed coordinators knew will be lost, and none of their \
@@ -83,9 +83,7 @@ impl Member {
                      image, what only {addr} knew is lost."
                     )
                 };
-                if !yes {
-                    consent::ask(&warning)?;
-                }
+                consent.ask(&warning)?;
                 client.change(&ForgetMember { addr: addr.clone(), accept_loss }).await?;
                 say!(
                     "{addr} is no longer waited for; start a coordinator there, or use `tallyfs member remove`"

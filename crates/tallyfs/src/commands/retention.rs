@@ -5,6 +5,7 @@ use protocol::FilePath;
 use protocol::messages::upkeep::{self, AskRetention, RetentionFacts, SetRetention};
 use serde_json::json;
 
+use crate::consent::Consent;
 use crate::output::{self, show};
 use crate::units::show_bytes;
 use crate::{Global, units};
@@ -19,7 +20,7 @@ pub struct Retention {
     #[arg(long, alias = "max-age", value_name = "TIME", value_parser = units::duration)]
     age: Option<Duration>,
     /// Keep the newest this many bytes
-    #[arg(long, alias = "max-size", value_name = "SIZE", value_parser = units::bytes)]
+    #[arg(long, alias = "max-size", value_name = "SIZE", value_parser = units::bytes_with_unit)]
     size: Option<u64>,
     /// Keep everything, whatever the directories above say
     #[arg(long, conflicts_with_all = ["age", "size", "clear"])]
@@ -27,6 +28,8 @@ pub struct Retention {
     /// Remove the rule, and go by the directories above
     #[arg(long, conflicts_with_all = ["age", "size"])]
     clear: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 impl Retention {
@@ -34,6 +37,9 @@ impl Retention {
         let client = global.cluster.connect().await?;
         if self.age.is_some() || self.size.is_some() || self.forever || self.clear {
             let retention = (!self.clear).then_some(upkeep::Retention { age: self.age, bytes: self.size });
+            if !self.forever {
+                self.consent.ask(&format!("This may drop records under {} for good.", self.path))?;
+            }
             client.change(&SetRetention { path: self.path.clone(), retention }).await?;
         }
         let facts = client.call(&AskRetention { path: self.path.clone() }).await?;

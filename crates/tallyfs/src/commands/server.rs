@@ -7,11 +7,12 @@ use protocol::messages::upkeep::{AskRepair, DiskFacts, Forget, ListServers, Mode
 use protocol::{Addr, DiskId};
 use serde_json::{Value, json};
 
+use crate::Global;
+use crate::consent::Consent;
 use crate::exit::Exit;
 use crate::output::{self, say};
 use crate::progress::Progress;
 use crate::units::{self, show_bytes, show_count, show_time};
-use crate::{Global, consent};
 
 /// List chunkservers, and take them out of service
 #[derive(clap::Subcommand)]
@@ -46,9 +47,8 @@ pub enum Server {
         /// Only this disk, by the id that `server list --json` gives
         #[arg(long, value_name = "ID", value_parser = disk_id)]
         disk: Option<DiskId>,
-        /// Don't ask first
-        #[arg(short, long)]
-        yes: bool,
+        #[command(flatten)]
+        consent: Consent,
     },
 }
 
@@ -67,10 +67,8 @@ impl Server {
             }
             Self::Maintain { addr, time } => maintain(&client, &addr, SystemTime::now() + time).await,
             Self::Resume { addr } => Ok(client.change(&SetMode { addr, mode: Mode::InService }).await?),
-            Self::Forget { addr, disk, yes } => {
-                if !yes {
-                    confirm(&find(&client, &addr).await?, disk)?;
-                }
+            Self::Forget { addr, disk, consent } => {
+                consent.ask(&forget_warning(&find(&client, &addr).await?, disk))?;
                 Ok(client.change(&Forget { addr, disk }).await?)
             }
         }
@@ -119,13 +117,13 @@ async fn maintain(client: &Client, addr: &Addr, until: SystemTime) -> Result<()>
     }
 }
 
-fn confirm(server: &ServerFacts, disk: Option<DiskId>) -> Result<()> {
+fn forget_warning(server: &ServerFacts, disk: Option<DiskId>) -> String {
     let replicas = sum(server, |it| if disk.is_none_or(|disk| disk == it.disk) { it.replicas } else { 0 });
-    consent::ask(&format!(
+    format!(
         "{} has {} replicas there. Any record that is on no other disk will be given up for good.",
         server.addr,
         show_count(replicas)
-    ))
+    )
 }
 
 fn list(servers: &[ServerFacts], as_json: bool) -> Result<()> {

@@ -3,8 +3,12 @@ use protocol::FilePath;
 use protocol::messages::upkeep::{EmptyTrash, ListTrash, Trashed};
 use serde_json::{Value, json};
 
+use crate::consent::Consent;
+use crate::output::say;
 use crate::units::show_time;
 use crate::{Global, output};
+
+const NAMES_SHOWN: usize = 5;
 
 /// See what has been removed, or give it up to free its space
 #[derive(clap::Subcommand)]
@@ -20,6 +24,8 @@ pub enum Trash {
         /// Only what was removed from here or beneath
         #[arg(default_value = "/")]
         path: FilePath,
+        #[command(flatten)]
+        consent: Consent,
     },
 }
 
@@ -28,7 +34,19 @@ impl Trash {
         let client = global.cluster.connect().await?;
         match self {
             Self::List { path } => list(&client.call(&ListTrash { within: path }).await?, global.json),
-            Self::Empty { path } => Ok(client.change(&EmptyTrash { within: path }).await?),
+            Self::Empty { path, consent } => {
+                let trash = client.call(&ListTrash { within: path.clone() }).await?;
+                if trash.is_empty() {
+                    say!("Nothing that was removed from {path} is in the trash.");
+                    return Ok(());
+                }
+                let mut names = Vec::from_iter(trash.iter().take(NAMES_SHOWN).map(|it| it.path.as_str()));
+                if trash.len() > NAMES_SHOWN {
+                    names.push("and more, which `trash list` shows");
+                }
+                consent.ask(&format!("This gives up for good what was removed as {}.", names.join(", ")))?;
+                Ok(client.change(&EmptyTrash { within: path }).await?)
+            }
         }
     }
 }

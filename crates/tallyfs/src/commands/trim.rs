@@ -5,6 +5,7 @@ use protocol::messages::upkeep::{self, Keep, Retention};
 use protocol::{FilePath, Offset};
 use serde_json::json;
 
+use crate::consent::Consent;
 use crate::output::{self, show};
 use crate::{Global, units};
 
@@ -23,8 +24,10 @@ pub struct Trim {
     #[arg(long, alias = "older-than", value_name = "TIME", value_parser = units::duration, group = "keep")]
     age: Option<Duration>,
     /// Drop all but the newest this many bytes
-    #[arg(long, value_name = "SIZE", value_parser = units::bytes, group = "keep")]
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes_with_unit, group = "keep")]
     size: Option<u64>,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 impl Trim {
@@ -32,6 +35,7 @@ impl Trim {
         let keep =
             self.before.map_or(Keep::Within(Retention { age: self.age, bytes: self.size }), Keep::From);
         let client = global.cluster.connect().await?;
+        self.consent.ask(&format!("This drops the oldest chunks of {} for good.", self.path))?;
         let start = client.change(&upkeep::Trim { path: self.path.clone(), keep }).await?;
         if global.json {
             output::json(&json!({ "path": self.path, "start": start }))

@@ -164,7 +164,7 @@ fn a_cursor_from_the_lost_history_carries_on_and_what_was_trimmed_since_can_be_t
     cluster.tallyfs("append /log").feed("lost\n").ok();
     let tail = format!("tail -n 1 --cursor {} /log", cluster.dir.path().join("cursor").display());
     assert_eq!(cluster.tallyfs(&tail).run().ok(), "lost\n");
-    cluster.tallyfs("trim /log --before 1MiB").run().ok();
+    cluster.tallyfs("trim /log --before 1MiB --yes").run().ok();
     let holds_it = |index| dir(&cluster, index).join("chunks/1-1-0.v1").exists();
     eventually("its replicas are deleted", || (!SERVERS.into_iter().any(holds_it)).then_some(()));
 
@@ -174,7 +174,7 @@ fn a_cursor_from_the_lost_history_carries_on_and_what_was_trimmed_since_can_be_t
     assert_eq!(cluster.tallyfs(&tail).run().ok(), "after\n");
     await_alarm(&cluster, "no copy within reach");
     assert!(String::from_utf8_lossy(&cluster.tallyfs("fsck").run().stdout).contains("/log"));
-    cluster.tallyfs("trim /log --before 1MiB").run().ok();
+    cluster.tallyfs("trim /log --before 1MiB --yes").run().ok();
     accept_loss(&cluster);
 }
 

@@ -303,7 +303,7 @@ fn a_removed_file_comes_back_until_the_trash_is_emptied() {
 
     let absent = cluster.fullest();
     cluster.kill(absent);
-    cluster.run("rm -r --purge /q");
+    cluster.run("rm -r --purge --yes /q");
     cluster.tallyfs("undelete /q").run().fails(1, "isn't in the trash");
     cluster.bring_back(&[absent]);
     eventually("every disk is empty", || cluster.on_disk().is_empty().then_some(()));
@@ -312,7 +312,7 @@ fn a_removed_file_comes_back_until_the_trash_is_emptied() {
 #[test]
 fn a_reader_of_what_was_trimmed_is_told_where_the_file_starts() {
     let cluster = Stocked::new(3, 1, NEVER);
-    assert_eq!(cluster.json("trim /q/0 --before 2500000")["start"], 2 << 20);
+    assert_eq!(cluster.json("trim /q/0 --before 2500000 --yes")["start"], 2 << 20);
     assert_eq!(cluster.on_disk().len(), 5 * FILES - 2);
     cluster.tallyfs("cat /q/0 --from 0").run().fails(1, "2097152");
     assert!(cluster.run("cat /q/0").lines().eq(lines(0).lines().skip(20)));
@@ -322,12 +322,12 @@ fn a_reader_of_what_was_trimmed_is_told_where_the_file_starts() {
 fn retention_holds_files_to_their_size_and_age() {
     let cluster = Stocked::new(3, 1, NEVER);
     cluster.run("retention /q/0 --forever");
-    cluster.run("retention /q --size 1500kB");
+    cluster.run("retention /q --size 1500kB --yes");
     assert!(cluster.run("retention /q/1").contains("as set on /q"));
     eventually("two finished chunks are left", || {
         (cluster.on_disk().len() == 5 + 3 * (FILES - 1)).then_some(())
     });
-    cluster.run("retention /q --age 1s");
+    cluster.run("retention /q --age 1s --yes");
     eventually("the open chunk is left", || (cluster.on_disk().len() == 5 + (FILES - 1)).then_some(()));
     assert!(cluster.run("cat /q/0") == lines(0));
     assert!(cluster.run("cat /q/1").lines().eq(lines(1).lines().skip(40)));

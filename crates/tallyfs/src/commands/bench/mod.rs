@@ -60,22 +60,22 @@ pub struct Bench {
     #[arg(long, value_name = "MS", default_value_t = 50.0, value_parser = units::amount)]
     slo_ms: f64,
     /// Measured time, of each step of a ladder
-    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = units::duration)]
+    #[arg(long, value_name = "SECONDS", default_value = "15", value_parser = units::seconds)]
     #[serde(serialize_with = "in_seconds")]
     seconds: Duration,
     /// Unmeasured time of the same load first
-    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = units::duration)]
+    #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = units::seconds)]
     #[serde(serialize_with = "in_seconds")]
     warmup: Duration,
     /// What to do to a node under load
     #[arg(long, default_value = "none")]
     fault: Fault,
     /// How far into the measured time the fault comes
-    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = units::duration)]
+    #[arg(long, value_name = "SECONDS", default_value = "3", value_parser = units::seconds)]
     #[serde(serialize_with = "in_seconds")]
     fault_at: Duration,
     /// How long a pause lasts
-    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = units::duration)]
+    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = units::seconds)]
     #[serde(serialize_with = "in_seconds")]
     pause: Duration,
     /// Readers in the read-back, each on one file at a time
