@@ -72,6 +72,7 @@ fn describe_cluster(sheet: &mut Sheet, status: &ClusterStatus) {
         sheet.gauge(name, help, value);
     }
     sheet.counter("failovers", "Leases that have had to be fenced", status.failover_count);
+    sheet.counter("lease_moves", "Leases that have ended, for any reason", status.lease_move_count);
 }
 
 fn describe_members(sheet: &mut Sheet, members: &[Member]) {

@@ -3,6 +3,7 @@
 //! A command is decided on a catalog that may have moved on by the time it commits, so each one checks again
 //! what it needs, and changes nothing if it is refused.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use protocol::messages::admin::Reason;
@@ -15,7 +16,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, ServerNumber, Settings, Upkeep, Uptime};
+use super::{Catalog, Grant, ServerNumber, Settings, Upkeep, Uptime};
 use crate::seal::Verdict;
 
 /// A command, and when it was proposed: the time of day for people, and the uptime for ages.
@@ -114,13 +115,15 @@ pub enum Answer {
 }
 
 /// What the leader has to look at again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
     /// Its version rose, or one of its leases moved to another stage.
     File(FileId),
     /// It has provisional chunks, which their holders have yet to hear of (S11).
     Sealed(LeaseId),
     Server(ServerNumber),
+    /// A lease is no longer open. The grant is `Ending` if it is to be fenced, and still open if it was released.
+    LeaseEnded(Arc<Grant>),
 }
 
 impl Catalog {

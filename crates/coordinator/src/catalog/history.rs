@@ -3,7 +3,7 @@
 use protocol::messages::admin::{Failover, Reason};
 use protocol::{Addr, Decision, LeaseId, LogIndex, Nonce, Refusal, Reign};
 
-use super::{Answer, Catalog};
+use super::{Answer, Catalog, Change, Stage};
 
 /// A retry comes within seconds, and the log can't take this many changes in that time.
 const ANSWERS_KEPT: usize = 100_000;
@@ -25,6 +25,11 @@ impl Catalog {
 
     pub fn failover_count(&self) -> u64 {
         self.head.failover_count
+    }
+
+    /// How many leases have ended, for any reason.
+    pub fn lease_move_count(&self) -> u64 {
+        self.head.failover_count + self.planned_move_count
     }
 
     /// The latest few, newest first.
@@ -65,7 +70,19 @@ impl Catalog {
         answer
     }
 
-    pub(super) fn note_failover(&mut self, lease: LeaseId, reason: Reason, accused: Option<Addr>) {
+    /// Counts a lease that has just been fenced, or is about to be released, and has the leader log it.
+    pub(super) fn note_lease_end(&mut self, lease: LeaseId) {
+        let grant = self.leases[&lease].clone();
+        match grant.stage {
+            Stage::Ending { reason, .. } if reason != Reason::Removed => {
+                self.note_failover(lease, reason, grant.accused().map(|seat| seat.addr.clone()));
+            }
+            _ => self.planned_move_count += 1,
+        }
+        self.changes.push(Change::LeaseEnded(grant));
+    }
+
+    fn note_failover(&mut self, lease: LeaseId, reason: Reason, accused: Option<Addr>) {
         let (path, at) = (self.path_of(lease.file), self.now());
         self.head.failover_count += 1;
         self.head.failovers.truncate(FAILOVERS_KEPT - 1);

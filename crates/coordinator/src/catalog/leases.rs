@@ -29,6 +29,14 @@ pub struct Grant {
     pub open_chunk: Summary,
 }
 
+impl Grant {
+    /// The replica that the lease is ending because of, if any was named.
+    pub fn accused(&self) -> Option<&Seat> {
+        let Stage::Ending { accused, .. } = self.stage else { return None };
+        self.lease.seats.iter().find(|seat| Some(seat.incarnation) == accused)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     Active,
@@ -193,6 +201,9 @@ impl Catalog {
             )));
         };
         self.record_finished(progress.lease, chunks);
+        if self.leases[&progress.lease].stage.is_open() {
+            self.note_lease_end(progress.lease);
+        }
         self.raise_version(progress.lease.file);
         self.close(progress.lease, self.leases[&progress.lease].lease.unrecorded, next);
         if let Some(next) = self.current_lease(progress.lease.file).map(|grant| grant.lease.id) {
@@ -208,10 +219,7 @@ impl Catalog {
         accused: Option<Incarnation>,
     ) -> Result<(), Refusal> {
         self.move_lease(id, Stage::is_open, Stage::Ending { reason, accused })?;
-        if reason != Reason::Removed {
-            let seat = self.leases[&id].lease.seats.iter().find(|seat| Some(seat.incarnation) == accused);
-            self.note_failover(id, reason, seat.map(|seat| seat.addr.clone()));
-        }
+        self.note_lease_end(id);
         Ok(())
     }
 

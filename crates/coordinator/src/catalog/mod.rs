@@ -83,6 +83,8 @@ pub struct Catalog {
     evictions: OrdMap<DiskNumber, LogIndex>,
     retentions: OrdMap<FileId, Retention>,
     tokens: OrdMap<TokenId, Arc<tokens::Issued>>,
+    /// Leases that ended with no fault: by a hand-over, or with their file's removal.
+    planned_move_count: u64,
     table: Table,
     indices: Indices,
     /// What the command being applied has done so far.

@@ -22,6 +22,7 @@ const PAGE: u8 = 8;
 const EVICTION: u8 = 9;
 const RETENTION: u8 = 10;
 const TOKEN: u8 = 11;
+const PLANNED_MOVES: u8 = 12;
 
 impl Machine for Catalog {
     type Command = Proposal;
@@ -50,6 +51,10 @@ impl Machine for Catalog {
             .chain(changed(self, earlier, |it| &it.evictions, |disk| PartId(EVICTION, disk.slot() as u64, 0)))
             .chain(changed(self, earlier, |it| &it.retentions, |id| PartId(RETENTION, id.0, 0)))
             .chain(changed(self, earlier, |it| &it.tokens, |id| PartId(TOKEN, id.0, 0)))
+            .chain(
+                (earlier.map_or(0, |it| it.planned_move_count) != self.planned_move_count)
+                    .then(|| (PartId(PLANNED_MOVES, 0, 0), Some(encode(&self.planned_move_count)))),
+            )
     }
 
     fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
@@ -70,6 +75,7 @@ impl Machine for Catalog {
             EVICTION => _ = self.evictions.insert(disk()?, decode(bytes)?),
             RETENTION => _ = self.retentions.insert(FileId(major), decode(bytes)?),
             TOKEN => _ = self.tokens.insert(TokenId(major), decode(bytes)?),
+            PLANNED_MOVES => self.planned_move_count = decode(bytes)?,
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())

@@ -13,7 +13,7 @@ use protocol::{FileId, Incarnation, LeaseId, Refusal};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
-use super::Leader;
+use super::{HandOverCause, Leader};
 use crate::Tuning;
 use crate::backoff::Backoff;
 use crate::catalog::{Command, Grant, ServerNumber, Stage};
@@ -91,7 +91,7 @@ impl Leader {
         }
         let is_slow = suspect.cause == Cause::Slow;
         if is_slow && self.wards.lock().get(&suspect.lease).is_some_and(|ward| ward.swamped) {
-            return self.move_on(Command::HandOver(suspect.lease)).await;
+            return self.move_on(self.hand_over(suspect.lease, HandOverCause::Overloaded)).await;
         }
         if !self.heeds(&suspect) {
             runtime::probe("a suspicion is met with patience");
@@ -102,7 +102,7 @@ impl Leader {
             self.wards.lock().entry(suspect.lease).and_modify(|ward| ward.swamped = true);
             self.complaints.lock().note_lateness(suspect.lease.file, runtime::now(), &self.tuning);
             self.blame(&grant, Some(suspect.accused));
-            return self.move_on(Command::HandOver(suspect.lease)).await;
+            return self.move_on(self.hand_over(suspect.lease, HandOverCause::Overloaded)).await;
         }
         self.end(suspect.lease, Reason::Suspected(suspect.cause), Some(suspect.accused)).await
     }
@@ -167,9 +167,6 @@ impl Leader {
     pub(super) fn apportion_blame(&self, grant: &Grant) -> Option<Incarnation> {
         let Stage::Ending { reason, accused } = grant.stage else { return None };
         let (id, now) = (grant.lease.id, runtime::now());
-        if let Some(seat) = grant.lease.seats.iter().find(|seat| Some(seat.incarnation) == accused) {
-            tracing::info!(lease = %id, accused = %seat.addr, "failing over, because {reason}");
-        }
         if matches!(reason, Reason::Suspected(Cause::Silent | Cause::Slow) | Reason::NudgeUnanswered) {
             self.complaints.lock().note_lateness(id.file, now, &self.tuning);
         }

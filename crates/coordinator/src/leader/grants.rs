@@ -7,7 +7,7 @@ use protocol::messages::heartbeat::Release;
 use protocol::messages::layout::AwaitLease;
 use protocol::{FileId, Lease, LeaseId, Refusal};
 
-use super::Leader;
+use super::{HandOverCause, Leader};
 use crate::catalog::{Command, Stage, Terms};
 
 /// Where a file stands, for an appender.
@@ -80,6 +80,12 @@ impl Leader {
 
     pub async fn release(self: Arc<Self>, Release { progress, idle }: Release) -> Result<(), Refusal> {
         let lease = progress.lease;
+        if self.grant_of(lease).is_some_and(|grant| grant.stage == Stage::Active) {
+            self.note_hand_over_cause(
+                lease,
+                if idle { HandOverCause::Idle } else { HandOverCause::Exhausted },
+            );
+        }
         let next = if idle { None } else { self.place_successor(lease) };
         match self.propose_placed(lease.file, Command::Release { progress, next }).await {
             // It was sealed already, by this very release or by a failover.

@@ -6,7 +6,7 @@ use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{DiskHealth, Heartbeat, View};
 use protocol::{Handle, Refusal};
 
-use super::Leader;
+use super::{HandOverCause, Leader};
 use crate::catalog::{Catalog, Command, Grant, ServerNumber, Stage};
 
 /// Routine heartbeats share this many quorum rounds in each interval, however many servers there are.
@@ -72,9 +72,14 @@ impl Leader {
             DiskHealth::Healthy if report.damaged.iter().any(is_open) => Reason::Damaged,
             DiskHealth::Healthy => {
                 let roster = self.roster.read();
-                let should_move = roster.should_vacate(grant.disks[seat])
-                    || (roster.can_spread() && catalog.racks_of(grant) == 1);
-                return (grant.stage == Stage::Active && should_move).then_some(Command::HandOver(lease.id));
+                let cause = if roster.should_vacate(grant.disks[seat]) {
+                    HandOverCause::Vacating
+                } else if roster.can_spread() && catalog.racks_of(grant) == 1 {
+                    HandOverCause::OneRack
+                } else {
+                    return None;
+                };
+                return (grant.stage == Stage::Active).then(|| self.hand_over(lease.id, cause));
             }
         };
         Some(Command::End { lease: lease.id, reason, accused: Some(heartbeat.incarnation) })

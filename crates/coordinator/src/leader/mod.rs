@@ -13,6 +13,7 @@ mod giving_way;
 mod grants;
 mod heartbeats;
 mod layout;
+mod lease_ends;
 mod loss;
 mod namespace;
 mod news;
@@ -39,6 +40,7 @@ use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot};
 
 use self::clock::Clock;
 use self::complaints::Complaints;
+use self::lease_ends::HandOverCause;
 use self::news::News;
 use crate::Tuning;
 use crate::catalog::{Answer, Catalog, Change, Command};
@@ -94,6 +96,7 @@ struct Ward {
     announced: bool,
     /// One of its disks was found overworked, so it is handed over however slow that disk then is.
     swamped: bool,
+    hand_over_cause: Option<HandOverCause>,
     /// What its witnesses have verified, once the seal is overdue.
     verified: Vec<Chunk>,
 }
@@ -199,9 +202,13 @@ impl Leader {
         self.check_history()?;
         let (leader, (reply, answer)) = (self.clone(), oneshot::channel());
         self.spawn(async move {
+            // The lease's ward may be gone by the time that its release is noticed.
+            let hand_over_cause = leader.cause_of_release(&command);
             let outcome = leader.leadership.propose(leader.clock.stamp(command)).await;
             match &outcome {
-                Ok(outcome) => outcome.changes.iter().for_each(|change| leader.notice(*change)),
+                Ok(outcome) => {
+                    outcome.changes.iter().for_each(|change| leader.notice(change, hand_over_cause))
+                }
                 // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
                 Err(Refusal::InDoubt) => leader.abdicate(),
                 Err(_) => {}
@@ -218,8 +225,9 @@ impl Leader {
     }
 
     /// Changes can be noticed out of order, so this goes by how the catalog is now.
-    fn notice(self: &Arc<Self>, change: Change) {
-        match change {
+    fn notice(self: &Arc<Self>, change: &Change, hand_over_cause: Option<HandOverCause>) {
+        match *change {
+            Change::LeaseEnded(ref grant) => self.log_lease_end(grant, hand_over_cause),
             Change::File(file) => {
                 self.read(|it| {
                     it.leases_of(file).for_each(|grant| self.appoint_steward(grant.lease.id, false))

@@ -63,6 +63,7 @@ impl Leader {
             unsealed_leases: catalog.leases().count() as u64 - open_leases,
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
+            lease_move_count: catalog.lease_move_count(),
         })
     }
 

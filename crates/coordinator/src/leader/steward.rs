@@ -8,7 +8,7 @@ use protocol::messages::admin::Reason;
 use protocol::messages::orders::Nudge;
 use protocol::{Incarnation, Lease, LeaseId, Seat};
 
-use super::{Leader, Ward};
+use super::{HandOverCause, Leader, Ward};
 use crate::catalog::{Command, Grant, Stage};
 
 /// A lease that hasn't finished a chunk stays for this many tenures, so that a slow file isn't all short chunks.
@@ -21,7 +21,16 @@ impl Leader {
         if wards.contains_key(&lease) {
             return;
         }
-        wards.insert(lease, Ward { since: runtime::now(), announced, swamped: false, verified: Vec::new() });
+        wards.insert(
+            lease,
+            Ward {
+                since: runtime::now(),
+                announced,
+                swamped: false,
+                hand_over_cause: None,
+                verified: Vec::new(),
+            },
+        );
         let leader = self.clone();
         self.spawn(async move {
             leader.steward(lease).await;
@@ -120,7 +129,7 @@ impl Leader {
                 break;
             }
         }
-        self.insist(Command::HandOver(id)).await;
+        self.insist(self.hand_over(id, HandOverCause::Rotation)).await;
     }
 
     async fn press_hand_over(self: &Arc<Self>, lease: &Lease) {

@@ -48,6 +48,8 @@ pub struct ClusterStatus {
     pub failover_count: u64,
     /// The latest of them, newest first.
     pub failovers: Vec<Failover>,
+    /// How many leases have ever ended: by a failover, by a hand-over, or with their file's removal.
+    pub lease_move_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

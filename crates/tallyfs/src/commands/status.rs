@@ -59,7 +59,14 @@ fn print(status: &ClusterStatus) -> Result<()> {
         ("files", format!("{}, {} of them open", show_count(status.files), show_count(status.open_leases))),
         ("chunks", chunks),
         ("appends", format!("{}/s", show_bytes(status.append_bytes_per_second))),
-        ("failovers", show_count(status.failover_count)),
+        (
+            "failovers",
+            format!(
+                "{}, of {} leases ended",
+                show_count(status.failover_count),
+                show_count(status.lease_move_count)
+            ),
+        ),
     ];
     output::facts(facts.into_iter().chain(status.alarms.iter().map(|alarm| ("ALARM", alarm.clone()))))?;
     if status.failovers.is_empty() {

@@ -8,6 +8,7 @@ mod crowds;
 mod dev;
 mod faults;
 mod harness;
+mod health;
 mod members;
 mod recovery;
 mod repair;

@@ -1,0 +1,74 @@
+//! Asking for hand-overs, and the one line in the log that each lease gets when it ends.
+
+use protocol::LeaseId;
+use protocol::messages::admin::Reason;
+
+use super::Leader;
+use crate::catalog::{Command, Grant, Stage};
+
+/// Why a lease is handed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum HandOverCause {
+    Rotation,
+    Vacating,
+    OneRack,
+    Overloaded,
+    /// The primary's own decision, as is the next.
+    Idle,
+    Exhausted,
+}
+
+impl HandOverCause {
+    fn describe(self) -> &'static str {
+        match self {
+            Self::Rotation => "it was time to spread the file over other servers",
+            Self::Vacating => "a server is stopping, out of service or nearly full",
+            Self::OneRack => "its replicas were all in one rack",
+            Self::Overloaded => "a disk is overloaded",
+            Self::Idle => "the file is idle",
+            Self::Exhausted => {
+                "the primary's table of writers was full, or it reached the lease's last chunk"
+            }
+        }
+    }
+}
+
+impl Leader {
+    /// Gives the command that asks for a hand-over, and keeps its cause for the log.
+    pub(super) fn hand_over(&self, lease: LeaseId, cause: HandOverCause) -> Command {
+        self.note_hand_over_cause(lease, cause);
+        Command::HandOver(lease)
+    }
+
+    /// The first cause given for a lease stands.
+    pub(super) fn note_hand_over_cause(&self, lease: LeaseId, cause: HandOverCause) {
+        if let Some(ward) = self.wards.lock().get_mut(&lease) {
+            ward.hand_over_cause.get_or_insert(cause);
+        }
+    }
+
+    pub(super) fn cause_of_release(&self, command: &Command) -> Option<HandOverCause> {
+        let Command::Release { progress, .. } = command else { return None };
+        self.wards.lock().get(&progress.lease)?.hand_over_cause
+    }
+
+    /// `hand_over_cause` is what was noted for the lease, if it was released.
+    pub(super) fn log_lease_end(&self, grant: &Grant, hand_over_cause: Option<HandOverCause>) {
+        let lease = grant.lease.id;
+        let file = self.read(|catalog| catalog.path_of(lease.file));
+        let servers = grant.lease.seats.each_ref().map(|seat| seat.addr.to_string()).join(",");
+        match grant.stage {
+            Stage::Ending { reason: Reason::Removed, .. } => {
+                tracing::info!(%lease, file, %servers, "lease ended by a fence, because the file was removed");
+            }
+            Stage::Ending { reason, .. } => {
+                let accused = grant.accused().map(|seat| tracing::field::display(&seat.addr));
+                tracing::warn!(%lease, file, %servers, accused, "lease ended by a failover, because {reason}");
+            }
+            _ => {
+                let cause = hand_over_cause.map_or("an earlier leader asked for it", HandOverCause::describe);
+                tracing::info!(%lease, file, %servers, "lease ended by a hand-over, because {cause}");
+            }
+        }
+    }
+}
