@@ -1,5 +1,9 @@
 # The baseline
 
+There are two marks to measure against. **Round 2 starts at `15503e8`**, the last commit of round 1: it lost nothing under
+any fault tried, and [docs/performance.md](../docs/performance.md) at that commit has its figures. The rest of this page is about
+the older mark, the baseline.
+
 Commit `86d79ff3ef15c5d635f4b747c43d92192b80017c` worked from end to end, and nothing in it had been tuned. Every gain is
 reported against it. It writes each batch to the chunk's own file, and syncs that file.
 
