@@ -169,7 +169,8 @@ impl Roster {
         presence.leaving = heartbeat.leaving;
         for disk in &presence.server.disks {
             if let Some(shelf) = self.shelves.get_mut(disk) {
-                shelf.report = heartbeat.disks.iter().find(|report| report.disk == shelf.id).cloned();
+                let report = heartbeat.disks.iter().find(|report| report.disk == shelf.id);
+                shelf.report = report.cloned().map(DiskReport::clamped);
             }
         }
         for progress in &heartbeat.progress {

@@ -2,6 +2,7 @@
 
 mod ages;
 mod cluster;
+mod heartbeats;
 mod losses;
 mod partitions;
 

@@ -66,6 +66,14 @@ pub struct DiskReport {
     pub damaged: Vec<Handle>,
 }
 
+impl DiskReport {
+    /// The report with its latency cut to a size that can be summed over any cluster. It isn't refused, since an honest
+    /// server that was suspended in mid-sync measures an absurd one too.
+    pub fn clamped(self) -> Self {
+        Self { append_latency: self.append_latency.min(Duration::from_secs(3600)), ..self }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskHealth {
     Healthy,

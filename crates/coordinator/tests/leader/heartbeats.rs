@@ -1,0 +1,62 @@
+//! Heartbeats whose figures no real server could have measured.
+
+use std::time::Duration;
+
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Progress};
+use protocol::messages::traffic::{AppendTally, AskTraffic, LATENCY_BUCKETS, RecentAppends};
+use protocol::messages::upkeep::{AskRepair, ListServers};
+use protocol::{ChunkIndex, Lease, Offset, Seat};
+
+use crate::cluster::scripted;
+
+fn heartbeat(lease: &Lease, seat: &Seat, count: u64, time: Duration) -> Heartbeat {
+    let disk = DiskReport {
+        disk: seat.disk,
+        health: DiskHealth::Healthy,
+        total_bytes: count,
+        free_bytes: u64::MAX,
+        append_bytes_per_second: count,
+        append_latency: time,
+        damaged: Vec::new(),
+    };
+    let progress = Progress {
+        lease: lease.id,
+        commit: Offset(count),
+        first: ChunkIndex(count as u32),
+        chunks: Vec::new(),
+    };
+    let tally = AppendTally { bytes: count, waited: time, by_latency: [count; LATENCY_BUCKETS] };
+    let appends = RecentAppends { over: time, tally, busiest: vec![(lease.id.file, count)] };
+    Heartbeat {
+        incarnation: seat.incarnation,
+        decision: None,
+        disks: vec![disk],
+        progress: vec![progress],
+        leaving: false,
+        appends: Some(Box::new(appends)),
+    }
+}
+
+#[test]
+fn no_figure_in_a_heartbeat_stops_the_leader() {
+    scripted(3, |cluster| async move {
+        let (lease, _) = cluster.lease().await;
+        let reporting = cluster.with_client(async move |client| {
+            for (count, time) in [(u64::MAX, Duration::MAX), (0, Duration::MAX), (u64::MAX, Duration::ZERO)] {
+                // Often enough to be the newest report whenever the leader looks.
+                for _ in 0..60 {
+                    for seat in &lease.seats {
+                        client.call(&heartbeat(&lease, seat, count, time)).await.unwrap();
+                    }
+                    runtime::sleep(Duration::from_millis(50)).await;
+                }
+                client.call(&AskTraffic).await.unwrap();
+                client.call(&ListServers).await.unwrap();
+                client.call(&AskRepair).await.unwrap();
+            }
+        });
+        reporting.await;
+        cluster.append(20).await;
+        cluster.assert_nothing_is_lost().await;
+    });
+}
