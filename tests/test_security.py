@@ -71,6 +71,19 @@ def test_a_gateway_without_credentials_passes_tokens_on_and_has_no_rights_itself
         assert gateway.post("/beside", "line", headers={"Authorization": f"Bearer {token}"}).status == 200
 
 
+def test_a_monitor_sees_the_clusters_health_but_cant_list_its_files(secured):
+    def get(path, *login):
+        argv = ["curl", "-s", "--noproxy", "*", "--cacert", secured.credentials / "ca.pem", "-w", "%{http_code}"]
+        url = f"https://{secured.addrs.split(',')[0]}{path}"
+        return int(subprocess.run([*argv, *login, url], stdout=subprocess.PIPE, timeout=PATIENCE).stdout[-3:])
+
+    monitor = ["--cert", secured.credentials / "monitor.pem"]
+    reader = ["--user", ":" + create(secured, "--rights", "read")["token"]]
+    assert get("/api/overview", *monitor) == 200
+    assert get("/api/files?path=/", *monitor) == 403
+    eventually("the token is known", lambda: get("/api/files?path=/", *reader) == 200)
+
+
 def test_python_takes_a_token(secured, monkeypatch):
     with pytest.raises(PermissionError):
         tallyfs.connect(secured.addrs)

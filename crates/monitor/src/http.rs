@@ -60,17 +60,24 @@ async fn serve(Visit { stream, visitor }: Visit, routes: Router) {
 }
 
 async fn guard(Extension(visitor): Extension<Visitor>, request: Request, next: Next) -> Response {
-    let reason = match visitor.check(token(request.headers()).as_deref(), Access::Observer) {
-        Ok(()) => return next.run(request).await,
-        Err(refusal @ Refusal::Forbidden(_)) => {
-            return (StatusCode::FORBIDDEN, format!("{refusal}\n")).into_response();
+    match denial(&visitor, request.headers(), Access::Observer) {
+        Some(denial) => denial,
+        None => next.run(request).await,
+    }
+}
+
+/// The response that turns a request down, unless its certificate or its token gives `access`.
+pub fn denial(visitor: &Visitor, headers: &HeaderMap, access: Access) -> Option<Response> {
+    let reason = match visitor.check(token(headers).as_deref(), access).err()? {
+        refusal @ Refusal::Forbidden(_) => {
+            return Some((StatusCode::FORBIDDEN, format!("{refusal}\n")).into_response());
         }
         // A follower leaves the last word on a token to the leader.
-        Err(Refusal::NotLeader { .. }) => "this coordinator doesn't take that token".to_owned(),
-        Err(refusal) => refusal.to_string(),
+        Refusal::NotLeader { .. } => "this coordinator doesn't take that token".to_owned(),
+        refusal => refusal.to_string(),
     };
     let prompt = [(header::WWW_AUTHENTICATE, "Basic realm=\"Tallyfs: the password is a token\"")];
-    (StatusCode::UNAUTHORIZED, prompt, reason + "\n").into_response()
+    Some((StatusCode::UNAUTHORIZED, prompt, reason + "\n").into_response())
 }
 
 /// A browser can be asked only for a name and a password, so the token may come as the password.

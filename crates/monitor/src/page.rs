@@ -4,18 +4,20 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::extract::{Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use protocol::messages::admin::{ClusterStatus, Failover};
 use protocol::messages::namespace::{Entry, List};
 use protocol::messages::traffic::Sample;
 use protocol::messages::upkeep::{DiskFacts, Mode, ServerFacts};
-use protocol::{FilePath, Refusal};
-use rpc::CallError;
+use protocol::{FilePath, Refusal, Request};
+use rpc::{CallError, Visitor};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::http;
 use crate::overview::{Observer, Overview};
 
 const ENTRIES_PER_PAGE: usize = 100;
@@ -68,20 +70,27 @@ struct Place {
     after: Option<String>,
 }
 
+/// The leader is asked in this coordinator's name, so the caller's own right to list is checked here.
 async fn files(
     State(observer): State<Arc<Observer>>,
+    Extension(visitor): Extension<Visitor>,
+    headers: HeaderMap,
     Query(place): Query<Place>,
-) -> (StatusCode, Json<Value>) {
-    let failure = |status, error: String| (status, Json(json!({ "error": error })));
+) -> Response {
+    let failure = |status, error: String| (status, Json(json!({ "error": error }))).into_response();
     let path = match place.path.parse::<FilePath>() {
         Ok(path) => path,
         Err(error) => return failure(StatusCode::BAD_REQUEST, error.to_string()),
     };
-    match observer.ask(List { path, after: place.after }).await {
+    let list = List { path, after: place.after };
+    if let Some(denial) = http::denial(&visitor, &headers, list.access()) {
+        return denial;
+    }
+    match observer.ask(list).await {
         Ok(page) => {
             let entries = Value::from_iter(page.entries.iter().take(ENTRIES_PER_PAGE).map(describe_entry));
             let more = page.more || page.entries.len() > ENTRIES_PER_PAGE;
-            (StatusCode::OK, Json(json!({ "entries": entries, "more": more })))
+            Json(json!({ "entries": entries, "more": more })).into_response()
         }
         Err(error @ CallError::Refused(Refusal::NotFound(_) | Refusal::NotADirectory(_))) => {
             failure(StatusCode::NOT_FOUND, error.to_string())
