@@ -65,6 +65,7 @@ impl Office {
         self.route(router, Leader::revoke_token);
         self.route(router, Leader::list_tokens);
         self.route(router, Leader::grant_pass);
+        self.route(router, Leader::rotate_pass_key);
 
         self.route(router, operator::list_servers);
         self.route(router, operator::set_mode);

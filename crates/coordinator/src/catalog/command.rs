@@ -81,7 +81,7 @@ pub enum Command {
 
     Upkeep(Upkeep),
 
-    /// Sets the key that passes are made with, unless there is one.
+    /// Sets or replaces the key that signs passes.
     SetPassKey(Secret),
     CreateToken(CreateToken),
     RevokeToken(TokenId),

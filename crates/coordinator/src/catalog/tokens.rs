@@ -103,7 +103,7 @@ impl Catalog {
     }
 
     pub(super) fn set_pass_key(&mut self, key: Secret) {
-        self.head.passes.key.get_or_insert(key);
+        self.head.passes.key = Some(key);
     }
 
     pub(super) fn create_token(&mut self, request: CreateToken) -> Result<(), Refusal> {

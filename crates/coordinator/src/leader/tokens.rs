@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use protocol::Refusal;
-use protocol::messages::tokens::{AskPass, CreateToken, GrantedPass, ListTokens, RevokeToken, TokenFacts};
+use protocol::messages::tokens::{
+    AskPass, CreateToken, GrantedPass, ListTokens, RevokeToken, RotatePassKey, TokenFacts,
+};
+use protocol::{Refusal, Secret};
 
 use super::Leader;
 use crate::catalog::{Catalog, Command};
@@ -16,6 +18,11 @@ impl Leader {
 
     pub async fn revoke_token(self: Arc<Self>, RevokeToken { id }: RevokeToken) -> Result<(), Refusal> {
         self.propose(Command::RevokeToken(id)).await.map(drop)
+    }
+
+    pub async fn rotate_pass_key(self: Arc<Self>, _: RotatePassKey) -> Result<(), Refusal> {
+        self.check_secured()?;
+        self.propose(Command::SetPassKey(Secret::draw(runtime::random))).await.map(drop)
     }
 
     pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenFacts>, Refusal> {

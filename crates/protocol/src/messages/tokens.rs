@@ -11,6 +11,7 @@ requests! {
     761: RevokeToken => (), |_| Admin;
     762: ListTokens => Vec<TokenFacts>, |_| Admin;
     763: AskPass => GrantedPass, |it| File(Rights::ANY, it.file);
+    764: RotatePassKey => (), |_| Admin;
 }
 
 /// The caller draws the id and the secret, so this is safe to repeat, and the secret is in no log.
@@ -58,3 +59,8 @@ pub struct GrantedPass {
     /// Unless its token expires or is revoked first.
     pub lasts: Duration,
 }
+
+/// Replaces the key that signs passes, so that a stolen copy of the catalog can no longer forge them. Clients find
+/// their passes refused, and fetch new ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RotatePassKey;

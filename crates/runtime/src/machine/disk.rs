@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::fs;
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -18,6 +19,8 @@ use crate::disk::{Disk, Entry, File, Io, Mode, Space};
 /// The page cache takes a long write in huge pages. Those are seldom ones that were lately in use, and in a VM each
 /// must then be faulted in by the host, which costs more than the rest of an append does.
 const STRIDE_BYTES: usize = 512 << 10;
+/// For the node's own user alone, whatever the umask: files hold records, and the key that signs passes.
+const FILE_MODE: u32 = 0o600;
 
 thread_local! {
     static MAY_BLOCK: Cell<bool> = const { Cell::new(false) };
@@ -45,7 +48,7 @@ impl Disk for Machine {
     fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
         at_path(path, move |path| {
             let mut options = fs::File::options();
-            options.read(true).write(mode != Mode::Read).create(mode == Mode::Create);
+            options.read(true).write(mode != Mode::Read).create(mode == Mode::Create).mode(FILE_MODE);
             Ok(Arc::new(OpenFile(Arc::new(options.open(path)?))) as Arc<dyn File>)
         })
     }

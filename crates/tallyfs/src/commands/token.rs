@@ -1,7 +1,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use protocol::messages::tokens::{CreateToken, ListTokens, RevokeToken, TokenFacts};
+use protocol::messages::tokens::{CreateToken, ListTokens, RevokeToken, RotatePassKey, TokenFacts};
 use protocol::{FilePath, Rights, Secret, TokenId, TokenKey};
 use serde_json::{Value, json};
 
@@ -35,6 +35,10 @@ pub enum Token {
     },
     /// Show every token, and for a week those that have ended
     List,
+    /// Replace the key that chunkservers check clients by, if a coordinator's disk or a backup may have been stolen
+    ///
+    /// Tokens stay good. Running clients pause for up to a heartbeat, and carry on.
+    RotateKey,
 }
 
 impl Token {
@@ -67,6 +71,11 @@ impl Token {
                     .await?)
             }
             Self::List => list(client.call(&ListTokens).await?, global.json),
+            Self::RotateKey => {
+                client.change(&RotatePassKey).await?;
+                say!("The key is replaced. Each chunkserver drops the old one at its next heartbeat.");
+                Ok(())
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! A secured cluster, from the side of those whom it must keep out. `tests/test_security.py` has the gateway's port.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -375,8 +376,52 @@ fn no_secret_is_in_a_log_an_argument_or_a_listing() {
     }
     assert!(!seen.contains(&token.reveal()[20..50]) && !seen.contains(key.lines().nth(2).unwrap()));
     for file in std::fs::read_dir(dir.join("credentials")).unwrap() {
-        assert_eq!(std::os::unix::fs::MetadataExt::mode(&file.unwrap().metadata().unwrap()) & 0o077, 0);
+        assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o077, 0);
     }
+}
+
+/// A coordinator's files hold the key that signs passes, and a chunkserver's hold the records.
+#[test]
+fn only_a_nodes_own_user_can_read_its_files() {
+    let mut secured = Secured::start();
+    let stores = secured.cluster.plan().nodes.iter().filter(|node| node.role != Kind::Gateway);
+    let mut paths: Vec<_> = stores.map(|node| node.dir.clone()).collect();
+    secured.cluster.stop();
+    let mut files = 0;
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else {
+            assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{}", path.display());
+            files += 1;
+        }
+    }
+    assert!(files >= 6);
+}
+
+#[test]
+fn rotating_the_key_ends_every_pass_and_interrupts_no_client() {
+    let secured = Secured::start();
+    let token = secured.token("--rights read,append");
+    let (client, follow) = (secured.client(&token), ReadOptions { follow: true, ..ReadOptions::default() });
+    let appender = secured.tokio.block_on(client.appender(FILE)).unwrap();
+    let mut reader = secured.tokio.block_on(client.reader(FILE, follow)).unwrap();
+    let append = async || appender.append("more").await.map_err(AppendError::Refused)?.await;
+    secured.tokio.block_on(append()).unwrap();
+    let tail = Tail { lease: secured.lease(&token).id, from: Offset(0), max_bytes: 0, wait: false };
+    let old = Shown(tail, Warrant::Pass(secured.pass(&token, FILE)));
+    let ask = || secured.ask_all(Kind::Chunkserver, nobody(&token), &old);
+    assert!(!ask().iter().any(|answer| says(answer, "isn't the coordinator's")));
+
+    secured.run(&token, "token rotate-key").run().fails(1, "doesn't allow");
+    secured.as_operator("token rotate-key").ok();
+    let began = std::time::Instant::now();
+    eventually("the old pass is refused", || {
+        ask().iter().all(|answer| says(answer, "isn't the coordinator's")).then_some(())
+    });
+    assert!(began.elapsed() < Duration::from_secs(45), "it lasted as long as any pass");
+    let offset = secured.tokio.block_on(append()).unwrap();
+    while secured.tokio.block_on(reader.next()).unwrap().unwrap().offset != offset {}
 }
 
 #[test]
