@@ -7,7 +7,7 @@ use consensus::Consensus;
 use parking_lot::RwLock;
 use protocol::messages::members::{Callers, CountCallers};
 use protocol::vitals::CoordinatorVitals;
-use protocol::{Access, Addr, Refusal, Request, Warrant};
+use protocol::{Access, Addr, Refusal, Request, TokenId, Warrant};
 use rpc::{Guard, Identity, Router};
 
 use crate::Tuning;
@@ -87,10 +87,19 @@ impl Office {
         router: &mut Router,
         answer: impl Fn(Arc<Leader>, R) -> F + Copy + Send + Sync + 'static,
     ) {
-        router.call(self, move |office, request: R| async move {
+        self.route_as(router, move |leader, request, _| answer(leader, request));
+    }
+
+    /// Like [`route`](Self::route), for an answer that depends on the caller's token.
+    fn route_as<R: Request, F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        answer: impl Fn(Arc<Leader>, R, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
+    ) {
+        router.call_as(self, move |office, request: R, token| async move {
             office.note_caller(request.access());
             let leader = office.leader()?;
-            leader.during_reign(answer(leader.clone(), request)).await.unwrap_or(Err(Refusal::InDoubt))
+            leader.during_reign(answer(leader.clone(), request, token)).await.unwrap_or(Err(Refusal::InDoubt))
         });
     }
 

@@ -18,6 +18,15 @@ pub enum Warrant {
     Pass(Pass),
 }
 
+impl Warrant {
+    pub fn token(&self) -> TokenId {
+        match self {
+            Self::Token(key) => key.id,
+            Self::Pass(pass) => pass.token,
+        }
+    }
+}
+
 /// 256 bits that are never printed, and are compared in constant time.
 #[derive(Clone, Copy, Eq, Serialize, Deserialize)]
 pub struct Secret([u8; 32]);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use protocol::messages::data::MAX_APPEND_BYTES;
 use protocol::wire::{BadWire, Envelope, MAX_CLIENT_MESSAGE_BYTES, decode_request};
-use protocol::{Access, Refusal, Request};
+use protocol::{Access, Refusal, Request, TokenId};
 use runtime::net::ReadHalf;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
@@ -102,7 +102,11 @@ impl Caller {
             return self.refuse(envelope, refusal).await.map(|()| None);
         }
         let room = Some(self.room_for(request.reply_bytes()).await);
-        Ok(Some((request, Responder { replies: self.replies.clone(), envelope, room, request: PhantomData })))
+        let token = self.visitor.token(warrant.as_ref(), request.access());
+        Ok(Some((
+            request,
+            Responder { replies: self.replies.clone(), envelope, token, room, request: PhantomData },
+        )))
     }
 
     pub async fn refuse(&mut self, envelope: Envelope, refusal: Refusal) -> io::Result<()> {
@@ -133,12 +137,18 @@ impl Caller {
 pub struct Responder<R: Request> {
     replies: Arc<Replies>,
     envelope: Envelope,
+    token: Option<TokenId>,
     /// `None` once answered.
     room: Option<OwnedSemaphorePermit>,
     request: PhantomData<fn(R)>,
 }
 
 impl<R: Request> Responder<R> {
+    /// The token that the request was allowed by. `None` for a certificate, and in an open cluster.
+    pub fn token(&self) -> Option<TokenId> {
+        self.token
+    }
+
     pub fn reply(self, reply: Result<R::Reply, Refusal>) {
         self.send(reply, &[]);
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use protocol::wire::Envelope;
-use protocol::{Refusal, Request};
+use protocol::{Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
 
 use crate::caller::Caller;
@@ -48,8 +48,22 @@ impl Router {
         R: Request,
         F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static,
     {
-        self.transfer(service, move |service, request, _| async move {
-            Ok((answer(service, request).await?, Bytes::new()))
+        self.call_as(service, move |service, request, _| answer(service, request))
+    }
+
+    /// Like [`call`](Self::call), for an answer that depends on the caller's [token](Responder::token).
+    pub fn call_as<S, R, F>(
+        &mut self,
+        service: &Arc<S>,
+        answer: impl Fn(Arc<S>, R, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        S: Send + Sync + 'static,
+        R: Request,
+        F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static,
+    {
+        self.transfer_as(service, move |service, request, _, token| async move {
+            Ok((answer(service, request, token).await?, Bytes::new()))
         })
     }
 
@@ -58,6 +72,19 @@ impl Router {
         &mut self,
         service: &Arc<S>,
         answer: impl Fn(Arc<S>, R, Bytes) -> F + Copy + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        S: Send + Sync + 'static,
+        R: Request,
+        F: Future<Output = Result<(R::Reply, Bytes), Refusal>> + Send + 'static,
+    {
+        self.transfer_as(service, move |service, request, payload, _| answer(service, request, payload))
+    }
+
+    fn transfer_as<S, R, F>(
+        &mut self,
+        service: &Arc<S>,
+        answer: impl Fn(Arc<S>, R, Bytes, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
     ) -> &mut Self
     where
         S: Send + Sync + 'static,
@@ -73,7 +100,8 @@ impl Router {
                     let Some((request, responder)) = caller.begin::<R>(envelope, &message).await? else {
                         return Ok(());
                     };
-                    let answering = answer(service, request, caller.payload(envelope).await?.freeze());
+                    let payload = caller.payload(envelope).await?.freeze();
+                    let answering = answer(service, request, payload, responder.token());
                     runtime::spawn(async move {
                         match answering.await {
                             Ok((reply, payload)) => responder.send(Ok(reply), &[payload]),

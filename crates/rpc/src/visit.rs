@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{Access, BadToken, Refusal, Role, Token, Warrant};
+use protocol::{Access, BadToken, Refusal, Role, Token, TokenId, Warrant};
 use runtime::net::Stream;
 
 use crate::Guard;
@@ -51,6 +51,11 @@ impl Visitor {
             (Proof::NoCertificate, Some(warrant), Some(guard)) => guard.check(warrant, access),
             (Proof::NoCertificate, ..) => unknown("the cluster is secured, and the request has no token"),
         }
+    }
+
+    /// The token that [`judge`](Self::judge) went by, if it allowed the request. It ignores other callers' warrants.
+    pub(crate) fn token(&self, warrant: Option<&Warrant>, access: Access) -> Option<TokenId> {
+        warrant.filter(|_| self.proof == Proof::NoCertificate && access != Access::Anyone).map(Warrant::token)
     }
 
     /// Whether it has shown the certificate of a node that stores things, or of an operator.
