@@ -13,9 +13,10 @@ use protocol::{Chunk, ChunkIndex, FileId, FilePath};
 use world::Volume;
 
 use crate::ledger::FileLedger;
+use crate::node::Role;
 use crate::promises::{Contents, never_false, one_history, read_once, saved_on_three};
 use crate::workload::readers::Visit;
-use crate::{Cluster, QueueFile};
+use crate::{Cluster, Fault, QueueFile};
 
 /// How long each step of the recovery may take.
 const RECOVERY_TIME: Duration = Duration::from_secs(120);
@@ -45,7 +46,9 @@ struct Calm<'a> {
 
 impl Calm<'_> {
     async fn run(&self) {
-        eventually("the operator's last chores", async || self.do_chores().await).await;
+        if self.cluster.standing.borrow().is_empty() {
+            eventually("the operator's last chores", async || self.do_chores().await).await;
+        }
         let is_kept = |file: &QueueFile| {
             self.cluster.ledger.borrow_mut().file(file.id).released_below != FileLedger::ALL
         };
@@ -123,10 +126,11 @@ impl Calm<'_> {
             }
         }
         for server in &self.cluster.servers {
-            let replicas =
-                server.volumes().flat_map(Volume::files).filter_map(|(path, _)| store::replica_at(&path));
+            let disks = server.volumes().filter(|disk| !self.cluster.is_out_for_good(server, disk));
+            let replicas = disks.flat_map(Volume::files).filter_map(|(path, _)| store::replica_at(&path));
             for (handle, version) in replicas {
-                if !expected.remove(&(server.addr.clone(), handle)) {
+                let is_hostile = self.cluster.ledger.borrow_mut().file(handle.lease.file).is_hostile;
+                if !expected.remove(&(server.addr.clone(), handle)) && !is_hostile {
                     return Err(format!("{} still has version {version} of chunk {handle}", server.name()));
                 }
             }
@@ -153,9 +157,22 @@ impl Calm<'_> {
         }
     }
 
+    /// Under a standing fault the cluster may raise alarms, and must for a hung disk, but has nothing left to repair.
     async fn is_healthy(&self) -> Result<(), String> {
         let status = self.client.call(&Status).await.map_err(|error| error.to_string())?;
-        if status.healthy { Ok(()) } else { Err(status.alarms.join("; ")) }
+        let standing = self.cluster.standing.borrow();
+        if standing.is_empty() {
+            return if status.healthy { Ok(()) } else { Err(status.alarms.join("; ")) };
+        }
+        if status.under_replicated + status.unsealed_leases > 0 {
+            return Err(format!("repair isn't done: {}", status.alarms.join("; ")));
+        }
+        for (fault, node) in standing.iter().filter(|(_, node)| node.role == Role::Chunkserver) {
+            if *fault == Fault::HangDisk && !status.alarms.iter().any(|alarm| alarm.contains(&*node.addr)) {
+                return Err(format!("no alarm names the hung disk of {}", node.name()));
+            }
+        }
+        Ok(())
     }
 
     async fn read_every_way(&self, file: &QueueFile) -> Result<(), Error> {

@@ -19,7 +19,7 @@ use crate::ledger::Ledger;
 use crate::losses::Losses;
 use crate::node::{Node, Program, Role, Stop};
 use crate::wiretap::{Exchange, Wiretap};
-use crate::{Settings, promises, secured};
+use crate::{Fault, Settings, promises, secured};
 
 /// How long a node that was asked to stop may take over it.
 const LEAVE_TIME: Duration = Duration::from_secs(3);
@@ -36,6 +36,8 @@ pub struct Cluster {
     pub(crate) ledger: RefCell<Ledger>,
     pub(crate) history: RefCell<History>,
     pub(crate) losses: RefCell<Losses>,
+    /// The faults that never end, and their victims.
+    pub(crate) standing: RefCell<Vec<(Fault, Rc<Node>)>>,
     pub(crate) is_calm: Cell<bool>,
     /// Has every writer append at once, so that a fault finds work under way.
     pub(crate) flurry: Notify,
@@ -68,6 +70,7 @@ impl Cluster {
             ledger: RefCell::new(Ledger::new(settings.cluster.chunk_size)),
             history: RefCell::default(),
             losses: RefCell::default(),
+            standing: RefCell::default(),
             is_calm: Cell::new(false),
             flurry: Notify::new(),
             token: Cell::new(None),

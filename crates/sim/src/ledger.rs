@@ -1,6 +1,6 @@
 //! What the nodes have said to each other, as the wiretap heard it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub(crate) struct FileLedger {
     pub released_below: Offset,
     /// When a removal returned that no undelete can have undone.
     pub removed_at: Option<Duration>,
+    /// The hostile client made it, and nothing is expected of its replicas.
+    pub is_hostile: bool,
     pub undeletes_begun: u32,
     /// Those that have succeeded. Any other may yet take effect.
     pub undeletes_done: u32,
@@ -96,6 +98,11 @@ impl Ledger {
 
     pub fn file(&mut self, file: FileId) -> &mut FileLedger {
         self.files.entry(file).or_default()
+    }
+
+    /// How many leaders have answered a heartbeat.
+    pub fn reign_count(&self) -> usize {
+        self.reigns.values().map(|reign| reign.0).collect::<BTreeSet<_>>().len()
     }
 
     /// Oldest first.

@@ -2,13 +2,15 @@
 //!
 //! A run starts the real coordinators, chunkservers and clients in a simulated `world`. In the *storm*, a
 //! [`workload`] appends and reads while a [`nemesis`] does its worst. In the [`calm`] that follows, everything
-//! must finish and mend. The [`promises`] are judged throughout, from what clients were told, from what a
+//! must finish and mend. Some runs then go through a second calm, under a fault that never ends or after a
+//! [`hostile`] client's attacks. The [`promises`] are judged throughout, from what clients were told, from what a
 //! [`wiretap`] overhears, and from the disks.
 
 mod calm;
 mod cluster;
 mod durable;
 mod history;
+mod hostile;
 mod ledger;
 mod losses;
 mod nemesis;
@@ -24,6 +26,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use crate::cluster::{Cluster, QueueFile};
+pub use crate::hostile::Attack;
+pub use crate::nemesis::{Fault, Victim};
 pub use crate::node::{Node, Stop};
 pub use crate::secured::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
@@ -54,6 +58,15 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         workload::start(&cluster);
         nemesis::storm(&cluster).await;
         cluster.calm_down().await;
+        let random = world.random();
+        if random.one_in(if cluster.settings.secured { 2 } else { 8 }) {
+            let mut attacks = Attack::ALL.to_vec();
+            random.shuffle(&mut attacks);
+            attacks.truncate(random.spread(1..=4));
+            cluster.withstand(attacks).await;
+        } else if random.one_in(4) {
+            cluster.outlast(nemesis::standing::draw(&cluster)).await;
+        }
         cluster.expect_no_alarm();
         let acknowledged = cluster.history.borrow().acknowledged() as u64;
         Report {

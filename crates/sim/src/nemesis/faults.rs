@@ -1,19 +1,22 @@
 //! What can befall one node. Each fault lasts for a time, and then undoes what can be undone.
 
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use world::Pace;
+use world::{CpuQuota, Hang, Pace, Volume};
 
 use super::Nemesis;
 use crate::node::{Node, Role, Stop};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Fault {
+pub enum Fault {
     Crash,
     PowerCut,
     Terminate,
     Pause,
+    /// It runs for only a little of each 100 ms.
+    Starve,
 
     Isolate,
     /// Cut off from some nodes, both ways.
@@ -31,6 +34,8 @@ pub(super) enum Fault {
     StepWallTime,
 
     SlowDisk,
+    /// No sync returns, or no call at all.
+    HangDisk,
     FailSyncs,
     FailWrites,
     FailReads,
@@ -39,6 +44,9 @@ pub(super) enum Fault {
     Rot,
     /// Rot that is found only on restarting.
     RotWhileDown,
+    /// Sectors that can't be read until they are written again. Some recover by themselves.
+    BadSector,
+    BadSectorWhileDown,
     Wipe,
     OldImage,
     /// Gone for good, until the operator says so in the calm.
@@ -46,13 +54,14 @@ pub(super) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 23] = {
+    pub const ALL: [Self; 24] = {
         use Fault::*;
         [
             Crash,
             PowerCut,
             Terminate,
             Pause,
+            Starve,
             Isolate,
             Estrange,
             Mute,
@@ -92,6 +101,15 @@ impl Nemesis {
                 runtime::sleep(time).await;
                 node.machine.resume();
             }
+            Fault::Starve => {
+                runtime::probe("a process is starved");
+                let quota =
+                    CpuQuota { steps: random.spread(5..=200) as u64, period: Duration::from_millis(100) };
+                tracing::info!("{} gets {quota:?}", node.name());
+                node.machine.set_cpu_quota(Some(quota));
+                runtime::sleep(time).await;
+                node.machine.set_cpu_quota(None);
+            }
             Fault::Isolate => self.partition(std::slice::from_ref(node), &self.all_but(node), time).await,
             Fault::Estrange => self.partition(std::slice::from_ref(node), &self.some_but(node), time).await,
             Fault::Mute => self.cut(std::slice::from_ref(node), &self.some_but(node), time).await,
@@ -114,8 +132,10 @@ impl Nemesis {
             Fault::SlowDisk | Fault::FailSyncs | Fault::FailWrites | Fault::FailReads | Fault::FillDisk => {
                 self.ail_disk(fault, node, time).await;
             }
+            Fault::HangDisk => self.hang_disk(node, time).await,
             Fault::Rot => self.rot(node),
             Fault::RotWhileDown => self.keep_down(node, self.any_stop(), time, || self.rot(node)).await,
+            Fault::BadSector | Fault::BadSectorWhileDown => self.make_bad_sectors(fault, node, time).await,
             Fault::Wipe | Fault::OldImage => {
                 self.keep_down(node, self.any_stop(), time, || self.lose_disks(fault, node)).await;
             }
@@ -182,6 +202,16 @@ impl Nemesis {
         }
     }
 
+    async fn hang_disk(&self, node: &Node, time: Duration) {
+        runtime::probe("a disk hangs");
+        let ((dir, disk), hang) =
+            (self.random().pick(&node.disks), *self.random().pick(&[Hang::Syncs, Hang::AllCalls]));
+        tracing::info!("{hang:?} hang in {} of {}", dir.display(), node.name());
+        disk.hang(hang);
+        runtime::sleep(time).await;
+        disk.end_hang();
+    }
+
     fn try_lose(&self, fault: Fault, node: &Node) -> bool {
         let mut losses = self.cluster.losses.borrow_mut();
         match node.role {
@@ -213,19 +243,70 @@ impl Nemesis {
         }
     }
 
-    /// Flips a bit in each of a few files, the newest chunks being the likeliest.
+    /// Flips a bit in each of a few files.
     fn rot(&self, node: &Node) {
         let random = self.random();
         let (dir, disk) = random.pick(&node.disks);
-        let mut files = disk.files();
-        let identity = files
-            .iter()
-            .find(|(path, _)| node.role == Role::Chunkserver && *path == store::identity_path(dir))
-            .cloned();
-        files.retain(|(path, length)| {
-            *length > 0 && (node.role == Role::Coordinator || store::replica_at(path).is_some())
-        });
-        files.sort_by_key(|(path, _)| store::replica_at(path).map(|(handle, _)| handle.index));
+        let is_prone = |path: &Path| node.role == Role::Coordinator || store::replica_at(path).is_some();
+        for (path, position) in self.places_to_damage(node, disk, is_prone) {
+            if disk.rot(&path, position) {
+                tracing::info!("{} rots at {position} of {}", node.name(), path.display());
+            }
+        }
+        // A disk's identity is written twice over, so that it survives this.
+        if let Some(identity) =
+            disk.read(store::identity_path(dir)).filter(|_| node.role == Role::Chunkserver)
+            && random.one_in(4)
+        {
+            disk.rot(store::identity_path(dir), random.below(identity.len() / 2));
+        }
+        if !random.one_in(3) {
+            disk.evict();
+        }
+    }
+
+    /// Spoils a sector in each of a few files: replicas, the journal, the identity or a coordinator's. On a
+    /// chunkserver, half the time they stay so.
+    async fn make_bad_sectors(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
+        let random = self.random();
+        let ((dir, disk), journal_too) = (random.pick(&node.disks), random.one_in(4));
+        let is_prone = |path: &Path| {
+            node.role == Role::Coordinator
+                || store::replica_at(path).is_some()
+                || journal_too && store::segment_paths(dir).iter().any(|segment| segment == path)
+        };
+        let spoil = || {
+            let mut places = self.places_to_damage(node, disk, is_prone);
+            if node.role == Role::Chunkserver && random.one_in(8) {
+                places.push((store::identity_path(dir), 0));
+            }
+            for (path, position) in places.into_iter().filter(|(path, at)| disk.make_bad_sector(path, *at)) {
+                runtime::probe("a sector goes bad");
+                tracing::info!("{} can't read {position} of {}", node.name(), path.display());
+            }
+        };
+        if fault == Fault::BadSectorWhileDown {
+            self.keep_down(node, self.any_stop(), time, spoil).await;
+        } else {
+            spoil();
+        }
+        if node.role == Role::Coordinator || random.one_in(2) {
+            runtime::sleep(time).await;
+            disk.clear_bad_sectors();
+        }
+    }
+
+    /// A byte in each of a few files, the newest chunks being the likeliest. What is there is counted as lost, and
+    /// left out if that would be more than is tolerated.
+    fn places_to_damage(
+        &self,
+        node: &Node,
+        disk: &Volume,
+        is_prone: impl Fn(&Path) -> bool,
+    ) -> Vec<(PathBuf, usize)> {
+        let (random, mut files, mut places) = (self.random(), disk.files(), Vec::new());
+        files.retain(|(path, length)| *length > 0 && is_prone(path));
+        files.sort_by_key(|(path, _)| store::replica_at(path).map_or(u32::MAX, |(handle, _)| handle.index.0));
         for _ in 0..random.spread(1..=4).min(files.len()) {
             let (path, length) = &files[files.len() - random.spread(1..=files.len())];
             let tolerated = match store::replica_at(path) {
@@ -233,17 +314,9 @@ impl Nemesis {
                 None => self.try_lose(Fault::Rot, node),
             };
             let position = random.below(*length);
-            if tolerated && disk.rot(path, position) {
-                tracing::info!("{} rots at {position} of {}", node.name(), path.display());
-            }
+            places.extend(tolerated.then(|| (path.clone(), position)));
         }
-        // A disk's identity is written twice over, so that it survives this.
-        if let Some((path, length)) = identity.filter(|_| random.one_in(4)) {
-            disk.rot(path, random.below(length / 2));
-        }
-        if !random.one_in(3) {
-            disk.evict();
-        }
+        places
     }
 
     fn destroy(&self, node: &Node) {

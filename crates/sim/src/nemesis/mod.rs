@@ -5,6 +5,7 @@
 mod faults;
 mod operator;
 mod plots;
+pub(crate) mod standing;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -15,7 +16,8 @@ use futures::future::join_all;
 use protocol::Addr;
 use world::{Image, Random};
 
-use self::faults::Fault;
+pub use self::faults::Fault;
+pub use self::standing::Victim;
 use crate::Cluster;
 use crate::node::Node;
 use crate::promises::saved_on_three;
@@ -35,8 +37,7 @@ pub(crate) async fn storm(cluster: &Rc<Cluster>) {
     let mut faults = Fault::ALL.to_vec();
     random.shuffle(&mut faults);
     faults.truncate(random.between(2..=faults.len()));
-    let ends = cluster.world.now() + cluster.settings.storm_time;
-    let nemesis = Nemesis { cluster: cluster.clone(), faults, albums: RefCell::default(), ends };
+    let nemesis = Nemesis::new(cluster, faults);
     tracing::info!("the storm begins, with {:?}", nemesis.faults);
     cluster.nodes().for_each(|node| nemesis.photograph(node));
     let troublemakers = join_all((0..cluster.settings.troublemakers).map(|_| nemesis.make_trouble()));
@@ -44,6 +45,11 @@ pub(crate) async fn storm(cluster: &Rc<Cluster>) {
 }
 
 impl Nemesis {
+    fn new(cluster: &Rc<Cluster>, faults: Vec<Fault>) -> Self {
+        let ends = cluster.world.now() + cluster.settings.storm_time;
+        Self { cluster: cluster.clone(), faults, albums: RefCell::default(), ends }
+    }
+
     async fn make_trouble(&self) {
         loop {
             self.cluster.dawdle(100, 3000).await;

@@ -218,7 +218,7 @@ impl Nemesis {
     }
 
     /// Returns with appends somewhere between sent and acknowledged.
-    async fn stir(&self) {
+    pub(super) async fn stir(&self) {
         self.cluster.flurry.notify_waiters();
         runtime::sleep(self.random().time(Duration::from_micros(200)..=Duration::from_millis(30))).await;
     }

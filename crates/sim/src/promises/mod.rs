@@ -1,4 +1,4 @@
-//! The checkers: one for each of the five promises, and one for the coordinator's history.
+//! The checkers: one for each of the five promises, one for the coordinator's history, and one for hostile clients.
 //!
 //! | Checker | Promise |
 //! |---|---|
@@ -8,6 +8,7 @@
 //! | [`one_primary`] | A chunk has at most one primary accepting appends |
 //! | [`never_false`] | Appends may be delayed or refused, but never falsely acknowledged |
 //! | [`one_history`] | What the coordinator has decided stays decided |
+//! | [`no_denial`] | No client can stall the others' appends, or cause an election |
 
 /// Ends the run unless `holds`, naming the checker that it is used in.
 macro_rules! require {
@@ -17,6 +18,7 @@ macro_rules! require {
 }
 
 pub(crate) mod never_false;
+pub(crate) mod no_denial;
 pub(crate) mod one_history;
 mod one_primary;
 pub(crate) mod read_once;

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::frame::{self, Kind};
-use protocol::{Chunk, FileId, Handle, LeaseId, Offset, Summary};
+use protocol::{Chunk, FileId, Handle, Holder, LeaseId, Offset, Summary};
 
 use super::{Contents, frames};
 use crate::Cluster;
@@ -75,6 +75,18 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
     let mut replicas = BTreeSet::new();
     for addr in servers {
         let server = cluster.node(addr).expect("a holder is a server");
+        for (dir, disk) in &server.disks {
+            let path = store::replica_path(dir, chunk.handle, chunk.version);
+            if disk.has_bad_sector(&path) {
+                return Err(format!("the replica on {addr} has a bad sector"));
+            }
+        }
+        let is_out = |holder: &Holder| {
+            server.disk_named(holder.disk).is_some_and(|it| cluster.is_out_for_good(server, it))
+        };
+        if chunk.holders.iter().any(|holder| holder.addr == *addr && is_out(holder)) {
+            return Err(format!("the replica on {addr} is counted on, though it is out of use for good"));
+        }
         let bytes = server.with_file(chunk.handle, chunk.version, <[u8]>::to_vec);
         let bytes = bytes.ok_or_else(|| format!("{addr} lacks a replica"))?;
         let mut summary = Summary::default();

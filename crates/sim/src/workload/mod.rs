@@ -28,6 +28,14 @@ pub(crate) fn start(cluster: &Rc<Cluster>) {
     cluster.operator.spawn(straggler::run(cluster.clone()));
 }
 
+/// Starts the workload again after a calm, on fresh client processes, or else for the first time.
+pub(crate) fn resume(cluster: &Rc<Cluster>) {
+    cluster.is_calm.set(false);
+    cluster.history.borrow_mut().closers.clear();
+    cluster.clients.iter().for_each(|node| node.machine.crash());
+    start(cluster);
+}
+
 fn start_actors(cluster: &Rc<Cluster>, node: &Node) {
     let shared = cluster.client();
     let client = || if cluster.random().one_in(4) { cluster.client() } else { shared.clone() };

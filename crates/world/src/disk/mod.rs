@@ -137,6 +137,10 @@ impl Volume {
         mem::take(&mut state.hung_calls).into_iter().for_each(|finish| finish(state));
     }
 
+    pub fn is_hung(&self) -> bool {
+        self.0.lock().hang.is_some()
+    }
+
     /// How many calls of the machine's process are hanging.
     pub fn hung_calls(&self) -> usize {
         self.0.lock().hung_calls.len()

@@ -1,0 +1,114 @@
+//! A hostile client, which sends well-formed but malicious requests beside the honest workload.
+//!
+//! It has a directory of its own, and may read and append to the honest clients' files. In a secured cluster it has a
+//! token for each, and nothing else. No other fault is active, so any election or long stall is its doing.
+
+mod attacks;
+mod extremes;
+mod socket;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, Error};
+use futures::future::join_all;
+use protocol::messages::layout::AwaitLease;
+use protocol::messages::tokens::AskPass;
+use protocol::{Addr, FileId, Lease, Rights, Role, TokenKey, Version, Warrant};
+
+pub use self::attacks::Attack;
+use self::socket::Socket;
+use crate::ledger::FileLedger;
+use crate::promises::no_denial;
+use crate::{Cluster, QueueFile, workload};
+
+const HOME: &str = "/hostile";
+const ATTACK_TIME: Duration = Duration::from_secs(12);
+
+struct Attacker {
+    cluster: Rc<Cluster>,
+    /// An honest file, which is never trimmed or removed.
+    victim: QueueFile,
+    /// For the attacker's own directory.
+    home: Access,
+    /// For the honest files.
+    queues: Access,
+}
+
+/// A client, and the token that it has in a secured cluster.
+struct Access {
+    client: Client,
+    token: Option<TokenKey>,
+}
+
+impl Cluster {
+    /// Runs the workload under these attacks, and then the calm. The attacker is frozen for that, and not killed, so
+    /// its connections stay as it left them.
+    pub async fn withstand(self: &Rc<Self>, attacks: Vec<Attack>) {
+        tracing::info!("a hostile client begins, with {attacks:?}");
+        let cluster = self.clone();
+        let tokens = async move {
+            let token = async |rights, scope| match cluster.settings.secured {
+                true => Some(cluster.create_token(rights, scope).await),
+                false => None,
+            };
+            [token(Rights::ADMIN, HOME).await, token(Rights::READ | Rights::APPEND, "/queues").await]
+        };
+        let (tokens, cluster) = (self.operator.run(tokens).await, self.clone());
+        let (machine, reigns_before) = (self.world.machine("hostile"), self.ledger.borrow().reign_count());
+        workload::resume(self);
+        machine.spawn(async move {
+            let [home, queues] = tokens.map(|token| Access {
+                client: token.map_or_else(|| cluster.patient_client(), |token| cluster.client_of(token)),
+                token,
+            });
+            let attacker = Attacker { victim: cluster.files()[0].clone(), cluster, home, queues };
+            join_all(attacks.iter().map(|attack| attacker.keep_making(*attack))).await;
+        });
+        self.operator.run(no_denial::appends_go_on(self.clone(), ATTACK_TIME)).await;
+        machine.pause();
+        self.calm_down().await;
+        no_denial::no_elections(self, reigns_before);
+    }
+}
+
+impl Attacker {
+    async fn keep_making(&self, attack: Attack) {
+        loop {
+            self.cluster.dawdle(100, 2000).await;
+            if let Err(error) = self.make(attack).await {
+                tracing::debug!(?attack, %error, "an attack is cut short");
+            }
+        }
+    }
+
+    /// Creates a file in the attacker's directory. The cluster owes nobody what is in it.
+    async fn create(&self, path: &str) -> Result<FileId, Error> {
+        let file = self.home.client.open(path, true).await?.file;
+        let mut ledger = self.cluster.ledger.borrow_mut();
+        (ledger.file(file).released_below, ledger.file(file).is_hostile) = (FileLedger::ALL, true);
+        Ok(file)
+    }
+
+    async fn to_chunkserver(&self, access: &Access, addr: &Addr, file: FileId) -> Result<Socket, Error> {
+        let warrant = match access.token {
+            Some(token) => Some(Warrant::Pass(access.client.call(&AskPass { token, file }).await?.pass)),
+            None => None,
+        };
+        Socket::open(addr, Role::Chunkserver, warrant).await
+    }
+
+    async fn to_coordinator(&self, addr: &Addr) -> Result<Socket, Error> {
+        Socket::open(addr, Role::Coordinator, self.home.token.map(Warrant::Token)).await
+    }
+}
+
+impl Access {
+    async fn lease(&self, file: FileId) -> Result<Lease, Error> {
+        loop {
+            if let Some(lease) = self.client.call(&AwaitLease { file, past: Version(0) }).await? {
+                return Ok(lease);
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! A connection that keeps none of the manners of the real client's.
+
+use bytes::BytesMut;
+use client::Error;
+use protocol::wire::{Envelope, Hello};
+use protocol::{Addr, Request, Role, Warrant};
+use runtime::Task;
+use runtime::net::{self, ReadHalf, Stream, WriteHalf};
+use tokio::io::AsyncWriteExt;
+
+use crate::secured;
+
+pub(super) struct Socket {
+    /// Until replies are discarded. Nothing reads it.
+    reader: Option<ReadHalf>,
+    discarding: Option<Task>,
+    writer: WriteHalf,
+    warrant: Option<Warrant>,
+    calls: u64,
+}
+
+impl Socket {
+    /// There is a warrant exactly when the cluster is secured.
+    pub async fn open(addr: &Addr, callee: Role, warrant: Option<Warrant>) -> Result<Self, Error> {
+        let mut stream = net::connect(addr).await.map_err(broken)?;
+        if warrant.is_some() {
+            stream = secured::credentials(None, None).shield.connect(stream, callee).await.map_err(broken)?;
+        }
+        let Stream { reader, mut writer } = stream;
+        writer.write_all(&Hello { cluster: None }.encode()).await.map_err(broken)?;
+        Ok(Self { reader: Some(reader), discarding: None, writer, warrant, calls: 0 })
+    }
+
+    /// Reads every reply and throws it away, so that the node is never pushed back on.
+    pub fn discarding_replies(mut self) -> Self {
+        let mut reader = self.reader.take().expect("replies are not being discarded yet");
+        let discard = async move { drop(tokio::io::copy(&mut reader, &mut tokio::io::sink()).await) };
+        self.discarding = Some(Task::spawn(discard));
+        self
+    }
+
+    pub async fn send<R: Request>(&mut self, request: &R, payload: &[u8]) -> Result<(), Error> {
+        self.send_part(request, payload.len(), payload).await
+    }
+
+    /// Announces `payload_bytes`, and sends only `part`.
+    pub async fn send_part<R: Request>(
+        &mut self,
+        request: &R,
+        payload_bytes: usize,
+        part: &[u8],
+    ) -> Result<(), Error> {
+        let mut bytes = BytesMut::new();
+        self.calls += 1;
+        match &self.warrant {
+            Some(warrant) => {
+                Envelope::write(&mut bytes, self.calls, R::METHOD, &(request, warrant), payload_bytes)
+            }
+            None => Envelope::write(&mut bytes, self.calls, R::METHOD, request, payload_bytes),
+        }
+        bytes.extend_from_slice(part);
+        self.writer.write_all(&bytes).await.map_err(broken)
+    }
+}
+
+pub(super) fn broken(error: std::io::Error) -> Error {
+    Error::Unavailable(error.to_string())
+}
