@@ -60,9 +60,9 @@ def bad_records(c, _rng):
     exits(c, 1, "append", "/max", "--format", "raw", stdin=b"x" * (MAX_RECORD + 1))
     exits(c, 1, "append", "/max", "--format", "raw")
     expect("only the good record is stored", len(exits(c, 0, "cat", "/max", "--format", "raw")), MAX_RECORD)
-    for path, bad in (("/empty", b""), ("/long", b"x" * (MAX_RECORD + 1))):
-        exits(c, 1, "append", path, stdin=b"a\n" + bad + b"\nb\n")
-        expect("append stops at the first bad record", exits(c, 0, "cat", path), b"a\n")
+    for path, bad, code in (("/empty", b"", 0), ("/long", b"x" * (MAX_RECORD + 1), 1)):
+        exits(c, code, "append", path, stdin=b"a\n" + bad + b"\nb\n")
+        expect("a blank or overlong line costs only itself", exits(c, 0, "cat", path), b"a\nb\n")
     exits(c, 1, "append", "/json", "--format", "json", stdin=b'{"data":"YQ=="}\n{"data":"!"}\n')
     exits(c, 0, "append", "/copy", "--format", "json", stdin=exits(c, 0, "cat", "/json", "--format", "json"))
     expect("append takes back what cat gives", exits(c, 0, "cat", "/copy"), b"a\n")

@@ -61,6 +61,7 @@
 mod append;
 mod client;
 mod error;
+mod lines;
 mod locate;
 mod read;
 mod tuning;
@@ -69,6 +70,7 @@ pub use append::{Ack, AppendOptions, Appender};
 pub use bytes::Bytes;
 pub use client::Client;
 pub use error::{AppendError, Error, ErrorKind};
+pub use lines::{Line, LineSplitter};
 pub use locate::{ChunkState, Location};
 pub use protocol::messages::namespace::{Entry, FileFacts, Opened};
 pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, Token, WriterId};

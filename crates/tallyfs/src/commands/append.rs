@@ -2,7 +2,8 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use client::{Ack, AppendError, AppendOptions, Appender};
+use bytes::{Bytes, BytesMut};
+use client::{Ack, AppendError, AppendOptions, Appender, Line, LineSplitter};
 use futures::FutureExt;
 use protocol::FilePath;
 use protocol::frame::MAX_RECORD_BYTES;
@@ -10,25 +11,32 @@ use serde::Deserialize;
 use tokio::sync::mpsc;
 
 use crate::Global;
-use crate::output::{self, Unwritable};
+use crate::output::{self, Unwritable, say};
 use crate::records::Format;
+use crate::units::{show_bytes, show_count};
 
 /// Room for the largest record in base64, even with every slash escaped, and for the other keys that `cat` prints.
 const MAX_JSON_LINE_BYTES: usize = 4 * MAX_RECORD_BYTES;
+const TOO_LARGE: &str = "it is too large, since a record holds at most 256 KiB; split it up";
 const READ_AHEAD_RECORDS: usize = 256;
 const MAX_UNREPORTED_RECORDS: usize = 1 << 16;
 
 /// Append records from stdin
 ///
-/// Stops at the first record that is empty, over 256 KiB or malformed; those before it are still appended.
-/// Exits 0 only if every record was acknowledged, and 5 if any may or may not have been stored.
+/// A line's record is all its bytes but the newline, just as through the gateway. A blank line is no record: it is
+/// skipped, and counted on stderr. A line over 256 KiB is left out and named on stderr, and the rest are appended.
+/// With --format json or raw, a record that is empty, too large or malformed stops the command.
+///
+/// Exits 0 only if every record was acknowledged and none left out, and 5 if any may or may not have been stored.
 #[derive(clap::Args)]
 pub struct Append {
     path: FilePath,
     /// With "raw", the whole input is one record [default: lines]
     #[arg(long)]
     format: Option<Format>,
-    /// Print {"index": N, "offset": O} as each record is acknowledged, counting from 0
+    /// Print {"index": N, "offset": O} as each record is acknowledged
+    ///
+    /// N counts the lines that aren't blank, from 0. A line that is left out has its number, but is never printed.
     #[arg(long)]
     acks: bool,
     /// Fail if the file doesn't exist, instead of creating it and the directories above it
@@ -42,39 +50,67 @@ impl Append {
         let options = AppendOptions { create: !self.no_create, ..global.cluster.append_options() };
         let appender = client.appender_with(self.path.as_str(), options).await?;
         let (sent, to_report) = mpsc::channel(MAX_UNREPORTED_RECORDS);
-        let records = read_stdin(self.format.unwrap_or(Format::Lines));
-        let (fed, reported) = tokio::join!(feed(records, &appender, sent), report(to_report, self.acks));
-        reported.and(fed)
+        let format = self.format.unwrap_or(Format::Lines);
+        let records = read_stdin(format);
+        let mut skipped = Skipped::default();
+        let feeding = feed(records, format, &appender, sent, &mut skipped);
+        let (fed, reported) = tokio::join!(feeding, report(to_report, self.acks));
+        if skipped.blank_lines > 0 {
+            say!("tallyfs: blank lines skipped: {}", show_count(skipped.blank_lines));
+        }
+        reported.and(fed)?;
+        let (count, limit) =
+            (show_count(skipped.oversized_lines), show_bytes(appender.max_record_bytes() as u64));
+        ensure!(
+            skipped.oversized_lines == 0,
+            "lines left out for being over {limit}: {count}; the rest were appended"
+        );
+        Ok(())
     }
+}
+
+#[derive(Default)]
+struct Skipped {
+    blank_lines: u64,
+    oversized_lines: u64,
 }
 
 /// Ends at the end of the input, at a bad record, or once the report wants no more.
 async fn feed(
-    mut records: mpsc::Receiver<Result<Vec<u8>>>,
+    mut input: mpsc::Receiver<Result<Line>>,
+    format: Format,
     appender: &Appender,
-    sent: mpsc::Sender<Ack>,
+    sent: mpsc::Sender<(u64, Ack)>,
+    skipped: &mut Skipped,
 ) -> Result<()> {
-    for index in 0_u64.. {
+    for position in 0_u64.. {
         // The place comes first, so that no record is sent whose outcome would go unreported.
         let Ok(place) = sent.reserve().await else { break };
-        let record = tokio::select! {
+        let line = tokio::select! {
             biased;
             () = sent.closed() => None,
-            record = records.recv() => record,
+            line = input.recv() => line,
         };
-        let Some(record) = record else { break };
-        let ack = async { anyhow::Ok(appender.append(record?).await?) };
-        place.send(ack.await.with_context(|| format!("stopped at record {index}, counting from 0"))?);
+        let Some(line) = line else { break };
+        let index = position - skipped.blank_lines;
+        let stopped = || format!("stopped at record {index}, counting from 0");
+        match line.with_context(stopped)? {
+            Line::Blank => skipped.blank_lines += 1,
+            Line::Text(record) if format == Format::Lines && record.len() > appender.max_record_bytes() => {
+                skipped.oversized_lines += 1;
+                say!("tallyfs: line {} is too long for a record, and is left out", position + 1);
+            }
+            Line::Text(record) => place.send((index, appender.append(record).await.with_context(stopped)?)),
+        }
     }
     Ok(())
 }
 
 /// Waits for the outcome of all that was sent. The error is the first that is unknown, or else the first of any.
-async fn report(mut sent: mpsc::Receiver<Ack>, mut print: bool) -> Result<()> {
+async fn report(mut sent: mpsc::Receiver<(u64, Ack)>, mut print: bool) -> Result<()> {
     let mut stdout = BufWriter::new(io::stdout());
     let (mut failure, mut unwritable) = (None::<(u64, AppendError)>, None);
-    for index in 0.. {
-        let Some(ack) = flushing(&mut stdout, sent.recv()).await else { break };
+    while let Some((index, ack)) = flushing(&mut stdout, sent.recv()).await {
         match flushing(&mut stdout, ack).await {
             Ok(offset) if print => {
                 unwritable = writeln!(stdout, r#"{{"index":{index},"offset":{offset}}}"#).err();
@@ -108,37 +144,59 @@ async fn flushing<T>(stdout: &mut impl Write, wait: impl Future<Output = T>) -> 
     wait.await
 }
 
-fn read_stdin(format: Format) -> mpsc::Receiver<Result<Vec<u8>>> {
+fn read_stdin(format: Format) -> mpsc::Receiver<Result<Line>> {
     let (records, incoming) = mpsc::channel(READ_AHEAD_RECORDS);
     std::thread::spawn(move || {
-        let mut stdin = BufReader::with_capacity(MAX_RECORD_BYTES, io::stdin().lock());
-        while let Some(record) = read_record(&mut stdin, format).transpose() {
-            if records.blocking_send(record).is_err() || format == Format::Raw {
-                break;
-            }
+        let send = |record| records.blocking_send(record).is_ok();
+        match format {
+            Format::Raw => _ = send(read_whole().map(Line::Text)),
+            Format::Lines => _ = read_lines(MAX_RECORD_BYTES).all(send),
+            Format::Json => _ = read_lines(MAX_JSON_LINE_BYTES).map(|line| decode_json(line?)).all(send),
         }
     });
     incoming
 }
 
-fn read_record(input: &mut impl BufRead, format: Format) -> Result<Option<Vec<u8>>> {
+fn read_whole() -> Result<Bytes> {
+    let mut bytes = Vec::new();
+    io::stdin().take(MAX_RECORD_BYTES as u64 + 1).read_to_end(&mut bytes).context("can't read stdin")?;
+    ensure!(bytes.len() <= MAX_RECORD_BYTES, TOO_LARGE);
+    Ok(bytes.into())
+}
+
+fn read_lines(line_bytes_max: usize) -> impl Iterator<Item = Result<Line>> {
+    let mut stdin = BufReader::with_capacity(MAX_RECORD_BYTES, io::stdin().lock());
+    let (mut splitter, mut input, mut has_ended) =
+        (LineSplitter::new(line_bytes_max), BytesMut::new(), false);
+    std::iter::from_fn(move || {
+        loop {
+            match splitter.next(&mut input, has_ended) {
+                // A copy, or each short record that awaits its acknowledgement could keep a whole buffer alive.
+                Some(Line::Text(text)) => return Some(Ok(Line::Text(Bytes::copy_from_slice(&text)))),
+                Some(Line::Blank) => return Some(Ok(Line::Blank)),
+                None if has_ended => return None,
+                None => {}
+            }
+            match stdin.fill_buf() {
+                Ok(more) => {
+                    has_ended = more.is_empty();
+                    input.extend_from_slice(more);
+                    stdin.consume(stdin.buffer().len());
+                }
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Some(Err(anyhow!(error).context("can't read stdin"))),
+            }
+        }
+    })
+}
+
+fn decode_json(line: Line) -> Result<Line> {
     #[derive(Deserialize)]
-    struct Line {
+    struct Object {
         data: String,
     }
-    let limit = if format == Format::Json { MAX_JSON_LINE_BYTES } else { MAX_RECORD_BYTES };
-    let (mut input, mut bytes) = (input.take(limit as u64 + 1), Vec::new());
-    if format == Format::Raw {
-        input.read_to_end(&mut bytes).context("can't read stdin")?;
-    } else if input.read_until(b'\n', &mut bytes).context("can't read stdin")? == 0 {
-        return Ok(None);
-    } else {
-        bytes.pop_if(|last| *last == b'\n');
-    }
-    ensure!(bytes.len() <= limit, "it is too large, since a record holds at most 256 KiB; split it up");
-    if format == Format::Json {
-        let line: Line = serde_json::from_slice(&bytes).context(r#"expected {"data": BASE64}"#)?;
-        bytes = BASE64_STANDARD.decode(line.data).context(r#"its "data" isn't base64"#)?;
-    }
-    Ok(Some(bytes))
+    let Line::Text(text) = line else { return Ok(line) };
+    ensure!(text.len() <= MAX_JSON_LINE_BYTES, TOO_LARGE);
+    let object: Object = serde_json::from_slice(&text).context(r#"expected {"data": BASE64}"#)?;
+    Ok(Line::Text(BASE64_STANDARD.decode(object.data).context(r#"its "data" isn't base64"#)?.into()))
 }

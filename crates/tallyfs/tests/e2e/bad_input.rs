@@ -26,16 +26,29 @@ fn a_bad_record_stops_the_append_and_only_those_before_it_are_kept() {
 
     append("raw", String::new()).fails(1, "empty");
     append("raw", oversized.clone()).fails(1, "256 KiB");
-    let partly = append("lines", "one\n\nnever\n".into())
+    let partly = append("json", json("b25l") + &json("") + &json("bmV2ZXI="))
         .fails(1, "record 1, counting from 0: a record can't be empty");
     assert_eq!(partly.stdout, b"{\"index\":0,\"offset\":0}\n");
-    append("lines", format!("two\n{oversized}\nnever\n")).fails(1, "256 KiB");
-    append("json", json("")).fails(1, "empty");
     append("json", json(&"AAAA".repeat(90_000))).fails(1, "over the limit");
     append("json", json("not base64")).fails(1, "base64");
     append("json", "[1, 2]\n".into()).fails(1, "expected {\"data\"");
     append("lines", String::new()).ok();
-    assert_eq!(cluster.tallyfs("cat /log").run().ok(), "one\ntwo\n");
+    assert_eq!(cluster.tallyfs("cat /log").run().ok(), "one\n");
+}
+
+#[test]
+fn blank_and_overlong_lines_cost_only_themselves_and_are_counted() {
+    let cluster = Cluster::small();
+    let blank = cluster.tallyfs("append /log").feed("\none\r\n\n\r\ntwo");
+    assert_eq!((blank.code, blank.stderr.as_str()), (Some(0), "tallyfs: blank lines skipped: 2\n"));
+
+    let input = format!("three\n\n{}\nfour\n", "x".repeat(3 << 20));
+    let overlong = cluster.tallyfs("append /log --acks").feed(input).fails(1, "line 3 is too long");
+    let acks =
+        String::from_utf8(overlong.fails(1, "over 256.0 KiB: 1; the rest were appended").stdout).unwrap();
+    let indexes = Vec::from_iter(acks.lines().map(|ack| &ack[..10]));
+    assert_eq!(indexes, [r#"{"index":0"#, r#"{"index":2"#]);
+    assert_eq!(cluster.tallyfs("cat /log").run().ok(), "one\r\n\r\ntwo\nthree\nfour\n");
 }
 
 #[test]
