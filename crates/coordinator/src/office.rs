@@ -73,6 +73,7 @@ impl Office {
         self.route(router, operator::ask_repair);
         self.route(router, operator::set_limits);
         self.route(router, operator::rebalance);
+        self.route(router, operator::preview_drop);
         self.route(router, operator::trim);
         self.route(router, operator::set_retention);
         self.route(router, operator::ask_retention);

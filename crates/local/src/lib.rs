@@ -25,6 +25,8 @@ pub enum Error {
     File { path: PathBuf, cause: io::Error },
     #[error("{} is in use by another running cluster; stop that one, or choose another directory", .0.display())]
     Locked(PathBuf),
+    #[error("{} belongs to something else, and would be replaced; choose another directory", .0.display())]
+    ForeignFile(PathBuf),
     #[error("{0}")]
     BadShape(String),
     #[error("can't find {count} free ports in a row: {cause}")]

@@ -141,9 +141,13 @@ impl Plan {
         fs::create_dir_all(dir.join("logs")).map_err(about(dir))?;
         let dir = dir.canonicalize().map_err(about(dir))?;
         let lock = lock(&dir)?;
-        _ = fs::remove_file(Manifest::path_in(&dir));
-
         let earlier = Saved::read(&dir)?;
+        let manifest = Manifest::path_in(&dir);
+        if earlier.is_none() && manifest.exists() {
+            return Err(Error::ForeignFile(manifest));
+        }
+        _ = fs::remove_file(manifest);
+
         shape.check(earlier.as_ref().map(|earlier| &earlier.shape)).map_err(Error::BadShape)?;
         let ports = match &earlier {
             Some(earlier) => Ports::again(earlier.first_port, shape.nodes())?,

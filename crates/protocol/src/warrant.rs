@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use crate::{FileId, Refusal, Rights, TokenId};
 
 /// Makes a leaked token easy to search for.
-const TOKEN_PREFIX: &str = "tfs1_";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Warrant {
@@ -86,10 +85,13 @@ pub struct Token {
 pub struct BadToken;
 
 impl Token {
+    /// What the text of every token begins with.
+    pub const PREFIX: &str = "tfs1_";
+
     /// The text that parses as this token. It isn't `Display`, so that it can't be logged by accident.
     pub fn reveal(&self) -> String {
         let bytes = [&self.key.id.0.to_be_bytes()[..], &self.key.secret.0, &self.authority.0].concat();
-        format!("{TOKEN_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
+        format!("{}{}", Self::PREFIX, BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 }
 
@@ -98,7 +100,7 @@ impl FromStr for Token {
 
     fn from_str(text: &str) -> Result<Self, BadToken> {
         let parse = || {
-            let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(TOKEN_PREFIX)?).ok()?;
+            let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(Self::PREFIX)?).ok()?;
             let (id, rest) = bytes.split_first_chunk()?;
             let (secret, authority) = rest.split_first_chunk()?;
             let key = TokenKey { id: TokenId(u64::from_be_bytes(*id)), secret: Secret(*secret) };

@@ -32,7 +32,8 @@ impl Reader {
         Ok(next.map_err(raise)?.map(|record| Record::of(py, &record)))
     }
 
-    /// The place after the last record that was returned, to save and resume from.
+    /// The place after the last record that was returned, to resume from. Save it only once every record returned
+    /// so far has been dealt with.
     #[getter]
     fn cursor(&self, py: Python<'_>) -> PyResult<String> {
         self.0.poll_until(py, None, |reader, _| Poll::Ready(lock(reader).cursor().to_string()))

@@ -40,6 +40,8 @@ def connect(
     """
     token = token or os.environ.get("TALLYFS_TOKEN") or None
     if token is None and (path := os.environ.get("TALLYFS_TOKEN_FILE")):
+        if path.strip().startswith("tfs1_") and not os.path.exists(path):
+            raise Invalid("TALLYFS_TOKEN_FILE takes a file's name; put a token in TALLYFS_TOKEN")
         with open(path) as file:
             token = file.read()
     if cluster is None:

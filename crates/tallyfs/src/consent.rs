@@ -3,9 +3,13 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::Result;
+use client::Client;
+use protocol::FilePath;
+use protocol::messages::upkeep::{DropPreview, PreviewDrop, Retention};
 
 use crate::exit::Exit;
 use crate::output::say;
+use crate::units::{show_bytes, show_count};
 
 #[derive(Clone, Copy, clap::Args)]
 #[group(skip)]
@@ -32,5 +36,40 @@ impl Consent {
             "y" | "yes" => Ok(()),
             _ => Err(Exit::Failed.because("nothing was changed")),
         }
+    }
+
+    /// For a rename or an undelete, which asks only if the retention rule at `to` would drop records at once.
+    pub async fn ask_to_move(self, client: &Client, change: &PreviewDrop, to: &FilePath) -> Result<()> {
+        let preview = client.call(change).await?;
+        match preview.retention {
+            Some(retention) if preview.files > 0 => {
+                self.ask(&format!("{to} would keep {}. {}", show_retention(retention), show_drop(&preview)))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub fn show_drop(preview: &DropPreview) -> String {
+    let DropPreview { files, records, payload_bytes, unsealed_leases, is_partial, .. } = *preview;
+    if files == 0 {
+        return "That drops nothing now.".to_owned();
+    }
+    let at_least = if is_partial { "at least " } else { "" };
+    let files = if files == 1 { "1 file".to_owned() } else { format!("{} files", show_count(files)) };
+    let unsealed =
+        if unsealed_leases > 0 { ", and whatever was appended under an unsealed lease" } else { "" };
+    let (records, size) = (show_count(records), show_bytes(payload_bytes));
+    format!(
+        "That drops {at_least}{records} records ({size}) of {files} now{unsealed}. They don't go to the trash."
+    )
+}
+
+pub fn show_retention(Retention { age, bytes }: Retention) -> String {
+    match (age.map(humantime::format_duration), bytes.map(show_bytes)) {
+        (None, None) => "everything".to_owned(),
+        (Some(age), None) => format!("the last {age}"),
+        (None, Some(size)) => format!("the newest {size}"),
+        (Some(age), Some(size)) => format!("the last {age} or the newest {size}, whichever is less"),
     }
 }

@@ -17,10 +17,10 @@ pub struct Login {
     #[arg(long, global = true, env = "TALLYFS_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// A file that holds a token, for when none is given directly
-    #[arg(long, global = true, env = "TALLYFS_TOKEN_FILE", value_name = "FILE")]
+    #[arg(long, global = true, env = "TALLYFS_TOKEN_FILE", hide_env_values = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// A node's key and certificate. Or an operator's, which other commands use when they have no token
-    #[arg(long, global = true, env = "TALLYFS_CREDENTIALS", value_name = "FILE")]
+    #[arg(long, global = true, env = "TALLYFS_CREDENTIALS", hide_env_values = true, value_name = "FILE")]
     credentials: Option<PathBuf>,
     #[arg(skip)]
     loaded: Option<(Credentials, Fingerprint)>,
@@ -34,6 +34,11 @@ impl Login {
         self.loaded = match (token, &self.token_file, &self.credentials) {
             (Some(text), ..) => {
                 of_token(text.parse::<Token>().map_err(|bad| Exit::Usage.because(bad.to_string()))?)
+            }
+            (_, Some(path), _) if path.to_string_lossy().parse::<Token>().is_ok() => {
+                let advice =
+                    "--token-file and TALLYFS_TOKEN_FILE take a file's name; put a token in TALLYFS_TOKEN";
+                return Err(Exit::Usage.because(advice));
             }
             (_, Some(path), _) => of_token(secrets::read(path, str::parse)?),
             (.., Some(path)) => {

@@ -6,6 +6,7 @@ mod cluster;
 mod commands;
 mod config;
 mod consent;
+mod cursor_file;
 mod exit;
 mod logging;
 mod login;
@@ -55,7 +56,7 @@ fn main() -> ExitCode {
     abort_on_panic();
     local::process::die_with_launcher();
     local::process::raise_file_limit();
-    let arguments = Arguments::parse();
+    let arguments = Arguments::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
     let (is_node, log_format) = (arguments.command.is_node(), arguments.global.log_format);
     let logs_failure = is_node && log_format == logging::Format::Json;
     logging::start(if is_node { "info,openraft=off" } else { "error" }, log_format);
@@ -66,7 +67,7 @@ fn main() -> ExitCode {
         Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
         Err(error) => {
             match exit::explain(&error) {
-                reason if logs_failure => tracing::error!("{reason}"),
+                reason if logs_failure => tracing::error!("{}", secrets::redact(&reason)),
                 reason => say!("tallyfs: {reason}"),
             }
             exit::code_of(&error).into()
@@ -79,6 +80,16 @@ fn run(Arguments { command, mut global }: Arguments) -> anyhow::Result<()> {
         global.cluster.login.load()?;
     }
     command.run(&global)
+}
+
+/// Clap quotes the argument that it can't use, which may be a secret in the wrong place.
+fn exit_with_usage(error: &clap::Error) -> ! {
+    let text = error.to_string();
+    if error.use_stderr() && secrets::redact(&text) != text {
+        say!("{}", text.trim_end());
+        std::process::exit(error.exit_code());
+    }
+    error.exit()
 }
 
 /// Tokio would let the other tasks carry on, but a broken invariant has to stop the whole process.

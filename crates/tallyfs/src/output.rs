@@ -5,11 +5,11 @@ use std::io::{self, Write};
 use anyhow::Result;
 use serde::Serialize;
 
-/// A line of chatter.
+/// A line of chatter, with any secret in it hidden.
 macro_rules! say {
     ($($words:tt)*) => {{
         use std::io::Write;
-        _ = std::io::stderr().write_all((format!($($words)*) + "\n").as_bytes());
+        _ = std::io::stderr().write_all(($crate::secrets::redact(&format!($($words)*)) + "\n").as_bytes());
     }};
 }
 

@@ -1,6 +1,6 @@
 //! Records on their way to stdout.
 
-use std::io::{self, BufWriter, StdoutLock, Write};
+use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -25,8 +25,26 @@ impl Format {
     }
 }
 
+/// Stdout without the standard library's line buffer, which would make the count run ahead of the kernel.
+#[derive(Default)]
+struct CountingStdout {
+    written_bytes: u64,
+}
+
+impl Write for CountingStdout {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let count = rustix::io::write(io::stdout(), bytes)?;
+        self.written_bytes += count as u64;
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 pub struct Printer {
-    stdout: BufWriter<StdoutLock<'static>>,
+    stdout: BufWriter<CountingStdout>,
     format: Format,
     /// Say of each frame what kind it is.
     kinds: bool,
@@ -38,7 +56,7 @@ impl Printer {
     }
 
     pub fn with_buffer(bytes: usize, format: Format, kinds: bool) -> Self {
-        Self { stdout: BufWriter::with_capacity(bytes, io::stdout().lock()), format, kinds }
+        Self { stdout: BufWriter::with_capacity(bytes, CountingStdout::default()), format, kinds }
     }
 
     /// Prints the reader's next record, or says that there is none. Nothing is held back while it waits.
@@ -59,6 +77,16 @@ impl Printer {
 
     pub fn flush(&mut self) -> Result<()> {
         Ok(self.stdout.flush().map_err(Unwritable)?)
+    }
+
+    /// How much has been printed, including what is still buffered.
+    pub fn printed_bytes(&self) -> u64 {
+        self.written_bytes() + self.stdout.buffer().len() as u64
+    }
+
+    /// How much the kernel has taken.
+    pub fn written_bytes(&self) -> u64 {
+        self.stdout.get_ref().written_bytes
     }
 
     fn print(&mut self, record: &Record) -> io::Result<()> {

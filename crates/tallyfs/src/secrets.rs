@@ -5,10 +5,32 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use protocol::Role;
+use protocol::{Role, Token};
 use tls::Authority;
 
 use crate::exit::Exit;
+
+/// A shorter word is a name that happens to begin as tokens do.
+const TOKEN_TEXT_BYTES_MIN: usize = 24;
+
+/// Hides tokens and keys in a message. One that was given in place of a file or a path would otherwise be quoted
+/// back, into a terminal's scrollback or a CI log.
+pub fn redact(message: &str) -> String {
+    let is_in_token = |it: char| it.is_ascii_alphanumeric() || it == '_' || it == '-';
+    let mut message = message.to_owned();
+    if let Some(start) = message.find("-----BEGIN") {
+        let end = message.rfind("-----END").filter(|end| *end > start).unwrap_or(message.len());
+        message.replace_range(start..end, "<a key, not shown>");
+    }
+    let mut parts = message.split(Token::PREFIX);
+    let mut redacted = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        let rest = part.trim_start_matches(is_in_token);
+        let is_token = part.len() - rest.len() >= TOKEN_TEXT_BYTES_MIN;
+        redacted.extend(if is_token { ["<a token, not shown>", rest] } else { [Token::PREFIX, part] });
+    }
+    redacted
+}
 
 /// No error quotes the file.
 pub fn read<T, E: Display>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T> {

@@ -12,7 +12,7 @@ pub fn bytes(text: &str) -> Result<u64, String> {
     size.map_err(|_| "expected a size, such as 4096, 64KiB or 2GB".to_owned())
 }
 
-/// For a size that decides what is kept, where 7 read as bytes, and meant as gigabytes, would drop everything.
+/// For a size where 7, meant as gigabytes and read as bytes, would drop a file's records or stop repair.
 pub fn bytes_with_unit(text: &str) -> Result<u64, String> {
     let size = bytes(text).ok().filter(|_| has_unit(text));
     size.ok_or_else(|| "expected a size with its unit, such as 500MB, 64GiB or 2TB".to_owned())

@@ -84,9 +84,7 @@ impl FromStr for Cursor {
             });
             candidates.into_iter().find(|cursor| format!("{:08x}", cursor.checksum()) == checksum)
         };
-        parse().ok_or_else(|| {
-            let text: String = text.chars().take(80).collect();
-            Error::Invalid(format!("{text:?} is not a cursor that a reader gave"))
-        })
+        // The text isn't quoted, since the wrong file may have been read, and that may hold a secret.
+        parse().ok_or_else(|| Error::Invalid("that is not a cursor that a reader gave".to_owned()))
     }
 }

@@ -186,7 +186,8 @@ impl Reader {
         Some(record)
     }
 
-    /// The place after the last record that was returned.
+    /// The place after the last record that was returned, whether or not the caller has dealt with it. Save it only
+    /// once every record returned so far has been.
     pub fn cursor(&self) -> Cursor {
         let next = self.ready.as_slice().first();
         Cursor { offset: next.map_or(self.cursor.offset, |record| record.offset), ..self.cursor.clone() }

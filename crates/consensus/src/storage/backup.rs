@@ -37,6 +37,12 @@ impl<M: Machine> Backup<M> {
         }))
     }
 
+    /// Whether the file begins as a backup does, of any version.
+    pub async fn is_in_file(path: &Path) -> bool {
+        let Ok(file) = disk::open(path, Mode::Read).await else { return false };
+        matches!(read_block(&*file, &mut Place::default()).await, Ok(MAGIC))
+    }
+
     pub(crate) async fn read_file(path: &Path) -> Result<Self, Fault> {
         let (file, mut place) = (disk::open(path, Mode::Read).await?, Place::default());
         let cluster = match read_block(&*file, &mut place).await {

@@ -64,6 +64,8 @@ pub(crate) struct Repair {
     budget: Mutex<Budget>,
     audits: Mutex<Audits>,
     totals: Mutex<Totals>,
+    /// Dry runs count one at a time, since each copies the part of the chunk table that it drops from.
+    preview_lock: Arc<tokio::sync::Mutex<()>>,
     censuses_asked: watch::Sender<u64>,
     /// The latest, and how many had been asked for when it began.
     census: watch::Sender<Option<(u64, Census)>>,
@@ -80,6 +82,7 @@ impl Repair {
             budget: Mutex::new(Budget::new(limits, tuning, runtime::now())),
             audits: Mutex::default(),
             totals: Mutex::default(),
+            preview_lock: Arc::default(),
             censuses_asked: watch::Sender::new(0),
             census: watch::Sender::new(None),
         }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::messages::upkeep::{
-    AskRepair, AskRetention, DiskFacts, EmptyTrash, Forget, Keep, ListServers, ListTrash, Mode, Rebalance,
-    RepairFacts, RetentionFacts, ServerFacts, SetLimits, SetMode, SetRetention, Trashed, Trim, Undelete,
+    AskRepair, AskRetention, DiskFacts, DropPreview, EmptyTrash, Forget, Keep, ListServers, ListTrash, Mode,
+    PreviewDrop, Rebalance, RepairFacts, RetentionFacts, ServerFacts, SetLimits, SetMode, SetRetention,
+    Trashed, Trim, Undelete,
 };
-use protocol::{FilePath, Offset, Refusal};
+use protocol::{FileId, FilePath, Offset, Refusal};
 
 use super::{census, errands, expiry, propose};
 use crate::catalog::{Catalog, DiskNumber, Upkeep};
@@ -129,9 +130,8 @@ pub async fn rebalance(leader: Arc<Leader>, Rebalance: Rebalance) -> Result<(), 
     propose(&leader, Upkeep::BalancedTo(None)).await.map(drop)
 }
 
-pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offset, Refusal> {
-    let file = current_catalog(&leader).await?.resolve_file(&path)?;
-    // Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
+/// Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
+async fn await_finished_chunks(leader: &Leader, file: FileId, keep: Keep) {
     let is_behind = |catalog: &Catalog| {
         catalog.current_lease(file).is_some_and(|grant| match keep {
             Keep::From(offset) => catalog.chunk_size().index_of(offset) > grant.lease.unrecorded,
@@ -142,6 +142,27 @@ pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offs
     while leader.read(is_behind) && runtime::now() < deadline {
         runtime::sleep(leader.tuning.progress_interval).await;
     }
+}
+
+pub async fn preview_drop(leader: Arc<Leader>, change: PreviewDrop) -> Result<DropPreview, Refusal> {
+    if let PreviewDrop::Trim(Trim { path, keep }) = &change {
+        await_finished_chunks(&leader, current_catalog(&leader).await?.resolve_file(path)?, *keep).await;
+    }
+    let catalog = current_catalog(&leader).await?;
+    let target = runtime::on_disk_thread(async move { catalog.drop_target(&change) }).await?;
+    let Some((top, keep)) = target else { return Ok(DropPreview::default()) };
+    let turn = leader.repair.preview_lock.clone().lock_owned().await;
+    let (catalog, now) = (leader.read(Catalog::clone), leader.clock.uptime());
+    let counting = runtime::on_disk_thread(async move {
+        let _turn = turn;
+        catalog.count_drops(top, keep, now)
+    });
+    Ok(counting.await)
+}
+
+pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offset, Refusal> {
+    let file = current_catalog(&leader).await?.resolve_file(&path)?;
+    await_finished_chunks(&leader, file, keep).await;
     let at_most = leader.tuning.repair.chunks_per_entry;
     let count =
         |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);

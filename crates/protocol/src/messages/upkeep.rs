@@ -22,6 +22,11 @@ requests! {
     729: ListTrash => Vec<Trashed>, |it| Path(Rights::ADMIN, &it.within);
     730: Undelete => (), |it| Move(&it.path, &it.to);
     731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within);
+    732: PreviewDrop => DropPreview, |it| match it {
+        PreviewDrop::Trim(Trim { path, .. }) => Path(Rights::ADMIN, path),
+        PreviewDrop::SetRetention(SetRetention { path, .. }) => Path(Rights::ADMIN, path),
+        PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
+    }, held WAIT_FOR_HEARTBEATS;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -227,4 +232,29 @@ pub struct Undelete {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EmptyTrash {
     pub within: FilePath,
+}
+
+/// A dry run: asks what a change would drop for good if it were made now. It takes the rights that the change does.
+///
+/// A rename or an undelete drops records by putting them under another retention rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PreviewDrop {
+    Trim(Trim),
+    SetRetention(SetRetention),
+    Rename { from: FilePath, to: FilePath },
+    Undelete { from: FilePath, to: FilePath },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropPreview {
+    /// The rule that would apply from then on, if it has a limit.
+    pub retention: Option<Retention>,
+    pub files: u64,
+    /// This includes duplicates.
+    pub records: u64,
+    pub payload_bytes: u64,
+    /// Leases that were never sealed. Nobody knows how many records they hold.
+    pub unsealed_leases: u64,
+    /// The coordinator stopped counting, so more would go than this says.
+    pub is_partial: bool,
 }

@@ -135,7 +135,8 @@ proptest! {
             orders: Nudge Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens AskPass;
             admin: Status;
-            upkeep: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete;
+            upkeep: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete
+                PreviewDrop;
         } {
             decode(&bytes);
         }

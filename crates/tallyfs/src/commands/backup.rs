@@ -1,7 +1,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use protocol::Nonce;
 use protocol::messages::recovery::{BeginBackup, CatalogFacts, ReadBackup};
 use serde_json::json;
@@ -14,12 +14,16 @@ use crate::units::{show_count, show_time};
 /// Save the metadata of a running cluster to a file: names, and where each chunk is, but no records
 #[derive(clap::Args)]
 pub struct Backup {
-    /// It is replaced in one step, once the whole backup is on the disk
+    /// An earlier backup there is replaced in one step, once the new one is on the disk. No other file is
     file: PathBuf,
 }
 
 impl Backup {
     pub async fn run(self, global: &Global) -> Result<()> {
+        let has_contents = self.file.metadata().is_ok_and(|it| it.len() > 0);
+        if has_contents && !coordinator::Backup::is_in_file(&self.file).await {
+            bail!("{} exists, and isn't a backup; name another file, or remove it", self.file.display());
+        }
         let dir = self.file.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
         let unwritable = || format!("can't write {}", self.file.display());
         let mut draft = NamedTempFile::with_prefix_in(".tallyfs-backup-", dir).with_context(unwritable)?;

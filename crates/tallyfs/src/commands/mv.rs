@@ -1,17 +1,23 @@
 use anyhow::Result;
 use protocol::FilePath;
+use protocol::messages::upkeep::PreviewDrop;
 
 use crate::Global;
+use crate::consent::Consent;
 
 /// Move a file or directory in one step. Appenders and readers follow it
+///
+/// It asks first if a retention rule at the new path would drop some of its records at once.
 #[derive(clap::Args)]
 pub struct Mv {
     from: FilePath,
-    /// The new path, or a directory to move into. A file that is already there is removed
+    /// The new path, or a directory to move into. A file that is already there goes to the trash
     to: FilePath,
     /// Fail rather than replace a file
     #[arg(short, long)]
     no_clobber: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 impl Mv {
@@ -26,6 +32,8 @@ impl Mv {
             Some((_, name)) if into_directory => self.to.join(name)?,
             _ => self.to,
         };
+        let change = PreviewDrop::Rename { from: self.from.clone(), to: to.clone() };
+        self.consent.ask_to_move(&client, &change, &to).await?;
         Ok(client.rename(self.from.as_str(), to.as_str(), !self.no_clobber).await?)
     }
 }

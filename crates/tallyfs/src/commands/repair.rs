@@ -57,7 +57,8 @@ struct Rate(Option<u64>);
 fn rate(text: &str) -> Result<Rate, String> {
     match text {
         "off" | "none" | "unlimited" => Ok(Rate(None)),
-        _ => units::bytes(text.trim_end_matches("/s")).map(|bytes| Rate(Some(bytes))),
+        "0" => Ok(Rate(Some(0))),
+        _ => units::bytes_with_unit(text.trim_end_matches("/s")).map(|bytes| Rate(Some(bytes))),
     }
 }
 

@@ -2,24 +2,24 @@ use std::time::Duration;
 
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::upkeep::{self, AskRetention, RetentionFacts, SetRetention};
+use protocol::messages::upkeep::{self, AskRetention, PreviewDrop, RetentionFacts, SetRetention};
 use serde_json::json;
 
-use crate::consent::Consent;
+use crate::consent::{Consent, show_drop, show_retention};
 use crate::output::{self, show};
-use crate::units::show_bytes;
 use crate::{Global, units};
 
 /// Show or set how much of a file is kept. A directory's rule applies to each file beneath it that has none nearer
 ///
 /// A chunk is dropped for good as soon as either limit lets it go. Setting a rule replaces the one before.
+/// Unless the new rule keeps everything, it says what would go now, and asks first.
 #[derive(clap::Args)]
 pub struct Retention {
     path: FilePath,
-    /// Keep records for this long
+    /// Keep records for this long, such as 7d
     #[arg(long, alias = "max-age", value_name = "TIME", value_parser = units::duration)]
     age: Option<Duration>,
-    /// Keep the newest this many bytes
+    /// Keep this much of the newest, such as 20GB
     #[arg(long, alias = "max-size", value_name = "SIZE", value_parser = units::bytes_with_unit)]
     size: Option<u64>,
     /// Keep everything, whatever the directories above say
@@ -37,10 +37,13 @@ impl Retention {
         let client = global.cluster.connect().await?;
         if self.age.is_some() || self.size.is_some() || self.forever || self.clear {
             let retention = (!self.clear).then_some(upkeep::Retention { age: self.age, bytes: self.size });
-            if !self.forever {
-                self.consent.ask(&format!("This may drop records under {} for good.", self.path))?;
+            let change = SetRetention { path: self.path.clone(), retention };
+            let preview = client.call(&PreviewDrop::SetRetention(change.clone())).await?;
+            if let Some(rule) = preview.retention.map(show_retention) {
+                let drop = show_drop(&preview);
+                self.consent.ask(&format!("From now on, {} would keep only {rule}. {drop}", self.path))?;
             }
-            client.change(&SetRetention { path: self.path.clone(), retention }).await?;
+            client.change(&change).await?;
         }
         let facts = client.call(&AskRetention { path: self.path.clone() }).await?;
         let upkeep::Retention { age, bytes } = facts.as_ref().map(|it| it.retention).unwrap_or_default();
@@ -51,12 +54,7 @@ impl Retention {
                 &json!({ "path": self.path, "age_s": age_s, "bytes": bytes, "set_on": set_on }),
             );
         }
-        let rule = match (age.map(humantime::format_duration), bytes.map(show_bytes)) {
-            (None, None) => "everything".to_owned(),
-            (Some(age), None) => format!("the last {age}"),
-            (None, Some(size)) => format!("the newest {size}"),
-            (Some(age), Some(size)) => format!("the last {age} or the newest {size}, whichever is less"),
-        };
+        let rule = show_retention(upkeep::Retention { age, bytes });
         let inherited =
             set_on.filter(|set_on| *set_on != self.path).map(|set_on| format!(", as set on {set_on}"));
         show!("{} keeps {rule}{}", self.path, inherited.unwrap_or_default())

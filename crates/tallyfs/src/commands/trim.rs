@@ -1,17 +1,18 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use protocol::messages::upkeep::{self, Keep, Retention};
+use protocol::messages::upkeep::{self, Keep, PreviewDrop, Retention};
 use protocol::{FilePath, Offset};
 use serde_json::json;
 
-use crate::consent::Consent;
+use crate::consent::{Consent, show_drop, show_retention};
 use crate::output::{self, show};
 use crate::{Global, units};
 
 /// Drop a file's oldest chunks for good. The records that stay keep their offsets
 ///
 /// Only whole chunks go, and never the one being appended to, so up to a chunk more is kept than was asked for.
+/// It says what would go, and asks first.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("keep").required(true).multiple(true))]
 pub struct Trim {
@@ -23,7 +24,7 @@ pub struct Trim {
     /// Drop what is older than this
     #[arg(long, alias = "older-than", value_name = "TIME", value_parser = units::duration, group = "keep")]
     age: Option<Duration>,
-    /// Drop all but the newest this many bytes
+    /// Drop all but this much of the newest, such as 20GB
     #[arg(long, value_name = "SIZE", value_parser = units::bytes_with_unit, group = "keep")]
     size: Option<u64>,
     #[command(flatten)]
@@ -35,8 +36,14 @@ impl Trim {
         let keep =
             self.before.map_or(Keep::Within(Retention { age: self.age, bytes: self.size }), Keep::From);
         let client = global.cluster.connect().await?;
-        self.consent.ask(&format!("This drops the oldest chunks of {} for good.", self.path))?;
-        let start = client.change(&upkeep::Trim { path: self.path.clone(), keep }).await?;
+        let trim = upkeep::Trim { path: self.path.clone(), keep };
+        let preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
+        let kept = match keep {
+            Keep::From(offset) => format!("what is from offset {offset} on"),
+            Keep::Within(retention) => show_retention(retention),
+        };
+        self.consent.ask(&format!("{} would keep {kept}. {}", self.path, show_drop(&preview)))?;
+        let start = client.change(&trim).await?;
         if global.json {
             output::json(&json!({ "path": self.path, "start": start }))
         } else {

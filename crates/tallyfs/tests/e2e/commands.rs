@@ -129,6 +129,23 @@ fn a_tail_whose_output_is_read_slowly_still_resumes_exactly() {
 }
 
 #[test]
+fn a_cursor_does_not_pass_what_a_dead_consumer_left_in_the_pipe() {
+    let cluster = Cluster::small();
+    // The first fits in a pipe, and the second leaves `tail` blocked in a write.
+    for (count, follow) in [(2000, "-f"), (2001, ""), (50_000, "-f")] {
+        cluster.tallyfs(&format!("append /{count}")).feed(numbered(0..count)).ok();
+        let cursor = cluster.dir.path().join(count.to_string());
+        let tail = format!("tail /{count} --from 0 --cursor {}", cursor.display());
+        let mut follower = cluster.tallyfs(&format!("{tail} {follow}")).start();
+        // It dies halfway through the eleventh record.
+        follower.read_unbuffered(numbered(0..10).len() + 3);
+        follower.close_stdout();
+        follower.finish().ok();
+        assert!(cluster.tallyfs(&tail).run().ok() == numbered(10..count), "of {count} records");
+    }
+}
+
+#[test]
 fn a_closed_pipe_ends_a_reader_quietly_but_does_not_stop_an_appender() {
     let cluster = Cluster::small();
     let mut appender = cluster.tallyfs("append /log --acks").start();

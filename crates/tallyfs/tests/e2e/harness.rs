@@ -1,6 +1,6 @@
 //! Running the binary, and clusters of it.
 
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
@@ -126,6 +126,11 @@ impl Running {
         let mut line = String::new();
         self.stdout.as_mut().unwrap().read_line(&mut line).unwrap();
         line.trim_end().to_owned()
+    }
+
+    /// Takes just this much out of the pipe.
+    pub fn read_unbuffered(&mut self, bytes: usize) {
+        self.stdout.as_mut().unwrap().get_mut().read_exact(&mut vec![0; bytes]).unwrap();
     }
 
     /// Waits until it says something on stderr.

@@ -14,4 +14,5 @@ mod recovery;
 mod repair;
 mod rolling;
 mod security;
+mod slips;
 mod trial;

@@ -1,6 +1,7 @@
 //! The commands of repair, retention and the operator: all that happens to a chunk after it is recorded.
 
 mod holders;
+mod preview;
 mod reseal;
 mod retention;
 mod service;

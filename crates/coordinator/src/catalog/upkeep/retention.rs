@@ -41,16 +41,24 @@ impl Catalog {
     pub fn overgrown_files(&self, now: Uptime) -> Vec<FileId> {
         let mut overgrown = Vec::new();
         for (top, retention) in self.retentions.iter().filter(|(top, _)| self.is_within(**top, ROOT)) {
-            let mut unvisited = vec![*top];
-            while let Some(id) = unvisited.pop() {
-                if self.file(id).is_none() {
-                    unvisited.extend(self.children(id, None).filter(|id| !self.retentions.contains_key(id)));
-                } else if self.can_trim(id, Keep::Within(*retention), now) {
-                    overgrown.push(id);
-                }
-            }
+            let files = self.files_governed_from(*top);
+            overgrown.extend(files.filter(|id| self.can_trim(*id, Keep::Within(*retention), now)));
         }
         overgrown
+    }
+
+    /// The files that a rule on `top` applies to: those at or beneath it that have no nearer rule.
+    pub(super) fn files_governed_from(&self, top: FileId) -> impl Iterator<Item = FileId> {
+        let mut unvisited = vec![top];
+        std::iter::from_fn(move || {
+            loop {
+                let id = unvisited.pop()?;
+                if self.file(id).is_some() {
+                    return Some(id);
+                }
+                unvisited.extend(self.children(id, None).filter(|id| !self.retentions.contains_key(id)));
+            }
+        })
     }
 
     pub fn is_overgrown(&self, file: FileId, now: Uptime) -> bool {

@@ -1,0 +1,69 @@
+//! Dry runs of the changes that drop records.
+
+use protocol::messages::upkeep::{DropPreview, Keep, PreviewDrop, Retention, SetRetention, Trim};
+use protocol::{FileId, FilePath, Refusal};
+
+use super::retention::Dropped;
+use crate::catalog::{Catalog, ROOT, Uptime};
+
+/// Bounds the work and the memory of one dry run. At 64 MiB a chunk, it counts up to 4 TiB.
+const PREVIEW_CHUNKS_MAX: u32 = 1 << 16;
+
+impl Catalog {
+    /// The node at and beneath which a change could drop records, and what it would keep of each file there.
+    pub fn drop_target(&self, change: &PreviewDrop) -> Result<Option<(FileId, Keep)>, Refusal> {
+        let (top, retention) = match change {
+            PreviewDrop::Trim(Trim { path, keep }) => return Ok(Some((self.resolve_file(path)?, *keep))),
+            PreviewDrop::SetRetention(SetRetention { path, retention }) => {
+                (self.resolve(path)?, retention.or_else(|| self.retention_above(path)))
+            }
+            PreviewDrop::Rename { from, to } => {
+                let top = self.resolve(from)?;
+                (top, self.retention_gained(top, to))
+            }
+            PreviewDrop::Undelete { from, to } => {
+                let Some(top) = self.find_in_trash(from) else { return Ok(None) };
+                // No rule is applied in the trash, so even the node's own takes effect anew.
+                (top, self.retentions.get(&top).copied().or_else(|| self.retention_above(to)))
+            }
+        };
+        Ok(retention.filter(|it| *it != Retention::default()).map(|it| (top, Keep::Within(it))))
+    }
+
+    /// The rule that a node at `path` would inherit. The directories above it needn't all exist.
+    fn retention_above(&self, path: &FilePath) -> Option<Retention> {
+        let (above, _) = path.split_last()?;
+        let nearest = above.names().try_fold(ROOT, |id, name| self.child(id, name).ok_or(id));
+        self.retention_of(nearest.unwrap_or_else(|id| id)).map(|(_, retention)| retention)
+    }
+
+    /// The rule that a node would come under by moving to `to`, unless it is under the same limits already.
+    fn retention_gained(&self, id: FileId, to: &FilePath) -> Option<Retention> {
+        let before = self.retention_of(id);
+        let is_unchanged = |after| before.is_some_and(|(set_on, before)| set_on == id || before == after);
+        self.retention_above(to).filter(|after| !is_unchanged(*after))
+    }
+
+    /// Drops the chunks from this copy of the catalog, by the code that would drop them from the real one, and
+    /// counts what went.
+    pub fn count_drops(mut self, top: FileId, keep: Keep, now: Uptime) -> DropPreview {
+        self.head.uptime = self.head.uptime.max(now);
+        let retention = if let Keep::Within(retention) = keep { Some(retention) } else { None };
+        let mut preview = DropPreview { retention, ..DropPreview::default() };
+        let mut dropped = Dropped::at_most(PREVIEW_CHUNKS_MAX);
+        let original = self.clone();
+        for id in original.files_governed_from(top) {
+            let room = dropped.room;
+            self.drop_oldest(id, keep, &mut dropped);
+            let [before, after] = [&original, &self].map(|it| it.file(id).expect("it is a file").totals);
+            preview.files += u64::from(dropped.room < room);
+            preview.records += before.records - after.records;
+            preview.payload_bytes += before.payload_bytes - after.payload_bytes;
+            preview.unsealed_leases += u64::from(room - dropped.room) - (before.chunks - after.chunks);
+            if dropped.room == 0 {
+                return DropPreview { is_partial: true, ..preview };
+            }
+        }
+        preview
+    }
+}

@@ -1,0 +1,85 @@
+//! A file that holds a reader's cursor, which never passes what the consumer of stdout has read.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use client::Cursor;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::fs::FileType;
+
+pub struct CursorFile {
+    path: PathBuf,
+    stdout: FileType,
+    /// Cursors yet to be saved, oldest first, each with the length of the output that comes before it.
+    checkpoints: VecDeque<(u64, Cursor)>,
+    saved: Option<Cursor>,
+}
+
+impl CursorFile {
+    /// A file that holds anything but a cursor is an error, so it is never overwritten.
+    pub fn open(path: &Path) -> Result<Self> {
+        let load = || match std::fs::read_to_string(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Ok(text) if text.trim().is_empty() => anyhow::bail!("it is empty; remove it to start afresh"),
+            text => anyhow::Ok(Some(text?.trim().parse()?)),
+        };
+        let saved = load().with_context(|| format!("can't resume from {}", path.display()))?;
+        let stdout = FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode);
+        Ok(Self { path: std::path::absolute(path)?, stdout, checkpoints: VecDeque::new(), saved })
+    }
+
+    pub fn saved(&self) -> Option<&Cursor> {
+        self.saved.as_ref()
+    }
+
+    /// Notes that `cursor` may be saved once the first `printed_bytes` of the output have been read.
+    pub fn checkpoint(&mut self, printed_bytes: u64, cursor: Cursor) {
+        self.checkpoints.pop_back_if(|(bytes, _)| *bytes == printed_bytes);
+        self.checkpoints.push_back((printed_bytes, cursor));
+    }
+
+    pub fn has_unsaved_checkpoints(&self) -> bool {
+        !self.checkpoints.is_empty()
+    }
+
+    /// Saves the newest checkpoint that the consumer has read up to, given how much has been written to stdout.
+    pub fn save(&mut self, written_bytes: u64) -> Result<()> {
+        // A pipe keeps its contents, and counts them, for as long as either end is open. So this holds after the
+        // consumer has died, too.
+        let unread_bytes = match self.stdout {
+            FileType::Fifo => rustix::io::ioctl_fionread(io::stdout())?,
+            _ => 0,
+        };
+        let read_bytes = written_bytes.saturating_sub(unread_bytes);
+        let count = self.checkpoints.partition_point(|(bytes, _)| *bytes <= read_bytes);
+        let newest = self.checkpoints.drain(..count).next_back().map(|(_, cursor)| cursor);
+        if let Some(cursor) = newest.filter(|cursor| self.saved() != Some(cursor)) {
+            self.write(&cursor)
+                .with_context(|| format!("can't save the cursor in {}", self.path.display()))?;
+            self.saved = Some(cursor);
+        }
+        Ok(())
+    }
+
+    /// Whether stdout is a pipe that nobody can read any longer.
+    pub fn has_lost_consumer(&self) -> bool {
+        let stdout = io::stdout();
+        let mut polled = [PollFd::new(&stdout, PollFlags::empty())];
+        _ = rustix::event::poll(&mut polled, Some(&Timespec::default()));
+        self.stdout == FileType::Fifo && polled[0].revents().contains(PollFlags::ERR)
+    }
+
+    fn write(&self, cursor: &Cursor) -> io::Result<()> {
+        if self.stdout == FileType::RegularFile {
+            // Otherwise a power cut could keep the cursor, and lose the records before it.
+            rustix::fs::fdatasync(io::stdout())?;
+        }
+        let mut draft = tempfile::NamedTempFile::new_in(self.path.parent().unwrap_or(&self.path))?;
+        writeln!(draft, "{cursor}")?;
+        draft.as_file().sync_data()?;
+        draft.persist(&self.path)?;
+        Ok(())
+    }
+}
