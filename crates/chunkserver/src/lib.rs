@@ -155,7 +155,7 @@ fn routes(server: &Arc<Server>) -> Router {
         .guard(server.gate.clone())
         .limits(server.tuning.connections)
         .in_order::<Append>(server)
-        .transfer(server, |server, request, _| primary::tail(server, request))
+        .transfer_as(server, |server, request, _, call| primary::tail(server, request, call))
         .transfer(server, |server, request, _| server.read(request))
         .call(server, |server, Ping| async move { Ok(server.incarnation) })
         .in_order::<Replicate>(server)

@@ -51,8 +51,6 @@ pub(crate) struct Server {
     pub overload: Mutex<Peak>,
     pub primary_room: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,
-    /// For the bytes that go along with the answers to tails.
-    pub tail_room: Semaphore,
     newest_decision: Mutex<Option<Decision>>,
     decision_unsaved: Notify,
 }
@@ -73,7 +71,6 @@ impl Server {
             overload: Mutex::new(Peak::new(OVERLOAD_HALF_LIFE)),
             primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
             secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
-            tail_room: Semaphore::new(config.tuning.tail_bytes),
             newest_decision: Mutex::new(disks.iter().filter_map(Store::decision).max()),
             decision_unsaved: Notify::new(),
             tuning: config.tuning,

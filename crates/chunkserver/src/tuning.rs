@@ -42,8 +42,6 @@ pub struct Tuning {
     /// A reply to an audit stops at the end of the bucket that takes it past this many replicas.
     pub listing_items: usize,
 
-    /// What may be being read at once for tails. Beyond this they get the commit mark alone.
-    pub tail_bytes: usize,
     pub connections: rpc::Limits,
     pub store: store::Tuning,
 }
@@ -69,7 +67,6 @@ impl Default for Tuning {
             copy_piece_bytes: 1 << 20,
             claims_remembered: 4096,
             listing_items: 100_000,
-            tail_bytes: 256 << 20,
             connections: rpc::Limits::default(),
             store: store::Tuning::default(),
         }

@@ -53,6 +53,11 @@ pub fn raise_file_limit() {
     _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
 
+/// How many files this process may have open, if there is a limit.
+pub fn file_limit() -> Option<u64> {
+    rustix::process::getrlimit(Resource::Nofile).current
+}
+
 pub fn signal(pid: u32, signal: Signal) -> io::Result<()> {
     let pid = i32::try_from(pid).ok().and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidInput)?;
     Ok(rustix::process::kill_process(pid, signal)?)

@@ -29,7 +29,7 @@ pub enum Access<'a> {
 }
 
 /// What a certificate says that its holder is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
     Coordinator,
     Chunkserver,

@@ -26,13 +26,13 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// How long the receiver may hold the request on purpose, waiting for something to happen.
     const HOLD: Duration = Duration::ZERO;
 
-    /// The reply is of use without its payload, which is left off if the caller is behind with its reading.
-    const PAYLOAD_IS_OPTIONAL: bool = false;
+    /// Answering changes nothing and can stop at any point, so it is cancelled if the caller hangs up.
+    const IS_READ_ONLY: bool = false;
 
     /// Who may ask this. There is no default, so that no request is left open by accident.
     fn access(&self) -> Access<'_>;
 
-    /// The payload that the reply is expected to bring, so that the receiver can bound what it has to buffer.
+    /// The most that the reply is expected to take. The receiver sets that aside before it begins to answer.
     fn reply_bytes(&self) -> usize {
         0
     }

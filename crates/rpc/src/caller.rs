@@ -1,171 +1,164 @@
 //! The answering end of a connection: what its caller may ask, and how much it can make this node hold.
 
 use std::io;
-use std::marker::PhantomData;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use protocol::messages::data::MAX_APPEND_BYTES;
 use protocol::wire::{BadWire, Envelope, MAX_CLIENT_MESSAGE_BYTES, decode_request};
-use protocol::{Access, Refusal, Request, TokenId};
+use protocol::{Access, Refusal, Request};
 use runtime::net::ReadHalf;
-use serde::Serialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 
-use crate::Visitor;
+use crate::budget::{ALLOWANCE_BYTES, Account, Budget, Progress, Reservation, STALL_CHECK_INTERVAL};
 use crate::door::Place;
 use crate::inbox::Inbox;
-use crate::outbox::Outbox;
+use crate::replies::{Charge, Replies, WINDOW_BYTES};
+use crate::{Responder, Visitor};
 
-/// A connection isn't read while replies this large are being made, or are waiting for the caller to read them.
-const REPLY_ROOM_BYTES: usize = 9 << 20;
-/// No reply counts for more. One that needed all the room would wait for every long poll on its connection.
-const LARGEST_REPLY_BYTES: usize = 4 << 20;
-/// What a reply counts for beyond its payload, so that the number of calls is bounded too.
-const REPLY_OVERHEAD_BYTES: usize = 128;
-/// What a reply to a stranger counts for, so that one can have few under way.
-const STRANGERS_REPLY_BYTES: usize = REPLY_ROOM_BYTES / 16;
-/// Some replies are long without saying so beforehand. A caller that leaves this much unread is cut off.
-const BACKLOG_BYTES: usize = 64 << 20;
-/// A caller that stalls in the middle of a payload is cut off, so that it can't sit on what it was admitted to.
+/// No request is charged more beforehand. One that needed the whole window would wait for every long poll in it.
+const LARGEST_CHARGE_BYTES: usize = 4 << 20;
+/// What any request is charged besides its reply, so that the number of requests in flight is bounded too.
+const REQUEST_BYTES: usize = 128;
+/// A stranger has no share of the budget, so it can have few requests in flight.
+const STRANGERS_WINDOW_BYTES: usize = 16 << 10;
+/// A caller that takes longer over the start of a payload, or over the rest, is cut off.
 const PAYLOAD_TIME: Duration = Duration::from_secs(10);
+/// A client that stalls in mid-payload is cut off after this long, if others are waiting for the memory that it holds.
+const CONTENDED_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Caller {
     visitor: Visitor,
     place: Place,
     inbox: Inbox,
     replies: Arc<Replies>,
-    reply_room: Arc<Semaphore>,
-}
-
-#[derive(Default)]
-pub(crate) struct Replies {
-    pub outbox: Outbox,
-    pub overflowed: SetOnce<()>,
-    /// How many have room set aside, and are yet to be pushed.
-    owed: AtomicUsize,
-}
-
-impl Replies {
-    /// Returns whether it was the last that was owed.
-    fn push(
-        &self,
-        to: Envelope,
-        reply: &impl Serialize,
-        payload: &[Bytes],
-        room: OwnedSemaphorePermit,
-    ) -> bool {
-        if self.outbox.backlog_bytes() > BACKLOG_BYTES {
-            let _ = self.overflowed.set(());
-        } else {
-            self.outbox.push(to.call, to.method, reply, payload, Some(room));
-        }
-        self.owed.fetch_sub(1, Relaxed) == 1
-    }
+    payloads: Arc<Budget>,
 }
 
 impl Caller {
-    pub fn new(visitor: Visitor, place: Place, reader: ReadHalf, replies: Arc<Replies>) -> Self {
-        let mut inbox = Inbox::new(reader);
-        if visitor.is_limited() {
-            inbox.max_message_bytes = MAX_CLIENT_MESSAGE_BYTES;
-        }
-        Self { visitor, place, inbox, replies, reply_room: Arc::new(Semaphore::new(REPLY_ROOM_BYTES)) }
+    pub fn new(
+        visitor: Visitor,
+        place: Place,
+        reader: ReadHalf,
+        replies: Arc<Replies>,
+        payloads: Arc<Budget>,
+    ) -> Self {
+        Self { visitor, place, inbox: Inbox::new(reader), replies, payloads }
     }
 
-    pub async fn next(&mut self) -> io::Result<(Envelope, BytesMut)> {
-        let (envelope, message) = self.inbox.next().await?;
-        if self.visitor.is_limited() && envelope.payload_bytes > MAX_APPEND_BYTES {
+    /// The next envelope and its message, with the reservation that a long message took.
+    pub async fn next(&mut self) -> io::Result<(Envelope, BytesMut, Option<Reservation>)> {
+        let envelope = self.inbox.peek().await?;
+        if self.visitor.is_limited()
+            && (envelope.message_bytes > MAX_CLIENT_MESSAGE_BYTES || envelope.payload_bytes > MAX_APPEND_BYTES)
+        {
             return Err(io::Error::other(BadWire::TooLong));
         }
-        Ok((envelope, message))
+        let mut reservation = None;
+        if envelope.message_bytes > ALLOWANCE_BYTES
+            && let Some(principal) = self.place.principal()
+        {
+            let account = Account { principal, file: None };
+            reservation = Some(self.receive_large(account, Envelope::BYTES + envelope.message_bytes).await?);
+        }
+        Ok((envelope, self.inbox.take_message(envelope).await?, reservation))
     }
 
-    /// `None` if the caller may not ask that, and has been told so.
+    /// `None` if the caller may not ask that, and has been told so. `task_bytes` is what answering it will hold.
     pub async fn begin<R: Request>(
         &mut self,
         envelope: Envelope,
         message: &[u8],
+        task_bytes: usize,
     ) -> io::Result<Option<(R, Responder<R>)>> {
         let (request, warrant) = decode_request::<R>(message).map_err(io::Error::other)?;
         let access = request.access();
+        let principal = self.visitor.principal(warrant.as_ref(), access);
         let verdict = self.visitor.judge(warrant.as_ref(), access).and_then(|()| match access {
             Access::Anyone if envelope.payload_bytes > 0 => {
                 Err(Refusal::Invalid("that request takes no payload".to_owned()))
             }
             Access::Anyone => Ok(()),
-            _ => self.place.stay_as_client(),
+            // In an open cluster this is all that tells a node from a client. Replication must never wait for
+            // clients' memory, since their appends hold that while they wait for replication.
+            Access::Operator | Access::Chunkserver | Access::Coordinator => {
+                self.place.stop_counting();
+                Ok(())
+            }
+            _ => self.place.stay_as_client(principal),
         });
         if let Err(refusal) = verdict {
             return self.refuse(envelope, refusal).await.map(|()| None);
         }
-        let room = Some(self.room_for(request.reply_bytes()).await);
-        let token = self.visitor.token(warrant.as_ref(), request.access());
-        Ok(Some((
-            request,
-            Responder { replies: self.replies.clone(), envelope, token, room, request: PhantomData },
-        )))
+        let account = match access {
+            Access::Anyone => None,
+            Access::File(_, file) => Some(Account { principal, file: Some(file) }),
+            _ => Some(Account { principal, file: None }),
+        };
+        let charge = self.charge(account, message.len() + task_bytes + request.reply_bytes()).await;
+        Ok(Some((request, Responder::new(self.replies.clone(), envelope, principal, charge))))
     }
 
     pub async fn refuse(&mut self, envelope: Envelope, refusal: Refusal) -> io::Result<()> {
         tracing::debug!(method = envelope.method, %refusal, "a request was turned away");
-        let skipped = runtime::timeout(PAYLOAD_TIME, self.inbox.skip(envelope.payload_bytes));
-        skipped.await.map_err(|_| io::ErrorKind::TimedOut)??;
-        let room = self.room_for(0).await;
-        self.replies.push(envelope, &Err::<(), _>(refusal), &[], room);
-        self.replies.outbox.send(false);
+        in_payload_time(self.inbox.skip(envelope.payload_bytes)).await?;
+        let charge = self.charge(None, 0).await;
+        self.replies.refuse(envelope, refusal, charge);
         Ok(())
     }
 
-    async fn room_for(&mut self, reply_bytes: usize) -> OwnedSemaphorePermit {
-        let least = if self.place.is_stranger() { STRANGERS_REPLY_BYTES } else { 0 };
-        let bytes = reply_bytes.clamp(least, LARGEST_REPLY_BYTES) + REPLY_OVERHEAD_BYTES;
-        let room = self.reply_room.clone().acquire_many_owned(bytes as u32).await;
-        self.replies.owed.fetch_add(1, Relaxed);
-        room.expect("it is never closed")
+    /// A request that needed no right, or lacked it, is charged to the connection's own principal.
+    async fn charge(&mut self, account: Option<Account>, bytes: usize) -> Charge {
+        let (account, limit) = match self.place.principal() {
+            None => (None, WINDOW_BYTES),
+            Some(_) if self.place.is_stranger() => (None, STRANGERS_WINDOW_BYTES),
+            Some(principal) => (account.or(Some(Account { principal, file: None })), WINDOW_BYTES),
+        };
+        let bytes = (bytes + REQUEST_BYTES).min(LARGEST_CHARGE_BYTES).min(limit);
+        self.replies.window.charge(account, bytes, limit).await
     }
 
-    pub async fn payload(&mut self, envelope: Envelope) -> io::Result<BytesMut> {
-        let payload = runtime::timeout(PAYLOAD_TIME, self.inbox.take(envelope.payload_bytes));
-        payload.await.map_err(|_| io::ErrorKind::TimedOut)?
-    }
-}
-
-/// The duty to answer one request. If it is dropped, the answer is `InDoubt`: silence never means success.
-pub struct Responder<R: Request> {
-    replies: Arc<Replies>,
-    envelope: Envelope,
-    token: Option<TokenId>,
-    /// `None` once answered.
-    room: Option<OwnedSemaphorePermit>,
-    request: PhantomData<fn(R)>,
-}
-
-impl<R: Request> Responder<R> {
-    /// The token that the request was allowed by. `None` for a certificate, and in an open cluster.
-    pub fn token(&self) -> Option<TokenId> {
-        self.token
+    /// A whole payload, with the reservation that it took if it is a client's and is large.
+    pub async fn payload(
+        &mut self,
+        envelope: Envelope,
+        account: Option<Account>,
+    ) -> io::Result<(BytesMut, Option<Reservation>)> {
+        let bytes = envelope.payload_bytes;
+        let reservation = match account {
+            Some(account) if bytes > ALLOWANCE_BYTES => Some(self.receive_large(account, bytes).await?),
+            _ => None,
+        };
+        Ok((in_payload_time(self.inbox.take(bytes)).await?, reservation))
     }
 
-    pub fn reply(self, reply: Result<R::Reply, Refusal>) {
-        self.send(reply, &[]);
-    }
-
-    pub(crate) fn send(mut self, reply: Result<R::Reply, Refusal>, payload: &[Bytes]) {
-        let leaves_off = R::PAYLOAD_IS_OPTIONAL && self.replies.outbox.backlog_bytes() > REPLY_ROOM_BYTES;
-        let room = self.room.take().expect("answering uses the responder up");
-        let is_alone = self.replies.push(self.envelope, &reply, if leaves_off { &[] } else { payload }, room);
-        self.replies.outbox.send(is_alone);
-    }
-}
-
-impl<R: Request> Drop for Responder<R> {
-    fn drop(&mut self) {
-        if let Some(room) = self.room.take() {
-            self.replies.push(self.envelope, &Err::<(), _>(Refusal::InDoubt), &[], room);
-            self.replies.outbox.send(false);
+    /// Buffers `bytes`, which take nothing from the budget until the connection's allowance of them has arrived.
+    ///
+    /// They are then reserved all at once. Senders that each held a part while they waited for more could deadlock.
+    async fn receive_large(&mut self, account: Account, bytes: usize) -> io::Result<Reservation> {
+        let Self { inbox, payloads, .. } = self;
+        in_payload_time(inbox.fill(ALLOWANCE_BYTES)).await?;
+        let reservation = payloads.reserve(account, bytes).await;
+        let (began, mut progress) = (runtime::now(), Progress::new(inbox.buffered_bytes()));
+        loop {
+            if let Ok(filled) = runtime::timeout(STALL_CHECK_INTERVAL, inbox.fill(bytes)).await {
+                return filled.map(|()| reservation);
+            }
+            let is_overdue = began.elapsed() >= PAYLOAD_TIME;
+            let is_stalled = progress.stalled_for(inbox.buffered_bytes()) >= CONTENDED_PAYLOAD_TIMEOUT;
+            if (is_stalled || is_overdue) && payloads.evicts(account.principal) || is_overdue {
+                return Err(io::Error::other("the caller stalled in the middle of a payload"));
+            }
         }
     }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        let _ = self.replies.closed.set(());
+    }
+}
+
+async fn in_payload_time<T>(receiving: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    runtime::timeout(PAYLOAD_TIME, receiving).await.map_err(|_| io::ErrorKind::TimedOut)?
 }

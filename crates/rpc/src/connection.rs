@@ -93,7 +93,7 @@ impl Connection {
             calls.waiting.insert(call, Waiter::Pending(answer));
             let is_alone = calls.waiting.len() == 1;
             drop(calls);
-            self.shared.outbox.push(call, R::METHOD, &message, payload, None);
+            self.shared.outbox.push(call, R::METHOD, &message, payload);
             self.shared.outbox.send(is_alone);
         }
         Pending { reply, connection: self.clone(), request: PhantomData }
@@ -123,7 +123,7 @@ impl Connection {
         calls.waiting.insert(call, Waiter::Callback(callback));
         let is_alone = calls.waiting.len() == 1;
         drop(calls);
-        self.shared.outbox.push_with(call, R::METHOD, &message, payload_bytes, write, None);
+        self.shared.outbox.push_with(call, R::METHOD, &message, payload_bytes, write);
         self.shared.outbox.send(is_alone);
         Ok(())
     }
@@ -186,14 +186,15 @@ impl Shared {
         }
         tokio::select! {
             biased;
-            error = self.outbox.drain_into(stream.writer) => Err(error),
+            error = self.outbox.drain_into(stream.writer, |_| false) => Err(error),
             broken = self.receive(Inbox::new(stream.reader)) => broken,
         }
     }
 
     async fn receive(&self, mut inbox: Inbox) -> io::Result<Infallible> {
         loop {
-            let (envelope, message) = inbox.next().await?;
+            let envelope = inbox.peek().await?;
+ let message = inbox.take_message(envelope).await?;
             let payload = inbox.take(envelope.payload_bytes).await?;
             let mut calls = self.calls.lock();
             calls.answered += 1;

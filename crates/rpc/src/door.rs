@@ -1,112 +1,210 @@
-//! How many connections a node keeps, counted so that no kind of caller can shut out a more trusted kind.
+//! How many connections a node keeps, counted so that no caller can shut out another.
+//!
+//! Strangers, who have yet to show any right, are counted by address, and clients by principal. When either kind is at
+//! its limit, the oldest connection of whoever has the most is closed to make way.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::Refusal;
-use runtime::Instant;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-/// No stranger is put out sooner, so a crowd of honest callers waits its turn rather than failing.
-const STRANGERS_TIME: Duration = Duration::from_secs(1);
-const LOOK_AGAIN: Duration = Duration::from_millis(5);
+use crate::Principal;
 
-/// Connections with a node's or an operator's certificate aren't counted.
+/// How many evicted connections may have yet to close before accepting waits for them.
+const CLOSING_CONNECTIONS: usize = 64;
+
+/// What callers may make a node hold. Other nodes and operators aren't counted.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections that have yet to make a request that takes any right. The oldest makes way for a new one.
+    /// Connections that have yet to make a request that takes any right.
     pub strangers: usize,
-    /// Those that have made one. Beyond this, requests on new connections are refused.
+    /// Those that have made one.
     pub clients: usize,
+    /// Both kinds together. Strangers get what clients leave, so it must be more than `clients`.
+    pub sockets: usize,
+    /// Payloads that are being received, or are waiting to be admitted.
+    pub payload_bytes: usize,
+    /// Requests in flight, and their replies until they are read.
+    pub reply_bytes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { strangers: 4096, clients: 65_536 }
+        Self {
+            strangers: 8192,
+            clients: 65_536,
+            sockets: usize::MAX,
+            payload_bytes: 128 << 20,
+            reply_bytes: 256 << 20,
+        }
     }
 }
 
-pub(crate) struct Door {
+impl Limits {
+    /// Leaves a quarter of the process's file descriptors for files and other nodes, and an eighth of the rest for
+    /// strangers.
+    pub fn within_descriptors(self, descriptors: usize) -> Self {
+        let sockets = descriptors - descriptors / 4;
+        Self { sockets, clients: self.clients.min(sockets - sockets.div_ceil(8)), ..self }
+    }
+}
+
+pub struct Door {
     limits: Limits,
     crowd: Mutex<Crowd>,
+    descriptors: Arc<Semaphore>,
 }
 
 #[derive(Default)]
 struct Crowd {
     arrivals: u64,
-    /// By order of arrival.
-    strangers: BTreeMap<u64, (Instant, Arc<Notify>)>,
-    clients: usize,
+    strangers: Table,
+    clients: Table,
 }
 
-/// One connection's part of the count.
-pub(crate) struct Place {
+#[derive(Default)]
+struct Table {
+    /// Each principal's connections, by order of arrival.
+    connections: BTreeMap<Principal, BTreeMap<u64, Arc<Notify>>>,
+    /// The last has the most connections, and among equals the oldest.
+    ranking: BTreeSet<(usize, Reverse<u64>, Principal)>,
+    len: usize,
+}
+
+/// One connection's part of the count. It must last for as long as the socket.
+pub struct Place {
     door: Arc<Door>,
+    number: u64,
+    principal: Principal,
     standing: Standing,
-    pub put_out: Arc<Notify>,
+    put_out: Arc<Notify>,
+    descriptor: Option<OwnedSemaphorePermit>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
-    Stranger(u64),
+    Stranger,
     Client,
     Uncounted,
 }
 
 impl Door {
     pub fn new(limits: Limits) -> Arc<Self> {
-        Arc::new(Self { limits, crowd: Mutex::default() })
+        let sockets = limits.sockets.min(limits.strangers.saturating_add(limits.clients));
+        let descriptors = Semaphore::new(sockets.min(u32::MAX as usize) + CLOSING_CONNECTIONS);
+        Arc::new(Self { limits, crowd: Mutex::default(), descriptors: Arc::new(descriptors) })
     }
 
-    pub async fn enter(self: &Arc<Self>) -> Place {
-        loop {
-            match self.try_to_enter(runtime::now()) {
-                Some(place) => return place,
-                None => runtime::sleep(LOOK_AGAIN).await,
-            }
-        }
-    }
-
-    fn try_to_enter(self: &Arc<Self>, now: Instant) -> Option<Place> {
+    /// Counts a connection that was just accepted. It never waits for a stranger to speak or to time out: the kernel's
+    /// queue is first come, first served, so nodes would wait in it too.
+    pub async fn enter(self: &Arc<Self>, peer: IpAddr) -> Place {
+        let descriptor = self.descriptors.clone().acquire_owned().await.ok();
         let mut crowd = self.crowd.lock();
-        if crowd.strangers.len() >= self.limits.strangers {
-            let oldest = crowd.strangers.first_entry().filter(|it| now - it.get().0 >= STRANGERS_TIME)?;
-            oldest.remove().1.notify_one();
+        if crowd.strangers.len >= self.limits.strangers.min(self.limits.sockets - crowd.clients.len) {
+            crowd.strangers.evict();
         }
         crowd.arrivals += 1;
-        let (number, put_out) = (crowd.arrivals, Arc::new(Notify::new()));
-        crowd.strangers.insert(number, (now, put_out.clone()));
-        Some(Place { door: self.clone(), standing: Standing::Stranger(number), put_out })
+        let (number, principal, put_out) = (crowd.arrivals, Principal::at(peer), Arc::new(Notify::new()));
+        crowd.strangers.insert(principal, number, put_out.clone());
+        Place { door: self.clone(), number, principal, standing: Standing::Stranger, put_out, descriptor }
+    }
+}
+
+impl Table {
+    fn count(&self, principal: Principal) -> usize {
+        self.connections.get(&principal).map_or(0, BTreeMap::len)
+    }
+
+    fn largest_count(&self) -> usize {
+        self.ranking.last().map_or(0, |(count, ..)| *count)
+    }
+
+    fn insert(&mut self, principal: Principal, number: u64, put_out: Arc<Notify>) {
+        self.change(principal, |connections| connections.insert(number, put_out));
+    }
+
+    fn remove(&mut self, principal: Principal, number: u64) -> Option<Arc<Notify>> {
+        self.change(principal, |connections| connections.remove(&number))
+    }
+
+    fn evict(&mut self) {
+        if let Some(&(_, Reverse(oldest), principal)) = self.ranking.last() {
+            self.remove(principal, oldest).expect("it is ranked").notify_one();
+        }
+    }
+
+    fn change<T>(
+        &mut self,
+        principal: Principal,
+        change: impl FnOnce(&mut BTreeMap<u64, Arc<Notify>>) -> T,
+    ) -> T {
+        let rank = |it: &BTreeMap<u64, _>| Some((it.len(), Reverse(*it.keys().next()?), principal));
+        let connections = self.connections.entry(principal).or_default();
+        if let Some(rank) = rank(connections) {
+            self.ranking.remove(&rank);
+        }
+        self.len -= connections.len();
+        let changed = change(connections);
+        self.len += connections.len();
+        match rank(connections) {
+            Some(rank) => _ = self.ranking.insert(rank),
+            None => _ = self.connections.remove(&principal),
+        }
+        changed
     }
 }
 
 impl Place {
-    pub fn is_stranger(&self) -> bool {
-        matches!(self.standing, Standing::Stranger(_))
+    /// Resolves once the connection has to make way for another.
+    pub fn evicted(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.put_out.clone().notified_owned()
     }
 
-    pub fn stay_as_client(&mut self) -> Result<(), Refusal> {
-        let Standing::Stranger(number) = self.standing else { return Ok(()) };
-        let mut crowd = self.door.crowd.lock();
-        if crowd.clients >= self.door.limits.clients {
+    /// Counts a stranger as a client from now on, unless its principal has its share of a full node already.
+    pub fn stay_as_client(&mut self, principal: Principal) -> Result<(), Refusal> {
+        if self.standing != Standing::Stranger {
+            return Ok(());
+        }
+        let Crowd { strangers, clients, .. } = &mut *self.door.crowd.lock();
+        let is_full = clients.len >= self.door.limits.clients;
+        if is_full && clients.count(principal) + 1 >= clients.largest_count() {
             return Err(Refusal::Unavailable(format!(
-                "this node has {} connections already; close some, or raise its --max-connections",
-                crowd.clients
+                "this node has {} connections already, {} of them from {principal}; close some, or raise its \
+                 --max-connections and its limit on open files",
+                clients.len,
+                clients.count(principal),
             )));
         }
-        crowd.strangers.remove(&number);
-        crowd.clients += 1;
+        if is_full {
+            clients.evict();
+        }
+        strangers.remove(self.principal, self.number);
+        clients.insert(principal, self.number, self.put_out.clone());
+        self.principal = principal;
         self.standing = Standing::Client;
         Ok(())
     }
 
-    pub fn stop_counting(&mut self) {
+    pub(crate) fn is_stranger(&self) -> bool {
+        self.standing == Standing::Stranger
+    }
+
+    /// Whom the connection is counted against, if anyone.
+    pub(crate) fn principal(&self) -> Option<Principal> {
+        (self.standing != Standing::Uncounted).then_some(self.principal)
+    }
+
+    pub(crate) fn stop_counting(&mut self) {
         match std::mem::replace(&mut self.standing, Standing::Uncounted) {
-            Standing::Stranger(number) => _ = self.door.crowd.lock().strangers.remove(&number),
-            Standing::Client => self.door.crowd.lock().clients -= 1,
+            Standing::Stranger => _ = self.door.crowd.lock().strangers.remove(self.principal, self.number),
+            Standing::Client => _ = self.door.crowd.lock().clients.remove(self.principal, self.number),
             Standing::Uncounted => {}
         }
+        self.descriptor = None;
     }
 }
 

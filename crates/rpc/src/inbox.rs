@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::{Buf, BytesMut};
-use protocol::wire::{BadWire, Envelope, MAX_MESSAGE_BYTES};
+use protocol::wire::Envelope;
 use runtime::net::ReadHalf;
 use tokio::io::AsyncReadExt;
 
@@ -16,26 +16,24 @@ const KEEP_BUFFER_BYTES: usize = 64 << 10;
 pub(crate) struct Inbox {
     reader: ReadHalf,
     buffer: BytesMut,
-    pub max_message_bytes: usize,
 }
 
 impl Inbox {
     pub fn new(reader: ReadHalf) -> Self {
-        Self { reader, buffer: BytesMut::new(), max_message_bytes: MAX_MESSAGE_BYTES }
+        Self { reader, buffer: BytesMut::new() }
     }
 
-    /// The next envelope and its message. Its payload must be [taken](Self::take) before the one after.
-    pub async fn next(&mut self) -> io::Result<(Envelope, BytesMut)> {
+    /// The next envelope, which is left in place. Its message and then its payload must be taken before the one after.
+    pub async fn peek(&mut self) -> io::Result<Envelope> {
         self.fill(Envelope::BYTES).await?;
-        let envelope =
-            Envelope::decode(self.buffer.first_chunk().expect("just filled")).map_err(io::Error::other)?;
-        if envelope.message_bytes > self.max_message_bytes {
-            return Err(io::Error::other(BadWire::TooLong));
-        }
+        Envelope::decode(self.buffer.first_chunk().expect("just filled")).map_err(io::Error::other)
+    }
+
+    pub async fn take_message(&mut self, envelope: Envelope) -> io::Result<BytesMut> {
         let mut message = self.take(Envelope::BYTES + envelope.message_bytes).await?;
         Envelope::verify(&message).map_err(io::Error::other)?;
         message.advance(Envelope::BYTES);
-        Ok((envelope, message))
+        Ok(message)
     }
 
     pub async fn take(&mut self, bytes: usize) -> io::Result<BytesMut> {
@@ -55,7 +53,12 @@ impl Inbox {
         Ok(())
     }
 
-    async fn fill(&mut self, bytes: usize) -> io::Result<()> {
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Waits until this much is buffered. If it is cancelled, nothing is lost.
+    pub async fn fill(&mut self, bytes: usize) -> io::Result<()> {
         if self.buffer.capacity() < bytes {
             let mut larger = BytesMut::with_capacity(bytes + READ_AHEAD_BYTES);
             larger.extend_from_slice(&self.buffer);

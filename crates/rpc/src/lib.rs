@@ -1,5 +1,6 @@
 //! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
 
+mod budget;
 mod caller;
 mod connection;
 mod coordinators;
@@ -10,6 +11,7 @@ mod inbox;
 mod outbox;
 mod passes;
 mod pool;
+mod replies;
 mod router;
 mod server;
 mod visit;
@@ -17,18 +19,18 @@ mod wire;
 
 use protocol::{Addr, Refusal};
 
-pub use caller::Responder;
 pub use connection::{Connection, Pending};
 pub use coordinators::Coordinators;
 pub use credentials::{Credentials, Guard, Shield};
-pub use door::Limits;
+pub use door::{Door, Limits, Place};
 pub use handshake::Identity;
 pub use outbox::Payload;
 pub use passes::Passes;
 pub use pool::Pool;
+pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
 pub use server::{serve, turn_away_during};
-pub use visit::{Visit, Visitor};
+pub use visit::{Principal, Visit, Visitor};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {

@@ -4,21 +4,27 @@
 //! a write. Any other is left to the connection's task, which lets it gather company.
 
 use std::future::poll_fn;
-use std::io;
+use std::{io, mem};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use protocol::wire::Envelope;
+use protocol::Refusal;
+use protocol::wire::{Envelope, MAX_MESSAGE_BYTES};
 use runtime::net::WriteHalf;
 use serde::Serialize;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::Notify;
 
+use crate::Charge;
+use crate::budget::{Progress, STALL_CHECK_INTERVAL};
 use crate::wire::Wire;
 
 /// Copying a piece shorter than this costs less than having the kernel gather it.
 const COPY_BELOW_BYTES: usize = 2 << 10;
 /// A longer write would hold its pusher up for more time than it saved.
 const ON_THE_SPOT_BYTES: usize = 64 << 10;
+
+const KEEP_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -34,7 +40,7 @@ struct Queue {
     /// Follows `pieces`.
     tail: BytesMut,
     /// Given back once the queued bytes are written.
-    room: Vec<OwnedSemaphorePermit>,
+    room: Vec<Charge>,
     /// Of `pieces`.
     bytes: usize,
 }
@@ -43,7 +49,10 @@ impl Queue {
     fn cut_tail(&mut self) {
         if !self.tail.is_empty() {
             self.bytes += self.tail.len();
-            self.pieces.push(self.tail.split().freeze());
+            // What is left of a large buffer would keep all of it alive in an idle connection, and charged to nobody.
+            let is_large = self.tail.capacity() > KEEP_BUFFER_BYTES;
+            let piece = if is_large { mem::take(&mut self.tail) } else { self.tail.split() };
+            self.pieces.push(piece.freeze());
         }
     }
 }
@@ -73,17 +82,10 @@ impl Payload<'_> {
 }
 
 impl Outbox {
-    /// Queues a message, which must then be [sent](Self::send).
-    pub fn push(
-        &self,
-        call: u64,
-        method: u16,
-        message: &impl Serialize,
-        payload: &[Bytes],
-        room: Option<OwnedSemaphorePermit>,
-    ) {
+    /// Queues a request, which must then be [sent](Self::send).
+    pub fn push(&self, call: u64, method: u16, message: &impl Serialize, payload: &[Bytes]) {
         let write = |out: &mut Payload| payload.iter().for_each(|piece| out.share(piece));
-        self.push_with(call, method, message, payload.iter().map(Bytes::len).sum(), write, room);
+        self.push_with(call, method, message, payload.iter().map(Bytes::len).sum(), write);
     }
 
     /// `write` must add exactly `payload_bytes`.
@@ -94,14 +96,35 @@ impl Outbox {
         message: &impl Serialize,
         payload_bytes: usize,
         write: impl FnOnce(&mut Payload),
-        room: Option<OwnedSemaphorePermit>,
     ) {
         let mut queue = self.queue.lock();
         Envelope::write(&mut queue.tail, call, method, message, payload_bytes);
         let mut payload = Payload { queue: &mut queue, bytes: 0 };
         write(&mut payload);
         assert_eq!(payload.bytes, payload_bytes, "a payload is as long as its envelope says");
-        queue.room.extend(room);
+    }
+
+    /// Queues a reply, or a refusal if the caller would have to hang up on a message so long. `charge` is told the
+    /// reply's size, and what it gives is kept until the reply is written.
+    pub fn push_reply<C: IntoIterator<Item = Charge>>(
+        &self,
+        to: Envelope,
+        reply: &impl Serialize,
+        mut payload: &[Bytes],
+        charge: impl FnOnce(usize) -> C,
+    ) {
+        let queue = &mut *self.queue.lock();
+        let start = queue.tail.len();
+        Envelope::write(&mut queue.tail, to.call, to.method, reply, payload.iter().map(Bytes::len).sum());
+        if queue.tail.len() - start > Envelope::BYTES + MAX_MESSAGE_BYTES {
+            let reason = format!("the reply would be over the limit of {MAX_MESSAGE_BYTES} bytes; ask for less");
+            queue.tail = BytesMut::from(&queue.tail[..start]);
+            Envelope::write(&mut queue.tail, to.call, to.method, &Err::<(), _>(Refusal::Invalid(reason)), 0);
+            payload = &[];
+        }
+        let mut out = Payload { bytes: queue.tail.len() - start, queue };
+        payload.iter().for_each(|piece| out.share(piece));
+        out.queue.room.extend(charge(out.bytes));
     }
 
     /// Sees to it that all that was pushed is written. `is_alone` says that no other call is under way.
@@ -132,33 +155,49 @@ impl Outbox {
         queue.bytes + queue.tail.len()
     }
 
-    /// Writes whatever is sent, until that fails. The writer is closed when this is dropped.
-    pub async fn drain_into(&self, writer: WriteHalf) -> io::Error {
-        let plug = Plug(&self.wire);
+    /// Writes whatever is sent, until that fails, or `gives_up_after` says so of a stall. The writer is closed when this
+    /// is dropped.
+    pub async fn drain_into(&self, writer: WriteHalf, gives_up_after: impl Fn(Duration) -> bool) -> io::Error {
+        let plug = Plug(self);
         *self.wire.lock() = Some(Wire::new(writer));
         loop {
             self.filled.notified().await;
             // Tasks that were woken together each have something to send, and one write can carry it all.
             runtime::give_way().await;
             self.load(&mut plug.wire());
-            if let Err(error) = poll_fn(|context| plug.wire().poll_write(context)).await {
-                return error;
+            let stalling = async {
+                let mut progress = Progress::new(plug.wire().written_bytes());
+                loop {
+                    runtime::sleep(STALL_CHECK_INTERVAL).await;
+                    let written_bytes = plug.wire().written_bytes();
+                    if gives_up_after(progress.stalled_for(written_bytes)) {
+                        return io::Error::other("the caller doesn't read its replies");
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                written = poll_fn(|context| plug.wire().poll_write(context)) => if let Err(error) = written {
+                    return error;
+                },
+                error = stalling => return error,
             }
         }
     }
 }
 
 /// Keeps a wire in its outbox, which may outlive the connection.
-struct Plug<'a>(&'a Mutex<Option<Wire>>);
+struct Plug<'a>(&'a Outbox);
 
 impl Plug<'_> {
     fn wire(&self) -> MappedMutexGuard<'_, Wire> {
-        MutexGuard::map(self.0.lock(), |wire| wire.as_mut().expect("only the plug takes it out"))
+        MutexGuard::map(self.0.wire.lock(), |wire| wire.as_mut().expect("only the plug takes it out"))
     }
 }
 
 impl Drop for Plug<'_> {
     fn drop(&mut self) {
-        self.0.lock().take();
+        self.0.wire.lock().take();
+ *self.0.queue.lock() = Queue::default();
     }
 }

@@ -10,7 +10,10 @@ use protocol::{Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
 
 use crate::caller::Caller;
-use crate::{Guard, Limits, Responder, Visit};
+use crate::{Call, Guard, Limits, Principal, Responder, Visit};
+
+/// About what a request's task takes.
+const TASK_BYTES: usize = 1 << 10;
 
 type Route =
     Box<dyn for<'a> Fn(&'a mut Caller, Envelope, BytesMut) -> BoxFuture<'a, io::Result<()>> + Send + Sync>;
@@ -30,14 +33,16 @@ pub struct Router {
 pub trait InOrder<R: Request>: Send + Sync + 'static {
     type Admission: Send;
 
-    /// Waits until there is room for the payload, which is still in the socket. That pushes back on the sender.
+    /// Waits until there is room for the payload, which has all arrived, so that a sender that stalls holds none.
+    /// Meanwhile the connection isn't read, which pushes back on the sender.
     fn admit(&self, request: &R, payload_bytes: usize) -> impl Future<Output = Self::Admission> + Send;
 
     fn take(&self, request: R, payload: BytesMut, admission: Self::Admission, responder: Responder<R>);
 }
 
 impl Router {
-    /// Answers each `R` in a task of its own, which runs to its end even if the caller goes away.
+    /// Answers each `R` in a task of its own. If the caller goes away, the task runs to its end unless `R` is
+    /// [read-only](Request::IS_READ_ONLY).
     pub fn call<S, R, F>(
         &mut self,
         service: &Arc<S>,
@@ -51,19 +56,19 @@ impl Router {
         self.call_as(service, move |service, request, _| answer(service, request))
     }
 
-    /// Like [`call`](Self::call), for an answer that depends on the caller's [token](Responder::token).
+    /// Like [`call`](Self::call), for an answer that depends on who is calling.
     pub fn call_as<S, R, F>(
         &mut self,
         service: &Arc<S>,
-        answer: impl Fn(Arc<S>, R, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
+        answer: impl Fn(Arc<S>, R, Principal) -> F + Copy + Send + Sync + 'static,
     ) -> &mut Self
     where
         S: Send + Sync + 'static,
         R: Request,
         F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static,
     {
-        self.transfer_as(service, move |service, request, _, token| async move {
-            Ok((answer(service, request, token).await?, Bytes::new()))
+        self.transfer_as(service, move |service, request, _, Call { principal, .. }| async move {
+            Ok((answer(service, request, principal).await?, Bytes::new()))
         })
     }
 
@@ -81,10 +86,11 @@ impl Router {
         self.transfer_as(service, move |service, request, payload, _| answer(service, request, payload))
     }
 
-    fn transfer_as<S, R, F>(
+    /// Like [`transfer`](Self::transfer), for an answer that depends on who is calling, or on its share of memory.
+    pub fn transfer_as<S, R, F>(
         &mut self,
         service: &Arc<S>,
-        answer: impl Fn(Arc<S>, R, Bytes, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
+        answer: impl Fn(Arc<S>, R, Bytes, Call) -> F + Copy + Send + Sync + 'static,
     ) -> &mut Self
     where
         S: Send + Sync + 'static,
@@ -97,13 +103,21 @@ impl Router {
             Box::new(move |caller, envelope, message| {
                 let service = service.clone();
                 Box::pin(async move {
-                    let Some((request, responder)) = caller.begin::<R>(envelope, &message).await? else {
+                    let Some((request, responder)) = caller.begin::<R>(envelope, &message, TASK_BYTES).await? else {
                         return Ok(());
                     };
-                    let payload = caller.payload(envelope).await?.freeze();
-                    let answering = answer(service, request, payload, responder.token());
+                    let (payload, reservation) = caller.payload(envelope, responder.account()).await?;
+                    // An empty payload would keep the connection's buffer alive for as long as the task.
+                    let payload = if payload.is_empty() { Bytes::new() } else { payload.freeze() };
+                    let answering = answer(service, request, payload, responder.call());
                     runtime::spawn(async move {
-                        match answering.await {
+                        let _reservation = reservation;
+                        let answer = tokio::select! {
+                            biased;
+                            _ = responder.replies.closed.wait(), if R::IS_READ_ONLY => return,
+                            answer = answering => answer,
+                        };
+                        match answer {
                             Ok((reply, payload)) => responder.send(Ok(reply), &[payload]),
                             Err(refusal) => responder.reply(Err(refusal)),
                         }
@@ -121,11 +135,12 @@ impl Router {
             Box::new(move |caller, envelope, message| {
                 let service = service.clone();
                 Box::pin(async move {
-                    let Some((request, responder)) = caller.begin::<R>(envelope, &message).await? else {
+                    let Some((request, responder)) = caller.begin::<R>(envelope, &message, 0).await? else {
                         return Ok(());
                     };
-                    let admission = service.admit(&request, envelope.payload_bytes).await;
-                    service.take(request, caller.payload(envelope).await?, admission, responder);
+                    let (payload, _reservation) = caller.payload(envelope, responder.account()).await?;
+                    let admission = service.admit(&request, payload.len()).await;
+                    service.take(request, payload, admission, responder);
                     Ok(())
                 })
             }),
@@ -158,7 +173,7 @@ impl Router {
     }
 
     pub(crate) async fn dispatch_next(&self, caller: &mut Caller) -> io::Result<()> {
-        let (envelope, message) = caller.next().await?;
+        let (envelope, message, _reservation) = caller.next().await?;
         if let Some(route) = self.routes.get(&envelope.method) {
             return route(caller, envelope, message).await;
         }

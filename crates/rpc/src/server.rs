@@ -2,39 +2,56 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::wire::BadWire;
 use runtime::net::{Listener, Stream};
 
-use crate::caller::{Caller, Replies};
+use crate::budget::Budget;
+use crate::caller::Caller;
 use crate::door::{Door, Place};
 use crate::handshake::{HANDSHAKE_TIME, Language};
+use crate::replies::Replies;
 use crate::visit::Proof;
-use crate::{Identity, Router, Visit, Visitor};
+use crate::{Identity, Principal, Router, Visit, Visitor};
 
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
+/// What all of a node's connections share.
+struct Node {
+    identity: Identity,
+    router: Router,
+    payloads: Arc<Budget>,
+    replies: Arc<Budget>,
+}
+
 /// Answers everyone who connects, until this is dropped. Bad bytes cost their sender its connection, and
 /// nothing more.
 pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: Router) {
-    let (door, router) = (Door::new(router.limits), Arc::new(router));
+    let door = Door::new(router.limits);
+    let node = Arc::new(Node {
+        payloads: Budget::new(router.limits.payload_bytes),
+        replies: Budget::new(router.limits.reply_bytes),
+        identity,
+        router,
+    });
     let serving = tokio::sync::watch::Sender::new(());
     loop {
         match listener.accept().await {
-            Ok(stream) => {
-                let (identity, router, mut stopped) = (identity.clone(), router.clone(), serving.subscribe());
-                let place = door.enter().await;
+            Ok((stream, peer)) => {
+                let (node, mut stopped) = (node.clone(), serving.subscribe());
+                let place = door.enter(peer).await;
                 runtime::spawn(async move {
-                    let put_out = place.put_out.clone();
+                    let evicted = place.evicted();
                     tokio::select! {
                         biased;
-                        Err(error) = answer(stream, place, &identity, &router) => {
+                        Err(error) = answer(stream, peer, place, &node) => {
                             tracing::debug!(%error, "a connection ended");
                         }
-                        () = put_out.notified() => {}
+                        () = evicted => {}
                         _ = stopped.changed() => {}
                     }
                 });
@@ -72,14 +89,12 @@ pub async fn turn_away_during<T>(
 
 async fn answer(
     stream: Stream,
-    mut place: Place,
-    identity: &Identity,
-    router: &Router,
-) -> io::Result<Infallible> {
+    peer: IpAddr, mut place: Place, node: &Node) -> io::Result<Infallible> {
+    let Node { identity, router, .. } = node;
     // Boxed, so that a connection doesn't carry the handshake's state for life.
     let handshake = runtime::timeout(HANDSHAKE_TIME, Box::pin(identity.answer_on(stream)));
     let (stream, proof, language) = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
-    let visitor = Visitor { proof, guard: router.guard.clone() };
+    let visitor = Visitor { proof, peer, guard: router.guard.clone() };
     if language == Language::Other {
         if let Some(host) = &router.host {
             host(Visit { stream, visitor }).await;
@@ -90,10 +105,10 @@ async fn answer(
         place.stop_counting();
     } else if proof == Proof::NotNeeded {
         // If there is no room, its requests are told so.
-        let _ = place.stay_as_client();
+        let _ = place.stay_as_client(Principal::at(peer));
     }
-    let replies = Arc::new(Replies::default());
-    let mut caller = Caller::new(visitor, place, stream.reader, replies.clone());
+    let replies = Replies::new(node.replies.clone());
+    let mut caller = Caller::new(visitor, place, stream.reader, replies.clone(), node.payloads.clone());
     let dispatching = async {
         loop {
             router.dispatch_next(&mut caller).await?;
@@ -101,8 +116,8 @@ async fn answer(
     };
     tokio::select! {
         biased;
-        error = replies.outbox.drain_into(stream.writer) => Err(error),
+        error = replies.drain_into(stream.writer) => Err(error),
         broken = dispatching => broken,
-        _ = replies.overflowed.wait() => Err(io::Error::other("the caller doesn't read its replies")),
+        _ = replies.closed.wait() => Err(io::Error::other("the caller doesn't read its replies")),
     }
 }

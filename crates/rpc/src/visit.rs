@@ -1,5 +1,7 @@
 //! Who is at the other end of an accepted connection, and what that allows.
 
+use std::fmt;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use protocol::{Access, BadToken, Refusal, Role, Token, TokenId, Warrant};
@@ -16,7 +18,44 @@ pub struct Visit {
 #[derive(Clone)]
 pub struct Visitor {
     pub(crate) proof: Proof,
+    pub(crate) peer: IpAddr,
     pub(crate) guard: Option<Arc<dyn Guard>>,
+}
+
+/// Whom a node's connections, memory and disk time are shared between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Principal {
+    Token(TokenId),
+    Role(Role),
+    /// A caller that has shown no credential, as all are in an open cluster.
+    Address(IpAddr),
+}
+
+impl Principal {
+    /// One IPv6 host commonly has a whole /64, so that is what counts.
+    pub fn at(peer: IpAddr) -> Self {
+        Self::Address(match peer.to_canonical() {
+            IpAddr::V6(peer) => Ipv6Addr::from_bits(peer.to_bits() >> 64 << 64).into(),
+            peer => peer,
+        })
+    }
+
+    pub fn token(self) -> Option<TokenId> {
+        match self {
+            Self::Token(token) => Some(token),
+            Self::Role(_) | Self::Address(_) => None,
+        }
+    }
+}
+
+impl fmt::Display for Principal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Token(token) => write!(f, "token {token}"),
+            Self::Role(role) => write!(f, "the {role}'s credentials"),
+            Self::Address(address) => write!(f, "{address}"),
+        }
+    }
 }
 
 /// What the handshake showed.
@@ -53,9 +92,13 @@ impl Visitor {
         }
     }
 
-    /// The token that [`judge`](Self::judge) went by, if it allowed the request. It ignores other callers' warrants.
-    pub(crate) fn token(&self, warrant: Option<&Warrant>, access: Access) -> Option<TokenId> {
-        warrant.filter(|_| self.proof == Proof::NoCertificate && access != Access::Anyone).map(Warrant::token)
+    /// Whose request this is, if [`judge`](Self::judge) allows it. A warrant that isn't checked counts for nothing.
+    pub(crate) fn principal(&self, warrant: Option<&Warrant>, access: Access) -> Principal {
+        match (self.proof, warrant) {
+            (Proof::Certificate(role), _) => Principal::Role(role),
+            (Proof::NoCertificate, Some(warrant)) if access != Access::Anyone => Principal::Token(warrant.token()),
+            _ => Principal::at(self.peer),
+        }
     }
 
     /// Whether it has shown the certificate of a node that stores things, or of an operator.

@@ -7,21 +7,23 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::{Buf, Bytes};
 use runtime::net::WriteHalf;
 use tokio::io::AsyncWrite;
-use tokio::sync::OwnedSemaphorePermit;
+
+use crate::Charge;
 
 pub(crate) struct Wire {
     writer: WriteHalf,
     unwritten: Vec<Bytes>,
     /// Given back once all is written.
-    room: Vec<OwnedSemaphorePermit>,
+    room: Vec<Charge>,
     is_idle: bool,
+    written_bytes: usize,
     /// Met by [`try_write`](Self::try_write), and kept for the next poll. Nothing may be written after it.
     failure: Option<io::Error>,
 }
 
 impl Wire {
     pub fn new(writer: WriteHalf) -> Self {
-        Self { writer, unwritten: Vec::new(), room: Vec::new(), is_idle: true, failure: None }
+        Self { writer, unwritten: Vec::new(), room: Vec::new(), is_idle: true, written_bytes: 0, failure: None }
     }
 
     /// All that was loaded has been written and flushed, so no task is waiting on the socket.
@@ -29,7 +31,11 @@ impl Wire {
         self.is_idle
     }
 
-    pub fn load(&mut self, pieces: &mut Vec<Bytes>, room: &mut Vec<OwnedSemaphorePermit>) {
+    pub fn written_bytes(&self) -> usize {
+ self.written_bytes
+ }
+
+    pub fn load(&mut self, pieces: &mut Vec<Bytes>, room: &mut Vec<Charge>) {
         self.unwritten.append(pieces);
         self.room.append(room);
         self.is_idle = false;
@@ -59,6 +65,7 @@ impl Wire {
     }
 
     fn advance(&mut self, mut bytes: usize) {
+ self.written_bytes += bytes;
         self.unwritten.retain_mut(|piece| {
             let written = piece.len().min(bytes);
             piece.advance(written);

@@ -1,6 +1,7 @@
 //! Byte streams between processes.
 
 use std::io;
+use std::net::IpAddr;
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -13,7 +14,8 @@ pub trait Net {
 }
 
 pub trait Listener: Send {
-    fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>>;
+    /// The next connection, and where it is from.
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<(Stream, IpAddr)>>;
 
     /// The `host:port` that is bound, with the real port if 0 was asked for.
     fn addr(&self) -> String;

@@ -57,7 +57,7 @@ pub struct Callers {
     /// Where others reach this node, if not at --listen
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr)]
     advertise: Option<Addr>,
-    /// Clients' connections at once, before more are refused [default: 65536]
+    /// Clients' connections at once, shared between their tokens [default: 65536, or what the limit on open files allows]
     #[arg(long, value_name = "N")]
     max_connections: Option<NonZero<usize>>,
 }
@@ -73,9 +73,19 @@ impl Callers {
     }
 
     pub fn limits(&self) -> rpc::Limits {
-        let usual = rpc::Limits::default();
-        rpc::Limits { clients: self.max_connections.map_or(usual.clients, NonZero::get), ..usual }
+        connection_limits(rpc::Limits::default(), self.max_connections)
     }
+}
+
+/// Keeps connections within what the process may open, so that they never cost a node its files or its peers.
+pub fn connection_limits(usual: rpc::Limits, max_connections: Option<NonZero<usize>>) -> rpc::Limits {
+    let wanted = rpc::Limits { clients: max_connections.map_or(usual.clients, NonZero::get), ..usual };
+    let Some(descriptors) = local::process::file_limit() else { return wanted };
+    let limits = wanted.within_descriptors(descriptors as usize);
+    if max_connections.is_some() && limits.clients < wanted.clients {
+        tracing::warn!("the limit of {descriptors} open files allows only {} clients' connections", limits.clients);
+    }
+    limits
 }
 
 /// Each disk bounds its own threads, and this must never be what stops them: a thread that has synced a new replica

@@ -14,7 +14,7 @@ async fn echo_server(world: &World) -> (Machine, Stream) {
     let server = world.machine("server");
     let mut listener = server.run(async { net::listen("server:1").await.unwrap() }).await;
     server.spawn(async move {
-        while let Ok(mut stream) = listener.accept().await {
+        while let Ok((mut stream, _)) = listener.accept().await {
             runtime::spawn(
                 async move { drop(tokio::io::copy(&mut stream.reader, &mut stream.writer).await) },
             );

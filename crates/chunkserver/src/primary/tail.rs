@@ -6,21 +6,21 @@ use bytes::Bytes;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, MAX_READ_BYTES, Tail};
 use protocol::{Offset, Refusal};
+use rpc::Call;
 
 use super::{Primary, Stage};
 use crate::replica::Replica;
 use crate::server::Server;
 
-pub(crate) async fn tail(server: Arc<Server>, request: Tail) -> Result<(CommitMark, Bytes), Refusal> {
+pub(crate) async fn tail(server: Arc<Server>, request: Tail, call: Call) -> Result<(CommitMark, Bytes), Refusal> {
     let Tail { lease, from, max_bytes, wait } = request;
     let primary = server.leases.primary(lease)?;
     let commit = primary.fresh_commit_mark(wait.then_some(from)).await?;
     let Replica { chunk_size, store, .. } = &*primary.replica;
     let length = commit.0.saturating_sub(from.0).min(max_bytes.min(MAX_READ_BYTES).into()) as u32;
-    let room = server.tail_room.try_acquire_many(length);
-    if length == 0 || room.is_err() {
+    let Some(_charge) = (length > 0).then(|| call.try_charge(length as usize)).flatten() else {
         return Ok((CommitMark(commit), Bytes::new()));
-    }
+    };
     let handle = lease.handle(chunk_size.index_of(from));
     // The mark is good even if this disk isn't: the reader can fetch the bytes from a secondary.
     let bytes =

@@ -9,7 +9,7 @@ use super::heartbeat::Cause;
 use crate::{Addr, ChunkSize, ClusterId, LeaseId};
 
 requests! {
-    700: Status => ClusterStatus, |_| Observer;
+    700: Status => ClusterStatus, |_| Observer, reads super::REPORT_BYTES;
 }
 
 /// Asks for the cluster's health at a glance.

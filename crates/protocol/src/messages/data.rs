@@ -12,7 +12,7 @@ requests! {
     300: Append => Appended, |it| File(Rights::APPEND, it.lease.file);
     303: Ping => Incarnation, |_| Anyone;
     304: ReportDamage => (), |it| File(Rights::READ, it.handle.lease.file);
-    305: Check => Checked, |it| File(Rights::READ, it.handle.lease.file);
+    305: Check => Checked, |it| File(Rights::READ, it.handle.lease.file), reads 0;
 }
 
 /// The most that an [`Append`] may carry.
@@ -62,6 +62,7 @@ pub struct Read {
 impl Request for Read {
     type Reply = ();
     const METHOD: u16 = 301;
+    const IS_READ_ONLY: bool = true;
 
     fn access(&self) -> Access<'_> {
         Access::File(Rights::READ, self.handle.lease.file)
@@ -90,8 +91,8 @@ impl Request for Tail {
     type Reply = CommitMark;
     const METHOD: u16 = 302;
     const HOLD: std::time::Duration = LONG_POLL;
-    // Room that was set aside for the whole of a long poll would let a few idle files block a connection.
-    const PAYLOAD_IS_OPTIONAL: bool = true;
+    // It declares no bytes: set aside for the whole of a long poll, they would let a few idle files block a connection.
+    const IS_READ_ONLY: bool = true;
 
     fn access(&self) -> Access<'_> {
         Access::File(Rights::READ, self.lease.file)

@@ -11,8 +11,8 @@ use crate::{Chunk, ChunkIndex, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
     200: AwaitLease => Option<Lease>, |it| File(Rights::APPEND, it.file), held LONG_POLL;
-    201: Locate => Layout, |it| File(Rights::READ, it.file);
-    202: Watch => Version, |it| File(Rights::READ, it.file), held LONG_POLL;
+    201: Locate => Layout, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
+    202: Watch => Version, |it| File(Rights::READ, it.file), held LONG_POLL, reads 0;
     203: CannotReach => (), |it| File(Rights::ANY, it.lease.file);
 }
 

@@ -16,8 +16,9 @@
 //! | [`members`] | operator | coordinator | 800… |
 
 /// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its hold.
+/// One that `reads` is read-only, and its reply takes up to that many bytes.
 macro_rules! requests {
-    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, held $hold:expr)?;)*) => {$(
+    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, held $hold:expr)? $(, reads $bytes:expr)?;)*) => {$(
         impl $crate::Request for $request {
             type Reply = $reply;
             const METHOD: u16 = $method;
@@ -28,6 +29,14 @@ macro_rules! requests {
                 let $it = self;
                 $access
             }
+
+            $(
+                const IS_READ_ONLY: bool = true;
+
+                fn reply_bytes(&self) -> usize {
+                    $bytes
+                }
+            )?
         }
     )*};
 }
@@ -47,3 +56,12 @@ pub mod upkeep;
 
 /// How long a long poll waits for news before it answers that there is none.
 pub const LONG_POLL: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// A thousand entries with the longest names.
+const PAGE_BYTES: usize = 320 << 10;
+/// A thousand chunks, and their holders.
+const LAYOUT_BYTES: usize = 256 << 10;
+/// A thousand of the longest paths.
+const TRASH_BYTES: usize = 4 << 20;
+/// A line for each server or token of a large cluster.
+const REPORT_BYTES: usize = 1 << 20;

@@ -8,8 +8,8 @@ use crate::{ChunkSize, FileId, FilePath, Nonce, Offset, Rights};
 
 requests! {
     100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path);
-    101: Stat => Entry, |it| Path(Rights::ANY, &it.path);
-    102: List => Page, |it| Path(Rights::READ, &it.path);
+    101: Stat => Entry, |it| Path(Rights::ANY, &it.path), reads 0;
+    102: List => Page, |it| Path(Rights::READ, &it.path), reads super::PAGE_BYTES;
     103: MakeDirectory => (), |it| Path(Rights::APPEND, &it.path);
     104: Rename => (), |it| Move(&it.from, &it.to);
     105: Remove => (), |it| Path(Rights::ADMIN, &it.path);

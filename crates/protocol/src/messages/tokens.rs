@@ -9,7 +9,7 @@ use crate::{FileId, FilePath, Fingerprint, Pass, Rights, TokenId, TokenKey};
 requests! {
     760: CreateToken => (), |_| Admin;
     761: RevokeToken => (), |_| Admin;
-    762: ListTokens => Vec<TokenFacts>, |_| Admin;
+    762: ListTokens => Vec<TokenFacts>, |_| Admin, reads super::REPORT_BYTES;
     763: AskPass => GrantedPass, |it| File(Rights::ANY, it.file);
     764: RotatePassKey => (), |_| Admin;
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::FileId;
 
 requests! {
-    701: AskTraffic => Traffic, |_| Observer;
+    701: AskTraffic => Traffic, |_| Observer, reads super::REPORT_BYTES;
 }
 
 const fn micros(count: u64) -> Duration {

@@ -10,16 +10,16 @@ use crate::{Addr, DiskId, FilePath, Nonce, Offset, Rights};
 const WAIT_FOR_HEARTBEATS: Duration = Duration::from_secs(5);
 
 requests! {
-    720: ListServers => Vec<ServerFacts>, |_| Observer;
+    720: ListServers => Vec<ServerFacts>, |_| Observer, reads super::REPORT_BYTES;
     721: SetMode => (), |_| Admin;
     722: Forget => (), |_| Admin, held WAIT_FOR_HEARTBEATS;
-    723: AskRepair => RepairFacts, |_| Observer;
+    723: AskRepair => RepairFacts, |_| Observer, reads super::REPORT_BYTES;
     724: SetLimits => (), |_| Admin;
     725: Rebalance => (), |_| Admin;
     726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), held WAIT_FOR_HEARTBEATS;
     727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
-    728: AskRetention => Option<RetentionFacts>, |it| Path(Rights::READ, &it.path);
-    729: ListTrash => Vec<Trashed>, |it| Path(Rights::ADMIN, &it.within);
+    728: AskRetention => Option<RetentionFacts>, |it| Path(Rights::READ, &it.path), reads 0;
+    729: ListTrash => Vec<Trashed>, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
     730: Undelete => (), |it| Move(&it.path, &it.to);
     731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within);
     732: PreviewDrop => DropPreview, |it| match it {

@@ -26,7 +26,7 @@ on_both_networks! {
         let mut listener = runtime::net::listen(node.listen).await.unwrap();
         let connection = Connection::open(listener.addr().into(), Identity::client());
         let _early = connection.send(&Echo(1), &[]);
-        let mut stream = listener.accept().await.unwrap();
+        let mut stream = listener.accept().await.unwrap().0;
         greet_nobody(&mut stream).await;
         assert!(matches!(connection.call(&Echo(2), A_WHILE).await, Err(CallError::Unreachable { .. })));
         assert_eq!(stream.reader.read(&mut [0; 64]).await.unwrap_or(0), 0);
@@ -36,7 +36,7 @@ on_both_networks! {
         let mut listener = runtime::net::listen(node.listen).await.unwrap();
         for answer in [&[][..], &[0xff; 100], &encode(&Echo(u64::MAX), 0)] {
             let pending = Connection::open(listener.addr().into(), Identity::client()).send(&Echo(1), &[]);
-            let mut stream = listener.accept().await.unwrap();
+            let mut stream = listener.accept().await.unwrap().0;
             greet(&mut stream).await;
             stream.reader.read_exact(&mut encode(&Echo(1), 0)).await.unwrap();
             stream.writer.write_all(answer).await.unwrap();

@@ -12,7 +12,7 @@ use protocol::wire::{Envelope, MAX_CLIENT_MESSAGE_BYTES};
 use protocol::{Addr, FileId, LeaseId, Offset, Refusal, Role, Version};
 use runtime::Task;
 use runtime::net::Stream;
-use tallyfs_rpc::{CallError, Connection, Credentials, Identity, Limits, Router, Shield, serve};
+use tallyfs_rpc::{Call, CallError, Connection, Credentials, Identity, Limits, Router, Shield, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::node::{A_WHILE, Echo, PATIENCE, encode, greet};
@@ -41,7 +41,9 @@ async fn start(limits: Limits, secured: bool) -> (Addr, Arc<AtomicUsize>, Task) 
         calls.fetch_add(1, SeqCst);
         Ok((bytes, Bytes::from(vec![0; bytes as usize])))
     });
-    router.transfer(&calls, async |_, _: Tail, _| Ok((CommitMark(Offset(0)), Bytes::from(vec![0; MIB]))));
+    router.transfer_as(&calls, async |_, _: Tail, _, call: Call| {
+        Ok((CommitMark(Offset(0)), call.try_charge(MIB).map_or(Bytes::new(), |_| vec![0; MIB].into())))
+    });
     router.visits(async |mut visit| {
         let mut word = [0; 5];
         if visit.stream.reader.read_exact(&mut word).await.is_ok() {

@@ -69,7 +69,7 @@ on_both_networks! {
     async fn a_caller_is_told_of_another_version(node) {
         let mut listener = runtime::net::listen(node.listen).await.unwrap();
         let connection = Connection::open(listener.addr().into(), Identity::client());
-        last_words(listener.accept().await.unwrap(), &hello_of_version(9)).await;
+        last_words(listener.accept().await.unwrap().0, &hello_of_version(9)).await;
         assert!(is_unreachable(connection.call(&Echo(1), PATIENCE).await, "wire version 9"));
     }
 

@@ -1,6 +1,7 @@
 //! Real sockets.
 
 use std::io;
+use std::net::IpAddr;
 
 use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -32,8 +33,8 @@ impl Net for Machine {
 }
 
 impl Listener for TcpListener {
-    fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>> {
-        Box::pin(async { split(TcpListener::accept(self).await?.0) })
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<(Stream, IpAddr)>> {
+        Box::pin(async { let (stream, peer) = TcpListener::accept(self).await?; Ok((split(stream)?, peer.ip())) })
     }
 
     fn addr(&self) -> String {

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -78,10 +79,10 @@ pub(super) struct Port {
 }
 
 impl Listener for Port {
-    fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>> {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<(Stream, IpAddr)>> {
         Box::pin(async {
-            let end = poll_fn(|context| self.network.wires().accept(self.binding, context.waker())).await;
-            Ok(stream(&self.network, end))
+            let (end, peer) = poll_fn(|context| self.network.wires().accept(self.binding, context.waker())).await;
+            Ok((stream(&self.network, end), peer))
         })
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -51,7 +52,7 @@ pub(super) struct BindingId(u64);
 struct Binding {
     machine: MachineId,
     port: u16,
-    backlog: VecDeque<EndId>,
+    backlog: VecDeque<(EndId, IpAddr)>,
     acceptor: Option<Waker>,
 }
 
@@ -171,13 +172,13 @@ impl Wires {
         let Some(binding) = self.binding_at(callee, port) else {
             return Some(Err(ErrorKind::ConnectionRefused.into()));
         };
-        binding.backlog.push_back(EndId { connection, side: 1 });
+        binding.backlog.push_back((EndId { connection, side: 1 }, Ipv4Addr::from_bits(caller.0 as u32).into()));
         wake(&mut binding.acceptor);
         self.connections.insert(connection, [End::new(caller), End::new(callee)]);
         Some(Ok(EndId { connection, side: 0 }))
     }
 
-    pub fn accept(&mut self, id: BindingId, waker: &Waker) -> Poll<EndId> {
+    pub fn accept(&mut self, id: BindingId, waker: &Waker) -> Poll<(EndId, IpAddr)> {
         let Some(binding) = self.bindings.get_mut(&id) else { return Poll::Pending };
         binding.acceptor = Some(waker.clone());
         binding.backlog.pop_front().map_or(Poll::Pending, Poll::Ready)

@@ -1,0 +1,205 @@
+//! A node's memory for clients' payloads, or for their replies, shared so that nobody can take it all.
+//!
+//! The rule is a switch's dynamic threshold: a reservation is granted while what its principal holds, plus what that
+//! principal holds for the same file, is less than what is free. So one principal gets at most half of the budget, and a
+//! third for one file, and a newcomer finds room at once. Everyone else waits, and the smallest holder goes first.
+
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::FileId;
+use runtime::Instant;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use crate::Principal;
+
+/// What a connection may hold without asking a budget, so that small requests never wait for large ones.
+pub(crate) const ALLOWANCE_BYTES: usize = 64 << 10;
+/// How often a connection that is waiting on its peer checks for a stall.
+pub(crate) const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Whom a reservation is charged to. The file keeps a flood apart from the quiet files of the same token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Account {
+    pub principal: Principal,
+    pub file: Option<FileId>,
+}
+
+pub(crate) struct Budget(Mutex<Ledger>);
+
+struct Ledger {
+    capacity: usize,
+    held: usize,
+    by_principal: FxHashMap<Principal, usize>,
+    by_account: FxHashMap<Account, usize>,
+    /// Each account's waiters, by ticket.
+    waiting: BTreeMap<Account, BTreeMap<u64, Waiter>>,
+    tickets: u64,
+    /// Those who queued behind a stalled connection have often stalled with it, so what an eviction frees goes to the
+    /// newest waiter. Otherwise a live one would wait for each of them to be found out in turn.
+    newest_first_until: Instant,
+}
+
+struct Waiter {
+    bytes: usize,
+    granted: oneshot::Sender<()>,
+}
+
+/// Gives its bytes back when dropped.
+pub(crate) struct Reservation {
+    budget: Arc<Budget>,
+    account: Account,
+    bytes: usize,
+    /// Set while it may still be in the queue.
+    ticket: Option<u64>,
+}
+
+impl Budget {
+    pub fn new(capacity: usize) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Ledger {
+            capacity,
+            held: 0,
+            by_principal: FxHashMap::default(),
+            by_account: FxHashMap::default(),
+            waiting: BTreeMap::new(),
+            tickets: 0,
+            newest_first_until: Instant::BOOT,
+        })))
+    }
+
+    pub async fn reserve(self: &Arc<Self>, account: Account, bytes: usize) -> Reservation {
+        if let Some(reservation) = self.try_reserve(account, bytes) {
+            return reservation;
+        }
+        let (granted, grant) = oneshot::channel();
+        let ticket = self.0.lock().enqueue(account, Waiter { bytes, granted });
+        let mut reservation = Reservation { budget: self.clone(), account, bytes, ticket: Some(ticket) };
+        grant.await.expect("a waiter leaves the queue only by a grant, or by being dropped");
+        reservation.ticket = None;
+        reservation
+    }
+
+    pub fn try_reserve(self: &Arc<Self>, account: Account, bytes: usize) -> Option<Reservation> {
+        let mut ledger = self.0.lock();
+        ledger.has_room_for(account).then(|| {
+            ledger.charge(account, bytes);
+            Reservation { budget: self.clone(), account, bytes, ticket: None }
+        })
+    }
+
+    /// Counts memory that is already in use. Later reservations wait for it.
+    pub fn overdraw(self: &Arc<Self>, account: Account, bytes: usize) -> Reservation {
+        self.0.lock().charge(account, bytes);
+        Reservation { budget: self.clone(), account, bytes, ticket: None }
+    }
+
+    /// Whether a stalled connection of this principal must be closed, because someone who holds no more is waiting.
+    pub fn evicts(&self, principal: Principal) -> bool {
+        let mut ledger = self.0.lock();
+        let held = ledger.held_by(principal);
+        let evicts = held > 0 && ledger.waiting.keys().any(|it| ledger.held_by(it.principal) <= held);
+        if evicts {
+            ledger.newest_first_until = runtime::now() + STALL_CHECK_INTERVAL;
+        }
+        evicts
+    }
+}
+
+impl Ledger {
+    fn held_by(&self, principal: Principal) -> usize {
+        self.by_principal.get(&principal).copied().unwrap_or(0)
+    }
+
+    fn weight(&self, account: Account) -> usize {
+        self.held_by(account.principal) + self.by_account.get(&account).unwrap_or(&0)
+    }
+
+    fn has_room_for(&self, account: Account) -> bool {
+        self.weight(account) < self.capacity.saturating_sub(self.held)
+    }
+
+    fn charge(&mut self, account: Account, bytes: usize) {
+        self.held += bytes;
+        *self.by_principal.entry(account.principal).or_default() += bytes;
+        *self.by_account.entry(account).or_default() += bytes;
+    }
+
+    fn release(&mut self, account: Account, bytes: usize) {
+        self.held -= bytes;
+        subtract(&mut self.by_principal, account.principal, bytes);
+        subtract(&mut self.by_account, account, bytes);
+        self.grant();
+    }
+
+    fn enqueue(&mut self, account: Account, waiter: Waiter) -> u64 {
+        self.tickets += 1;
+        self.waiting.entry(account).or_default().insert(self.tickets, waiter);
+        self.grant();
+        self.tickets
+    }
+
+    fn dequeue(&mut self, account: Account, ticket: u64) -> Option<Waiter> {
+        let queue = self.waiting.get_mut(&account)?;
+        let waiter = queue.remove(&ticket);
+        if queue.is_empty() {
+            self.waiting.remove(&account);
+        }
+        waiter
+    }
+
+    fn grant(&mut self) {
+        while let Some((account, ticket)) = self.next_in_line() {
+            let Waiter { bytes, granted } = self.dequeue(account, ticket).expect("it is in line");
+            self.charge(account, bytes);
+            let _ = granted.send(());
+        }
+    }
+
+    fn next_in_line(&self) -> Option<(Account, u64)> {
+        let lightest = self.waiting.iter().min_by_key(|(it, queue)| (self.weight(**it), queue.keys().next()));
+        let (account, queue) = lightest.filter(|(account, _)| self.has_room_for(**account))?;
+        let mut tickets = queue.keys();
+        let ticket = if runtime::now() < self.newest_first_until { tickets.next_back() } else { tickets.next() };
+        Some((*account, *ticket?))
+    }
+}
+
+fn subtract<K: Hash + Eq>(held: &mut FxHashMap<K, usize>, key: K, bytes: usize) {
+    let left = held.get_mut(&key).expect("it was charged");
+    *left -= bytes;
+    if *left == 0 {
+        held.remove(&key);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut ledger = self.budget.0.lock();
+        if self.ticket.and_then(|ticket| ledger.dequeue(self.account, ticket)).is_none() {
+            ledger.release(self.account, self.bytes);
+        }
+    }
+}
+
+/// Times a transfer that is waiting on its peer. A trickle is no progress: it takes [`ALLOWANCE_BYTES`] to count.
+pub(crate) struct Progress {
+    bytes: usize,
+    since: Instant,
+}
+
+impl Progress {
+    pub fn new(moved_bytes: usize) -> Self {
+        Self { bytes: moved_bytes, since: runtime::now() }
+    }
+
+    pub fn stalled_for(&mut self, moved_bytes: usize) -> Duration {
+        if moved_bytes - self.bytes >= ALLOWANCE_BYTES {
+            *self = Self::new(moved_bytes);
+        }
+        self.since.elapsed()
+    }
+}
