@@ -163,7 +163,8 @@ impl Ledger {
         let lightest = self.waiting.iter().min_by_key(|(it, queue)| (self.weight(**it), queue.keys().next()));
         let (account, queue) = lightest.filter(|(account, _)| self.has_room_for(**account))?;
         let mut tickets = queue.keys();
-        let ticket = if runtime::now() < self.newest_first_until { tickets.next_back() } else { tickets.next() };
+        let ticket =
+            if runtime::now() < self.newest_first_until { tickets.next_back() } else { tickets.next() };
         Some((*account, *ticket?))
     }
 }

@@ -50,7 +50,8 @@ impl Caller {
     pub async fn next(&mut self) -> io::Result<(Envelope, BytesMut, Option<Reservation>)> {
         let envelope = self.inbox.peek().await?;
         if self.visitor.is_limited()
-            && (envelope.message_bytes > MAX_CLIENT_MESSAGE_BYTES || envelope.payload_bytes > MAX_APPEND_BYTES)
+            && (envelope.message_bytes > MAX_CLIENT_MESSAGE_BYTES
+                || envelope.payload_bytes > MAX_APPEND_BYTES)
         {
             return Err(io::Error::other(BadWire::TooLong));
         }

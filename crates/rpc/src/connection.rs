@@ -194,7 +194,7 @@ impl Shared {
     async fn receive(&self, mut inbox: Inbox) -> io::Result<Infallible> {
         loop {
             let envelope = inbox.peek().await?;
- let message = inbox.take_message(envelope).await?;
+            let message = inbox.take_message(envelope).await?;
             let payload = inbox.take(envelope.payload_bytes).await?;
             let mut calls = self.calls.lock();
             calls.answered += 1;

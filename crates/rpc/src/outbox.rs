@@ -4,7 +4,7 @@
 //! a write. Any other is left to the connection's task, which lets it gather company.
 
 use std::future::poll_fn;
-use std::{io, mem};
+use std::io;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -16,15 +16,13 @@ use serde::Serialize;
 use tokio::sync::Notify;
 
 use crate::Charge;
-use crate::budget::{Progress, STALL_CHECK_INTERVAL};
+use crate::budget::{ALLOWANCE_BYTES, Progress, STALL_CHECK_INTERVAL};
 use crate::wire::Wire;
 
 /// Copying a piece shorter than this costs less than having the kernel gather it.
 const COPY_BELOW_BYTES: usize = 2 << 10;
 /// A longer write would hold its pusher up for more time than it saved.
 const ON_THE_SPOT_BYTES: usize = 64 << 10;
-
-const KEEP_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -49,10 +47,7 @@ impl Queue {
     fn cut_tail(&mut self) {
         if !self.tail.is_empty() {
             self.bytes += self.tail.len();
-            // What is left of a large buffer would keep all of it alive in an idle connection, and charged to nobody.
-            let is_large = self.tail.capacity() > KEEP_BUFFER_BYTES;
-            let piece = if is_large { mem::take(&mut self.tail) } else { self.tail.split() };
-            self.pieces.push(piece.freeze());
+            self.pieces.push(self.tail.split().freeze());
         }
     }
 }
@@ -117,12 +112,19 @@ impl Outbox {
         let start = queue.tail.len();
         Envelope::write(&mut queue.tail, to.call, to.method, reply, payload.iter().map(Bytes::len).sum());
         if queue.tail.len() - start > Envelope::BYTES + MAX_MESSAGE_BYTES {
-            let reason = format!("the reply would be over the limit of {MAX_MESSAGE_BYTES} bytes; ask for less");
+            let reason =
+                format!("the reply would be over the limit of {MAX_MESSAGE_BYTES} bytes; ask for less");
             queue.tail = BytesMut::from(&queue.tail[..start]);
             Envelope::write(&mut queue.tail, to.call, to.method, &Err::<(), _>(Refusal::Invalid(reason)), 0);
             payload = &[];
         }
-        let mut out = Payload { bytes: queue.tail.len() - start, queue };
+        let message_bytes = queue.tail.len() - start;
+        if queue.tail.len() > ALLOWANCE_BYTES {
+            // What is left of a large buffer would keep all of it alive in an idle connection, charged to nobody.
+            queue.cut_tail();
+            queue.tail = BytesMut::new();
+        }
+        let mut out = Payload { bytes: message_bytes, queue };
         payload.iter().for_each(|piece| out.share(piece));
         out.queue.room.extend(charge(out.bytes));
     }
@@ -157,7 +159,11 @@ impl Outbox {
 
     /// Writes whatever is sent, until that fails, or `gives_up_after` says so of a stall. The writer is closed when this
     /// is dropped.
-    pub async fn drain_into(&self, writer: WriteHalf, gives_up_after: impl Fn(Duration) -> bool) -> io::Error {
+    pub async fn drain_into(
+        &self,
+        writer: WriteHalf,
+        gives_up_after: impl Fn(Duration) -> bool,
+    ) -> io::Error {
         let plug = Plug(self);
         *self.wire.lock() = Some(Wire::new(writer));
         loop {
@@ -198,6 +204,6 @@ impl Plug<'_> {
 impl Drop for Plug<'_> {
     fn drop(&mut self) {
         self.0.wire.lock().take();
- *self.0.queue.lock() = Queue::default();
+        *self.0.queue.lock() = Queue::default();
     }
 }

@@ -102,7 +102,8 @@ impl Charge {
     fn excess(&self, reply_bytes: usize) -> Option<Self> {
         let Self { window, account, .. } = self;
         let bytes = reply_bytes.checked_sub(self.bytes).filter(|bytes| *bytes > 0)?;
-        let reservation = window.beyond_allowance(*account, bytes).map(|it| window.budget.overdraw(it, bytes));
+        let reservation =
+            window.beyond_allowance(*account, bytes).map(|it| window.budget.overdraw(it, bytes));
         Some(window.take(*account, bytes, reservation))
     }
 }
@@ -140,7 +141,8 @@ impl Replies {
             let _ = self.closed.set(());
         }
         if !self.closed.initialized() {
-            self.outbox.push_reply(to, reply, payload, |bytes| charge.excess(bytes).into_iter().chain([charge]));
+            self.outbox
+                .push_reply(to, reply, payload, |bytes| charge.excess(bytes).into_iter().chain([charge]));
         }
     }
 }
@@ -170,7 +172,12 @@ pub struct Responder<R: Request> {
 }
 
 impl<R: Request> Responder<R> {
-    pub(crate) fn new(replies: Arc<Replies>, envelope: Envelope, principal: Principal, charge: Charge) -> Self {
+    pub(crate) fn new(
+        replies: Arc<Replies>,
+        envelope: Envelope,
+        principal: Principal,
+        charge: Charge,
+    ) -> Self {
         replies.owed.fetch_add(1, Relaxed);
         Self { replies, envelope, principal, charge: Some(charge), request: PhantomData }
     }

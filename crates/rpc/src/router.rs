@@ -10,7 +10,7 @@ use protocol::{Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
 
 use crate::caller::Caller;
-use crate::{Call, Guard, Limits, Principal, Responder, Visit};
+use crate::{Call, Guard, Limits, Responder, Visit};
 
 /// About what a request's task takes.
 const TASK_BYTES: usize = 1 << 10;
@@ -56,11 +56,11 @@ impl Router {
         self.call_as(service, move |service, request, _| answer(service, request))
     }
 
-    /// Like [`call`](Self::call), for an answer that depends on who is calling.
+    /// Like [`call`](Self::call), for an answer that depends on the caller's [token](Responder::token).
     pub fn call_as<S, R, F>(
         &mut self,
         service: &Arc<S>,
-        answer: impl Fn(Arc<S>, R, Principal) -> F + Copy + Send + Sync + 'static,
+        answer: impl Fn(Arc<S>, R, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
     ) -> &mut Self
     where
         S: Send + Sync + 'static,
@@ -68,7 +68,7 @@ impl Router {
         F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static,
     {
         self.transfer_as(service, move |service, request, _, Call { principal, .. }| async move {
-            Ok((answer(service, request, principal).await?, Bytes::new()))
+            Ok((answer(service, request, principal.token()).await?, Bytes::new()))
         })
     }
 
@@ -103,7 +103,9 @@ impl Router {
             Box::new(move |caller, envelope, message| {
                 let service = service.clone();
                 Box::pin(async move {
-                    let Some((request, responder)) = caller.begin::<R>(envelope, &message, TASK_BYTES).await? else {
+                    let Some((request, responder)) =
+                        caller.begin::<R>(envelope, &message, TASK_BYTES).await?
+                    else {
                         return Ok(());
                     };
                     let (payload, reservation) = caller.payload(envelope, responder.account()).await?;

@@ -87,9 +87,7 @@ pub async fn turn_away_during<T>(
     (outcome, turning_away.await)
 }
 
-async fn answer(
-    stream: Stream,
-    peer: IpAddr, mut place: Place, node: &Node) -> io::Result<Infallible> {
+async fn answer(stream: Stream, peer: IpAddr, mut place: Place, node: &Node) -> io::Result<Infallible> {
     let Node { identity, router, .. } = node;
     // Boxed, so that a connection doesn't carry the handshake's state for life.
     let handshake = runtime::timeout(HANDSHAKE_TIME, Box::pin(identity.answer_on(stream)));

@@ -96,7 +96,9 @@ impl Visitor {
     pub(crate) fn principal(&self, warrant: Option<&Warrant>, access: Access) -> Principal {
         match (self.proof, warrant) {
             (Proof::Certificate(role), _) => Principal::Role(role),
-            (Proof::NoCertificate, Some(warrant)) if access != Access::Anyone => Principal::Token(warrant.token()),
+            (Proof::NoCertificate, Some(warrant)) if access != Access::Anyone => {
+                Principal::Token(warrant.token())
+            }
             _ => Principal::at(self.peer),
         }
     }

@@ -23,7 +23,14 @@ pub(crate) struct Wire {
 
 impl Wire {
     pub fn new(writer: WriteHalf) -> Self {
-        Self { writer, unwritten: Vec::new(), room: Vec::new(), is_idle: true, written_bytes: 0, failure: None }
+        Self {
+            writer,
+            unwritten: Vec::new(),
+            room: Vec::new(),
+            is_idle: true,
+            written_bytes: 0,
+            failure: None,
+        }
     }
 
     /// All that was loaded has been written and flushed, so no task is waiting on the socket.
@@ -32,8 +39,8 @@ impl Wire {
     }
 
     pub fn written_bytes(&self) -> usize {
- self.written_bytes
- }
+        self.written_bytes
+    }
 
     pub fn load(&mut self, pieces: &mut Vec<Bytes>, room: &mut Vec<Charge>) {
         self.unwritten.append(pieces);
@@ -65,7 +72,7 @@ impl Wire {
     }
 
     fn advance(&mut self, mut bytes: usize) {
- self.written_bytes += bytes;
+        self.written_bytes += bytes;
         self.unwritten.retain_mut(|piece| {
             let written = piece.len().min(bytes);
             piece.advance(written);

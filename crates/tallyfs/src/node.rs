@@ -83,7 +83,10 @@ pub fn connection_limits(usual: rpc::Limits, max_connections: Option<NonZero<usi
     let Some(descriptors) = local::process::file_limit() else { return wanted };
     let limits = wanted.within_descriptors(descriptors as usize);
     if max_connections.is_some() && limits.clients < wanted.clients {
-        tracing::warn!("the limit of {descriptors} open files allows only {} clients' connections", limits.clients);
+        tracing::warn!(
+            "the limit of {descriptors} open files allows only {} clients' connections",
+            limits.clients
+        );
     }
     limits
 }

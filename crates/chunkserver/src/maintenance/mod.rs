@@ -2,6 +2,7 @@
 //!
 //! The coordinator decides what is done, and how fast. Nothing here acts unasked.
 
+mod checks;
 mod claims;
 mod copy;
 mod scrub;
@@ -9,6 +10,7 @@ mod scrub;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use protocol::frame::{self, BadFrame};
@@ -16,9 +18,10 @@ use protocol::inventory::{Bucket, Item, Listing};
 use protocol::messages::data::MAX_READ_BYTES;
 use protocol::messages::orders::{Adopt, Audit, Discard, Examine, ExamineRest, Fate};
 use protocol::{DiskId, Handle, Refusal, Summary};
-use rpc::{Identity, Pool, Router};
+use rpc::{Call, Identity, Pool, Router};
 use tokio::sync::Semaphore;
 
+use self::checks::Checks;
 use self::claims::{Claims, Turn};
 use crate::Tuning;
 use crate::server::Server;
@@ -35,7 +38,7 @@ pub(crate) struct Maintenance {
     urgent_copy_slots: Semaphore,
     /// The last replica scrubbed on each disk.
     scrubbed_to: Mutex<BTreeMap<DiskId, Handle>>,
-    complaint_slots: Semaphore,
+    checks: Checks,
 }
 
 impl Maintenance {
@@ -46,7 +49,7 @@ impl Maintenance {
             paced_copy_slots: Semaphore::new(tuning.copies_at_once),
             urgent_copy_slots: Semaphore::new(tuning.copies_at_once),
             scrubbed_to: Mutex::default(),
-            complaint_slots: Semaphore::new(scrub::COMPLAINTS_AT_ONCE),
+            checks: Checks::default(),
         }
     }
 }
@@ -61,8 +64,12 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
         .call(server, copy::make_copy)
         .transfer(server, |server, request, _| copy::fetch(server, request))
         .call(server, scrub::scrub)
-        .call(server, scrub::check)
-        .call(server, scrub::report_damage);
+        .transfer_as(server, async |server, request, _, call: Call| {
+            Ok((checks::check(server, request, call.principal).await?, Bytes::new()))
+        })
+        .transfer_as(server, async |server, request, _, call: Call| {
+            Ok((checks::report_damage(server, request, call.principal).await?, Bytes::new()))
+        });
 }
 
 async fn adopt(server: Arc<Server>, order: Adopt) -> Result<bool, Refusal> {

@@ -3,13 +3,9 @@
 use std::sync::Arc;
 
 use protocol::Refusal;
-use protocol::messages::data::{Check, Checked, ReportDamage};
 use protocol::messages::orders::{Scrub, Scrubbed};
 
 use crate::server::Server;
-
-/// Readers' complaints beyond this many are turned down. They come again, or the scrubber gets there.
-pub const COMPLAINTS_AT_ONCE: usize = 64;
 
 /// Opening a file costs about as much as reading this many bytes of it.
 const LEAST_BYTES_PER_REPLICA: u32 = 64 << 10;
@@ -36,27 +32,4 @@ pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusa
         }
     }
     Ok(scrubbed)
-}
-
-pub async fn check(server: Arc<Server>, Check { disk, handle }: Check) -> Result<Checked, Refusal> {
-    let store = server.disk(disk)?;
-    let verified = store.examine(handle, u32::MAX).await?;
-    let replica = store.replica(handle).ok_or(Refusal::NoReplica)?;
-    if verified.length < replica.length {
-        // A second look, in case the replica grew or was replaced during the first.
-        let _ = store.verify(handle).await;
-    }
-    Ok(Checked { version: replica.version, verified })
-}
-
-pub async fn report_damage(server: Arc<Server>, report: ReportDamage) -> Result<(), Refusal> {
-    let store = server.disk(report.disk)?;
-    let Ok(_slot) = server.maintenance.complaint_slots.try_acquire() else {
-        return Err(Refusal::Unavailable("the server is busy checking other replicas".to_owned()));
-    };
-    let _turn = server.maintenance.claims.turn(report.disk, report.handle).await;
-    if !store.damaged().contains(&report.handle) {
-        let _ = store.verify(report.handle).await;
-    }
-    Ok(())
 }

@@ -12,7 +12,11 @@ use super::{Primary, Stage};
 use crate::replica::Replica;
 use crate::server::Server;
 
-pub(crate) async fn tail(server: Arc<Server>, request: Tail, call: Call) -> Result<(CommitMark, Bytes), Refusal> {
+pub(crate) async fn tail(
+    server: Arc<Server>,
+    request: Tail,
+    call: Call,
+) -> Result<(CommitMark, Bytes), Refusal> {
     let Tail { lease, from, max_bytes, wait } = request;
     let primary = server.leases.primary(lease)?;
     let commit = primary.fresh_commit_mark(wait.then_some(from)).await?;

@@ -12,7 +12,7 @@ requests! {
     300: Append => Appended, |it| File(Rights::APPEND, it.lease.file);
     303: Ping => Incarnation, |_| Anyone;
     304: ReportDamage => (), |it| File(Rights::READ, it.handle.lease.file);
-    305: Check => Checked, |it| File(Rights::READ, it.handle.lease.file), reads 0;
+    305: Check => Checked, |it| File(Rights::READ, it.handle.lease.file), held CHECK_QUEUE_TIMEOUT, reads 0;
 }
 
 /// The most that an [`Append`] may carry.
@@ -23,6 +23,9 @@ pub const MAX_OUTSTANDING_RECORDS: u64 = 1 << 14;
 
 /// The most that a [`Read`] may ask for.
 pub const MAX_READ_BYTES: u32 = 4 << 20;
+
+/// A [`Check`] or a [`ReportDamage`] that has waited this long for its turn at the disk is refused.
+pub const CHECK_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// Appends one writer's records, at the primary. The payload is their frames, unstamped, with consecutive
 /// sequence numbers. With no payload, it only asks for the commit mark.

@@ -34,7 +34,10 @@ impl Net for Machine {
 
 impl Listener for TcpListener {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<(Stream, IpAddr)>> {
-        Box::pin(async { let (stream, peer) = TcpListener::accept(self).await?; Ok((split(stream)?, peer.ip())) })
+        Box::pin(async {
+            let (stream, peer) = TcpListener::accept(self).await?;
+            Ok((split(stream)?, peer.ip()))
+        })
     }
 
     fn addr(&self) -> String {

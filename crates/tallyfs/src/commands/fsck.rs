@@ -4,8 +4,8 @@ use anyhow::Result;
 use client::{ChunkState, Client, Location};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use protocol::messages::data::{Check, Checked};
-use protocol::{Addr, ChunkIndex, FilePath};
+use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked};
+use protocol::{Addr, ChunkIndex, FilePath, Handle, Holder};
 use serde::Serialize;
 use serde_json::json;
 
@@ -16,6 +16,7 @@ use crate::progress::Progress;
 use crate::units::{self, show_bytes, show_count};
 
 const CHECK_TIME: Duration = Duration::from_secs(20);
+const BUSY_DISK_TIMEOUT: Duration = Duration::from_secs(300);
 const SEAL_TIME: Duration = Duration::from_millis(500);
 
 /// Read every replica from its disk, and compare them with each other and with the coordinator
@@ -124,10 +125,21 @@ fn unless_removed<T>(listing: Result<Vec<T>, client::Error>) -> Result<Vec<T>, c
     }
 }
 
+/// Asks again while the disk is busy with other checks, which may be this command's own.
+async fn check_replica(client: &Client, holder: &Holder, handle: Handle) -> Result<Checked, client::Error> {
+    let deadline = runtime::now() + BUSY_DISK_TIMEOUT;
+    loop {
+        let began = runtime::now();
+        match client.call_server(&holder.addr, &Check { disk: holder.disk, handle }, CHECK_TIME).await {
+            Err(client::Error::Unavailable(_))
+                if began.elapsed() >= CHECK_QUEUE_TIMEOUT && began < deadline => {}
+            checked => return checked,
+        }
+    }
+}
+
 async fn check_chunk(client: &Client, chunk: &Location) -> Vec<Fault> {
-    let checks = chunk.holders.iter().map(|holder| async move {
-        client.call_server(&holder.addr, &Check { disk: holder.disk, handle: chunk.handle }, CHECK_TIME).await
-    });
+    let checks = chunk.holders.iter().map(|holder| check_replica(client, holder, chunk.handle));
     let replicas = join_all(checks).await;
     let fault = |replica: &Result<Checked, client::Error>| match replica {
         Ok(replica) => replica_fault(chunk, replica),

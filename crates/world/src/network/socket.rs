@@ -81,7 +81,8 @@ pub(super) struct Port {
 impl Listener for Port {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<(Stream, IpAddr)>> {
         Box::pin(async {
-            let (end, peer) = poll_fn(|context| self.network.wires().accept(self.binding, context.waker())).await;
+            let (end, peer) =
+                poll_fn(|context| self.network.wires().accept(self.binding, context.waker())).await;
             Ok((stream(&self.network, end), peer))
         })
     }

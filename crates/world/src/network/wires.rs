@@ -153,7 +153,7 @@ impl Wires {
     }
 
     pub fn unbind(&mut self, id: BindingId) {
-        for end in self.bindings.remove(&id).into_iter().flat_map(|binding| binding.backlog) {
+        for (end, _) in self.bindings.remove(&id).into_iter().flat_map(|binding| binding.backlog) {
             self.abort(end);
         }
     }
@@ -172,7 +172,9 @@ impl Wires {
         let Some(binding) = self.binding_at(callee, port) else {
             return Some(Err(ErrorKind::ConnectionRefused.into()));
         };
-        binding.backlog.push_back((EndId { connection, side: 1 }, Ipv4Addr::from_bits(caller.0 as u32).into()));
+        binding
+            .backlog
+            .push_back((EndId { connection, side: 1 }, Ipv4Addr::from_bits(caller.0 as u32).into()));
         wake(&mut binding.acceptor);
         self.connections.insert(connection, [End::new(caller), End::new(callee)]);
         Some(Ok(EndId { connection, side: 0 }))

@@ -1,0 +1,130 @@
+//! Scans of a replica that a client asks for.
+//!
+//! They take at most half of a disk's time between them, one at a time, and principals take turns. Everyone who is
+//! waiting for the same scan shares it. Nobody joins one that has begun, since it may have missed a later append.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked, ReportDamage};
+use protocol::{DiskId, Handle, Refusal};
+use rpc::Principal;
+use tokio::sync::{Mutex as Queue, SetOnce};
+
+use crate::server::Server;
+
+#[derive(Default)]
+pub struct Checks {
+    checks: Waiting<Checked>,
+    reports: Waiting<()>,
+    /// Each principal has one request at a time in a disk's queue.
+    principals: Registry<(DiskId, Principal), Queue<()>>,
+    disks: Registry<DiskId, Queue<()>>,
+}
+
+/// The outcomes of scans that have yet to begin.
+type Waiting<T> = Registry<(DiskId, Handle), SetOnce<Result<T, Refusal>>>;
+
+/// Values that last for as long as somebody holds them.
+struct Registry<K, V>(Mutex<BTreeMap<K, Weak<V>>>);
+
+impl<K, V> Default for Registry<K, V> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord, V: Default> Registry<K, V> {
+    fn get(&self, key: K) -> Arc<V> {
+        let mut values = self.0.lock();
+        values.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if values.len().is_power_of_two() {
+                values.retain(|_, value| value.strong_count() > 0);
+            }
+            let value = Arc::default();
+            values.insert(key, Arc::downgrade(&value));
+            value
+        })
+    }
+}
+
+impl Checks {
+    async fn share<T: Clone + Send + Sync + 'static>(
+        &self,
+        waiting: &Waiting<T>,
+        (disk, handle): (DiskId, Handle),
+        principal: Principal,
+        scan: impl Future<Output = Result<T, Refusal>> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let outcome = waiting.get((disk, handle));
+        let queueing = async {
+            let own_turn = self.principals.get((disk, principal)).lock_owned().await;
+            (own_turn, self.disks.get(disk).lock_owned().await)
+        };
+        let turns = tokio::select! {
+            biased;
+            shared = outcome.wait() => return shared.clone(),
+            turns = runtime::timeout(CHECK_QUEUE_TIMEOUT, queueing) => turns.map_err(|_| busy())?,
+        };
+        // Whoever scanned last set its outcome before giving up the turn.
+        if let Some(shared) = outcome.get() {
+            return shared.clone();
+        }
+        waiting.0.lock().remove(&(disk, handle));
+        let shared = outcome.clone();
+        runtime::spawn(async move {
+            let began = runtime::now();
+            let _ = shared.set(scan.await);
+            runtime::sleep(began.elapsed()).await;
+            drop(turns);
+        });
+        outcome.wait().await.clone()
+    }
+}
+
+fn busy() -> Refusal {
+    Refusal::Unavailable(format!(
+        "the disk was busy with other checks for {} s, and they may take only half of its time; try again",
+        CHECK_QUEUE_TIMEOUT.as_secs()
+    ))
+}
+
+pub async fn check(
+    server: Arc<Server>,
+    Check { disk, handle }: Check,
+    by: Principal,
+) -> Result<Checked, Refusal> {
+    let store = server.disk(disk)?.clone();
+    store.replica(handle).ok_or(Refusal::NoReplica)?;
+    let scan = async move {
+        let verified = store.examine(handle, u32::MAX).await?;
+        let replica = store.replica(handle).ok_or(Refusal::NoReplica)?;
+        if verified.length < replica.length {
+            // A second look, in case the replica grew or was replaced during the first.
+            let _ = store.verify(handle).await;
+        }
+        Ok(Checked { version: replica.version, verified })
+    };
+    let checks = &server.maintenance.checks;
+    checks.share(&checks.checks, (disk, handle), by, scan).await
+}
+
+/// A report that is refused comes again, or the scrubber gets there.
+pub async fn report_damage(server: Arc<Server>, report: ReportDamage, by: Principal) -> Result<(), Refusal> {
+    let ReportDamage { disk, handle } = report;
+    let store = server.disk(disk)?.clone();
+    if store.replica(handle).is_none() {
+        return Ok(());
+    }
+    let scanner = server.clone();
+    let scan = async move {
+        let _turn = scanner.maintenance.claims.turn(disk, handle).await;
+        if !store.damaged().contains(&handle) {
+            let _ = store.verify(handle).await;
+        }
+        Ok(())
+    };
+    let checks = &server.maintenance.checks;
+    checks.share(&checks.reports, (disk, handle), by, scan).await
+}
