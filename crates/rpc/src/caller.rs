@@ -145,9 +145,8 @@ impl Caller {
             if let Ok(filled) = runtime::timeout(STALL_CHECK_INTERVAL, inbox.fill(bytes)).await {
                 return filled.map(|()| reservation);
             }
-            let is_overdue = began.elapsed() >= PAYLOAD_TIME;
             let is_stalled = progress.stalled_for(inbox.buffered_bytes()) >= CONTENDED_PAYLOAD_TIMEOUT;
-            if (is_stalled || is_overdue) && payloads.evicts(account.principal) || is_overdue {
+            if is_stalled && payloads.evicts(account.principal) || began.elapsed() >= PAYLOAD_TIME {
                 return Err(io::Error::other("the caller stalled in the middle of a payload"));
             }
         }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod full_start;
+mod greed;
 mod upkeep;
 
 use std::time::Duration;

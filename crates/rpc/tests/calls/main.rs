@@ -21,4 +21,5 @@ mod flow;
 mod leader;
 mod limits;
 mod node;
+mod shares;
 mod strangers;
