@@ -12,7 +12,7 @@ use protocol::Addr;
 use tallyfs_lab::ballast::stand_in;
 use tallyfs_lab::clients::{Share, worker};
 use tallyfs_lab::report::Report;
-use tallyfs_lab::rig::workspace;
+use tallyfs_lab::rig::{SkippedSyncs, workspace};
 use tallyfs_lab::scenario::{Place, Scenario};
 use tallyfs_lab::{mix, remote, run, scale, supervise};
 
@@ -89,6 +89,9 @@ struct RunArgs {
     /// Make the servers' syncs do nothing, to show that `power_loss` notices
     #[arg(long)]
     skip_syncs: bool,
+    /// The same, for the syncs of one directory on each server's disk, such as `chunks`
+    #[arg(long, value_name = "DIR", conflicts_with = "skip_syncs")]
+    skip_syncs_of: Option<PathBuf>,
     #[arg(long, hide = true, num_args = 2)]
     dirs: Vec<PathBuf>,
 }
@@ -250,10 +253,11 @@ impl RunArgs {
         let scenario = Scenario::read(&self.scenario)?;
         let scale = scenario.one_machine_scale.filter(|_| scenario.place == Place::Vms);
         let scenario = scaled(scaled(scenario, scale)?, self.scale)?;
+        let of_directory = self.skip_syncs_of.clone().map(SkippedSyncs::OfDirectory);
         let options = run::Options {
             binary: self.machine.binary()?,
             dirs: workspace::Dirs { data: self.dirs[0].clone(), scratch: self.dirs[1].clone() },
-            skip_syncs: self.skip_syncs,
+            skip_syncs: of_directory.or(self.skip_syncs.then_some(SkippedSyncs::All)),
             logs_to: self.output.report.clone(),
         };
         run::run(&scenario, &options)

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use protocol::messages::admin::ClusterStatus;
+
 use crate::check::{Findings, Record, Surplus};
 use crate::history::Time;
-use crate::scenario::{Expect, MB, Metric, Scenario};
+use crate::scenario::{Expect, MB, MIB, Metric, Scenario};
 
 const STEP_P99_MS: f64 = 50.0;
 const BUSY_FILE_APPENDS: usize = 200;
@@ -33,10 +35,41 @@ impl Repairs {
     }
 }
 
+/// The cluster's own counts of the leases that it has ended.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseEnds {
+    pub fenced: u64,
+    pub for_any_reason: u64,
+}
+
+impl LeaseEnds {
+    pub fn of(status: &ClusterStatus) -> Self {
+        Self { fenced: status.failover_count, for_any_reason: status.lease_move_count }
+    }
+}
+
+/// What was read from the nodes during a run.
+#[derive(Clone, Debug, Default)]
+pub struct Samples {
+    /// At the edges of the windows that ask for them.
+    pub lease_ends: Vec<(Time, LeaseEnds)>,
+    /// The resident bytes of the largest node.
+    pub memory: Vec<(Time, u64)>,
+}
+
+impl Samples {
+    fn growth(&self, count: fn(&LeaseEnds) -> u64, window_s: &Range<f64>) -> f64 {
+        let at =
+            |edge| self.lease_ends.iter().find(|it| it.0 == edge).map_or(f64::NAN, |it| count(&it.1) as f64);
+        at(window_s.end) - at(window_s.start)
+    }
+}
+
 pub struct Measures<'a> {
     pub scenario: &'a Scenario,
     pub findings: &'a Findings,
     pub repairs: &'a Repairs,
+    pub samples: &'a Samples,
 }
 
 /// The smallest value that at least `fraction` of them don't exceed.
@@ -93,6 +126,12 @@ impl Measures<'_> {
                 copies.map(|copy| copy.1).sum::<u64>() as f64 / MB
             }
             Metric::RepairS => self.repairs.seconds(&window_s),
+            Metric::Failovers => self.samples.growth(|ends| ends.fenced, &window_s),
+            Metric::LeaseMoves => self.samples.growth(|ends| ends.for_any_reason, &window_s),
+            Metric::PeakMemoryMib => {
+                let samples = self.samples.memory.iter().filter(|sample| window_s.contains(&sample.0));
+                samples.map(|sample| sample.1 as f64 / MIB).fold(f64::NAN, f64::max)
+            }
         }
     }
 

@@ -16,7 +16,7 @@ use crate::history::{HistoryFile, Recorder, Tape};
 use crate::report::{Report, Surroundings};
 use crate::retire::Retirer;
 use crate::rig::workspace::Workspace;
-use crate::scenario::{Metric, Scenario};
+use crate::scenario::Scenario;
 use crate::watch::{Scout, survey};
 
 /// Plays one share of the clients. The wall clock is read once, to start together; after that it may do anything.
@@ -69,9 +69,11 @@ pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> 
     let complete = shares.into_iter().eq((0..count).map(|index| Share { index, count }));
     ensure!(complete, "give each of the {} shares' histories once", first.share.count);
     let scenario = Scenario::from_source(&first.source)?;
-    let of_repair = |metric| matches!(metric, Metric::RepairMb | Metric::RepairS);
-    if scenario.expects.iter().any(|expect| of_repair(expect.metric)) {
-        eprintln!("repair is measured on the servers' disks, so `check` can't meet an expectation of it");
+    for metric in scenario.expects.iter().map(|expect| expect.metric).filter(|metric| metric.is_of_cluster())
+    {
+        eprintln!(
+            "{metric} is measured on the nodes during a run, so `check` can't meet an expectation of it"
+        );
     }
 
     let (space, began) = (Workspace::create(&std::env::temp_dir(), false)?, runtime::now());

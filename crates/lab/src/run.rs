@@ -14,25 +14,29 @@ use crate::ballast::Ballast;
 use crate::check::{self, Breach, Evidence, Violations};
 use crate::clients::{self, Clock, Crew, Names, Share};
 use crate::faults::{Director, Injuries, Mark};
-use crate::history::{Recorder, Tape};
-use crate::metrics::Repairs;
+use crate::history::{Recorder, Tape, Time};
+use crate::metrics::{LeaseEnds, Repairs, Samples};
 use crate::report::{Report, Surroundings};
 use crate::retire::Retirer;
+use crate::rig::shim::Knob;
 use crate::rig::workspace::{Dirs, free_bytes};
-use crate::rig::{self, Needs, Rig};
-use crate::scenario::{MIB, Metric, Scenario};
+use crate::rig::{self, Needs, Rig, SkippedSyncs};
+use crate::scenario::{Harm, MIB, Metric, Scenario};
 use crate::watch::{Census, Copies, Scout, Vitals, survey};
 
 pub const ROOT: &str = "/lab";
 /// The exit code of a run that gave no verdict.
 const CUT_SHORT: i32 = 3;
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+/// How long after the end a leader is waited for, to give its counts.
+const ELECTION_TIMEOUT_S: f64 = 5.0;
+const EDGE_LEAD_S: f64 = 0.05;
 const CENSUS_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Options {
     pub binary: PathBuf,
     pub dirs: Dirs,
-    pub skip_syncs: bool,
+    pub skip_syncs: Option<SkippedSyncs>,
     pub logs_to: Option<PathBuf>,
 }
 
@@ -47,7 +51,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
             "this scenario may need {raw_gb} GB, and there are {free_gb:.0}; it will stop if they run out"
         );
     }
-    let needs = Needs::of(scenario, options.skip_syncs);
+    let needs = Needs::of(scenario, options.skip_syncs.clone());
     if needs.namespaces {
         rig::network::isolate()?;
     }
@@ -92,8 +96,16 @@ struct Seen {
     marks: Vec<Mark>,
     skipped: Vec<String>,
     repairs: Repairs,
+    samples: Samples,
     vitals: Vitals,
     lacking_in_time: BTreeSet<(FileId, ChunkIndex)>,
+}
+
+/// What was sampled at regular times.
+struct Watched {
+    vitals: Vitals,
+    copies: Vec<(Time, u64)>,
+    memory: Vec<(Time, u64)>,
 }
 
 impl Run<'_> {
@@ -104,6 +116,11 @@ impl Run<'_> {
         std::thread::scope(|scope| {
             let _over = Over(&self.over);
             scope.spawn(|| self.guard_disk());
+            scope.spawn(|| {
+                while scenario.has(Harm::Starve) && !self.over.load(Ordering::SeqCst) {
+                    self.census.injuries.throttle.run_period();
+                }
+            });
             let mut ballast =
                 Ballast::load(&scenario.cluster, rig, &scout.client, &self.space.scratch, self.tokio)?;
             self.tokio.block_on(clients::preload(scenario, sets, Share::WHOLE, &scout.client, &recorder))?;
@@ -140,13 +157,26 @@ impl Run<'_> {
             let faults = scope.spawn(|| director.run());
             scope.spawn(|| self.tokio.block_on(retirer.run(census.sets, scenario.end_s())));
             let lacking = scope.spawn(|| self.follow_repair(clock));
+            let lease_ends = scope.spawn(|| self.tokio.block_on(self.count_lease_ends(clock)));
             let watched = self.watch(clock);
-            let lacking_in_time = self.tokio.block_on(census.lacking()).unwrap_or_default();
+            let lacking_in_time = self.tokio.block_on(census.lacking_at_end()).unwrap_or_default();
             let ((marks, skipped), mut lacking) =
                 (faults.join().expect("no panic"), lacking.join().expect("no panic"));
-            lacking.push((scenario.end_s(), lacking_in_time.len()));
-            let (vitals, copies) = watched?;
-            Ok(Seen { marks, skipped, repairs: Repairs { copies, lacking }, vitals, lacking_in_time })
+            // A server that is being waited for satisfies the safety rule, but its chunks still lack a replica.
+            let is_anyone_away = census.rig.servers.clone().any(|server| census.injuries.is_away(server));
+            if !is_anyone_away {
+                lacking.push((scenario.end_s(), lacking_in_time.len()));
+            }
+            let Watched { vitals, copies, memory } = watched?;
+            let samples = Samples { lease_ends: lease_ends.join().expect("no panic"), memory };
+            Ok(Seen {
+                marks,
+                skipped,
+                repairs: Repairs { copies, lacking },
+                samples,
+                vitals,
+                lacking_in_time,
+            })
         })
     }
 
@@ -154,20 +184,38 @@ impl Run<'_> {
         self.scenario.expects.iter().any(|expect| expect.metric == metric)
     }
 
+    /// Asks only at the edges of the windows, since the question costs the leader a census.
+    async fn count_lease_ends(&self, clock: Clock) -> Vec<(Time, LeaseEnds)> {
+        let expects = self.scenario.expects.iter().filter(|expect| expect.metric.counts_lease_ends());
+        let windows = expects.map(|expect| expect.window_s(self.scenario));
+        let mut edges: Vec<_> = windows.flat_map(|window_s| [window_s.start, window_s.end]).collect();
+        edges.sort_by(f64::total_cmp);
+        edges.dedup();
+        let (end_s, mut counts) = (self.scenario.end_s(), Vec::new());
+        for edge in edges {
+            // A little early, so that a fault due at the very edge falls in the window that begins there.
+            clock.sleep_until((edge.min(end_s) - EDGE_LEAD_S).max(0.0)).await;
+            let ends = self.census.scout.lease_ends(clock.instant(end_s + ELECTION_TIMEOUT_S)).await;
+            counts.extend(ends.map(|ends| (edge, ends)));
+        }
+        counts
+    }
+
     /// Returns when the time to settle is up.
-    fn watch(&self, clock: Clock) -> Result<(Vitals, Vec<(f64, u64)>)> {
+    fn watch(&self, clock: Clock) -> Result<Watched> {
+        let mut memory = Vec::new();
         let (mut vitals, mut copied, rig) = (Vitals::new(&self.space.data)?, Vec::new(), self.census.rig);
         let mut copies = self.expects(Metric::RepairMb).then(Copies::new).transpose()?;
         for turn in (0..).take_while(|_| clock.now() < self.scenario.end_s()) {
             if turn % 5 == 0 {
-                vitals.sample(rig);
+                memory.push((clock.now(), vitals.sample(rig)));
             }
             if let Some(copies) = &mut copies {
                 copied.push((clock.now(), copies.collect(rig)?));
             }
             clock.block_until(self.scenario.end_s().min(clock.now() + WATCH_EVERY.as_secs_f64()));
         }
-        Ok((vitals, copied))
+        Ok(Watched { vitals, copies: copied, memory })
     }
 
     /// Takes censuses only if a metric needs them, and never so often as to be a load of its own.
@@ -185,6 +233,7 @@ impl Run<'_> {
 
     fn judge(&self, clock: Clock, seen: Seen, exits: Vec<String>, own_tape: Tape) -> Result<Report> {
         let (scenario, &Census { rig, injuries, scout, sets }) = (self.scenario, &self.census);
+        injuries.kill_stranded_clients();
         let (mut tapes, mut failures) = rig.crew.finish(clock, scenario.end_s())?;
         let began = runtime::now();
         let read_back = survey::read_back(scout, sets, &self.payloads, &self.space.scratch, clock.origin);
@@ -193,7 +242,7 @@ impl Run<'_> {
         let evidence = Evidence {
             chunk_size: ChunkSize::try_from((scenario.cluster.chunk_mib * MIB) as u32)
                 .map_err(anyhow::Error::msg)?,
-            racks: scenario.cluster.racks.min(2),
+            racks: injuries.racks_required(),
             replicas: self.tokio.block_on(survey::from_disks(rig, injuries, scout, sets, &self.payloads)),
             lacking_in_time: seen.lacking_in_time,
         };
@@ -205,6 +254,8 @@ impl Run<'_> {
         let surroundings = Surroundings {
             marks: seen.marks,
             repairs: seen.repairs,
+            samples: seen.samples,
+            effects: disk_effects(rig),
             usage: Some([&rig.servers, &rig.coordinators].map(|nodes| seen.vitals.usage(nodes))),
             replicas: evidence.replicas.values().map(Vec::len).sum(),
             checked_in: began.elapsed(),
@@ -219,6 +270,19 @@ impl Drop for Over<'_> {
     fn drop(&mut self) {
         self.0.store(true, Ordering::SeqCst);
     }
+}
+
+/// What the shim did to the nodes' calls, which shows that those faults bit.
+fn disk_effects(rig: &Rig) -> Vec<String> {
+    let kinds =
+        [(Knob::CallsHung, "calls hang on its disk"), (Knob::ReadsFailed, "reads fail on a bad sector")];
+    let mut effects = Vec::new();
+    for node in &rig.nodes {
+        let counts =
+            kinds.iter().map(|&(knob, what)| (node.count(knob), what)).filter(|(count, _)| *count > 0);
+        effects.extend(counts.map(|(count, what)| format!("{} had {count} {what}.", node.name)));
+    }
+    effects
 }
 
 /// A process that panicked may have been killed by a fault before anyone saw it end.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use load::Label;
 use protocol::{ChunkIndex, ChunkSize, FileId, LeaseId, Offset, Version, WriterId};
-use tallyfs_lab::check::{self, Breach, Evidence, Replica, StoredFrame};
+use tallyfs_lab::check::{self, Breach, Evidence, Presence, Replica, StoredFrame};
 use tallyfs_lab::history::{Event, Found, Manner, Seen, Tape};
 
 const FILE: FileId = FileId(7);
@@ -28,6 +28,7 @@ fn replica(server: usize, lease: u32, frames: &[(u32, u64)]) -> Replica {
         handle: LeaseId { file: FILE, version: Version(lease) }.handle(ChunkIndex(0)),
         current: true,
         tampered: false,
+        presence: Presence::Here,
         frames: frames.iter().map(frame).collect(),
     }
 }
@@ -221,6 +222,19 @@ fn catches_one_chunk_acknowledged_under_two_leases() {
     story.replicas = (0..3).map(|server| replica(server, 2, &IN_ORDER[1..])).collect();
     story.replicas.push(Replica { current: false, ..replica(3, 1, &IN_ORDER[..1]) });
     assert!(story.breaches().contains(&Breach::TwoPrimaries));
+}
+
+#[test]
+fn a_server_that_is_gone_has_no_replicas_and_one_without_power_is_taken_on_trust() {
+    for (presence, frames, breaches) in [
+        (Presence::Gone, &IN_ORDER[..], &[Breach::TooFewReplicas][..]),
+        (Presence::Here, &IN_ORDER[..1], &[Breach::TooFewReplicas]),
+        (Presence::PoweredOff, &IN_ORDER[..1], &[]),
+    ] {
+        let mut story = Story::new(&IN_ORDER);
+        story.replicas[0] = Replica { presence, tampered: true, ..replica(0, 1, frames) };
+        assert_eq!(story.breaches(), breaches);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use protocol::{ChunkSize, FileId, Offset, WriterId};
 use tallyfs_lab::check::{self, Evidence};
 use tallyfs_lab::clients::{Cast, Names, Share};
 use tallyfs_lab::history::{Event, Tape};
-use tallyfs_lab::metrics::{Measures, Repairs};
+use tallyfs_lab::metrics::{Measures, Repairs, Samples};
 use tallyfs_lab::mix;
 use tallyfs_lab::scenario::Scenario;
 
@@ -42,6 +42,17 @@ fn refuses_whatever_it_cannot_honour() {
         ("faults = [{ at_s = 1, do = 'wipe', target = 'clients' }]", "clients have no disk"),
         ("faults = [{ at_s = 1, do = 'restore', target = 'leader' }]", "no `snapshot`"),
         ("readers = [{ name = 'r', kind = 'tail', files = 'q', loop = true }]", "`loop` only goes with"),
+        (
+            "faults = [{ at_s = 1, do = 'kill', target = 'leader', for_s = 1, forever = true }]",
+            "isn't `forever`",
+        ),
+        ("faults = [{ at_s = 1, do = 'starve', target = 'leader' }]", "needs `cpu_pct`"),
+        ("faults = [{ at_s = 1, do = 'starve', target = 'leader', cpu_pct = 101 }]", "from 0 to 100"),
+        ("faults = [{ at_s = 1, do = 'hang_disk', target = 'clients' }]", "clients have no disk"),
+        ("cluster = { seek_ms = 8 }", "unknown field `seek_ms`"),
+        ("readers = [{ name = 'r', kind = 'resume', files = 'q' }]", "unknown variant `resume`"),
+        ("expect = [{ metric = 'stored_pct' }]", "unknown variant `stored_pct`"),
+        ("expect = [{ metric = 'failovers', of = ['p'] }]", "`of` only goes with"),
         ("expect = [{ metric = 'p99_ms', of = ['nobody'] }]", "isn't a group"),
     ] {
         let error = format!("{:#}", Scenario::parse(&format!("{BASE}{more}")).unwrap_err());
@@ -120,7 +131,9 @@ fn measure(
         lacking_in_time: BTreeSet::new(),
     };
     let findings = check::check(&[tape], &evidence, 0.0);
-    Measures { scenario: &scenario, findings: &findings, repairs }.value(&scenario.expects[0]).round()
+    Measures { scenario: &scenario, findings: &findings, repairs, samples: &Samples::default() }
+        .value(&scenario.expects[0])
+        .round()
 }
 
 #[test]

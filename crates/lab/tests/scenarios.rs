@@ -2,6 +2,8 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod bites;
+
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -56,7 +58,7 @@ impl Drop for Turn {
 }
 
 fn can_run(path: &Path) -> bool {
-    if !Needs::of(&Scenario::read(path).unwrap(), false).namespaces || rustix::process::geteuid().is_root() {
+    if !Needs::of(&Scenario::read(path).unwrap(), None).namespaces || rustix::process::geteuid().is_root() {
         return true;
     }
     assert!(std::env::var_os("CI").is_none(), "{} needs root", path.display());
@@ -68,14 +70,18 @@ fn can_run(path: &Path) -> bool {
     false
 }
 
-/// The last line, having shown all the rest.
 fn verdict(command: &mut Command) -> Value {
+    output_of(command).0
+}
+
+/// The last line and the whole report, having shown them.
+fn output_of(command: &mut Command) -> (Value, String) {
     let output = command.arg("--json").output().unwrap();
     let text = String::from_utf8(output.stdout).unwrap();
     println!("{}{text}", String::from_utf8_lossy(&output.stderr));
     let verdict: Value = serde_json::from_str(text.lines().last().expect("it ends with JSON")).unwrap();
     assert_eq!(verdict["passed"], output.status.success());
-    verdict
+    (verdict, text)
 }
 
 fn is_safe(path: &Path) {
@@ -113,14 +119,23 @@ fn a_random_mix() {
     is_safe(&dir.path().join("mix.toml"));
 }
 
-#[test]
-fn power_loss_catches_servers_that_skip_their_syncs() {
+fn power_loss_loses_records_with(flags: &[&str]) {
     if can_run(&scenario("power-loss")) {
         let _turn = Turn::take();
         let verdict =
-            verdict(lab().arg("run").arg(scenario("power-loss")).args(["--scale", "0.25", "--skip-syncs"]));
+            verdict(lab().arg("run").arg(scenario("power-loss")).args(["--scale", "0.25"]).args(flags));
         assert!(verdict["violations"].to_string().contains("rule 1, lost record"));
     }
+}
+
+#[test]
+fn power_loss_catches_servers_that_skip_their_syncs() {
+    power_loss_loses_records_with(&["--skip-syncs"]);
+}
+
+#[test]
+fn power_loss_catches_servers_that_skip_the_sync_of_their_chunks_directory() {
+    power_loss_loses_records_with(&["--skip-syncs-of", store::CHUNKS]);
 }
 
 #[test]

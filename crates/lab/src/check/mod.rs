@@ -8,7 +8,7 @@ mod violations;
 
 pub use ledger::{Attempt, Ledger, Outcome, Record};
 pub use reads::{Readings, Surplus};
-pub use replicas::{Evidence, Replica, StoredFrame};
+pub use replicas::{Evidence, Presence, Replica, StoredFrame};
 pub use violations::{Breach, Violations};
 
 use crate::history::Tape;

@@ -26,8 +26,21 @@ pub struct Replica {
     pub current: bool,
     /// A fault changed its bytes, so they may be missing, but never those of another record.
     pub tampered: bool,
+    pub presence: Presence,
     /// The records whose every byte is right, in order.
     pub frames: Vec<StoredFrame>,
+}
+
+/// Where a replica's server stands at the final check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// It is serving, or is rightly still being waited for. Its files are judged as they are.
+    Here,
+    /// It is being waited for, without power. Its newest records are in a log that only a start would replay, so a
+    /// replica that lacks some still counts.
+    PoweredOff,
+    /// Its replicas should have been replaced by now, and don't count.
+    Gone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,13 +95,17 @@ impl Chunk<'_> {
             match self.acks.iter().find(|ack| !self.holds(replica, ack)) {
                 None => whole.push(replica),
                 Some(ack)
-                    if replica.tampered && replica.label_at(self.size.position_of(ack.offset)).is_none() => {}
+                    if replica.tampered && replica.label_at(self.size.position_of(ack.offset)).is_none() =>
+                {
+                    whole.extend((replica.presence == Presence::PoweredOff).then_some(replica));
+                }
                 Some(ack) => {
                     let what = format_args!("the replica of {} on {} lacks {ack}", self.name, replica.server);
                     violations.add(Breach::Disagreement, what);
                 }
             }
         }
+        whole.retain(|replica| replica.presence != Presence::Gone);
         whole
     }
 

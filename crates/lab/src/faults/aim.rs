@@ -1,5 +1,6 @@
 //! Turns a fault's `target` and `peer` into nodes, at the moment that it fires.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +10,7 @@ use rand::seq::SliceRandom;
 use super::Director;
 use crate::clients::Draw;
 use crate::rig::NodeId;
-use crate::scenario::{Fault, Harm, Target};
+use crate::scenario::Target;
 
 const RETRY: Duration = Duration::from_millis(20);
 
@@ -48,9 +49,12 @@ impl Director<'_> {
         }
     }
 
-    pub(super) fn lease_of(&self, (set, rank): (&str, usize)) -> Option<Lease> {
-        let path = self.sets[self.scenario.set(set)].path_at(rank, self.clock.now());
-        self.tokio.block_on(self.scout.lease(&path))
+    pub(super) fn path_of(&self, (set, rank): (&str, usize)) -> Arc<str> {
+        self.sets[self.scenario.set(set)].path_at(rank, self.clock.now())
+    }
+
+    pub(super) fn lease_of(&self, file: (&str, usize)) -> Option<Lease> {
+        self.tokio.block_on(self.scout.lease(&self.path_of(file)))
     }
 
     fn choice(&self, target: &Target, index: usize, side: usize) -> Result<Choice> {
@@ -91,12 +95,16 @@ impl Director<'_> {
         nodes.clone().with_context(|| format!("{label:?} was skipped"))
     }
 
-    /// How much a fault counts towards its nodes being faulted. One that leaves them running, and lasts as long
-    /// as the load, is part of the scenery: waiting for it to end would be waiting for ever.
-    pub(super) fn weight(&self, fault: &Fault) -> u32 {
-        let mild = matches!(fault.harm, Harm::Lossy | Harm::SlowDisk | Harm::ClockStep);
-        let lasting = fault.for_s.is_none_or(|for_s| fault.at_s + for_s >= self.scenario.duration_s);
-        u32::from(!(mild && lasting))
+    /// Whether a node under these firings can be picked. A fault that leaves it serving, and lasts as long as the
+    /// load, doesn't hold another up: waiting for it to end would be waiting for ever.
+    fn is_free(&self, firings: &[usize]) -> bool {
+        firings.iter().map(|&index| &self.scenario.faults[self.firings[index].fault]).all(|fault| {
+            let lasting = match fault.for_s {
+                Some(for_s) => fault.at_s + for_s >= self.scenario.duration_s,
+                None => fault.forever || !fault.harm.is_instant(),
+            };
+            fault.harm.is_mild() && lasting
+        })
     }
 
     /// `None` if some target has to be waited for.
@@ -119,10 +127,11 @@ impl Director<'_> {
                     }
                     candidates.shuffle(&mut rng);
                     candidates.sort_by_key(|node| {
-                        (faulted[*node] > 0, earlier.iter().filter(|hit| **hit == node).count())
+                        let hits = earlier.iter().filter(|hit| **hit == node).count();
+                        (!self.is_free(&faulted[*node]), hits, !faulted[*node].is_empty())
                     });
                     let single_is_free =
-                        count > 1 || candidates.first().is_some_and(|&node| faulted[node] == 0);
+                        count > 1 || candidates.first().is_some_and(|&node| self.is_free(&faulted[node]));
                     if offered < count || !single_is_free {
                         return None;
                     }
@@ -142,7 +151,7 @@ impl Director<'_> {
         }
         let [mut target, peer] = picked;
         target.sort_unstable();
-        target.iter().for_each(|&node| faulted[node] += self.weight(fault));
+        target.iter().for_each(|&node| faulted[node].push(index));
         Some((target, peer))
     }
 }

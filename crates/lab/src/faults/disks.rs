@@ -30,17 +30,33 @@ pub fn replace(to: &Path, from: &Path) -> Result<()> {
 
 /// What a fault puts on a disk is on the medium, and not just in a cache that a power cut would empty.
 pub fn settle(node: &Node) -> Result<()> {
+    node.directory_log.iter().try_for_each(|log| fs::write(log, ""))?;
     match &node.volume {
         Some(volume) => Ok(rustix::fs::syncfs(File::open(&volume.root)?)?),
         None => Ok(()),
     }
 }
 
+/// Brings a node's disk back after a power cut, without what wasn't synced.
+pub fn restore_power(node: &Node) -> Result<()> {
+    let (Some(volume), Some(log)) = (&node.volume, &node.directory_log) else { return Ok(()) };
+    volume.restore_power()?;
+    if let lost @ 1.. = super::directories::lose_unsynced(log, &node.dir)? {
+        eprintln!("           {} lost {lost} unsynced directory entries", node.name);
+    }
+    settle(node)
+}
+
+pub fn files_under(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
+        Err(_) => vec![path.to_owned()],
+    }
+}
+
 /// Evicts this node's files, and nobody else's.
 pub fn drop_cache(path: &Path) {
-    if let Ok(entries) = fs::read_dir(path) {
-        entries.flatten().for_each(|entry| drop_cache(&entry.path()));
-    } else if let Ok(file) = File::open(path) {
+    for file in files_under(path).iter().flat_map(File::open) {
         _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
     }
 }

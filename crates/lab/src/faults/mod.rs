@@ -1,8 +1,12 @@
 //! Fires a scenario's faults: each on a thread of its own, since one may have to wait for its target.
 
 mod aim;
+mod damage;
+pub mod directories;
 pub(crate) mod disks;
 mod injuries;
+mod standing;
+mod throttle;
 
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -45,20 +49,21 @@ pub struct Director<'a> {
     struck: Vec<OnceLock<Option<Vec<NodeId>>>>,
     /// Set once each firing has done its harm.
     landed: Vec<OnceLock<()>>,
-    /// How many faults each node is under, or about to be.
-    faulted: Mutex<Vec<u32>>,
+    /// The firings that each node is under, or about to be.
+    faulted: Mutex<Vec<Vec<usize>>>,
 }
 
 impl<'a> Director<'a> {
     pub fn new(scenario: &'a Scenario, census: &Census<'a>, clock: Clock, tokio: Handle) -> Self {
         let (&Census { rig, injuries, scout, sets }, firings) = (census, scenario.firings());
         let (struck, faulted) =
-            (firings.iter().map(|_| OnceLock::new()).collect(), vec![0; rig.nodes.len()].into());
+            (firings.iter().map(|_| OnceLock::new()).collect(), vec![Vec::new(); rig.nodes.len()].into());
         let landed = firings.iter().map(|_| OnceLock::new()).collect();
         Self { landed, scenario, rig, injuries, scout, sets, clock, tokio, firings, struck, faulted }
     }
 
-    /// Returns once every fault has been undone. Gives those that happened, and why each of the rest didn't.
+    /// Returns once every fault that isn't `forever` has been undone. Gives those that happened, and why each of the
+    /// rest didn't.
     pub fn run(&self) -> (Vec<Mark>, Vec<String>) {
         let (mut marks, mut skipped) = (Vec::new(), Vec::new());
         std::thread::scope(|scope| {
@@ -94,17 +99,24 @@ impl<'a> Director<'a> {
         self.struck[index].get_or_init(|| aimed.as_ref().ok().map(|sides| sides.0.clone()));
         let (target, peer) = aimed?;
         self.await_turn(index, &target);
-        let (strike, from) = (Strike { index, fault, target: &target, peer: &peer }, self.clock.now());
+        let files = fault.target().iter().filter_map(Target::file);
+        let leases: Vec<_> =
+            files.filter_map(|file| self.scout.last_lease(&self.path_of(file))).map(|it| it.id).collect();
+        let (strike, from) =
+            (Strike { index, fault, target: &target, peer: &peer, leases: &leases }, self.clock.now());
         let nodes = self.describe(&strike);
         eprintln!("{from:7.2} s  {} {nodes}", fault.harm);
         let inflicted = self.injuries.inflict(&strike, self.clock);
         self.landed[index].get_or_init(|| ());
+        if inflicted.is_ok() && fault.forever {
+            return Ok(Mark { harm: fault.harm, nodes, from, to: self.scenario.end_s() });
+        }
         if inflicted.is_ok() {
             let lasts_s = fault.for_s.unwrap_or(if fault.harm.is_instant() { 0.0 } else { f64::INFINITY });
             self.clock.block_until((from + lasts_s).min(self.scenario.duration_s));
         }
         let healed = self.injuries.heal(&strike, self.clock);
-        target.iter().for_each(|&node| self.faulted.lock()[node] -= self.weight(fault));
+        target.iter().for_each(|&node| self.faulted.lock()[node].retain(|&firing| firing != index));
         inflicted.and(healed.context("can't undo it"))?;
         Ok(Mark { harm: fault.harm, nodes, from, to: self.clock.now() })
     }

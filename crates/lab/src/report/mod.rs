@@ -12,7 +12,7 @@ use serde::Serialize;
 use crate::check::Findings;
 use crate::faults::Mark;
 use crate::history::{Event, PRELOAD, Tape};
-use crate::metrics::{Measures, Repairs, quantile};
+use crate::metrics::{Measures, Repairs, Samples, quantile};
 use crate::scenario::{Expect, MIB, Metric, ReaderKind, Scenario};
 use crate::watch::Usage;
 
@@ -25,6 +25,9 @@ const LATE_US: u64 = 20_000;
 pub struct Surroundings {
     pub marks: Vec<Mark>,
     pub repairs: Repairs,
+    pub samples: Samples,
+    /// What the faults were seen to do, a sentence each.
+    pub effects: Vec<String>,
     /// Of the servers, and of the coordinators.
     pub usage: Option<[Usage; 2]>,
     pub replicas: usize,
@@ -54,8 +57,10 @@ pub struct Verdict {
 
 impl Report {
     pub fn new(scenario: &Scenario, tapes: &[Tape], findings: &Findings, around: Surroundings) -> Self {
-        let (measures, ledger) =
-            (Measures { scenario, findings, repairs: &around.repairs }, &findings.ledger);
+        let (measures, ledger) = (
+            Measures { scenario, findings, repairs: &around.repairs, samples: &around.samples },
+            &findings.ledger,
+        );
         let verdict = |expect: &Expect| {
             let value = measures.value(expect);
             Verdict {
@@ -210,6 +215,7 @@ fn notes(tapes: &[Tape], findings: &Findings, around: &Surroundings) -> String {
         let (cpu_s, peak_mib) = (usage.cpu.as_secs_f64(), usage.peak_bytes as f64 / MIB);
         _ = writeln!(text, "- {who} used {cpu_s:.1} s of CPU in all, and at most {peak_mib:.0} MiB each.");
     }
+    around.effects.iter().for_each(|effect| _ = writeln!(text, "- {effect}"));
     if let shed @ 1.. = findings.ledger.shed.len() {
         _ = writeln!(
             text,

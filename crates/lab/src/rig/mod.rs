@@ -9,6 +9,7 @@ pub mod workspace;
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ pub struct Node {
     pub rack: Option<String>,
     pub dir: PathBuf,
     pub volume: Option<Volume>,
+    /// Where the shim logs new names and syncs of directories, if the node may lose power.
+    pub directory_log: Option<PathBuf>,
     knobs: Option<Knobs>,
 }
 
@@ -45,24 +48,44 @@ impl Node {
         self.knobs.as_ref().expect("a scenario that turns knobs has the shim")
     }
 
+    /// What the shim has counted, or 0 if there is no shim.
+    pub fn count(&self, knob: Knob) -> i64 {
+        self.knobs.as_ref().map_or(0, |knobs| knobs.get(knob))
+    }
+
+    /// The parts of one of its files that `bad_sector` has left unreadable.
+    pub fn bad_sectors_of(&self, path: &Path) -> Vec<Range<u64>> {
+        let knobs = self.knobs.as_ref().filter(|knobs| knobs.get(Knob::BadSectorCount) > 0);
+        knobs.and_then(|knobs| Some(knobs.bad_sectors_of(path.metadata().ok()?.ino()))).unwrap_or_default()
+    }
+
     pub fn env(&self) -> Vec<(String, String)> {
         self.knobs.as_ref().map_or_else(Vec::new, |knobs| knobs.env.clone())
     }
 }
 
+/// Which of the servers' syncs are made to do nothing, to show that `power_loss` notices.
+#[derive(Clone)]
+pub enum SkippedSyncs {
+    All,
+    /// Those of one directory, named from the data directory.
+    OfDirectory(PathBuf),
+}
+
 /// A scenario gets only the machinery that its faults call for, so that the rest costs it nothing.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Needs {
     pub namespaces: bool,
     server_volumes: bool,
     coordinator_volumes: bool,
-    slow_disks: bool,
+    power_loss: bool,
+    disk_calls: bool,
     shim: bool,
-    skip_syncs: bool,
+    skip_syncs: Option<SkippedSyncs>,
 }
 
 impl Needs {
-    pub fn of(scenario: &Scenario, skip_syncs: bool) -> Self {
+    pub fn of(scenario: &Scenario, skip_syncs: Option<SkippedSyncs>) -> Self {
         let volumes_for = |kind| {
             let mut on_volumes =
                 scenario.faults.iter().filter(|fault| matches!(fault.harm, Harm::PowerLoss | Harm::DiskFull));
@@ -71,13 +94,15 @@ impl Needs {
         let harms = [Harm::Partition, Harm::Lossy, Harm::PowerLoss, Harm::DiskFull];
         let namespaces = harms.into_iter().any(|harm| scenario.has(harm));
         let cluster = &scenario.cluster;
-        let slow_disks = scenario.has(Harm::SlowDisk) || cluster.sync_ms.or(cluster.disk_mib_s).is_some();
+        let disk_calls = scenario.faults.iter().any(|fault| fault.harm.is_in_disk_calls())
+            || cluster.sync_ms.or(cluster.disk_mib_s).is_some();
         Self {
             namespaces,
             server_volumes: volumes_for(Target::is_servers),
             coordinator_volumes: volumes_for(Target::is_coordinators),
-            slow_disks,
-            shim: namespaces || slow_disks || skip_syncs || scenario.has(Harm::ClockStep),
+            power_loss: scenario.has(Harm::PowerLoss),
+            disk_calls,
+            shim: namespaces || disk_calls || skip_syncs.is_some() || scenario.has(Harm::ClockStep),
             skip_syncs,
         }
     }
@@ -126,10 +151,19 @@ impl Rig {
             if let Some(knobs) = &knobs {
                 knobs.set(Knob::SourceIp, if needs.namespaces { ip.to_bits().into() } else { 0 });
             }
-            Ok(Node { name, ip, addr: None, rack: None, dir: PathBuf::new(), volume: None, knobs })
+            Ok(Node {
+                name,
+                ip,
+                addr: None,
+                rack: None,
+                dir: PathBuf::new(),
+                volume: None,
+                directory_log: None,
+                knobs,
+            })
         };
         let equip = |(id, planned): (NodeId, &mut PlannedNode)| {
-            equip(bare(id, planned.name.clone())?, planned, scenario, needs)
+            equip(bare(id, planned.name.clone())?, planned, scenario, &needs, space)
         };
         let mut nodes = plan.nodes.par_iter_mut().enumerate().map(equip).collect::<Result<Vec<_>>>()?;
         let servers = given.coordinators..nodes.len();
@@ -150,7 +184,7 @@ impl Rig {
         let rig = Self { nodes, coordinators, servers, workers, stand_ins, crew, cluster, network, needs };
         rig.check_shim()?;
         // Only now, so that what is at stake is records, and not the formatting of the disks.
-        for server in rig.nodes[rig.servers.clone()].iter().filter(|_| needs.skip_syncs) {
+        for server in rig.nodes[rig.servers.clone()].iter().filter(|_| rig.needs.skip_syncs.is_some()) {
             server.knobs().set(Knob::SkipSyncs, 1);
         }
         Ok(rig)
@@ -163,10 +197,15 @@ impl Rig {
                 node.knobs().get(Knob::Loaded) != 0,
                 "the shim didn't load; is `tallyfs` linked statically?"
             );
-            let seen = !self.needs.slow_disks || node.knobs().get(Knob::BytesWritten) > 0;
+            let seen = !self.needs.disk_calls || node.knobs().get(Knob::BytesWritten) > 0;
             ensure!(
                 seen,
-                "{} writes by calls that the shim doesn't see, so its disk can't be slowed",
+                "{} writes by calls that the shim doesn't see, so its disk can't be given faults",
+                node.name
+            );
+            ensure!(
+                node.directory_log.is_none() || node.count(Knob::DirectoryChanges) > 0,
+                "{} makes files by calls that the shim doesn't see, so a power cut can't lose their names",
                 node.name
             );
         }
@@ -237,7 +276,13 @@ impl Rig {
     }
 }
 
-fn equip(mut node: Node, planned: &mut PlannedNode, scenario: &Scenario, needs: Needs) -> Result<Node> {
+fn equip(
+    mut node: Node,
+    planned: &mut PlannedNode,
+    scenario: &Scenario,
+    needs: &Needs,
+    space: &Dirs,
+) -> Result<Node> {
     let is_server = planned.rack.is_some();
     if needs.namespaces {
         planned.addr = planned.addr.replace("127.0.0.1", &node.ip.to_string());
@@ -246,6 +291,14 @@ fn equip(mut node: Node, planned: &mut PlannedNode, scenario: &Scenario, needs: 
         node.volume =
             Some(Volume::create(&planned.dir).with_context(|| format!("can't give {} a disk", node.name))?);
         planned.dir.push("disk");
+        node.directory_log = needs.power_loss.then(|| space.scratch.join(format!("{}.names", node.name)));
+    }
+    if let Some(knobs) = &mut node.knobs {
+        knobs.set_disk(&planned.dir);
+        node.directory_log.iter().for_each(|log| knobs.set_directory_log(log));
+        if let Some(SkippedSyncs::OfDirectory(dir)) = &needs.skip_syncs {
+            knobs.set_skipped_directory(&planned.dir.join(dir).components().collect::<PathBuf>());
+        }
     }
     if is_server && needs.shim {
         set_disk_speed(&node, scenario.cluster.sync_ms, scenario.cluster.disk_mib_s);

@@ -1,13 +1,18 @@
 //! The lab's side of `shim.c`.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::sys::SharedWords;
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
+pub const SECTOR_BYTES: u64 = 512;
+const MAX_BAD_SECTORS: usize = 65536;
+/// The table of bad sectors follows the knobs. Each slot has an inode, or 0 once it is mended, and a position.
+const KNOB_COUNT: usize = Knob::DirectoryChanges as usize + 1;
 
 #[derive(Clone, Copy)]
 pub enum Knob {
@@ -16,9 +21,14 @@ pub enum Knob {
     SyncNs,
     BytesPerSecond,
     SkipSyncs,
-    /// The shim sets this and the next, which shows that the product didn't go round it.
+    Hung,
+    BadSectorCount,
+    /// The shim sets this and the rest, which shows that the product didn't go round it.
     Loaded,
     BytesWritten,
+    CallsHung,
+    ReadsFailed,
+    DirectoryChanges,
 }
 
 /// One node's settings. They outlive its restarts.
@@ -35,11 +45,30 @@ pub fn install(dir: &Path) -> Result<PathBuf> {
 
 impl Knobs {
     pub fn create(library: &Path, path: &Path) -> Result<Self> {
-        let env = [("LD_PRELOAD", library), ("TALLYFS_LAB_KNOBS", path)];
-        Ok(Self {
-            words: SharedWords::open(path, Knob::BytesWritten as usize + 1)?,
-            env: env.map(|(name, path)| (name.to_owned(), path.display().to_string())).into(),
-        })
+        let words = SharedWords::open(path, KNOB_COUNT + 2 * MAX_BAD_SECTORS)?;
+        let mut knobs = Self { words, env: Vec::new() };
+        knobs.export("LD_PRELOAD", library);
+        knobs.export("TALLYFS_LAB_KNOBS", path);
+        Ok(knobs)
+    }
+
+    /// Faults of the disk are for the files under `dir`.
+    pub fn set_disk(&mut self, dir: &Path) {
+        self.export("TALLYFS_LAB_DISK", dir);
+    }
+
+    /// Has new names, and syncs of directories, logged to this file.
+    pub fn set_directory_log(&mut self, path: &Path) {
+        self.export("TALLYFS_LAB_DIRECTORY_LOG", path);
+    }
+
+    /// Narrows [`Knob::SkipSyncs`] to the syncs of one directory.
+    pub fn set_skipped_directory(&mut self, dir: &Path) {
+        self.export("TALLYFS_LAB_SKIPPED_DIRECTORY", dir);
+    }
+
+    fn export(&mut self, name: &str, path: &Path) {
+        self.env.push((name.to_owned(), path.display().to_string()));
     }
 
     pub fn set(&self, knob: Knob, value: i64) {
@@ -48,5 +77,30 @@ impl Knobs {
 
     pub fn get(&self, knob: Knob) -> i64 {
         self.words[knob as usize].load(Ordering::SeqCst) as i64
+    }
+
+    fn slots(&self) -> &[[AtomicU64; 2]] {
+        self.words[KNOB_COUNT..].as_chunks().0
+    }
+
+    /// Makes the sector that holds this byte of a file unreadable, and gives its slot.
+    pub fn add_bad_sector(&self, inode: u64, position: u64) -> Result<usize> {
+        let slot = self.get(Knob::BadSectorCount) as usize;
+        ensure!(slot < MAX_BAD_SECTORS, "a disk can be given at most {MAX_BAD_SECTORS} bad sectors");
+        self.slots()[slot][0].store(inode, Ordering::SeqCst);
+        self.slots()[slot][1].store(position - position % SECTOR_BYTES, Ordering::SeqCst);
+        self.set(Knob::BadSectorCount, slot as i64 + 1);
+        Ok(slot)
+    }
+
+    pub fn mend_sector(&self, slot: usize) {
+        self.slots()[slot][0].store(0, Ordering::SeqCst);
+    }
+
+    /// The parts of a file that still can't be read.
+    pub fn bad_sectors_of(&self, inode: u64) -> Vec<Range<u64>> {
+        let used = &self.slots()[..self.get(Knob::BadSectorCount) as usize];
+        let in_file = used.iter().filter(|slot| slot[0].load(Ordering::SeqCst) == inode);
+        in_file.map(|slot| slot[1].load(Ordering::SeqCst)).map(|start| start..start + SECTOR_BYTES).collect()
     }
 }

@@ -62,7 +62,7 @@ impl Bench {
             Scenario::parse(&format!("name = 'scale'\nduration_s = 1\ncluster = {{ {cluster} }}"))?;
         let (space, began) = (Workspace::create(under, false)?, runtime::now());
         let crew = Crew::new(&scenario, Share::WHOLE, crate::run::ROOT, &space.dirs.scratch)?;
-        let rig = Rig::start(&scenario, Needs::of(&scenario, false), binary, &space.dirs, crew)?;
+        let rig = Rig::start(&scenario, Needs::of(&scenario, None), binary, &space.dirs, crew)?;
         show("ready", format!("{} processes in {:.1?}", rig.servers.end, began.elapsed()));
         Ok(Self { tokio: Runtime::new()?, client: new_client(&rig), rig, scenario, space })
     }

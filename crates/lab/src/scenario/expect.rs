@@ -39,6 +39,20 @@ pub enum Metric {
     PadPct,
     RepairMb,
     RepairS,
+    Failovers,
+    LeaseMoves,
+    PeakMemoryMib,
+}
+
+impl Metric {
+    pub fn counts_lease_ends(self) -> bool {
+        matches!(self, Self::Failovers | Self::LeaseMoves)
+    }
+
+    /// It comes from watching the nodes during a run, and not from the clients' history.
+    pub fn is_of_cluster(self) -> bool {
+        self.counts_lease_ends() || matches!(self, Self::RepairMb | Self::RepairS | Self::PeakMemoryMib)
+    }
 }
 
 impl fmt::Display for Metric {
@@ -71,8 +85,8 @@ impl Expect {
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
         let window_s = self.window_s(scenario);
         ensure!(window_s.start >= 0.0 && !window_s.is_empty(), "`window` must be [from_s, to_s], from 0 on");
-        let of_repair = matches!(self.metric, Metric::RepairMb | Metric::RepairS);
-        only_with("a metric of producers or readers", !of_repair, &[("of", !self.of.is_empty())])?;
+        let of_cluster = self.metric.is_of_cluster();
+        only_with("a metric of producers or readers", !of_cluster, &[("of", !self.of.is_empty())])?;
         let readers = scenario.readers.iter();
         let groups: Vec<_> = match self.metric {
             Metric::ReadMbS => readers.map(|group| &group.name).collect(),
@@ -81,7 +95,7 @@ impl Expect {
             }
             _ => scenario.producers.iter().map(|group| &group.name).collect(),
         };
-        ensure!(of_repair || !groups.is_empty(), "there is no group that it measures");
+        ensure!(of_cluster || !groups.is_empty(), "there is no group that it measures");
         for name in &self.of {
             ensure!(groups.contains(&name), "{name:?} isn't a group that it measures");
         }

@@ -16,6 +16,8 @@ pub struct Fault {
     #[serde(default, deserialize_with = "one_or_many")]
     target: Vec<Target>,
     pub for_s: Option<f64>,
+    #[serde(default)]
+    pub forever: bool,
     pub label: Option<String>,
     #[serde(default = "one")]
     pub times: usize,
@@ -31,6 +33,7 @@ pub struct Fault {
     pub loss_pct: Option<f64>,
     pub delay_ms: Option<f64>,
     pub by_s: Option<f64>,
+    pub cpu_pct: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -49,6 +52,9 @@ pub enum Harm {
     Lossy,
     DiskFull,
     ClockStep,
+    HangDisk,
+    BadSector,
+    Starve,
 }
 
 impl Harm {
@@ -61,8 +67,21 @@ impl Harm {
         matches!(self, Self::Snapshot | Self::Corrupt | Self::DropCache)
     }
 
+    /// The shim makes it, so it bites only if the shim sees the node's calls to its disk.
+    pub fn is_in_disk_calls(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::HangDisk | Self::BadSector)
+    }
+
+    /// The node goes on serving, if badly.
+    pub fn is_mild(self) -> bool {
+        use Harm::{BadSector, ClockStep, Corrupt, DropCache, Lossy, SlowDisk, Starve};
+        matches!(self, Lossy | SlowDisk | ClockStep | BadSector | Starve | Corrupt | DropCache)
+    }
+
     fn needs_disk(self) -> bool {
-        self.is_instant() || matches!(self, Self::Wipe | Self::Restore | Self::SlowDisk | Self::DiskFull)
+        self.is_instant()
+            || self.is_in_disk_calls()
+            || matches!(self, Self::Wipe | Self::Restore | Self::DiskFull)
     }
 }
 
@@ -82,6 +101,9 @@ impl fmt::Display for Harm {
             Self::Lossy => "lossy",
             Self::DiskFull => "disk_full",
             Self::ClockStep => "clock_step",
+            Self::HangDisk => "hang_disk",
+            Self::BadSector => "bad_sector",
+            Self::Starve => "starve",
         })
     }
 }
@@ -154,6 +176,7 @@ impl Fault {
         ensure!(self.times == 1 || self.every_s.is_some(), "`times` needs `every_s`");
         positive("every_s", self.every_s)?;
         not_negative("for_s", self.for_s)?;
+        only_with("a fault that isn't `forever`", !self.forever, &[("for_s", self.for_s.is_some())])?;
         let in_time = |at_s| (0.0..=scenario.duration_s).contains(&at_s);
         ensure!(self.times_s().all(in_time), "it must strike between 0 and `duration_s`");
         let harm = self.harm;
@@ -172,8 +195,10 @@ impl Fault {
         let harm = self.harm;
         let sides = [("peer", !self.peer.is_empty()), ("direction", self.direction.is_some())];
         only_with("`partition` and `lossy`", harm.is_on_network(), &sides)?;
-        only_with("`corrupt`", harm == Harm::Corrupt, &[("chunks", self.chunks.is_some())])?;
-        let settings: [(Harm, &[(&str, bool)]); 3] = [
+        let hits_chunks = matches!(harm, Harm::Corrupt | Harm::BadSector);
+        only_with("`corrupt` and `bad_sector`", hits_chunks, &[("chunks", self.chunks.is_some())])?;
+        let settings: [(Harm, &[(&str, bool)]); 4] = [
+            (Harm::Starve, &[("cpu_pct", self.cpu_pct.is_some())]),
             (
                 Harm::SlowDisk,
                 &[("sync_ms", self.sync_ms.is_some()), ("disk_mib_s", self.disk_mib_s.is_some())],
@@ -186,7 +211,9 @@ impl Fault {
             ensure!(harm != owner || keys.iter().any(|key| key.1), "`{owner}` needs `{}`", keys[0].0);
         }
         ensure!(self.chunks != Some(0), "`chunks` must be at least 1");
-        ensure!(self.loss_pct.is_none_or(|pct| (0.0..=100.0).contains(&pct)), "`loss_pct` is from 0 to 100");
+        for (key, pct) in [("loss_pct", self.loss_pct), ("cpu_pct", self.cpu_pct)] {
+            ensure!(pct.is_none_or(|pct| (0.0..=100.0).contains(&pct)), "`{key}` is from 0 to 100");
+        }
         ensure!(self.by_s.is_none_or(|by_s| by_s.abs() < 1.5e9), "`by_s` must be under 47 years");
         not_negative("delay_ms", self.delay_ms)?;
         not_negative("sync_ms", self.sync_ms)?;

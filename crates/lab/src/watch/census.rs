@@ -7,6 +7,7 @@ use anyhow::Result;
 use protocol::{Chunk, ChunkIndex, FileId};
 
 use super::Scout;
+use crate::check::Presence;
 use crate::clients::Names;
 use crate::faults::Injuries;
 use crate::rig::{NodeId, Rig};
@@ -23,8 +24,17 @@ pub struct Census<'a> {
 
 impl Census<'_> {
     /// A replica counts if the table lists it, its server is within reach, and its file has the chunk's version,
-    /// the chunk's length and no bit that the lab flipped.
+    /// the chunk's length and no damage that the lab did.
     pub async fn lacking(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
+        self.count(|server| if self.injuries.is_away(server) { Presence::Gone } else { Presence::Here }).await
+    }
+
+    /// The same once the time to settle is up, when a server that is rightly still being waited for counts too.
+    pub async fn lacking_at_end(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
+        self.count(|server| self.injuries.final_presence(server)).await
+    }
+
+    async fn count(&self, presence: impl Fn(NodeId) -> Presence) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
         let deadline = runtime::now() + PATIENCE;
         let placements = loop {
             match self.scout.placements(self.sets, Duration::from_secs(1)).await {
@@ -32,14 +42,19 @@ impl Census<'_> {
                 outcome => break outcome?,
             }
         };
-        let present = self.rig.servers.clone().filter(|&server| !self.injuries.is_away(server));
-        let present: BTreeMap<_, _> =
-            present.map(|server| (self.rig.nodes[server].addr.as_ref(), server)).collect();
+        let by_addr = |server: NodeId| (self.rig.nodes[server].addr.as_ref(), (server, presence(server)));
+        let by_addr: BTreeMap<_, _> = self.rig.servers.clone().map(by_addr).collect();
         let mut lacking = BTreeSet::new();
         for (&file, placement) in &placements {
             for (&index, chunk) in &placement.chunks {
-                let servers = chunk.holders.iter().filter_map(|holder| present.get(&Some(&holder.addr)));
-                if servers.filter(|&&server| self.holds(server, chunk)).collect::<BTreeSet<_>>().len() < 3 {
+                let servers = chunk.holders.iter().filter_map(|holder| by_addr.get(&Some(&holder.addr)));
+                if servers
+                    .filter(|&&(server, presence)| self.holds(server, presence, chunk))
+                    .map(|it| it.0)
+                    .collect::<BTreeSet<_>>()
+                    .len()
+                    < 3
+                {
                     lacking.insert((file, index));
                 }
             }
@@ -48,9 +63,12 @@ impl Census<'_> {
         Ok(lacking)
     }
 
-    fn holds(&self, server: NodeId, chunk: &Chunk) -> bool {
+    fn holds(&self, server: NodeId, presence: Presence, chunk: &Chunk) -> bool {
+        if presence != Presence::Here {
+            return presence == Presence::PoweredOff;
+        }
         let path = store::replica_path(&self.rig.nodes[server].dir, chunk.handle, chunk.version);
         let long_enough = path.metadata().is_ok_and(|file| file.len() >= chunk.summary.length.into());
-        long_enough && !self.injuries.is_flipped(server, chunk.handle, &path)
+        long_enough && !self.injuries.is_damaged(server, chunk.handle, &path)
     }
 }

@@ -8,11 +8,13 @@ use client::Client;
 use futures::future::select_ok;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use protocol::messages::admin::Status;
 use protocol::messages::layout::{Beyond, Locate};
 use protocol::messages::namespace::{List, Open, Stat};
 use protocol::{Addr, Chunk, ChunkIndex, FileId, FilePath, Handle, Lease, Request, Version};
 
 use crate::clients::Names;
+use crate::metrics::LeaseEnds;
 
 /// A leader that takes longer than this is no use for aiming.
 const QUICK: Duration = Duration::from_millis(250);
@@ -85,6 +87,22 @@ impl Scout {
             Err(_) => None,
         };
         leases.get(path).cloned()
+    }
+
+    /// A file's lease when [`lease`](Self::lease) was last called.
+    pub fn last_lease(&self, path: &str) -> Option<Lease> {
+        self.leases.lock().get(path).cloned()
+    }
+
+    /// How many leases the cluster has ever ended. Waits for a leader, without which none can end.
+    pub async fn lease_ends(&self, deadline: runtime::Instant) -> Option<LeaseEnds> {
+        loop {
+            match self.ask(&Status, Duration::from_secs(2)).await {
+                Ok((_, status)) => return Some(LeaseEnds::of(&status)),
+                Err(_) if runtime::now() < deadline => runtime::sleep(Duration::from_millis(20)).await,
+                Err(_) => return None,
+            }
+        }
     }
 
     /// Every file of the scenario's that exists now.

@@ -50,6 +50,17 @@ pub fn intact_frames(bytes: &[u8], handle: Handle, payloads: &Payloads) -> Vec<S
 }
 
 impl Shelved {
+    /// No seal has given it a new version, and no pad has finished it.
+    pub fn is_open(&self) -> bool {
+        let last_frame = || {
+            let (file, mut bytes) = (std::fs::File::open(&self.path).ok()?, [0; HEADER_BYTES]);
+            let position = file.metadata().ok()?.len().checked_sub(HEADER_BYTES as u64)?;
+            file.read_exact_at(&mut bytes, position).ok()?;
+            Header::decode_at(&bytes, self.handle, position as u32).ok()
+        };
+        self.version == self.handle.lease.version && last_frame().is_none_or(|last| last.kind != Kind::Pad)
+    }
+
     /// Where in the file each whole record's payload lies.
     pub fn payloads(&self) -> Vec<std::ops::Range<u64>> {
         let Ok(file) = std::fs::File::open(&self.path) else { return Vec::new() };

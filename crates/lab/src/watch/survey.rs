@@ -9,7 +9,6 @@ use anyhow::Result;
 use client::Client;
 use futures::StreamExt;
 use load::Payloads;
-use local::process::Signal;
 use parking_lot::Mutex;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::messages::upkeep::ListServers;
@@ -19,7 +18,7 @@ use runtime::Instant;
 use tokio::task::JoinSet;
 
 use super::{Placement, Scout, shelf};
-use crate::check::Replica;
+use crate::check::{Presence, Replica};
 use crate::clients::{self, Names};
 use crate::faults::Injuries;
 use crate::history::{Recorder, Tape};
@@ -68,7 +67,9 @@ pub async fn from_disks(
     payloads: &Payloads,
 ) -> Replicas {
     let servers = Vec::from_iter(rig.servers.clone());
-    rig.signal(&servers, Signal::STOP);
+    servers.iter().for_each(|&server| injuries.throttle.set_share(server, 0.0));
+    let presences: BTreeMap<_, _> =
+        servers.iter().map(|&server| (server, injuries.final_presence(server))).collect();
     let placements = scout.placements(sets, PATIENCE).await.unwrap_or_default();
     rig.kill(&Vec::from_iter(0..rig.servers.end));
     let shelved = servers.iter().flat_map(|&server| {
@@ -81,17 +82,22 @@ pub async fn from_disks(
     let examine = |(server, file, in_place): (usize, shelf::Shelved, bool)| {
         let (node, placement) = (&rig.nodes[server], &placements[&file.handle.lease.file]);
         let addr = node.addr.as_ref().expect("a server listens");
+        let mut bytes = std::fs::read(&file.path).unwrap_or_default();
+        for sector in node.bad_sectors_of(&file.path) {
+            bytes
+                .iter_mut()
+                .take(sector.end as usize)
+                .skip(sector.start as usize)
+                .for_each(|byte| *byte = !*byte);
+        }
         Replica {
             server: node.name.clone(),
             rack: node.rack.clone().unwrap_or_default(),
             handle: file.handle,
             current: in_place && placement.is_current(addr, file.handle, file.version),
             tampered: injuries.was_tampered_with(server),
-            frames: shelf::intact_frames(
-                &std::fs::read(&file.path).unwrap_or_default(),
-                file.handle,
-                payloads,
-            ),
+            presence: presences[&server],
+            frames: shelf::intact_frames(&bytes, file.handle, payloads),
         }
     };
     by_chunk(ours.into_par_iter().map(examine).collect())
@@ -119,6 +125,7 @@ pub async fn from_servers(scout: &Scout, sets: &[Names], payloads: &Payloads) ->
             handle,
             current: true,
             tampered: false,
+            presence: Presence::Here,
             frames: shelf::intact_frames(&bytes, handle, payloads),
         })
     };

@@ -43,13 +43,17 @@ impl Vitals {
         Ok(())
     }
 
-    pub fn sample(&mut self, rig: &Rig) {
+    /// Gives the most memory that any node holds now.
+    pub fn sample(&mut self, rig: &Rig) -> u64 {
+        let mut most_bytes = 0;
         for (node, pid) in (0..rig.servers.end).filter_map(|node| Some((node, rig.pid(node)?))) {
             if let Some(now) = local::process::usage(pid) {
                 let seen = self.seen.entry((node, pid)).or_insert((now.cpu, now.cpu, 0));
                 (seen.1, seen.2) = (now.cpu, seen.2.max(now.resident_bytes));
+                most_bytes = most_bytes.max(now.resident_bytes);
             }
         }
+        most_bytes
     }
 
     pub fn usage(&self, nodes: &Range<NodeId>) -> Usage {
