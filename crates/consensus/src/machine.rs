@@ -4,7 +4,7 @@ use protocol::LogIndex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The most that one command, or one part of a snapshot, may take when encoded.
+/// The most that one command may take when encoded. A part of a snapshot may be larger.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 
 /// A deterministic state machine. Cloning it must be cheap: a snapshot is written from a copy-on-write clone.

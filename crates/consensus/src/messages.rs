@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{DatedMembership, Entry, EntryId, Mark, RaftId, Vote};
 use crate::membership::Membership;
-use crate::storage::Part;
 
 macro_rules! requests {
     ($($method:literal: $request:ty => $reply:ty, $access:ident;)*) => {$(
@@ -169,7 +168,9 @@ pub struct HandOver {
 pub struct SnapshotPiece {
     pub transfer: u64,
     pub number: u64,
-    pub parts: Vec<Part>,
+    /// A slice of an encoded list of parts, which goes on in the next piece if `continues`.
+    pub bytes: Bytes,
+    pub continues: bool,
 }
 
 /// Answered with the receiver's vote, once the snapshot is installed.

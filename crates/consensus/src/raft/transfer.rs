@@ -6,8 +6,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::Snapshot;
 use protocol::Refusal;
+use protocol::wire::decode_message;
 use tokio::sync::{Mutex, mpsc};
 
 use super::Raft;
@@ -16,7 +18,7 @@ use crate::Machine;
 use crate::history::{Mark, Vote};
 use crate::messages::{SnapshotEnd, SnapshotPiece};
 use crate::peers::{Lane, NoAnswer, Peers, Target};
-use crate::storage::{Draft, Snapshots, pieces};
+use crate::storage::{Draft, Part, Snapshots, pieces, slices};
 
 /// A piece may wait for a sync on a busy disk, and starting over is costly.
 const PIECE_TIME: Duration = Duration::from_secs(10);
@@ -32,14 +34,20 @@ pub async fn send<M: Machine>(
     machine: M,
 ) -> Result<Vote, NoAnswer> {
     let (transfer, piece_bytes) = (runtime::random(), peers.tuning.piece_bytes);
-    let piece = |number, parts| {
-        peers.call_within(target, Lane::Entries, SnapshotPiece { transfer, number, parts }, PIECE_TIME)
+    let piece = |number, bytes, continues| {
+        peers.call_within(
+            target,
+            Lane::Entries,
+            SnapshotPiece { transfer, number, bytes, continues },
+            PIECE_TIME,
+        )
     };
     // An absent member is tried again and again, so nothing is encoded until it has answered.
-    piece(0, Vec::new()).await?;
+    piece(0, Bytes::new(), true).await?;
     let (encoded, mut to_send) = mpsc::channel(2);
     let _encoding = runtime::on_disk_thread(async move {
         for parts in pieces(machine.parts(None), piece_bytes) {
+            let parts = Bytes::from(postcard::to_stdvec(&parts).expect("bytes and ids can be encoded"));
             if encoded.send(Some(parts)).await.is_err() {
                 return;
             }
@@ -50,8 +58,11 @@ pub async fn send<M: Machine>(
     while let Some(parts) =
         to_send.recv().await.ok_or(NoAnswer::Withheld("the snapshot couldn't be encoded"))?
     {
-        piece(number, parts).await?;
-        number += 1;
+        let mut slices = slices(parts);
+        while let Some(slice) = slices.next() {
+            piece(number, slice, slices.len() > 0).await?;
+            number += 1;
+        }
     }
     let limit = PIECE_TIME + LOAD_TIME_PER_PIECE * number as u32;
     peers
@@ -68,6 +79,8 @@ struct Incoming {
     transfer: u64,
     pieces: u64,
     draft: Draft,
+    /// The slices so far of a list of parts that is too long for one message.
+    partial: Vec<u8>,
 }
 
 impl<M: Machine> Receiver<M> {
@@ -77,22 +90,28 @@ impl<M: Machine> Receiver<M> {
 
     pub async fn piece(
         &self,
-        SnapshotPiece { transfer, number, parts }: SnapshotPiece,
+        SnapshotPiece { transfer, number, bytes, continues }: SnapshotPiece,
     ) -> Result<(), Refusal> {
         let mut slot = self.incoming.lock().await;
-        let mut draft = if number == 0 {
+        let Incoming { mut draft, mut partial, .. } = if number == 0 {
             *slot = None;
-            self.snapshots.draft().await.map_err(disk_failed)?
+            let draft = self.snapshots.draft().await.map_err(disk_failed)?;
+            Incoming { transfer, pieces: 0, draft, partial: Vec::new() }
         } else {
             take(&mut slot, transfer, number)?
         };
-        draft.add(&parts).await.map_err(disk_failed)?;
-        *slot = Some(Incoming { transfer, pieces: number + 1, draft });
+        partial.extend_from_slice(&bytes);
+        if !continues {
+            let parts: Vec<Part> = decode_message(&partial).map_err(|_| Refusal::Corrupt)?;
+            draft.add(&parts).await.map_err(disk_failed)?;
+            partial.clear();
+        }
+        *slot = Some(Incoming { transfer, pieces: number + 1, draft, partial });
         Ok(())
     }
 
     pub async fn end(&self, raft: &Raft<M>, end: SnapshotEnd) -> Result<Vote, Refusal> {
-        let draft = take(&mut *self.incoming.lock().await, end.transfer, end.pieces)?;
+        let draft = take(&mut *self.incoming.lock().await, end.transfer, end.pieces)?.draft;
         let layer = draft.finish().await.map_err(disk_failed)?;
         runtime::probe("a coordinator receives a snapshot");
         let snapshot = Snapshot { meta: end.mark.into(), snapshot: Source::Received(layer) };
@@ -101,9 +120,9 @@ impl<M: Machine> Receiver<M> {
     }
 }
 
-fn take(slot: &mut Option<Incoming>, transfer: u64, pieces: u64) -> Result<Draft, Refusal> {
+fn take(slot: &mut Option<Incoming>, transfer: u64, pieces: u64) -> Result<Incoming, Refusal> {
     let expected = slot.take_if(|incoming| (incoming.transfer, incoming.pieces) == (transfer, pieces));
-    expected.map(|incoming| incoming.draft).ok_or(Refusal::OutOfOrder)
+    expected.ok_or(Refusal::OutOfOrder)
 }
 
 fn disk_failed(error: io::Error) -> Refusal {

@@ -10,7 +10,7 @@ use runtime::disk::{self, File, Mode};
 use serde::de::DeserializeOwned;
 
 use super::block::{self, HEADER_BYTES, Place};
-use super::{Badge, Directory, FORMAT_VERSION, Fault, Image, Part, Storage, pieces};
+use super::{Badge, Directory, FORMAT_VERSION, Fault, Image, Part, Storage, pieces, slices};
 use crate::history::{Ballot, Content, DatedMembership, EntryId, Mark, RaftId, Vote};
 use crate::membership::{Ids, Membership};
 use crate::{Machine, Tuning};
@@ -30,10 +30,10 @@ impl<M: Machine> Backup<M> {
         let heading = block::encode(Place::default(), &(MAGIC, FORMAT_VERSION, self.cluster));
         let mut place = Place::default().after(heading.len());
         let pieces = pieces(self.machine.parts(None), PIECE_BYTES).chain([Vec::new()]);
-        std::iter::once(heading).chain(pieces.map(move |piece| {
+        std::iter::once(heading).chain(pieces.flat_map(move |piece| {
             let block = block::encode(place, &piece);
             place = place.after(block.len());
-            block
+            slices(block)
         }))
     }
 

@@ -30,7 +30,13 @@ impl Part {
     }
 }
 
-/// Gathers a machine's parts into pieces of about `piece_bytes`.
+/// Cuts an encoded piece into slices that each fit in a message.
+pub fn slices(piece: Bytes) -> impl ExactSizeIterator<Item = Bytes> {
+    let starts = (0..piece.len()).step_by(MAX_COMMAND_BYTES);
+    starts.map(move |start| piece.slice(start..piece.len().min(start + MAX_COMMAND_BYTES)))
+}
+
+/// Gathers a machine's parts into pieces of about `piece_bytes`, or more if one part is larger.
 pub fn pieces(
     parts: impl Iterator<Item = (PartId, Option<Vec<u8>>)>,
     piece_bytes: usize,
@@ -38,7 +44,6 @@ pub fn pieces(
     let mut previous = None;
     let mut parts = parts.fuse().map(move |(id, bytes)| {
         assert!(previous.replace(id) < Some(id), "the machine gave {id:?} out of order");
-        assert!(bytes.as_ref().is_none_or(|bytes| bytes.len() <= MAX_COMMAND_BYTES), "{id:?} is too large");
         Part { id, bytes: bytes.map(Bytes::from) }
     });
     std::iter::from_fn(move || {

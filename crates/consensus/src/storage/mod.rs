@@ -18,7 +18,7 @@ use runtime::Task;
 
 pub use self::backup::Backup;
 pub use self::directory::{Badge, Directory, FORMAT_VERSION};
-pub use self::layer::{Draft, Layer, Part, pieces};
+pub use self::layer::{Draft, Layer, Part, pieces, slices};
 pub use self::log::Log;
 pub use self::scrub::scrub;
 pub use self::snapshots::{Image, Snapshots};

@@ -1,11 +1,13 @@
 //! Members whose disks forget: wiped and damaged ones (S17), and old images (S18).
 
-use protocol::Refusal;
 use protocol::messages::members::{AddMember, Condition, ForgetMember, Role};
-use tallyfs_consensus::{StartError, Tuning};
+use protocol::wire::MAX_MESSAGE_BYTES;
+use protocol::{ClusterId, Refusal};
+use tallyfs_consensus::{Backup, StartError, Tuning};
 use world::{Job, Machine, Pace, World};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
+use crate::tally::Put;
 
 fn wipe(node: &Node) {
     node.machine.cut_power();
@@ -25,6 +27,28 @@ fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
         cluster.settle().await;
         assert_eq!(cluster.referee.borrow().terms, 1);
         assert!(world.probes().contains_key("a coordinator receives a snapshot"));
+    });
+}
+
+#[test]
+fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
+    world::run(1, |world| async move {
+        let cluster =
+            Cluster::blank(&world, "m", 3, Tuning { snapshot_after_bytes: 400, ..Tuning::default() });
+        cluster.init().await;
+        let [leader, wiped, _] = cluster.roles().await;
+        let (leadership, put) =
+            (leader.leadership().unwrap(), Put { nonce: 1, slot: 100, bytes: Some(MAX_MESSAGE_BYTES) });
+        leader.machine.run(async move { leadership.propose(put).await }).await.unwrap();
+        cluster.commit(300).await;
+        wipe(&wiped);
+        cluster.start(&wiped);
+        cluster.settle().await;
+        assert!(world.probes().contains_key("a coordinator receives a snapshot"));
+        assert!(wiped.tally() == leader.tally());
+
+        let backup = Backup { cluster: ClusterId(1), machine: leader.tally().unwrap() };
+        assert!(backup.blocks().all(|block| block.len() < MAX_MESSAGE_BYTES));
     });
 }
 
