@@ -1,7 +1,8 @@
 //! Checking clients' passes, by the rules that came with the last view.
 
 use parking_lot::RwLock;
-use protocol::{Access, PassRules, Refusal, Warrant};
+use protocol::messages::data::Append;
+use protocol::{Access, PassRules, Refusal, TokenId, Warrant, WriterId};
 use rpc::Guard;
 use runtime::Instant;
 
@@ -15,6 +16,13 @@ impl Gate {
     pub fn follow(&self, rules: Option<PassRules>, asked: Instant) {
         *self.rules.write() = rules.map(|rules| (rules, asked));
     }
+
+    /// The id to store a request's records under, which no other token can write under (S8).
+    pub fn stored_writer(&self, request: &Append, token: Option<TokenId>) -> Result<WriterId, Refusal> {
+        let Some(token) = token else { return Ok(request.writer) };
+        let key = self.rules.read().as_ref().ok_or_else(no_rules)?.0.writer_key;
+        Ok(request.writer.bind(&key, token, request.lease.file))
+    }
 }
 
 impl Guard for Gate {
@@ -23,13 +31,15 @@ impl Guard for Gate {
             (Warrant::Pass(pass), Access::File(needed, file), Some((rules, asked))) => {
                 rules.check(pass, needed, file, asked.elapsed())
             }
-            (Warrant::Pass(_), Access::File(..), None) => {
-                Err(Refusal::Unavailable("this server has yet to hear from the coordinator".to_owned()))
-            }
+            (Warrant::Pass(_), Access::File(..), None) => Err(no_rules()),
             (Warrant::Pass(_), ..) => Err(Refusal::Forbidden("no pass allows that".to_owned())),
             (Warrant::Token(_), ..) => {
                 Err(Refusal::Unauthenticated("a chunkserver takes passes, not tokens".to_owned()))
             }
         }
     }
+}
+
+fn no_rules() -> Refusal {
+    Refusal::Unavailable("this server has yet to hear from the coordinator".to_owned())
 }

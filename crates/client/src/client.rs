@@ -184,6 +184,10 @@ impl Client {
         Ok(self.shared.coordinators.call(request, patience).await?)
     }
 
+    pub(crate) fn has_token(&self) -> bool {
+        self.shared.passes.is_some()
+    }
+
     /// Whoever asks about a file is about to go to its chunkservers, and so needs a pass.
     pub(crate) async fn prepare(&self, access: Access<'_>, patience: Duration) -> Result<(), Error> {
         let (Some(passes), Access::File(needed, file)) = (&self.shared.passes, access) else { return Ok(()) };

@@ -37,14 +37,14 @@ impl Office {
         router.call(self, |office, CountCallers| async move { Ok(office.count_callers()) });
         self.route(router, Leader::who_leads);
 
-        self.route(router, Leader::open);
+        self.route_as(router, Leader::open);
         self.route(router, Leader::stat);
         self.route(router, Leader::list);
-        self.route(router, Leader::make_directory);
-        self.route(router, Leader::rename);
-        self.route(router, Leader::remove);
+        self.route_as(router, Leader::make_directory);
+        self.route_as(router, Leader::rename);
+        self.route_as(router, Leader::remove);
 
-        self.route(router, Leader::await_lease);
+        self.route_as(router, Leader::await_lease);
         self.route(router, Leader::locate);
         self.route(router, Leader::watch);
         self.route(router, Leader::cannot_reach);
@@ -65,6 +65,9 @@ impl Office {
         self.route(router, Leader::revoke_token);
         self.route(router, Leader::list_tokens);
         self.route(router, Leader::grant_pass);
+        self.route_as(router, Leader::get_writer_id);
+        self.route(router, Leader::get_quotas);
+        self.route(router, Leader::set_quota);
         self.route(router, Leader::rotate_pass_key);
 
         self.route(router, operator::list_servers);
@@ -78,7 +81,7 @@ impl Office {
         self.route(router, operator::set_retention);
         self.route(router, operator::ask_retention);
         self.route(router, operator::list_trash);
-        self.route(router, operator::undelete);
+        self.route_as(router, operator::undelete);
         self.route(router, operator::empty_trash);
     }
 

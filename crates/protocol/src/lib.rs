@@ -22,7 +22,7 @@ pub use ids::{
     Sequence, TokenId, Version, WriterId,
 };
 pub use lease::{Lease, LeaseId, Seat};
-pub use path::{BadPath, FilePath};
+pub use path::{BadPath, FilePath, MAX_PATH_BYTES};
 pub use refusal::Refusal;
 pub use warrant::{BadToken, Fingerprint, Pass, PassRules, Secret, Token, TokenKey, Warrant};
 pub use wire::Request;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, Refusal, Rights, TokenId};
+use crate::{FileId, Refusal, Rights, TokenId, WriterId};
 
 /// Makes a leaked token easy to search for.
 
@@ -129,6 +129,17 @@ impl Pass {
     }
 }
 
+impl WriterId {
+    /// The id that is stored when a token's holder appends under this one (S8).
+    ///
+    /// The hash is keyed because 64 bits are few enough to search for an id that gives another token's.
+    #[must_use]
+    pub fn bind(self, key: &Secret, token: TokenId, file: FileId) -> Self {
+        let hash = blake3::keyed_hash(&key.0, [token.0, file.0, self.0].map(u64::to_le_bytes).as_flattened());
+        Self(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+    }
+}
+
 /// What a chunkserver needs in order to check passes. Each view brings it afresh.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PassRules {
@@ -137,6 +148,8 @@ pub struct PassRules {
     pub now: Duration,
     /// Those that may still have passes about, in order.
     pub revoked: Vec<TokenId>,
+    /// For [`WriterId::bind`].
+    pub writer_key: Secret,
 }
 
 impl PassRules {

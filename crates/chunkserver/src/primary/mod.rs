@@ -20,7 +20,7 @@ use bytes::BytesMut;
 use parking_lot::Mutex;
 use protocol::messages::data::{Append, Appended};
 use protocol::messages::heartbeat::Progress;
-use protocol::{Lease, Offset, Refusal};
+use protocol::{Lease, Offset, Refusal, WriterId};
 use rpc::{CallError, InOrder, Responder};
 use runtime::{Instant, Task};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -112,9 +112,9 @@ impl InOrder<Append> for Server {
         admission: Self::Admission,
         responder: Responder<Append>,
     ) {
-        match admission {
-            Ok((primary, room)) => primary.append(&request, frames, room, responder),
-            Err(refusal) => responder.reply(Err(refusal)),
+        match (admission, self.gate.stored_writer(&request, responder.token())) {
+            (Ok((primary, room)), Ok(writer)) => primary.append(&request, writer, frames, room, responder),
+            (Err(refusal), _) | (_, Err(refusal)) => responder.reply(Err(refusal)),
         }
     }
 }
@@ -146,9 +146,16 @@ impl Primary {
         (primary, Task::spawn(pipeline.run()))
     }
 
-    fn append(&self, request: &Append, frames: BytesMut, room: Room, responder: Responder<Append>) {
+    fn append(
+        &self,
+        request: &Append,
+        writer: WriterId,
+        frames: BytesMut,
+        room: Room,
+        responder: Responder<Append>,
+    ) {
         let records = match Records::verify(request, frames, self.replica.chunk_size) {
-            Ok(records) => records,
+            Ok(records) => records.stored_as(writer),
             Err(refusal) => return responder.reply(Err(refusal)),
         };
         let mut state = self.state.lock();

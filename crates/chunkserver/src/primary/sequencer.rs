@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes, BytesMut};
 use protocol::frame::{BadFrame, HEADER_BYTES, Header, Kind};
 use protocol::messages::data::{Append, MAX_APPEND_BYTES};
-use protocol::{ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, Summary};
+use protocol::{ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, Summary, WriterId};
 
 use super::writers::Writers;
 use crate::Tuning;
@@ -40,6 +40,12 @@ impl Records {
             headers.push(header);
         }
         Ok(Self { headers, frames })
+    }
+
+    /// Replaces the writer's id. The frames get it when they are stamped.
+    pub fn stored_as(mut self, writer: WriterId) -> Self {
+        self.headers.iter_mut().for_each(|header| header.writer = writer);
+        self
     }
 
     pub fn payload_bytes(&self) -> u64 {
@@ -107,7 +113,7 @@ impl Sequencer {
             runtime::probe("a table of writers fills up");
             return Err(Rejection::Exhausted);
         }
-        let repeats = self.writers.repeats(request.writer, request.oldest_outstanding, &headers);
+        let repeats = self.writers.repeats(request.oldest_outstanding, &headers);
         let mut offsets = repeats.map_err(Rejection::Refused)?;
         let (repeated, fresh) = headers.split_at(offsets.len());
         if self.last_chunk_needed_by(fresh) >= self.limit {

@@ -1,15 +1,15 @@
 //! What a primary remembers of each writer, to keep its records in order and to recognise repeats (S8).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use protocol::frame::Header;
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::{Offset, Refusal, Sequence, WriterId};
-use rustc_hash::FxHashMap;
 
 #[derive(Debug, Default)]
 pub(super) struct Writers {
-    writers: FxHashMap<WriterId, Writer>,
+    /// Not a hash map, since clients choose the ids and could make them collide.
+    writers: BTreeMap<WriterId, Writer>,
     records: usize,
 }
 
@@ -36,14 +36,17 @@ impl Writers {
     /// offsets of those at the front that were taken already.
     pub fn repeats(
         &mut self,
-        id: WriterId,
         oldest_outstanding: Sequence,
         records: &[Header],
     ) -> Result<Vec<Offset>, Refusal> {
-        let writer = self.writers.entry(id).or_default();
+        let writer = self.writers.entry(records[0].writer).or_default();
         if oldest_outstanding > writer.oldest {
             let answered = (oldest_outstanding.0 - writer.oldest.0).min(writer.taken.len() as u64) as usize;
             writer.taken.drain(..answered);
+            // The table's limit counts records, so a writer mustn't keep the room that a burst took.
+            if writer.taken.capacity() > 4 * writer.taken.len() + 16 {
+                writer.taken.shrink_to(2 * writer.taken.len());
+            }
             writer.oldest = oldest_outstanding;
             self.records -= answered;
         }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use protocol::messages::tokens::GetWriterId;
 use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -47,6 +48,8 @@ impl Default for AppendOptions {
 /// It is bound to the file, not to its name. Records that are outstanding when it is dropped are still sent.
 pub struct Appender {
     outlet: Arc<Outlet>,
+    /// The id that it sends, and the one that the primary stores for that, which differ under a token.
+    sent_writer: WriterId,
     writer: WriterId,
     chunk_size: ChunkSize,
     give_up_after: Duration,
@@ -62,18 +65,29 @@ impl Client {
 
     pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
         let opened = self.open(path, options.create).await?;
-        self.prepare(Access::File(Rights::APPEND, opened.file), self.tuning().patience).await?;
         let writer = WriterId(runtime::random());
+        let preparing = self.prepare(Access::File(Rights::APPEND, opened.file), self.tuning().patience);
+        let (prepared, stored_writer) =
+            futures::future::join(preparing, self.stored_writer(opened.file, writer)).await;
+        let stored_writer = prepared.and(stored_writer)?;
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let room = Arc::new(Semaphore::new(room_bytes));
         Ok(Appender {
             outlet: Outlet::attach(self, &opened, writer, room.clone()),
-            writer,
+            sent_writer: writer,
+            writer: stored_writer,
             chunk_size: opened.chunk_size,
             give_up_after: options.give_up_after,
             room,
             room_bytes,
         })
+    }
+
+    async fn stored_writer(&self, file: FileId, writer: WriterId) -> Result<WriterId, Error> {
+        if !self.has_token() {
+            return Ok(writer);
+        }
+        Ok(self.shared.coordinators.call(&GetWriterId { file, writer }, self.tuning().patience).await?)
     }
 }
 
@@ -88,7 +102,7 @@ impl Appender {
         let permit = self.room.acquire_many(room).await.expect("it is never closed");
         let (sender, outcome) = oneshot::channel();
         let receipt = Receipt { outcome: sender, room };
-        let sequence = self.outlet.append(self.writer, data, self.give_up_after, receipt)?;
+        let sequence = self.outlet.append(self.sent_writer, data, self.give_up_after, receipt)?;
         permit.forget();
         Ok(Ack { sequence, outcome })
     }
@@ -96,9 +110,10 @@ impl Appender {
     /// Waits for the outcome of every record queued so far. Fails if any since the last flush did, and with
     /// [`AppendError::Unknown`] if any of those is in doubt.
     pub async fn flush(&self) -> Result<(), AppendError> {
-        self.outlet.flush(self.writer).await.unwrap_or_else(|_| Err(receipts::stopped()))
+        self.outlet.flush(self.sent_writer).await.unwrap_or_else(|_| Err(receipts::stopped()))
     }
 
+    /// The id that readers see on its records.
     pub fn writer(&self) -> WriterId {
         self.writer
     }
@@ -118,7 +133,7 @@ impl Appender {
 
 impl Drop for Appender {
     fn drop(&mut self) {
-        self.outlet.detach(self.writer);
+        self.outlet.detach(self.sent_writer);
     }
 }
 

@@ -10,6 +10,7 @@ use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::namespace::{Remove, Rename};
 use protocol::messages::orders::Discard;
+use protocol::messages::quotas::SetQuota;
 use protocol::messages::tokens::CreateToken;
 use protocol::{
     Addr, FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Seat, Secret, TokenId,
@@ -89,6 +90,20 @@ pub enum Command {
     AcceptLoss(LogIndex),
     /// Only brings the uptime up to date.
     MarkTime,
+    /// A command for a token's request. What it adds to the catalog counts against that token's quotas.
+    ByToken(TokenId, Box<Command>),
+    SetQuota(SetQuota),
+    /// Sets the key that binds writer ids to tokens, unless there is one.
+    SetWriterKey(Secret),
+}
+
+impl Command {
+    pub fn by(self, token: Option<TokenId>) -> Self {
+        match token {
+            Some(token) => Self::ByToken(token, Box::new(self)),
+            None => self,
+        }
+    }
 }
 
 /// Where a new lease is to be, and how many chunks it covers at first.
@@ -132,6 +147,7 @@ impl Catalog {
         self.head.clock = proposal.since_epoch;
         self.head.uptime = self.head.uptime.max(proposal.uptime);
         let answer = self.obey(proposal.command, previous);
+        self.caller = None;
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
     }
 
@@ -148,7 +164,10 @@ impl Catalog {
             Command::Rename(rename) => return self.once(rename.nonce, |catalog| catalog.rename(&rename)),
             Command::Remove(remove) => return self.once(remove.nonce, |catalog| catalog.remove(&remove)),
 
-            Command::Grant { file, terms } => self.grant(file, terms)?,
+            Command::Grant { file, terms } => {
+                self.check_lease_quota(self.caller)?;
+                self.grant(file, terms, self.caller)?;
+            }
             Command::Progress { reports, reach } => reports.iter().for_each(|it| self.advance(it, reach)),
             Command::HandOver(lease) => self.hand_over(lease)?,
             Command::Release { progress, next } => self.release(&progress, next)?,
@@ -163,6 +182,12 @@ impl Catalog {
             Command::RevokeToken(id) => self.revoke_token(id)?,
             Command::AcceptLoss(newest_shown) => self.accept_loss(newest_shown)?,
             Command::MarkTime => {}
+            Command::ByToken(token, command) => {
+                self.caller = Some(token);
+                return self.obey(*command, previous);
+            }
+            Command::SetQuota(request) => self.set_quota(request),
+            Command::SetWriterKey(key) => _ = self.writer_key.get_or_insert(key),
         }
         Ok(Answer::Done)
     }

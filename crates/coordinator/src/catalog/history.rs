@@ -3,10 +3,11 @@
 use protocol::messages::admin::{Failover, Reason};
 use protocol::{Addr, Decision, LeaseId, LogIndex, Nonce, Refusal, Reign};
 
+use super::quotas::units_for;
 use super::{Answer, Catalog, Change, Stage};
 
-/// A retry comes within seconds, and the log can't take this many changes in that time.
-const ANSWERS_KEPT: usize = 100_000;
+/// A retry comes within seconds, and the log can't take this many changes in that time. A long answer counts as several.
+const ANSWERS_KEPT: u64 = 100_000;
 const FAILOVERS_KEPT: usize = 32;
 
 impl Catalog {
@@ -59,15 +60,26 @@ impl Catalog {
             return answer.clone();
         }
         let answer = change(self);
-        self.answers.insert(self.head.applied, (nonce, answer.clone()));
-        self.indices.nonces.insert(nonce, self.head.applied);
-        if self.answers.len() > ANSWERS_KEPT
-            && let Some(&(index, (oldest, _))) = self.answers.get_min()
-        {
-            self.answers.remove(&index);
-            self.indices.nonces.remove(&oldest);
-        }
+        let index = self.head.applied;
+        self.answers.insert(index, (nonce, answer.clone()));
+        self.ledgers.answers.charge(index, self.caller, answer_units(&answer));
+        self.indices.nonces.insert(nonce, index);
+        self.indices.answers_by_owner.insert((self.caller, index));
+        self.forget_old_answers();
         answer
+    }
+
+    /// Takes from whoever has most, so that one token's flood can't make another's retry take effect twice.
+    fn forget_old_answers(&mut self) {
+        while self.ledgers.answers.total() > ANSWERS_KEPT
+            && let Some(owner) = self.ledgers.answers.largest_owner()
+            && let Some(&entry @ (_, index)) = self.indices.answers_by_owner.get_next(&(owner, LogIndex(0)))
+            && let Some((nonce, answer)) = self.answers.remove(&index)
+        {
+            self.ledgers.answers.refund(&index, answer_units(&answer));
+            self.indices.answers_by_owner.remove(&entry);
+            self.indices.nonces.remove(&nonce);
+        }
     }
 
     /// Counts a lease that has just been fenced, or is about to be released, and has the leader log it.
@@ -95,4 +107,8 @@ impl Catalog {
             failover.sealed_after = Some(now.duration_since(failover.at).unwrap_or_default());
         }
     }
+}
+
+pub(super) fn answer_units(answer: &Result<Answer, Refusal>) -> u64 {
+    units_for(super::snapshot::encode(answer).len())
 }

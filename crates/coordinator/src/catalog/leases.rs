@@ -13,8 +13,12 @@ use protocol::messages::heartbeat::{Assignment, Phase, Progress};
 use protocol::{ChunkIndex, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, Seat, Summary, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Change, DiskNumber, DiskState, Provisional, Row, Terms};
+use super::quotas::Owner;
+use super::{Catalog, Change, DiskNumber, DiskState, File, Provisional, Row, Terms};
 use crate::seal::Verdict;
+
+/// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
+const LAST_GRANTED: u32 = u32::MAX - (1 << 20);
 
 /// A lease that isn't sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,8 +107,14 @@ impl Catalog {
 }
 
 impl Catalog {
-    pub(super) fn grant(&mut self, file: FileId, Terms { seats, reach }: Terms) -> Result<(), Refusal> {
-        let first = self.live_file(file)?.next;
+    pub(super) fn grant(&mut self, file: FileId, terms: Terms, owner: Owner) -> Result<(), Refusal> {
+        let Terms { seats, reach } = terms;
+        let &File { next: first, version, .. } = self.live_file(file)?;
+        if first.0.max(version.0) > LAST_GRANTED {
+            return Err(Refusal::Invalid(format!(
+                "the file has used up its {LAST_GRANTED} chunks or versions; append to a new file"
+            )));
+        }
         if self.current_lease(file).is_some() {
             return Err(Refusal::Unavailable("the file has a lease already".to_owned()));
         }
@@ -128,6 +138,7 @@ impl Catalog {
             follows_hand_over: false,
         };
         self.indices.enter_lease(&lease);
+        self.ledgers.leases.charge(id, owner, 1);
         let (commit, open_chunk) = (self.chunk_size().start_of(first), Summary::default());
         self.leases.insert(
             id,
@@ -278,12 +289,13 @@ impl Catalog {
         for seat in &grant.lease.seats {
             self.indices.seats.remove(&(seat.incarnation, id));
         }
+        let owner = self.ledgers.leases.refund(&id, 1);
         let file = self.file_mut(id.file);
         file.next = file.next.max(until);
         self.note_seal(id);
         if let Some(terms) = next {
             // The seal stands without it, and the next client to ask has another placed.
-            let _ = self.grant(id.file, terms);
+            let _ = self.grant(id.file, terms, owner);
         }
     }
 

@@ -9,6 +9,8 @@ mod leases;
 mod loss;
 mod namespace;
 mod page;
+mod path_limits;
+mod quotas;
 mod servers;
 mod snapshot;
 mod table;
@@ -23,13 +25,16 @@ use std::time::{Duration, SystemTime};
 use imbl::{OrdMap, OrdSet};
 use protocol::messages::admin::Failover;
 use protocol::messages::upkeep::{Limits, Retention};
-use protocol::{ChunkSize, DiskId, FileId, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, TokenId};
+use protocol::{
+    ChunkSize, DiskId, FileId, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Secret, TokenId,
+};
 use serde::{Deserialize, Serialize};
 
 pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, Outcome, Proposal, Terms};
 pub use leases::{Grant, Stage};
 pub use namespace::{File, Node, Place, ROOT, Totals};
+pub use path_limits::MAX_PATH_DEPTH;
 pub use protocol::messages::upkeep::Mode;
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use table::{Holders, Holding, Row, Table};
@@ -85,8 +90,14 @@ pub struct Catalog {
     tokens: OrdMap<TokenId, Arc<tokens::Issued>>,
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,
+    /// Binds writer ids to tokens (S8). It never changes, since a writer keeps its id for as long as it runs.
+    writer_key: Option<Secret>,
+    quotas: quotas::Quotas,
+    ledgers: quotas::Ledgers,
     table: Table,
     indices: Indices,
+    /// Whose request the command being applied is.
+    caller: quotas::Owner,
     /// What the command being applied has done so far.
     changes: Vec<Change>,
 }
@@ -118,9 +129,11 @@ struct Head {
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Indices {
     children: OrdMap<(FileId, Arc<str>), FileId>,
+    path_sizes: path_limits::PathSizes,
     /// By when each expires.
     trash: OrdSet<(Uptime, FileId)>,
     nonces: OrdMap<Nonce, LogIndex>,
+    answers_by_owner: OrdSet<(quotas::Owner, LogIndex)>,
     addrs: OrdMap<protocol::Addr, ServerNumber>,
     incarnations: OrdMap<Incarnation, ServerNumber>,
     disk_ids: OrdMap<DiskId, DiskNumber>,

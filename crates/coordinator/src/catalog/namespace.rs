@@ -9,6 +9,8 @@ use protocol::messages::namespace::{Entry, FileFacts, List, Page, Remove, Rename
 use protocol::{ChunkIndex, FileId, FilePath, LeaseId, Offset, Refusal, Summary, Version};
 use serde::{Deserialize, Serialize};
 
+use super::path_limits::PathSize;
+use super::quotas::units_for;
 use super::{Answer, Catalog, Change, Settings, Uptime};
 
 /// Directories draw their ids from the same counter as files.
@@ -35,6 +37,17 @@ pub enum Place {
         removed: SystemTime,
         expires: Uptime,
     },
+}
+
+impl Place {
+    /// What a node here counts for against a quota of names. The trash keeps a whole path, which may be long.
+    pub(super) fn quota_units(&self) -> u64 {
+        match self {
+            Self::Root => 0,
+            Self::In { .. } => 1,
+            Self::Trash { path, .. } => units_for(path.as_str().len()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,23 +205,44 @@ impl Catalog {
     }
 
     pub(super) fn create(&mut self, path: &FilePath) -> Result<FileId, Refusal> {
-        match (self.resolve_file(path), path.split_last()) {
-            (Err(Refusal::NotFound(_)), Some((above, name))) => {
-                let directory = self.make_directory(&above)?;
-                self.head.file_count += 1;
-                Ok(self.add_node(directory, name, Some(File::default())))
-            }
-            (found, _) => found,
+        match self.resolve_file(path) {
+            Err(Refusal::NotFound(_)) => self.make_path(path, Some(File::default())),
+            found => found,
         }
     }
 
-    /// Anything in the way comes before anything that is missing, so a refusal leaves nothing behind.
     pub(super) fn make_directory(&mut self, path: &FilePath) -> Result<FileId, Refusal> {
-        path.names().try_fold(ROOT, |directory, name| match self.child(directory, name) {
-            Some(child) if self.file(child).is_none() => Ok(child),
-            Some(file) => Err(Refusal::NotADirectory(self.path_of(file).parse().unwrap_or(path.clone()))),
-            None => Ok(self.add_node(directory, name, None)),
-        })
+        self.make_path(path, None)
+    }
+
+    /// Makes the nodes of `path` that are missing, the last with `file`. A refusal leaves none of them behind.
+    fn make_path(&mut self, path: &FilePath, mut file: Option<File>) -> Result<FileId, Refusal> {
+        let (mut id, mut names) = (ROOT, path.names().peekable());
+        while let Some(child) = names.peek().and_then(|name| self.child(id, name)) {
+            if self.file(child).is_some() {
+                return Err(Refusal::NotADirectory(self.path_of(child).parse().unwrap_or(path.clone())));
+            }
+            id = child;
+            names.next();
+        }
+        let missing: Vec<_> = names.collect();
+        if missing.is_empty() {
+            return Ok(id);
+        }
+        PathSize::default().check_under(path)?;
+        self.check_name_quota(missing.len() as u64)?;
+
+        self.head.file_count += u64::from(file.is_some());
+        let mut added = Vec::new();
+        for name in &missing {
+            id = self.add_node(id, name, file.take_if(|_| added.len() + 1 == missing.len()));
+            added.push(id);
+        }
+        for id in added[1..].iter().rev() {
+            self.indices.path_sizes.enter(*id, &self.nodes[id].place);
+        }
+        self.link_paths(added[0]);
+        Ok(id)
     }
 
     pub(super) fn rename(&mut self, Rename { from, to, replace, .. }: &Rename) -> Result<Answer, Refusal> {
@@ -224,12 +258,13 @@ impl Catalog {
         if self.file(directory).is_some() {
             return Err(Refusal::NotADirectory(above));
         }
+        self.check_move(moving, to)?;
         let answer = match self.child(directory, name) {
             None => Answer::Done,
             Some(_) if !replace => return Err(Refusal::Exists(to.clone())),
             Some(old) if self.file(old).is_none() => return Err(Refusal::IsADirectory(to.clone())),
             Some(_) if self.file(moving).is_none() => return Err(Refusal::NotADirectory(to.clone())),
-            Some(old) => self.throw_away(old, to),
+            Some(old) => self.throw_away(old, to)?,
         };
         self.move_node(moving, Place::In { directory, name: name.into() });
         Ok(answer)
@@ -243,11 +278,19 @@ impl Catalog {
         if !recursive && self.children(id, None).next().is_some() {
             return Err(Refusal::NotEmpty(path.clone()));
         }
-        Ok(self.throw_away(id, path))
+        self.throw_away(id, path)
     }
 
     /// Looks through the open leases rather than the directory, which may hold a million files.
-    fn throw_away(&mut self, id: FileId, path: &FilePath) -> Answer {
+    fn throw_away(&mut self, id: FileId, path: &FilePath) -> Result<Answer, Refusal> {
+        let expires = self.uptime() + self.settings().trash_time;
+        let place = Place::Trash { path: path.clone(), removed: self.now(), expires };
+        // Only a long path adds to what is used, and then whoever removes it is charged.
+        if place.quota_units() > 1 {
+            self.check_name_quota(place.quota_units())?;
+            self.ledgers.names.refund(&id, 1);
+            self.ledgers.names.charge(id, self.caller, 1);
+        }
         let leases: Vec<LeaseId> = if self.file(id).is_some() {
             self.leases_of(id).map(|grant| grant.lease.id).collect()
         } else {
@@ -257,10 +300,9 @@ impl Catalog {
             // One that is ending already is no less on its way out.
             let _ = self.end(*lease, Reason::Removed, None);
         }
-        let expires = self.uptime() + self.settings().trash_time;
-        self.move_node(id, Place::Trash { path: path.clone(), removed: self.now(), expires });
+        self.move_node(id, place);
         self.changes.push(Change::File(id));
-        Answer::Outlast(leases)
+        Ok(Answer::Outlast(leases))
     }
 
     fn add_node(&mut self, directory: FileId, name: &str, file: Option<File>) -> FileId {
@@ -268,11 +310,15 @@ impl Catalog {
         self.head.last_file = id;
         let place = Place::In { directory, name: name.into() };
         self.indices.enter_node(id, &place);
+        self.ledgers.names.charge(id, self.caller, place.quota_units());
         self.nodes.insert(id, Arc::new(Node { place, created: self.now(), file }));
         id
     }
 
     pub(super) fn move_node(&mut self, id: FileId, place: Place) {
+        let owner = self.ledgers.names.refund(&id, self.nodes[&id].place.quota_units());
+        self.ledgers.names.charge(id, owner, place.quota_units());
+        self.unlink_paths(id);
         self.indices.enter_node(id, &place);
         let node = Arc::make_mut(&mut self.nodes[&id]);
         match std::mem::replace(&mut node.place, place) {
@@ -280,6 +326,7 @@ impl Catalog {
             Place::In { directory, name } => _ = self.indices.children.remove(&(directory, name)),
             Place::Trash { expires, .. } => _ = self.indices.trash.remove(&(expires, id)),
         }
+        self.link_paths(id);
     }
 
     pub(super) fn file_mut(&mut self, id: FileId) -> &mut File {

@@ -8,6 +8,7 @@ use protocol::{FileId, LeaseId, LogIndex, TokenId, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::history::answer_units;
 use super::{Catalog, DiskNumber, Indices, Outcome, Proposal, ServerNumber, page};
 
 const HEAD: u8 = 0;
@@ -23,6 +24,11 @@ const EVICTION: u8 = 9;
 const RETENTION: u8 = 10;
 const TOKEN: u8 = 11;
 const PLANNED_MOVES: u8 = 12;
+const WRITER_KEY: u8 = 13;
+const QUOTAS: u8 = 14;
+const NAME_OWNER: u8 = 15;
+const LEASE_OWNER: u8 = 16;
+const ANSWER_OWNER: u8 = 17;
 
 impl Machine for Catalog {
     type Command = Proposal;
@@ -51,10 +57,17 @@ impl Machine for Catalog {
             .chain(changed(self, earlier, |it| &it.evictions, |disk| PartId(EVICTION, disk.slot() as u64, 0)))
             .chain(changed(self, earlier, |it| &it.retentions, |id| PartId(RETENTION, id.0, 0)))
             .chain(changed(self, earlier, |it| &it.tokens, |id| PartId(TOKEN, id.0, 0)))
-            .chain(
-                (earlier.map_or(0, |it| it.planned_move_count) != self.planned_move_count)
-                    .then(|| (PartId(PLANNED_MOVES, 0, 0), Some(encode(&self.planned_move_count)))),
-            )
+            .chain(changed_value(self, earlier, |it| it.planned_move_count, PLANNED_MOVES))
+            .chain(changed_value(self, earlier, |it| it.writer_key, WRITER_KEY))
+            .chain(changed_value(self, earlier, |it| it.quotas, QUOTAS))
+            .chain(changed(self, earlier, |it| &it.ledgers.names.owners, |id| PartId(NAME_OWNER, id.0, 0)))
+            .chain(changed(self, earlier, |it| &it.ledgers.leases.owners, of_lease(LEASE_OWNER)))
+            .chain(changed(
+                self,
+                earlier,
+                |it| &it.ledgers.answers.owners,
+                |it| PartId(ANSWER_OWNER, it.0, 0),
+            ))
     }
 
     fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
@@ -76,6 +89,11 @@ impl Machine for Catalog {
             RETENTION => _ = self.retentions.insert(FileId(major), decode(bytes)?),
             TOKEN => _ = self.tokens.insert(TokenId(major), decode(bytes)?),
             PLANNED_MOVES => self.planned_move_count = decode(bytes)?,
+            WRITER_KEY => self.writer_key = decode(bytes)?,
+            QUOTAS => self.quotas = decode(bytes)?,
+            NAME_OWNER => _ = self.ledgers.names.owners.insert(FileId(major), decode(bytes)?),
+            LEASE_OWNER => _ = self.ledgers.leases.owners.insert(lease, decode(bytes)?),
+            ANSWER_OWNER => _ = self.ledgers.answers.owners.insert(LogIndex(major), decode(bytes)?),
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())
@@ -88,8 +106,26 @@ impl Machine for Catalog {
         self.leases().for_each(|grant| indices.enter_lease(&grant.lease));
         indices.disk_ids.extend(self.disks().map(|(number, disk)| (disk.id, number)));
         indices.nonces.extend(self.answers.iter().map(|(index, (nonce, _))| (*nonce, *index)));
+        for (index, (_, answer)) in &self.answers {
+            self.ledgers.answers.recharge(index, answer_units(answer));
+            indices.answers_by_owner.insert((self.ledgers.answers.owner(index), *index));
+        }
+        self.nodes.iter().for_each(|(id, node)| self.ledgers.names.recharge(id, node.place.quota_units()));
+        self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
         self.indices = indices;
+        self.count_paths();
     }
+}
+
+/// A value that has a part of its own, once it has differed from its default.
+fn changed_value<V: Default + PartialEq + Serialize>(
+    now: &Catalog,
+    earlier: Option<&Catalog>,
+    value: fn(&Catalog) -> V,
+    kind: u8,
+) -> Option<(PartId, Option<Vec<u8>>)> {
+    let has_changed = value(now) != earlier.map(value).unwrap_or_default();
+    has_changed.then(|| (PartId(kind, 0, 0), Some(encode(&value(now)))))
 }
 
 fn changed<'a, K, V>(
@@ -120,7 +156,7 @@ fn differences<'a, K: Ord + Send + Sync + 'a, V: PartialEq + Send + Sync + 'a>(
     everything.into_iter().flatten().chain(differences)
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("everything in the catalog can be encoded")
 }
 

@@ -80,7 +80,12 @@ impl Catalog {
     pub fn pass_rules(&self, now: SystemTime) -> Option<PassRules> {
         let Passes { key, revocations } = &self.head.passes;
         let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_TIME);
-        Some(PassRules { key: (*key)?, now: since_epoch(now), revoked: recent.map(|(id, _)| *id).collect() })
+        let revoked = recent.map(|(id, _)| *id).collect();
+        Some(PassRules { key: (*key)?, now: since_epoch(now), revoked, writer_key: self.writer_key? })
+    }
+
+    pub fn writer_key(&self) -> Option<Secret> {
+        self.writer_key
     }
 
     /// Only someone who knows a token's secret is told what became of it.
@@ -121,6 +126,13 @@ impl Catalog {
         self.forget_dead_tokens();
         if self.tokens.len() >= MAX_TOKENS {
             return invalid("the cluster has 10,000 tokens already; revoke some");
+        }
+        // Each heartbeat's reply lists these, and a revoked token makes way for a new one at once.
+        let revocations = self.head.passes.revocations.iter();
+        if revocations.filter(|(_, at)| self.now() < *at + REVOCATION_TIME).count() >= MAX_TOKENS {
+            return invalid(
+                "10,000 tokens have been revoked in the last 15 minutes; wait before making more",
+            );
         }
         let (created, expires) = (self.now(), lasts.map(|lasts| self.now() + lasts));
         let facts = TokenFacts { id, name, rights, scope, created, expires, revoked: None };

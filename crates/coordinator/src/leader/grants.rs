@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::heartbeat::Release;
 use protocol::messages::layout::AwaitLease;
-use protocol::{FileId, Lease, LeaseId, Refusal};
+use protocol::{FileId, Lease, LeaseId, Refusal, TokenId};
 
 use super::{HandOverCause, Leader};
 use crate::catalog::{Command, Stage, Terms};
@@ -22,6 +22,7 @@ impl Leader {
     pub async fn await_lease(
         self: Arc<Self>,
         AwaitLease { file, past }: AwaitLease,
+        token: Option<TokenId>,
     ) -> Result<Option<Lease>, Refusal> {
         let deadline = runtime::now() + LONG_POLL;
         self.confirm().await?;
@@ -32,7 +33,7 @@ impl Leader {
                 Prospect::Ready(lease) => (Ok(Some(lease)), deadline),
                 Prospect::Pending => (Ok(None), deadline),
                 // A server that turns healthy is no file's news, so this has to look again by itself.
-                Prospect::Unleased => match self.grant(file).await {
+                Prospect::Unleased => match self.grant(file, token).await {
                     Err(Refusal::Full) => return Err(Refusal::Full),
                     granted => (granted.map(|()| None), runtime::now() + self.tuning.progress_interval),
                 },
@@ -62,14 +63,16 @@ impl Leader {
     }
 
     /// Of all the appenders that find a file without a lease, one proposes it.
-    async fn grant(self: &Arc<Self>, file: FileId) -> Result<(), Refusal> {
+    async fn grant(self: &Arc<Self>, file: FileId, token: Option<TokenId>) -> Result<(), Refusal> {
+        self.read(|catalog| catalog.check_lease_quota(token))?;
         self.roster.read().can_place()?;
         if !self.granting.lock().insert(file) {
             return Ok(());
         }
         let granting = async {
             if self.read(|catalog| catalog.current_lease(file).is_none()) {
-                self.propose_placed(file, Command::Grant { file, terms: self.place(file)? }).await?;
+                self.propose_placed(file, Command::Grant { file, terms: self.place(file)? }.by(token))
+                    .await?;
             }
             Ok(())
         };

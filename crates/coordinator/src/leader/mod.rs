@@ -250,6 +250,9 @@ async fn open_reign(
     identity: &Identity,
 ) -> Result<(), Refusal> {
     leadership.propose(clock.stamp(Command::BeginReign(Reign(runtime::random())))).await?;
+    if identity.credentials().is_some() && consensus.read(Catalog::writer_key).is_none() {
+        leadership.propose(clock.stamp(Command::SetWriterKey(Secret::draw(runtime::random)))).await?;
+    }
     if identity.credentials().is_some() && consensus.read(|it| it.pass_rules(runtime::wall_time()).is_none())
     {
         leadership.propose(clock.stamp(Command::SetPassKey(Secret::draw(runtime::random)))).await?;

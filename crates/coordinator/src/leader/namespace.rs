@@ -4,15 +4,19 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat};
-use protocol::{FilePath, LeaseId, Nonce, Refusal};
+use protocol::{FilePath, LeaseId, Nonce, Refusal, TokenId};
 
 use super::Leader;
 use crate::catalog::{Answer, Catalog, Command, Stage};
 
 impl Leader {
-    pub async fn open(self: Arc<Self>, Open { path, create }: Open) -> Result<Opened, Refusal> {
+    pub async fn open(
+        self: Arc<Self>,
+        Open { path, create }: Open,
+        token: Option<TokenId>,
+    ) -> Result<Opened, Refusal> {
         let file = match create {
-            Some(nonce) => match self.propose(Command::Create(nonce, path)).await? {
+            Some(nonce) => match self.propose(Command::Create(nonce, path).by(token)).await? {
                 Answer::File(file) => file,
                 _ => return Err(Refusal::Invalid("the nonce was used for another change".to_owned())),
             },
@@ -37,17 +41,18 @@ impl Leader {
     pub async fn make_directory(
         self: Arc<Self>,
         MakeDirectory { nonce, path }: MakeDirectory,
+        token: Option<TokenId>,
     ) -> Result<(), Refusal> {
-        self.propose(Command::MakeDirectory(nonce, path)).await.map(drop)
+        self.propose(Command::MakeDirectory(nonce, path).by(token)).await.map(drop)
     }
 
-    pub async fn rename(self: Arc<Self>, rename: Rename) -> Result<(), Refusal> {
-        self.change_once(rename.nonce, Command::Rename(rename)).await
+    pub async fn rename(self: Arc<Self>, rename: Rename, token: Option<TokenId>) -> Result<(), Refusal> {
+        self.change_once(rename.nonce, Command::Rename(rename).by(token)).await
     }
 
-    pub async fn remove(self: Arc<Self>, remove: Remove) -> Result<(), Refusal> {
+    pub async fn remove(self: Arc<Self>, remove: Remove, token: Option<TokenId>) -> Result<(), Refusal> {
         let path = remove.path.clone();
-        let outcome = self.clone().change_once(remove.nonce, Command::Remove(remove)).await;
+        let outcome = self.clone().change_once(remove.nonce, Command::Remove(remove).by(token)).await;
         if let Ok(()) | Err(Refusal::NotFound(_)) = outcome {
             // An earlier removal may have been given up on, and this caller will take the files to be gone (S3).
             self.outlast_all(self.read(|catalog| leases_removed_from(catalog, &path))).await?;

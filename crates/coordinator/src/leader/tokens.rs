@@ -1,11 +1,12 @@
-//! Answering for tokens, and handing out passes.
+//! Answering for tokens and their quotas, and handing out passes.
 
 use std::sync::Arc;
 
+use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
-    AskPass, CreateToken, GrantedPass, ListTokens, RevokeToken, RotatePassKey, TokenFacts,
+    AskPass, CreateToken, GetWriterId, GrantedPass, ListTokens, RevokeToken, RotatePassKey, TokenFacts,
 };
-use protocol::{Refusal, Secret};
+use protocol::{Refusal, Secret, TokenId, WriterId};
 
 use super::Leader;
 use crate::catalog::{Catalog, Command};
@@ -40,6 +41,25 @@ impl Leader {
         let lasts = self.tuning.pass_time;
         let pass = self.read(|catalog| catalog.pass(&token, file, runtime::wall_time(), lasts))?;
         Ok(GrantedPass { pass, lasts })
+    }
+
+    /// The key never changes, so there is no need to confirm.
+    pub async fn get_writer_id(
+        self: Arc<Self>,
+        GetWriterId { file, writer }: GetWriterId,
+        token: Option<TokenId>,
+    ) -> Result<WriterId, Refusal> {
+        let binding = self.read(Catalog::writer_key).zip(token);
+        Ok(binding.map_or(writer, |(key, token)| writer.bind(&key, token, file)))
+    }
+
+    pub async fn get_quotas(self: Arc<Self>, _: GetQuotas) -> Result<QuotaReport, Refusal> {
+        self.confirm().await?;
+        Ok(self.read(Catalog::quota_report))
+    }
+
+    pub async fn set_quota(self: Arc<Self>, request: SetQuota) -> Result<(), Refusal> {
+        self.propose(Command::SetQuota(request)).await.map(drop)
     }
 
     /// Or anyone could plant a token in an open cluster, for the day when it is secured.

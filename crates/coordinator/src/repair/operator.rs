@@ -8,10 +8,10 @@ use protocol::messages::upkeep::{
     PreviewDrop, Rebalance, RepairFacts, RetentionFacts, ServerFacts, SetLimits, SetMode, SetRetention,
     Trashed, Trim, Undelete,
 };
-use protocol::{FileId, FilePath, Offset, Refusal};
+use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
 use super::{census, errands, expiry, propose};
-use crate::catalog::{Catalog, DiskNumber, Upkeep};
+use crate::catalog::{Catalog, Command, DiskNumber, Upkeep};
 use crate::leader::Leader;
 
 async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
@@ -205,14 +205,18 @@ pub async fn list_trash(
     Ok(listing.await)
 }
 
-pub async fn undelete(leader: Arc<Leader>, Undelete { nonce, path, to }: Undelete) -> Result<(), Refusal> {
+pub async fn undelete(
+    leader: Arc<Leader>,
+    Undelete { nonce, path, to }: Undelete,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
     let catalog = current_catalog(&leader).await?;
     if let Some(answer) = catalog.answer_to(nonce) {
         return answer.clone().map(drop);
     }
     let missing = Refusal::Invalid(format!("{path} isn't in the trash; see `trash list`"));
     let node = runtime::on_disk_thread(async move { catalog.find_in_trash(&path) }).await.ok_or(missing)?;
-    propose(&leader, Upkeep::Undelete { nonce, node, to }).await.map(drop)
+    leader.propose(Command::Upkeep(Upkeep::Undelete { nonce, node, to }).by(token)).await.map(drop)
 }
 
 pub async fn empty_trash(leader: Arc<Leader>, EmptyTrash { within }: EmptyTrash) -> Result<(), Refusal> {

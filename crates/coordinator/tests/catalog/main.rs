@@ -2,6 +2,7 @@
 
 mod holders;
 mod leases;
+mod limits;
 mod namespace;
 mod placement;
 mod retention;

@@ -34,12 +34,12 @@ impl Log {
         self.discards(Upkeep::Expire { files, at_most: 100 });
     }
 
-    fn undelete(&mut self, name: &str) -> Result<Answer, Refusal> {
+    pub fn undelete(&mut self, name: &str) -> Result<Answer, Refusal> {
         let node = self.find_in_trash(&path(name)).ok_or(Refusal::Removed)?;
         self.keep_up(Upkeep::Undelete { nonce: Nonce(self.entries), node, to: path(name) })
     }
 
-    fn purge(&mut self, at_most: u32) -> usize {
+    pub fn purge(&mut self, at_most: u32) -> usize {
         self.discards(Upkeep::Purge { trash: self.trash().collect(), at_most })
     }
 }

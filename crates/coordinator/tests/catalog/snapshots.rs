@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use consensus::{Machine, PartId};
 use proptest::prelude::*;
+use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::tokens::CreateToken;
 use protocol::messages::upkeep::{Keep, Retention};
 use protocol::{Rights, Secret, TokenId};
@@ -73,6 +74,14 @@ fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         }
         22 => log.apply(Command::RevokeToken(TokenId(a % 8))),
         23 => log.apply(Command::SetPassKey(Secret::draw(|| a))),
+        24 => log.apply(Command::Create(Nonce(log.entries), path(&name(a))).by(Some(TokenId(b % 3)))),
+        25 => log.apply(Command::Grant { file, terms: terms([0, 1, 2]) }.by(Some(TokenId(b % 3)))),
+        26 => log.undelete(&name(a)),
+        27 => log.apply(Command::SetWriterKey(Secret::draw(|| a))),
+        28 => {
+            let quota = SetQuota { resource: Resource::Names, cluster: None, per_token: Some(b) };
+            log.apply(Command::SetQuota(quota))
+        }
         _ => log.apply(Command::Register(registration(3 + a % 3, 100 + log.entries, &[3 + b % 5]))),
     };
 }
@@ -82,7 +91,7 @@ proptest! {
 
     #[test]
     fn snapshots_taken_one_on_top_of_another_restore_the_catalog(
-        spells in prop::collection::vec(prop::collection::vec((0..24_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
+        spells in prop::collection::vec(prop::collection::vec((0..29_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
     ) {
         let (mut log, mut snapshot) = (Log::new(3, 3), Snapshot::default());
         for spell in spells {

@@ -36,6 +36,7 @@ pub const CHECK_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_s
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Append {
     pub lease: LeaseId,
+    /// As in the frames. The primary stores it [bound](WriterId::bind) to the request's token, if there is one.
     pub writer: WriterId,
     /// The writer has its answer for everything before this, or has given up on it (S8).
     pub oldest_outstanding: Sequence,

@@ -13,6 +13,7 @@
 //! | [`recovery`] | operator | coordinator | 702… |
 //! | [`upkeep`] | operator | coordinator | 720… |
 //! | [`tokens`] | operator, client | coordinator | 760… |
+//! | [`quotas`] | operator | coordinator | 780… |
 //! | [`members`] | operator | coordinator | 800… |
 
 /// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its hold.
@@ -48,6 +49,7 @@ pub mod layout;
 pub mod members;
 pub mod namespace;
 pub mod orders;
+pub mod quotas;
 pub mod recovery;
 pub mod replication;
 pub mod tokens;

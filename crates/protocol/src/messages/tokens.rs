@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, FilePath, Fingerprint, Pass, Rights, TokenId, TokenKey};
+use crate::{FileId, FilePath, Fingerprint, Pass, Rights, TokenId, TokenKey, WriterId};
 
 requests! {
     760: CreateToken => (), |_| Admin;
@@ -12,6 +12,7 @@ requests! {
     762: ListTokens => Vec<TokenFacts>, |_| Admin, reads super::REPORT_BYTES;
     763: AskPass => GrantedPass, |it| File(Rights::ANY, it.file);
     764: RotatePassKey => (), |_| Admin;
+    770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file);
 }
 
 /// The caller draws the id and the secret, so this is safe to repeat, and the secret is in no log.
@@ -64,3 +65,10 @@ pub struct GrantedPass {
 /// their passes refused, and fetch new ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RotatePassKey;
+
+/// Asks which id readers will see on the records that the caller appends to `file` as `writer` (S8).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetWriterId {
+    pub file: FileId,
+    pub writer: WriterId,
+}

@@ -20,6 +20,7 @@ mod ls;
 mod member;
 mod mkdir;
 mod mv;
+mod quota;
 mod repair;
 mod restore;
 mod retention;
@@ -66,6 +67,7 @@ pub enum Command {
     Member(member::Member),
     #[command(subcommand)]
     Token(token::Token),
+    Quota(quota::Quota),
     Certify(certify::Certify),
     Locate(locate::Locate),
     Fsck(fsck::Fsck),
@@ -125,6 +127,7 @@ impl Command {
             Self::Status(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Member(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Token(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Quota(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Certify(command) => command.run(),
             Self::Locate(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Backup(command) => block_on(FEW_THREADS, command.run(global)),

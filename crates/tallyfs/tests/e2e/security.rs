@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use client::{AppendError, Client, Error, ReadOptions, Tuning};
 use local::{Role as Kind, Shape};
+use protocol::frame::Header;
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::Register;
 use protocol::messages::layout::AwaitLease;
@@ -469,4 +470,53 @@ fn an_open_cluster_keeps_its_data_when_it_is_secured_and_takes_a_server_certifie
         let status: serde_json::Value = serde_json::from_slice(&run("status --json").run().stdout).ok()?;
         (status["servers_up"] == 4).then_some(())
     });
+}
+
+#[test]
+fn a_token_that_sends_another_writers_id_hides_none_of_its_records() {
+    let secured = Secured::start();
+    let (victim, forger) = (secured.token("--rights append"), secured.token("--rights read,append"));
+    let appender = secured.tokio.block_on(secured.client(&victim).appender(FILE)).unwrap();
+    let append = |text| secured.tokio.block_on(async { appender.append(text).await.unwrap().await.unwrap() });
+    append("before");
+
+    let (writer, sequence) = (appender.writer(), Sequence(1 << 40));
+    let frame = [&Header::record(writer, sequence, b"forged").encode()[..], b"forged"].concat().into();
+    eventually("the forgery is appended", || {
+        let lease = secured.lease(&forger);
+        let request = Append { lease: lease.id, writer, oldest_outstanding: sequence };
+        let request = Shown(request, Warrant::Pass(secured.pass(&forger, FILE)));
+        secured.tokio.block_on(async {
+            let connection =
+                Connection::open(lease.primary().addr.clone(), Identity::client().with(nobody(&forger)));
+            connection.transfer(&request, std::slice::from_ref(&frame), PATIENCE).await.ok()
+        })
+    });
+    append("after");
+
+    let records = secured.run(&forger, &format!("cat {FILE} --format json")).run().json_lines();
+    let its_own = records.iter().filter(|record| record["writer"] == writer.to_string());
+    assert_eq!(Vec::from_iter(its_own.map(|record| record["seq"].as_u64().unwrap())), [0, 1]);
+    assert_eq!(records.len(), 4);
+}
+
+#[test]
+fn a_token_that_reaches_a_quota_is_told_which_and_an_operator_can_raise_it() {
+    let secured = Secured::start();
+    let (hog, other) = (secured.token("--rights admin --path /hog"), secured.token("--rights append"));
+    secured.as_operator("quota --names-per-token 3 --leases-per-token 0").ok();
+    secured.run(&hog, "mkdir /hog/a/b").run().ok();
+    secured.run(&hog, "mkdir /hog/c").run().fails(1, "quota of 3 names");
+    secured.run(&hog, "append /hog/c").feed("x\n").fails(1, "quota of 3 names");
+    secured.run(&hog, "quota --names-per-token 4").run().fails(1, "doesn't allow");
+    secured.run(&other, "mkdir /other").run().ok();
+
+    let report = secured.as_operator("quota --names-per-token 4 --json").json();
+    assert_eq!(report["names"]["top_tokens"][0]["id"], hog.key.id.to_string());
+    let client = secured.client(&hog);
+    let file = secured.tokio.block_on(client.open("/hog/c", true)).unwrap().file;
+    let refusal = secured.tokio.block_on(client.call(&AwaitLease { file, past: Version(0) })).unwrap_err();
+    assert!(refusal.to_string().contains("quota of 0 leases"), "{refusal}");
+    secured.as_operator("quota --leases-per-token 1").ok();
+    secured.run(&hog, "append /hog/c").feed("x\n").ok();
 }

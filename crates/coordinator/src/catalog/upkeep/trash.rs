@@ -60,6 +60,7 @@ impl Catalog {
         if self.resolve(to).is_ok() {
             return Err(Refusal::Exists(to.clone()));
         }
+        self.check_move(id, to)?;
         let directory = self.make_directory(&above)?;
         self.move_node(id, Place::In { directory, name: name.into() });
         self.changes.push(Change::File(id));
@@ -95,6 +96,7 @@ impl Catalog {
             let node = Arc::unwrap_or_clone(self.nodes.remove(&id).expect("it is in the trash"));
             self.head.file_count -= u64::from(node.file.is_some());
             self.indices.trash.remove(&(DOOMED, id));
+            self.ledgers.names.refund(&id, node.place.quota_units());
             self.retentions.remove(&id);
         }
     }

@@ -1,0 +1,155 @@
+//! How much of the catalog the cluster may use, and how much of that one token may.
+//!
+//! A name, a lease or a remembered answer is charged to the token whose request made it, for as long as it exists.
+
+use imbl::{OrdMap, OrdSet};
+use protocol::messages::quotas::{Quota, QuotaReport, QuotaUsage, Resource, SetQuota};
+use protocol::{FileId, LeaseId, LogIndex, Refusal, TokenId};
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+
+const TOP_TOKENS: usize = 5;
+/// A name or an answer counts once more for each time that it holds this many bytes.
+const BYTES_PER_UNIT: usize = 256;
+
+/// `None` is the holder of a certificate, or anyone in an open cluster. Only the cluster's quota limits it.
+pub(super) type Owner = Option<TokenId>;
+
+pub(super) fn units_for(bytes: usize) -> u64 {
+    1 + (bytes / BYTES_PER_UNIT) as u64
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Quotas {
+    names: Quota,
+    leases: Quota,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self {
+            names: Quota { cluster: 20_000_000, per_token: 5_000_000 },
+            leases: Quota { cluster: 400_000, per_token: 100_000 },
+        }
+    }
+}
+
+/// Who is charged for each thing of one kind, and what that comes to. Only `owners` is in a snapshot.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Ledger<K: Ord + Clone> {
+    pub owners: OrdMap<K, TokenId>,
+    total: u64,
+    used: OrdMap<Owner, u64>,
+    by_use: OrdSet<(u64, Owner)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Ledgers {
+    pub names: Ledger<FileId>,
+    pub leases: Ledger<LeaseId>,
+    pub answers: Ledger<LogIndex>,
+}
+
+impl<K: Ord + Clone> Default for Ledger<K> {
+    fn default() -> Self {
+        Self { owners: OrdMap::new(), total: 0, used: OrdMap::new(), by_use: OrdSet::new() }
+    }
+}
+
+impl<K: Ord + Clone> Ledger<K> {
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    pub fn owner(&self, key: &K) -> Owner {
+        self.owners.get(key).copied()
+    }
+
+    pub fn largest_owner(&self) -> Option<Owner> {
+        self.by_use.get_max().map(|(_, owner)| *owner)
+    }
+
+    pub fn charge(&mut self, key: K, owner: Owner, units: u64) {
+        self.owners.extend(owner.map(|token| (key, token)));
+        self.set_used(owner, self.used_by(owner) + units);
+    }
+
+    /// Charges for a thing that a snapshot has brought, along with its owner.
+    pub fn recharge(&mut self, key: &K, units: u64) {
+        let owner = self.owner(key);
+        self.set_used(owner, self.used_by(owner) + units);
+    }
+
+    pub fn refund(&mut self, key: &K, units: u64) -> Owner {
+        let owner = self.owners.remove(key);
+        self.set_used(owner, self.used_by(owner) - units);
+        owner
+    }
+
+    fn used_by(&self, owner: Owner) -> u64 {
+        self.used.get(&owner).copied().unwrap_or(0)
+    }
+
+    fn set_used(&mut self, owner: Owner, units: u64) {
+        if let Some(before) = self.used.remove(&owner) {
+            self.by_use.remove(&(before, owner));
+            self.total -= before;
+        }
+        if units > 0 {
+            self.used.insert(owner, units);
+            self.by_use.insert((units, owner));
+            self.total += units;
+        }
+    }
+
+    /// Says which limit `more` would exceed, and the option of `tallyfs quota` that sets it.
+    fn check(&self, quota: Quota, owner: Owner, more: u64, noun: &str, remedy: &str) -> Result<(), String> {
+        let (who, limit, option) = match owner {
+            Some(token) if self.used_by(owner) + more > quota.per_token => {
+                (format!("token {token}"), quota.per_token, format!("--{noun}-per-token"))
+            }
+            _ if self.total + more > quota.cluster => {
+                ("the cluster".to_owned(), quota.cluster, format!("--{noun}"))
+            }
+            _ => return Ok(()),
+        };
+        Err(format!(
+            "{who} has reached its quota of {limit} {noun}; {remedy}, or raise it with `tallyfs quota {option}`"
+        ))
+    }
+
+    fn usage(&self, quota: Quota) -> QuotaUsage {
+        let tokens = self.by_use.iter().rev().filter_map(|(used, owner)| Some(((*owner)?, *used)));
+        QuotaUsage { quota, used: self.total, top_tokens: tokens.take(TOP_TOKENS).collect() }
+    }
+}
+
+impl Catalog {
+    pub fn quota_report(&self) -> QuotaReport {
+        let Ledgers { names, leases, .. } = &self.ledgers;
+        QuotaReport { names: names.usage(self.quotas.names), leases: leases.usage(self.quotas.leases) }
+    }
+
+    pub(super) fn set_quota(&mut self, SetQuota { resource, cluster, per_token }: SetQuota) {
+        let quota = match resource {
+            Resource::Names => &mut self.quotas.names,
+            Resource::Leases => &mut self.quotas.leases,
+        };
+        quota.cluster = cluster.unwrap_or(quota.cluster);
+        quota.per_token = per_token.unwrap_or(quota.per_token);
+    }
+
+    pub(super) fn check_name_quota(&self, more: u64) -> Result<(), Refusal> {
+        let remedy = "remove files or directories and empty the trash";
+        let checked = self.ledgers.names.check(self.quotas.names, self.caller, more, "names", remedy);
+        checked.map_err(Refusal::Invalid)
+    }
+
+    /// The refusal is one that passes, since an idle file gives its lease back.
+    pub fn check_lease_quota(&self, token: Option<TokenId>) -> Result<(), Refusal> {
+        let remedy = "append to fewer files at once";
+        let checked = self.ledgers.leases.check(self.quotas.leases, token, 1, "leases", remedy);
+        checked.map_err(Refusal::Unavailable)
+    }
+}

@@ -1,0 +1,165 @@
+//! What a client can make the catalog hold: how long a path, and how many names, leases and answers.
+
+use proptest::prelude::*;
+use protocol::messages::quotas::{Resource, SetQuota};
+use protocol::{MAX_PATH_BYTES, TokenId};
+use tallyfs_coordinator::catalog::{MAX_PATH_DEPTH, ROOT, Upkeep};
+
+use super::*;
+
+const HOG: TokenId = TokenId(1);
+const OTHER: TokenId = TokenId(2);
+
+impl Log {
+    fn create_by(&mut self, token: TokenId, name: &str) -> Result<Answer, Refusal> {
+        self.apply(Command::Create(Nonce(self.entries), path(name)).by(Some(token)))
+    }
+
+    fn set_quota(&mut self, resource: Resource, cluster: u64, per_token: u64) {
+        let (cluster, per_token) = (Some(cluster), Some(per_token));
+        self.apply(Command::SetQuota(SetQuota { resource, cluster, per_token })).unwrap();
+    }
+
+    /// The node and all under it.
+    fn walk(&self, id: FileId) -> Vec<FileId> {
+        self.children(id, None).flat_map(|child| self.walk(child)).chain([id]).collect()
+    }
+}
+
+#[track_caller]
+fn refused(answer: Result<Answer, Refusal>, words: &str) {
+    assert!(answer.as_ref().is_err_and(|refusal| refusal.to_string().contains(words)), "{answer:?}");
+}
+
+fn long_names(count: usize) -> String {
+    format!("/{}", "x".repeat(255)).repeat(count)
+}
+
+#[test]
+fn a_path_that_is_too_deep_makes_no_directories() {
+    let mut log = Log::new(0, 1);
+    refused(log.try_create(&"/a".repeat(MAX_PATH_DEPTH + 1)), "64 names deep");
+    assert_eq!(log.walk(ROOT), [ROOT]);
+    log.create(&"/a".repeat(MAX_PATH_DEPTH));
+}
+
+#[test]
+fn neither_a_move_nor_an_undelete_makes_a_path_too_long() {
+    let mut log = Log::new(0, 1);
+    let longest = format!("/a{}/{}", long_names(15), "y".repeat(253));
+    assert_eq!(longest.len(), MAX_PATH_BYTES);
+    let file = log.create(&longest);
+    refused(log.rename("/a", "/ab", false), "at most 4096 bytes");
+    log.rename("/a", "/b", false).unwrap();
+
+    log.remove("/b", true).unwrap();
+    let node = log.find_in_trash(&path("/b")).unwrap();
+    let undelete = Upkeep::Undelete { nonce: Nonce(log.entries), node, to: path("/new/b") };
+    refused(log.keep_up(undelete), "at most 4096 bytes");
+    assert_eq!(log.walk(ROOT), [ROOT]);
+    log.undelete("/b").unwrap();
+
+    log.remove(&log.path_of(file), false).unwrap();
+    log.rename("/b", "/ab", false).unwrap();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_move_is_refused_exactly_when_a_walk_finds_a_path_over_a_limit(
+        steps in prop::collection::vec((0..8_u8, any::<[prop::sample::Index; 2]>(), 1..30_usize, 0..250_usize), 0..80),
+    ) {
+        let mut log = Log::new(0, 1);
+        for (action, places, depth, name_bytes) in steps {
+            let nodes = log.walk(ROOT);
+            let [from, above] = places.map(|place| *place.get(&nodes));
+            let to = format!("{}/{}", log.path_of(above).trim_end_matches('/'), log.entries);
+            let Ok(to) = to.parse::<FilePath>() else { continue };
+            match action {
+                0..4 => {
+                    let deeper = format!("{to}{}", format!("/d{}", "x".repeat(name_bytes)).repeat(depth));
+                    let make = |path| log.apply(Command::MakeDirectory(Nonce(log.entries), path));
+                    let _ = deeper.parse().map(make);
+                }
+                4 => _ = log.remove(&log.path_of(from), true),
+                _ if log.is_within(above, from) => {}
+                _ => {
+                    let old = log.path_of(from);
+                    let fits = |id| {
+                        let moved = format!("{to}{}", &log.path_of(id)[old.len()..]);
+                        moved.len() <= MAX_PATH_BYTES && moved.matches('/').count() <= MAX_PATH_DEPTH
+                    };
+                    let all_fit = log.walk(from).into_iter().all(fits);
+                    prop_assert_eq!(log.rename(&old, to.as_str(), false).is_ok(), all_fit);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_token_gets_only_its_share_of_names_and_the_trash_counts_until_it_is_emptied() {
+    let mut log = Log::new(0, 1);
+    log.set_quota(Resource::Names, 5, 3);
+    log.create_by(HOG, "/hog/a").unwrap();
+    refused(log.create_by(HOG, "/hog/b/c"), "quota of 3 names");
+    log.create_by(HOG, "/hog/b").unwrap();
+    log.create_by(HOG, "/hog/b").expect("it exists already");
+    log.create_by(OTHER, "/other/a").unwrap();
+    refused(log.create_by(OTHER, "/other/b"), "the cluster has reached its quota of 5 names");
+
+    log.remove("/hog/a", false).unwrap();
+    refused(log.create_by(HOG, "/hog/c"), "--names-per-token");
+    log.purge(100);
+    log.create_by(HOG, "/hog/c").unwrap();
+    assert_eq!(log.quota_report().names.top_tokens, [(HOG, 3), (OTHER, 2)]);
+}
+
+#[test]
+fn a_long_path_in_the_trash_counts_for_its_length() {
+    let mut log = Log::new(0, 1);
+    let [first, second] = ["a", "b"].map(|name| format!("{}/{name}", long_names(10)));
+    log.create_by(HOG, &first).and(log.create_by(HOG, &second)).unwrap();
+    log.set_quota(Resource::Names, 100, 25);
+    let mut remove = |name: &str| {
+        let remove = Remove { nonce: Nonce(log.entries), path: path(name), recursive: false };
+        log.apply(Command::Remove(remove).by(Some(HOG)))
+    };
+    remove(&first).unwrap();
+    refused(remove(&second), "quota of 25 names");
+    log.purge(100);
+    assert_eq!(log.quota_report().names.used, 11);
+}
+
+#[test]
+fn a_token_gets_only_its_share_of_leases_and_keeps_them_through_hand_overs() {
+    let mut log = Log::new(3, 3);
+    log.set_quota(Resource::Leases, 10, 1);
+    let [a, b, c] = ["/a", "/b", "/c"].map(|name| log.create(name));
+    let grant = |file, token| Command::Grant { file, terms: terms([0, 1, 2]) }.by(Some(token));
+    let release = |log: &mut Log, next| {
+        let progress = progress(log.current_lease(a).unwrap().lease.id, 0, 0);
+        log.apply(Command::Release { progress, next }).unwrap();
+    };
+    log.apply(grant(a, HOG)).unwrap();
+    release(&mut log, Some(terms([0, 1, 2])));
+    refused(log.apply(grant(b, HOG)), "quota of 1 leases");
+    log.apply(grant(c, OTHER)).unwrap();
+    release(&mut log, None);
+    log.apply(grant(b, HOG)).unwrap();
+}
+
+#[test]
+fn a_flood_of_long_answers_is_forgotten_before_another_tokens_answer() {
+    let mut log = Log::new(0, 1);
+    let (other, first_of_hog) = (Nonce(log.entries), Nonce(log.entries + 1));
+    log.create_by(OTHER, "/file").unwrap();
+    let missing = path(&long_names(16));
+    for _ in 0..6000 {
+        let remove = Remove { nonce: Nonce(log.entries), path: missing.clone(), recursive: false };
+        log.apply(Command::Remove(remove).by(Some(HOG))).unwrap_err();
+    }
+    assert!(log.answer_to(first_of_hog).is_none());
+    assert!(log.answer_to(other).is_some());
+}

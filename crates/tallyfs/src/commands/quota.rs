@@ -1,0 +1,59 @@
+use anyhow::Result;
+use protocol::messages::quotas::{GetQuotas, QuotaReport, QuotaUsage, Resource, SetQuota};
+use serde_json::{Value, json};
+
+use crate::units::show_count;
+use crate::{Global, output};
+
+/// Show or set how many names and open leases the cluster, and each token, may have
+#[derive(clap::Args)]
+pub struct Quota {
+    /// The most files and directories in the cluster, with those in the trash
+    #[arg(long, value_name = "COUNT")]
+    names: Option<u64>,
+    /// The most of them that one token may have made
+    #[arg(long, value_name = "COUNT")]
+    names_per_token: Option<u64>,
+    /// The most files that may be open for appending at once
+    #[arg(long, value_name = "COUNT")]
+    leases: Option<u64>,
+    /// The most of them that one token may have opened
+    #[arg(long, value_name = "COUNT")]
+    leases_per_token: Option<u64>,
+}
+
+impl Quota {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        let client = global.cluster.connect().await?;
+        for (resource, cluster, per_token) in [
+            (Resource::Names, self.names, self.names_per_token),
+            (Resource::Leases, self.leases, self.leases_per_token),
+        ] {
+            if cluster.or(per_token).is_some() {
+                client.change(&SetQuota { resource, cluster, per_token }).await?;
+            }
+        }
+        let QuotaReport { names, leases } = client.call(&GetQuotas).await?;
+        if global.json {
+            return output::json(&json!({ "names": describe(&names), "leases": describe(&leases) }));
+        }
+        output::listing(["WHAT", "OF", "USED", "QUOTA"], rows("names", &names).chain(rows("leases", &leases)))
+    }
+}
+
+fn describe(QuotaUsage { quota, used, top_tokens }: &QuotaUsage) -> Value {
+    let tokens = top_tokens.iter().map(|(id, used)| json!({ "id": id.to_string(), "used": used }));
+    json!({ "used": used, "quota": quota.cluster, "per_token": quota.per_token, "top_tokens": Value::from_iter(tokens) })
+}
+
+fn rows(
+    what: &str,
+    QuotaUsage { quota, used, top_tokens }: &QuotaUsage,
+) -> impl Iterator<Item = [String; 4]> {
+    let row = move |of: String, used: String, limit| [what.to_owned(), of, used, show_count(limit)];
+    let tokens = top_tokens
+        .iter()
+        .map(move |(id, used)| row(format!("token {id}"), show_count(*used), quota.per_token));
+    let cluster = row("the cluster".to_owned(), show_count(*used), quota.cluster);
+    [cluster, row("each token".to_owned(), "-".to_owned(), quota.per_token)].into_iter().chain(tokens)
+}
