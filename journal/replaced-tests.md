@@ -227,3 +227,9 @@ had false alarms, 80 chunks were in two racks at the first look, and none at the
 
 The repeat of the fourth check failed once: no append for 30 s, with two healthy servers. Its `drain` fault had struck twice and never put a server back in service, and then three of the other five
 were killed. Refusing was right. The fault now resumes its server, and nothing else changed. Another independent reading agreed. The refusal does say only "start more", where `server resume` was the cure.
+
+## Writer ids under a token
+
+The simulator's `never_false` checker compared the writer id in an append with the one that the secondaries took. Since a primary [binds the id to the token](binding-writer-ids.md),
+the two differ in a secured cluster, and every secured story failed at its first record. The checker now binds the id itself, from the token in the request and the first key that
+any chunkserver was given, and then compares as before. So it also fails if a primary doesn't bind, or if the key changes.

@@ -10,6 +10,8 @@ use protocol::{ChunkIndex, ChunkSize, FileId, Handle, Lease, LeaseId, LogIndex, 
 use crate::history::RecordId;
 
 pub(crate) struct Ledger {
+    /// The first that any chunkserver was given. A token's records must be stored under ids bound with it (S8).
+    pub writer_key: Option<protocol::Secret>,
     pub chunk_size: ChunkSize,
     /// The name of the coordinator that last answered a heartbeat.
     pub leader: Arc<str>,
@@ -86,6 +88,7 @@ impl Written {
 impl Ledger {
     pub fn new(chunk_size: ChunkSize) -> Self {
         Self {
+            writer_key: None,
             chunk_size,
             leader: Arc::default(),
             alarm: None,

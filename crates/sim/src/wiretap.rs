@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use protocol::wire::{Envelope, Hello, decode_message, decode_request};
-use protocol::{Refusal, Request};
+use protocol::{Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use world::{Overheard, World};
@@ -38,6 +38,11 @@ impl Exchange {
     pub fn granted<R: Request>(&self) -> Option<(R, R::Reply)> {
         let (request, reply) = self.decode::<R>()?;
         Some((request, reply.ok()?))
+    }
+
+    /// The token that an `R` was sent under, if any.
+    pub fn token<R: Request>(&self) -> Option<TokenId> {
+        decode_request::<R>(&self.request.body).ok()?.1.map(|warrant| warrant.token())
     }
 
     pub fn refusal<R: Request>(&self) -> Option<Refusal> {

@@ -46,10 +46,17 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     if let Some((_, view)) = exchange.granted::<Heartbeat>() {
         one_history::on_view(cluster, exchange, &view);
+        if let Some(rules) = &view.passes {
+            cluster.ledger.borrow_mut().writer_key.get_or_insert(rules.writer_key);
+        }
     } else if let Some((batch, ())) = exchange.granted::<Replicate>() {
         one_primary::on_batch(cluster, exchange, &batch);
     } else if let Some((append, reply)) = exchange.granted::<Append>() {
-        for (frame, &offset) in frames(&exchange.request.payload).zip(&reply.offsets) {
+        let binding = cluster.ledger.borrow().writer_key.zip(exchange.token::<Append>());
+        for (mut frame, &offset) in frames(&exchange.request.payload).zip(&reply.offsets) {
+            if let Some((key, token)) = binding {
+                frame.0.writer = frame.0.writer.bind(&key, token, append.lease.file);
+            }
             one_primary::on_acknowledgement(cluster, exchange, append.lease, offset);
             never_false::on_acknowledgement(cluster, exchange, append.lease, offset, frame);
         }
