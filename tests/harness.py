@@ -71,13 +71,19 @@ class Gateway:
         connection.request("GET", f"/v1/files{path}")
         return connection.getresponse()
 
+    def request(self, method, target, body=None, headers={}):
+        """Gives the response, with its body as `.text`."""
+        with contextlib.closing(self.connect()) as connection:
+            connection.request(method, target, body, headers)
+            response = connection.getresponse()
+            response.text = response.read().decode()
+            return response
+
     def post(self, path, body, kind="text/plain", headers={}):
         """Gives the response, with its body parsed as `.json`."""
-        with contextlib.closing(self.connect()) as connection:
-            connection.request("POST", f"/v1/files{path}", body, {"Content-Type": kind, **headers})
-            response = connection.getresponse()
-            response.json = json.load(response)
-            return response
+        response = self.request("POST", f"/v1/files{path}", body, {"Content-Type": kind, **headers})
+        response.json = json.loads(response.text)
+        return response
 
 
 class Cluster:

@@ -8,11 +8,12 @@ import os
 import re
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE, ROOT, eventually
+from harness import BINARY, PATIENCE, ROOT, Gateway, eventually
 
 LIMIT = 256 << 10
 GZIP = {"Content-Encoding": "gzip"}
@@ -21,6 +22,10 @@ GZIP = {"Content-Encoding": "gzip"}
 def stored(gateway, path):
     records = map(json.loads, gateway.get(f"{path}?format=json").read().splitlines())
     return [(record["offset"], base64.b64decode(record["data"])) for record in records]
+
+
+def append_memory(gateway):
+    return float(re.search(r"append_memory_bytes (\d\S*)", gateway.request("GET", "/metrics").text)[1])
 
 
 def numbered(sequence, producer="crawler-7"):
@@ -108,6 +113,125 @@ def test_an_oversized_line_costs_only_itself_unless_asked(cluster, path):
     before, oversized, after = reply.json["offsets"]
     assert (reply.status, oversized) == (422, None)
     assert stored(cluster.gateway, path) == [(before, b"before"), (after, b"after")]
+
+
+def test_the_command_line_and_the_gateway_make_the_same_records_and_count_what_they_skip(cluster, path):
+    body = b"\na\r\n\r\n\n \n" + b"x" * LIMIT + b"\n" + b"y" * (LIMIT + 1) + b"\n\n\xff\0last"
+    acks = cluster.run("append", f"{path}/cli", "--acks", input=body, check=False)
+    with cluster.another_gateway() as gateway:
+        reply = gateway.post(f"{path}/http", body).json
+        assert gateway.post(f"{path}/more", b"a\n\n").json == {"offsets": [0], "skipped": {"blank": 1, "oversized": 0}}
+        metrics = gateway.request("GET", "/metrics").text
+    assert cluster.lines(f"{path}/cli") == [b"a\r", b"\r", b" ", b"x" * LIMIT, b"\xff\0last"]
+    assert cluster.lines(f"{path}/http") == cluster.lines(f"{path}/cli")
+    stored_indexes = [index for index, offset in enumerate(reply["offsets"]) if offset is not None]
+    assert [json.loads(ack)["index"] for ack in acks.splitlines()] == stored_indexes == [0, 1, 2, 3, 5]
+    assert reply["skipped"] == {"blank": 3, "oversized": 1}
+    assert re.findall(r'gateway_skipped_total\{reason="(\w+)"\} (\d+)', metrics) == [("blank", "4"), ("oversized", "1")]
+
+
+@pytest.mark.parametrize(
+    "method, target, saying",
+    [
+        ("GET", "{file}?snice=1h", "`follow`"),
+        ("GET", "{file}?form=json", "`format`"),
+        ("GET", "{file}?format=csv", "`lines`"),
+        ("GET", "{file}?follow=maybe", "follow"),
+        ("GET", "{file}?from=1&from=2", "from"),
+        ("GET", "{file}?from=9&to=1", "beyond"),
+        ("POST", "{file}?creat=false", "`create`"),
+        ("POST", "{file}?format=json", "`oversized`"),
+        ("GET", "/metrics?name=x", "no parameters"),
+        ("GET", "/health?deep=true", "no parameters"),
+    ],
+)
+def test_a_parameter_that_cant_be_honoured_is_refused(cluster, path, method, target, saying):
+    cluster.gateway.post(path, b"first")
+    body = bytes(8 << 20) if method == "POST" else None
+    reply = cluster.gateway.request(method, target.format(file=f"/v1/files{path}"), body)
+    assert reply.status == 400 and saying in reply.text
+    assert cluster.lines(path) == [b"first"]
+
+
+@pytest.mark.parametrize(
+    "headers, status",
+    [
+        ({"Origin": "http://evil.example"}, 403),
+        ({"Origin": "null"}, 403),
+        ({"Host": "localhost:7480", "Origin": "http://localhost:3000"}, 403),
+        ({"Host": "evil.example:7480"}, 403),
+        ({"Host": "127.0.0.1.evil.example", "Origin": "http://127.0.0.1.evil.example"}, 403),
+        ({"Host": "localhost:7480", "Origin": "http://localhost:7480"}, 200),
+        ({"Host": "[::1]:7480"}, 200),
+        ({"Host": "node7"}, 200),
+    ],
+)
+def test_without_credentials_another_sites_page_gets_nothing(cluster, path, headers, status):
+    cluster.gateway.post(path, b"first")
+    assert cluster.gateway.post(path, b"second", headers=headers).status == status
+    assert cluster.gateway.request("GET", f"/v1/files{path}", headers=headers).status == status
+    assert len(cluster.lines(path)) == (2 if status == 200 else 1)
+    coordinator = Gateway(cluster.addrs_of("coordinator")[0])
+    for target in ["/", "/api/overview", "/api/files?path=/"]:
+        assert coordinator.request("GET", target, headers=headers).status == status
+
+
+@pytest.mark.parametrize("allowed", ["Logs.example.com", "*"])
+def test_a_gateway_can_be_told_its_name(cluster, path, allowed):
+    with cluster.another_gateway("--allow-host", allowed) as gateway:
+        assert gateway.post(path, b"a", headers={"Host": "logs.example.com:80"}).status == 200
+        assert gateway.post(path, b"a", headers={"Origin": "http://evil.example"}).status == 403
+
+
+@pytest.mark.parametrize("removal", ["rm", "mv"])
+def test_a_file_that_was_removed_in_mid_append_is_served_as_soon_as_it_is_back(cluster, path, removal):
+    def ship():
+        while (reply := cluster.gateway.post(f"{path}?create=false", b"a line\n" * 20_000)).status == 200:
+            if removed:
+                break
+        return reply.status != 200 and "removed" in reply.json["error"]
+
+    def remove_in_mid_append():
+        removed.clear()
+        cluster.gateway.post(f"{path}.new", b"new")
+        with ThreadPoolExecutor(4) as pool:
+            shippers = [pool.submit(ship) for _ in range(4)]
+            removed.append(cluster.run(*(["rm", path] if removal == "rm" else ["mv", f"{path}.new", path])))
+        if removal == "mv":
+            cluster.run("mv", path, f"{path}.new")
+        cluster.run("undelete", path)
+        return any(shipper.result() for shipper in shippers)
+
+    removed = []
+    cluster.gateway.post(path, b"first")
+    eventually("an append meets the removal", remove_in_mid_append)
+    assert cluster.gateway.post(path, b"again").status == 200
+    assert cluster.gateway.get(f"{path}?last=1").read() == b"again\n"
+
+
+def test_the_timeout_covers_the_wait_behind_other_requests_and_a_slow_body(doomed, path):
+    with doomed.another_gateway("--timeout", "2s") as gateway, ThreadPoolExecutor(8) as pool, gateway.socket() as peer:
+        assert gateway.post(path, b"first").status == 200
+        with doomed.paused(*doomed.addrs_of("chunkserver")):
+            began = time.monotonic()
+            peer.sendall(b"POST /v1/files%s HTTP/1.1\r\nContent-Length: 9\r\n\r\nslow" % path.encode())
+            # A file's appender takes 16 MiB at a time. If each of these waited its turn, the last would take 24 s.
+            replies = list(pool.map(lambda _: gateway.post(path, (b"x" * 99_999 + b"\n") * 240), range(8)))
+            assert b" 503 " in peer.recv(1000)
+            assert time.monotonic() - began < 15
+            assert {reply.status for reply in replies} == {503}
+            assert all("--timeout of 2s" in reply.json["error"] for reply in replies)
+            eventually("their memory is given back", lambda: append_memory(gateway) == 0)
+
+
+def test_a_reply_that_is_not_read_still_counts_as_memory(cluster, path):
+    with cluster.another_gateway("--timeout", "2m") as gateway:
+        with gateway.socket() as peer:
+            head = b"POST /v1/files%s HTTP/1.1\r\nContent-Type: text/plain\r\nContent-Length: %d\r\n\r\n"
+            peer.sendall(head % (path.encode(), 3 << 20) + b"a\n" * (3 << 19))
+            assert peer.recv(12) == b"HTTP/1.1 200"
+            assert append_memory(gateway) > 12 << 20, "the offsets alone take that much"
+        eventually("it is given back", lambda: append_memory(gateway) == 0)
 
 
 def test_a_post_goes_to_the_file_that_has_the_name_now(cluster, path):

@@ -1,5 +1,6 @@
 """A secured cluster's gateway, with curl as the client, and Python with a token."""
 
+import contextlib
 import json
 import pickle
 import subprocess
@@ -71,6 +72,40 @@ def test_a_gateway_without_credentials_passes_tokens_on_and_has_no_rights_itself
         assert gateway.post("/beside", "line", headers={"Authorization": f"Bearer {token}"}).status == 200
 
 
+@pytest.mark.parametrize(
+    "flags, request_line, rest, limit",
+    [
+        (["--max-body", "1MiB", "--memory", "4MiB"], "POST /v1/files/shared", "Content-Length: 99999\r\n\r\n" + "x" * 65536, "--memory"),
+        (["--max-connections", "128"], "POST /v1/files/shared", "Content-Length: 9\r\n\r\n", "--max-connections"),
+        (["--max-reads", "8"], "GET /v1/files/shared?follow=true", "\r\n", "--max-reads"),
+    ],
+    ids=["unfinished bodies", "bodies that never begin", "unread tails"],
+)  # fmt: skip
+def test_one_token_gets_only_its_share_of_a_gateway(secured, flags, request_line, rest, limit):
+    hog, other = ({"Authorization": "Bearer " + create(secured, "--rights", "read,append")["token"]} for _ in range(2))
+    with secured.another_gateway("--timeout", "10m", *flags) as gateway, contextlib.ExitStack() as sockets:
+
+        def attempt(token):
+            if request_line.startswith("GET"):
+                return gateway.request("GET", "/v1/files/shared?last=1", headers=token)
+            return gateway.post("/shared", b"x" * 65536, headers=token)
+
+        def is_refused():
+            head = f"{request_line} HTTP/1.1\r\nAuthorization: {hog['Authorization']}\r\n"
+            sockets.enter_context(gateway.socket()).sendall((head + rest).encode())
+            reply = attempt(hog)
+            return reply.status == 429 and reply.text
+
+        assert gateway.post("/shared", b"first", headers=other).status == 200
+        refusal = next(filter(None, (is_refused() for _ in range(120))), "never refused")
+        assert "this token has its share" in refusal and limit in refusal
+        for _ in range(20):
+            is_refused()
+        assert attempt(other).status == 200
+        sockets.close()
+        eventually("the share is given back", lambda: attempt(hog).status == 200)
+
+
 def test_a_monitor_sees_the_clusters_health_but_cant_list_its_files(secured):
     def get(path, *login):
         argv = ["curl", "-s", "--noproxy", "*", "--cacert", secured.credentials / "ca.pem", "-w", "%{http_code}"]
@@ -98,3 +133,11 @@ def test_python_takes_a_token(secured, monkeypatch):
     assert token not in repr(fs)
     monkeypatch.setenv("TALLYFS_TOKEN_FILE", str(secured.credentials / "admin.token"))
     tallyfs.connect(secured.addrs).appender("/elsewhere")
+
+
+def test_python_does_not_quote_a_token_that_was_given_as_a_file(secured, monkeypatch):
+    token = create(secured, "--rights", "read")["token"]
+    monkeypatch.setenv("TALLYFS_TOKEN_FILE", token)
+    with pytest.raises(tallyfs.Invalid) as raised:
+        tallyfs.connect(secured.addrs)
+    assert token not in str(raised.value)

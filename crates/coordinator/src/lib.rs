@@ -55,7 +55,7 @@ pub enum StartError {
     Consensus(#[from] consensus::StartError),
 }
 
-pub type Watcher = fn(&mut Router, Addr, Identity, Probe<CoordinatorVitals>);
+pub type Watcher = Box<dyn FnOnce(&mut Router, Addr, Identity, Probe<CoordinatorVitals>) + Send>;
 
 /// A running member of the coordinator.
 pub struct Coordinator {
@@ -68,7 +68,7 @@ pub struct Coordinator {
 impl Coordinator {
     /// Returns once the log is open and the port is bound. A blank member then waits for [`init`], or rejoins.
     pub async fn start(config: Config) -> Result<Self, StartError> {
-        Self::start_watched(config, |_, _, _, _| {}).await
+        Self::start_watched(config, Box::new(|_, _, _, _| {})).await
     }
 
     /// Lets `watch` add to what the member answers on its port, and call the others in its name.

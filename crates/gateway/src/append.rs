@@ -4,21 +4,21 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use client::{Ack, Appender, Error, Offset};
+use client::{Ack, Appender, Offset};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
-use crate::batch::Batch;
-use crate::budget::{self, Claim};
+use crate::Shared;
+use crate::batch::{self, Batch};
 use crate::failure::Failure;
+use crate::quota::Claim;
 use crate::repeats::Label;
-use crate::session::Session;
-use crate::{Shared, Target};
+use crate::request::{Deadline, Parameters, Target};
+use crate::session::{Admitted, Session};
 
 /// How many of a request's records may be without an outcome, and what the client spends on each of those.
 const WINDOW_RECORDS: usize = 16_384;
@@ -28,6 +28,7 @@ const OUTSTANDING_RECORD_BYTES: usize = 256;
 pub type Offsets = Vec<Option<Offset>>;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Options {
     create: Option<bool>,
     #[serde(default)]
@@ -44,75 +45,111 @@ enum Oversized {
     Refuse,
 }
 
+/// What a batch held that didn't become records.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Skipped {
+    pub blank: u64,
+    pub oversized: u64,
+}
+
 pub async fn handle(
     State(shared): State<Arc<Shared>>,
-    session: Session,
     Target(path): Target,
-    options: Result<Query<Options>, QueryRejection>,
+    Admitted { session, deadline, request_claim }: Admitted,
+    options: Result<Parameters<Options>, Failure>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Failure> {
-    let (Query(options), label) = (options.map_err(Failure::bad)?, Label::of(&headers)?);
-    let mut batch = receive(&shared, &headers, body).await?;
+    let (options, label) = match options.and_then(|Parameters(it)| Ok((it, Label::of(&headers)?))) {
+        Ok(asked) => asked,
+        Err(failure) => return Err(refuse_unread(failure, &headers, body, deadline).await),
+    };
+    let mut batch = receive(&shared, &session, &headers, body, deadline).await?;
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
-    let appender = session.appender(&path, options.create.unwrap_or(true)).await?;
-    check_sizes(&batch.records, appender.max_record_bytes(), options.oversized)?;
+    let opening = session.appender(&path, options.create.unwrap_or(true));
+    let appender = deadline.run("asking the coordinators for the file", opening).await?;
+    let limit = appender.max_record_bytes();
+    check_sizes(&batch.records, limit, options.oversized)?;
 
-    // In a task of its own, so that a shipper that hangs up leaves neither half a batch nor memory unaccounted for.
+    // In a task of its own, which outlives a shipper that hangs up and a deadline that passes. The records that it
+    // has queued stay in memory until each has its outcome, and the claim has to last as long.
+    let stalled = appender.clone();
     let work = tokio::spawn(async move {
-        let Batch { records, claim } = batch;
-        let outcome = label.map(|label| shared.repeats.outcome(appender.file(), &label, &records));
+        let Batch { records, blank_lines, claim } = batch;
+        let outcome =
+            label.map(|label| shared.repeats.outcome(session.owner, appender.file(), &label, &records));
         let (outcome, mut is_repeat) = (outcome.unwrap_or_default(), true);
         let attempt = || {
             is_repeat = false;
-            append_all(&appender, records)
+            append_all(&appender, records, deadline)
         };
         let offsets = outcome.get_or_try_init(attempt).await?;
-        if offsets.contains(&None) {
-            tracing::warn!(%path, "left an oversized record out of a batch");
+        let oversized = offsets.iter().filter(|offset| offset.is_none()).count() as u64;
+        let skipped = Skipped { blank: blank_lines, oversized };
+        if !is_repeat {
+            shared.meter.lock().count_skipped(skipped);
         }
-        Ok(reply(offsets, appender.max_record_bytes(), is_repeat, claim))
+        if oversized > 0 {
+            tracing::warn!(%path, oversized, "left oversized records out of a batch");
+        }
+        Ok(reply(offsets, skipped, limit, is_repeat, [claim, request_claim]))
     });
-    work.await.unwrap_or_else(|stopped| Err(Failure::unavailable(stopped)))
+    match runtime::timeout_at(deadline.at, work).await {
+        Ok(done) => done.unwrap_or_else(|stopped| Err(Failure::unavailable(stopped))),
+        Err(_) => Err(partly_appended(overdue(&stalled, deadline))),
+    }
 }
 
-async fn receive(shared: &Shared, headers: &HeaderMap, body: Body) -> Result<Batch, Failure> {
-    let (limit, deadline) = (shared.tuning.body_bytes, runtime::now() + shared.tuning.body_time);
-    let is_too_large = body.size_hint().lower() > limit as u64;
-    if is_too_large && headers.contains_key(header::EXPECT) {
-        return Err(budget::body_too_large(limit));
+async fn receive(
+    shared: &Shared,
+    session: &Session,
+    headers: &HeaderMap,
+    body: Body,
+    deadline: Deadline,
+) -> Result<Batch, Failure> {
+    let limit = shared.tuning.body_bytes;
+    if body.size_hint().lower() > limit as u64 {
+        return Err(refuse_unread(batch::body_too_large(limit), headers, body, deadline).await);
     }
     let mut body = body.into_data_stream();
-    let received = if is_too_large {
-        Err(budget::body_too_large(limit))
-    } else {
-        let received = runtime::timeout_at(deadline, Batch::receive(shared, headers, &mut body)).await;
-        received.map_err(|_| Failure::unavailable("the body took too long to arrive"))?
-    };
+    let received =
+        deadline.run("receiving the body", Batch::receive(shared, session, headers, &mut body)).await;
     if received.is_err() {
-        _ = runtime::timeout_at(deadline, discard(body)).await;
+        discard(body, deadline).await;
     }
     received
 }
 
+/// A sender that waits for "100 Continue" is spared sending its body.
+async fn refuse_unread(failure: Failure, headers: &HeaderMap, body: Body, deadline: Deadline) -> Failure {
+    if !headers.contains_key(header::EXPECT) {
+        discard(body.into_data_stream(), deadline).await;
+    }
+    failure
+}
+
 /// Most senders look for an answer only once they have sent everything. Hanging up sooner would hide it.
-async fn discard(mut body: BodyDataStream) {
-    while let Some(Ok(_)) = body.next().await {}
+async fn discard(mut body: BodyDataStream, deadline: Deadline) {
+    _ = runtime::timeout_at(deadline.at, async { while let Some(Ok(_)) = body.next().await {} }).await;
 }
 
 fn check_sizes(records: &[Bytes], limit: usize, policy: Oversized) -> Result<(), Failure> {
     let is_oversized = |record: &Bytes| record.len() > limit;
-    match records.iter().find(|record| is_oversized(record)) {
-        Some(record) if policy == Oversized::Refuse || records.iter().all(is_oversized) => {
-            let error = Error::RecordTooLarge { bytes: record.len(), limit };
-            Err(Failure::too_large(format!("nothing was appended: {error}")))
+    match records.iter().position(is_oversized) {
+        Some(index) if policy == Oversized::Refuse || records.iter().all(is_oversized) => {
+            let reason = format!("record {index}, counting from 0, is over the limit of {limit} bytes");
+            Err(Failure::too_large(format!("nothing was appended: {reason}")))
         }
         _ => Ok(()),
     }
 }
 
-/// Queues no more after a failure, and returns once every record that it did queue has its outcome.
-async fn append_all(appender: &Appender, records: Vec<Bytes>) -> Result<Offsets, Failure> {
+/// Queues no more after a failure or the deadline, and returns once every record that it did queue has its outcome.
+async fn append_all(
+    appender: &Appender,
+    records: Vec<Bytes>,
+    deadline: Deadline,
+) -> Result<Offsets, Failure> {
     let mut offsets = vec![None; records.len()];
     let fitting = records.into_iter().enumerate();
     let mut fitting = fitting.filter(|(_, record)| record.len() <= appender.max_record_bytes());
@@ -121,37 +158,57 @@ async fn append_all(appender: &Appender, records: Vec<Bytes>) -> Result<Offsets,
         let may_queue = failure.is_none() && window.len() < WINDOW_RECORDS;
         let next = if may_queue { fitting.next() } else { None };
         let step = if let Some((index, record)) = next {
-            appender.append(record).await.map(|ack| window.push_back((index, ack)))
+            queue(appender, record, deadline).await.map(|ack| window.push_back((index, ack)))
         } else if let Some((index, ack)) = window.pop_front() {
-            ack.await.map(|offset| offsets[index] = Some(offset)).map_err(|error| error.cause().clone())
+            ack.await
+                .map(|offset| offsets[index] = Some(offset))
+                .map_err(|error| error.cause().clone().into())
         } else {
             break;
         };
         failure = failure.or(step.err());
     }
-    match failure.map(Failure::from) {
-        None => Ok(offsets),
-        Some(Failure { status, message }) => {
-            Err(Failure::new(status, format!("some of the batch may not be in the file: {message}")))
-        }
-    }
+    failure.map_or(Ok(offsets), |failure| Err(partly_appended(failure)))
 }
 
-fn reply(offsets: &Offsets, limit: usize, is_repeat: bool, claim: Claim) -> Response {
+async fn queue(appender: &Appender, record: Bytes, deadline: Deadline) -> Result<Ack, Failure> {
+    if runtime::now() < deadline.at
+        && let Ok(queued) = runtime::timeout_at(deadline.at, appender.append(record)).await
+    {
+        return Ok(queued?);
+    }
+    Err(overdue(appender, deadline))
+}
+
+fn overdue(appender: &Appender, deadline: Deadline) -> Failure {
+    deadline.missed(format_args!("appending: {}", appender.timeout_cause()))
+}
+
+fn partly_appended(Failure { status, message }: Failure) -> Failure {
+    Failure::new(status, format!("some of the batch may not be in the file: {message}"))
+}
+
+fn reply(offsets: &Offsets, skipped: Skipped, limit: usize, is_repeat: bool, claims: [Claim; 2]) -> Response {
     #[derive(Serialize)]
     struct Reply<'a> {
         offsets: &'a Offsets,
         #[serde(skip_serializing_if = "Option::is_none")]
+        skipped: Option<Skipped>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         error: Option<String>,
     }
-    let skipped = offsets.iter().filter(|offset| offset.is_none()).count();
-    let error = (skipped > 0).then(|| {
-        format!("{skipped} left out for being over {limit} bytes, and shown as null; the rest were appended")
+    let Skipped { oversized, .. } = skipped;
+    let error = (oversized > 0).then(|| {
+        format!(
+            "{oversized} left out for being over {limit} bytes, and shown as null; the rest were appended"
+        )
     });
-    let status = if skipped > 0 { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK };
-    let mut text = serde_json::to_vec(&Reply { offsets, error }).expect("numbers and text are valid JSON");
+    let status = if oversized > 0 { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK };
+    let skipped = (skipped != Skipped::default()).then_some(skipped);
+    let reply = Reply { offsets, skipped, error };
+    let mut text = serde_json::to_vec(&reply).expect("numbers and text are valid JSON");
     text.push(b'\n');
-    let text = Bytes::from_owner(Claimed { text, _claim: claim });
+    let text = Bytes::from_owner(Claimed { text, _claims: claims });
     let mut response = (status, [(header::CONTENT_TYPE, "application/json")], text).into_response();
     if is_repeat {
         response.headers_mut().insert("tallyfs-repeat", HeaderValue::from_static("true"));
@@ -159,10 +216,10 @@ fn reply(offsets: &Offsets, limit: usize, is_repeat: bool, claim: Claim) -> Resp
     response
 }
 
-/// A reply counts against the budget until it has been sent.
+/// A reply counts against its token's shares until it has been sent.
 struct Claimed {
     text: Vec<u8>,
-    _claim: Claim,
+    _claims: [Claim; 2],
 }
 
 impl AsRef<[u8]> for Claimed {

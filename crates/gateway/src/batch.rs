@@ -6,14 +6,17 @@ use std::io::Read;
 use axum::body::BodyDataStream;
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
+use client::{Line, LineSplitter};
 use flate2::bufread::MultiGzDecoder;
 use futures::StreamExt;
+use protocol::frame::MAX_RECORD_BYTES;
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::Shared;
-use crate::budget::Claim;
 use crate::failure::Failure;
+use crate::quota::Claim;
+use crate::session::Session;
 
 /// A record's place in the list, its offset, and that offset as text.
 const RECORD_OVERHEAD_BYTES: usize = 64;
@@ -22,6 +25,8 @@ const QUICK_BYTES: usize = 256 << 10;
 
 pub struct Batch {
     pub records: Vec<Bytes>,
+    pub blank_lines: u64,
+    /// Memory is claimed as bytes arrive, not on the word of the headers, so a slow sender holds only what it has sent.
     pub claim: Claim,
 }
 
@@ -36,27 +41,29 @@ enum Framing {
 impl Batch {
     pub async fn receive(
         shared: &Shared,
+        session: &Session,
         headers: &HeaderMap,
         body: &mut BodyDataStream,
     ) -> Result<Self, Failure> {
         let (framing, gzipped, limit) = (framing(headers), is_gzipped(headers)?, shared.tuning.body_bytes);
-        let (mut claim, mut sent) = (shared.budget.claim(), Vec::new());
+        let (mut claim, mut sent) = (shared.memory.claim(session.owner, 0)?, Vec::new());
         while let Some(piece) = body.next().await {
             let piece =
                 piece.map_err(|error| Failure::unavailable(format!("the body broke off: {error}")))?;
-            claim.extend(&mut sent, &piece, limit)?;
+            extend(&mut claim, &mut sent, &piece, limit)?;
         }
         let is_quick = !gzipped && sent.len() <= QUICK_BYTES;
         let unpack = move || {
             let body = if gzipped { decompress(&sent, &mut claim, limit)? } else { sent };
-            Self { records: Vec::new(), claim }.split(&body.into(), framing)
+            Self { records: Vec::new(), blank_lines: 0, claim }.split(&body.into(), framing)
         };
         if is_quick {
             return unpack();
         }
+        let share = session.unpackers.clone().acquire_owned().await;
         let turn = shared.unpackers.clone().acquire_owned().await;
         runtime::on_disk_thread(async {
-            let _turn = turn;
+            let _turns = (share, turn);
             unpack()
         })
         .await
@@ -65,12 +72,12 @@ impl Batch {
     fn split(mut self, body: &Bytes, framing: Framing) -> Result<Self, Failure> {
         match framing {
             Framing::Lines => {
-                let mut start = 0;
-                for end in memchr::memchr_iter(b'\n', body).chain([body.len()]) {
-                    if end > start {
-                        self.push(body.slice(start..end))?;
+                let (mut splitter, mut rest) = (LineSplitter::new(MAX_RECORD_BYTES), body.clone());
+                while let Some(line) = splitter.next(&mut rest, true) {
+                    match line {
+                        Line::Text(record) => self.push(record)?,
+                        Line::Blank => self.blank_lines += 1,
                     }
-                    start = end + 1;
                 }
             }
             Framing::Json if body.trim_ascii_start().starts_with(b"[") => {
@@ -100,6 +107,27 @@ impl Batch {
     }
 }
 
+/// Adds to a buffer that may not pass `limit` bytes, paying for its spare capacity too.
+fn extend(claim: &mut Claim, buffer: &mut Vec<u8>, more: &[u8], limit: usize) -> Result<(), Failure> {
+    let needed = buffer.len() + more.len();
+    if needed > limit {
+        return Err(body_too_large(limit));
+    }
+    if needed > buffer.capacity() {
+        let capacity = (buffer.capacity() * 2).clamp(needed, limit);
+        claim.grow(capacity - buffer.capacity())?;
+        buffer.reserve_exact(capacity - buffer.len());
+    }
+    buffer.extend_from_slice(more);
+    Ok(())
+}
+
+pub fn body_too_large(limit: usize) -> Failure {
+    Failure::too_large(format!(
+        "the body is over the limit of {limit} bytes (--max-body); send smaller batches"
+    ))
+}
+
 fn framing(headers: &HeaderMap) -> Framing {
     let given = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     match given.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
@@ -123,7 +151,7 @@ fn decompress(sent: &[u8], claim: &mut Claim, limit: usize) -> Result<Vec<u8>, F
     loop {
         match decoder.read(&mut piece) {
             Ok(0) => return Ok(body),
-            Ok(length) => claim.extend(&mut body, &piece[..length], limit)?,
+            Ok(length) => extend(claim, &mut body, &piece[..length], limit)?,
             Err(error) => return Err(Failure::bad(format!("the body isn't whole gzip: {error}"))),
         }
     }

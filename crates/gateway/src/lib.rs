@@ -6,11 +6,12 @@
 
 mod append;
 mod batch;
-mod budget;
 mod failure;
 mod metrics;
+mod quota;
 mod read;
 mod repeats;
+mod request;
 mod server;
 mod session;
 
@@ -18,19 +19,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
-use axum::http::request::Parts;
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
+use monitor::AllowedHosts;
 use parking_lot::Mutex;
-use protocol::{Addr, FilePath};
+use protocol::Addr;
 use tls::Certificate;
 use tokio::sync::{Semaphore, watch};
 
-use crate::budget::Budget;
 use crate::failure::Failure;
+use crate::quota::Quota;
 use crate::repeats::Repeats;
+use crate::request::{NoParameters, Parameters};
 pub use crate::server::Gateway;
 use crate::session::Sessions;
 
@@ -40,6 +41,8 @@ pub struct Config {
     pub coordinators: Vec<Addr>,
     /// With one, it speaks only HTTPS, and every request needs a token.
     pub certificate: Option<Certificate>,
+    /// Without a certificate, requests for files are taken only by these names.
+    pub allowed_hosts: AllowedHosts,
     pub tuning: Tuning,
 }
 
@@ -54,11 +57,10 @@ pub struct Tuning {
     pub connections: u32,
     /// Large or compressed bodies that are taken apart at once. Many would each get halfway, and then find no memory.
     pub unpackers: usize,
-    /// How long the cluster is retried before the answer is 503.
+    /// From the arrival of a request's headers until the answer is 503. Also how long a read may go without progress.
     pub patience: Duration,
     /// How long a request's headers may take to arrive, and so how long an idle connection is kept.
     pub header_time: Duration,
-    pub body_time: Duration,
     /// A peer that takes none of its reply for this long is hung up on.
     pub stall_time: Duration,
     /// How long, and in how much memory, numbered batches are remembered.
@@ -76,7 +78,6 @@ impl Default for Tuning {
             unpackers: 4,
             patience: Duration::from_secs(20),
             header_time: Duration::from_secs(75),
-            body_time: Duration::from_secs(60),
             stall_time: Duration::from_secs(300),
             repeat_time: Duration::from_secs(600),
             repeat_bytes: 64 << 20,
@@ -89,8 +90,11 @@ struct Shared {
     tuning: Tuning,
     certificate: Option<Certificate>,
     sessions: Sessions,
-    budget: Arc<Budget>,
-    reads: Arc<Semaphore>,
+    allowed_hosts: AllowedHosts,
+    /// A request holds its connection until its reply has been taken.
+    requests: Arc<Quota>,
+    memory: Arc<Quota>,
+    reads: Arc<Quota>,
     unpackers: Arc<Semaphore>,
     repeats: Repeats,
     leaving: watch::Sender<bool>,
@@ -98,12 +102,14 @@ struct Shared {
 }
 
 impl Shared {
-    fn new(Config { coordinators, certificate, tuning, .. }: Config) -> Self {
+    fn new(Config { coordinators, certificate, allowed_hosts, tuning, .. }: Config) -> Self {
         Self {
             sessions: Sessions::new(coordinators, certificate.as_ref().map(|it| it.authority), &tuning),
             certificate,
-            budget: Budget::new(tuning.memory_bytes),
-            reads: Arc::new(Semaphore::new(tuning.reads as usize)),
+            allowed_hosts,
+            requests: Quota::new(tuning.connections as usize, "requests at once (--max-connections)"),
+            memory: Quota::new(tuning.memory_bytes, "bytes for appends under way (--memory)"),
+            reads: Quota::new(tuning.reads as usize, "reads and tails at once (--max-reads)"),
             unpackers: Arc::new(Semaphore::new(tuning.unpackers)),
             repeats: Repeats::new(&tuning),
             leaving: watch::Sender::new(false),
@@ -123,19 +129,7 @@ fn routes(shared: Arc<Shared>) -> Router {
         .route("/v1/files/{*path}", get(read::handle).post(append::handle))
         .route_layer(from_fn_with_state(shared.clone(), metrics::count))
         .route("/metrics", get(metrics::handle))
-        .route("/health", get("ok\n"))
+        .route("/health", get(async |_: Parameters<NoParameters>| "ok\n"))
         .fallback(lost)
         .with_state(shared)
-}
-
-/// The file that a request names. It is checked after percent-decoding, so `..` has no other spelling.
-struct Target(FilePath);
-
-impl<S: Send + Sync> FromRequestParts<S> for Target {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
-        let Path(path) = Path::<String>::from_request_parts(parts, state).await.map_err(Failure::bad)?;
-        format!("/{path}").parse().map(Self).map_err(Failure::bad)
-    }
 }

@@ -14,8 +14,10 @@ use protocol::messages::traffic::AppendTally;
 use protocol::{Access, Role};
 
 use crate::Shared;
+use crate::append::Skipped;
 use crate::failure::Failure;
-use crate::session::Session;
+use crate::request::{NoParameters, Parameters};
+use crate::session::Admitted;
 
 #[derive(Default)]
 pub struct Meter {
@@ -24,12 +26,20 @@ pub struct Meter {
     reads: BTreeMap<u16, u64>,
     /// Each request that succeeded counts as one record.
     latencies: AppendTally,
+    skipped: Skipped,
+}
+
+impl Meter {
+    pub fn count_skipped(&mut self, skipped: Skipped) {
+        self.skipped.blank += skipped.blank;
+        self.skipped.oversized += skipped.oversized;
+    }
 }
 
 pub async fn count(State(shared): State<Arc<Shared>>, request: Request, next: Next) -> Response {
     let (is_append, began) = (request.method() == Method::POST, runtime::now());
     let response = next.run(request).await;
-    let Meter { appends, reads, latencies } = &mut *shared.meter.lock();
+    let Meter { appends, reads, latencies, .. } = &mut *shared.meter.lock();
     *if is_append { appends } else { reads }.entry(response.status().as_u16()).or_default() += 1;
     if is_append && response.status().is_success() {
         latencies.count(1, 0, began.elapsed());
@@ -41,10 +51,12 @@ pub async fn count(State(shared): State<Arc<Shared>>, request: Request, next: Ne
 pub async fn handle(
     State(shared): State<Arc<Shared>>,
     role: Option<Extension<Role>>,
-    session: Result<Session, Failure>,
+    _: Parameters<NoParameters>,
+    admitted: Result<Admitted, Failure>,
 ) -> Result<Response, Failure> {
     if shared.certificate.is_some() && !role.is_some_and(|role| role.may(Access::Observer)) {
-        session?.client.call(&AskLoss).await?;
+        let Admitted { session, deadline, request_claim: _claim } = admitted?;
+        deadline.run("checking the token", session.client.call(&AskLoss)).await?;
     }
     let mut sheet = Sheet::new("gateway");
     let meter = shared.meter.lock();
@@ -52,7 +64,13 @@ pub async fn handle(
     sheet.counters(("gateway_reads", "code"), "GETs, by how their answers began", meter.reads.clone());
     let help = "From the headers of a POST that succeeded to its answer";
     sheet.latencies("gateway_append_latency_seconds", help, &meter.latencies);
-    let reading = shared.tuning.reads as usize - shared.reads.available_permits();
-    sheet.gauge("gateway_reads_under_way", "Reads and tails", reading);
+    let skipped = [("blank", meter.skipped.blank), ("oversized", meter.skipped.oversized)];
+    sheet.counters(("gateway_skipped", "reason"), "Lines and elements left out of appended batches", skipped);
+    sheet.gauge("gateway_reads_under_way", "Reads and tails", shared.reads.used());
+    sheet.gauge(
+        "gateway_append_memory_bytes",
+        "What appends under way hold of --memory",
+        shared.memory.used(),
+    );
     Ok(([(header::CONTENT_TYPE, Sheet::CONTENT_TYPE)], sheet.finish()).into_response())
 }

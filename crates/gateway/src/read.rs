@@ -8,19 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use client::{Offset, ReadOptions, Reader, Record, Start};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
-use tokio::sync::OwnedSemaphorePermit;
 
+use crate::Shared;
 use crate::failure::Failure;
-use crate::session::Session;
-use crate::{Shared, Target};
+use crate::quota::Claim;
+use crate::request::{Parameters, Target};
+use crate::session::Admitted;
 
 const PIECE_BYTES: usize = 128 << 10;
 /// How long a tail's headers wait for its first record, in case there is a failure to give a status for instead.
@@ -29,6 +29,7 @@ const FIRST_LOOK_TIME: Duration = Duration::from_millis(100);
 const HOLD_BACK_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Options {
     from: Option<Offset>,
     to: Option<Offset>,
@@ -45,6 +46,9 @@ pub struct Options {
 impl Options {
     fn into_read_options(self, give_up_after: Duration) -> Result<ReadOptions, Failure> {
         let Self { from, to, last, cursor, cursors, follow, format } = self;
+        if from.zip(to).is_some_and(|(from, to)| from > to) {
+            return Err(Failure::bad("'from' is beyond 'to'"));
+        }
         let from = match (from, last, cursor) {
             (None, None, None) => Start::Beginning,
             (Some(offset), None, None) => Start::Offset(offset),
@@ -73,27 +77,26 @@ enum Format {
 
 pub async fn handle(
     State(shared): State<Arc<Shared>>,
-    session: Session,
     Target(path): Target,
-    options: Result<Query<Options>, QueryRejection>,
+    Admitted { session, deadline, request_claim }: Admitted,
+    Parameters(options): Parameters<Options>,
     version: Version,
 ) -> Result<Response, Failure> {
-    let Query(options) = options.map_err(Failure::bad)?;
     if version < Version::HTTP_11 {
         let reason = "HTTP/1.0 can't tell a whole reply from a broken one; use HTTP/1.1";
         return Err(Failure::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, reason));
     }
     let Options { follow, format, cursors, .. } = options;
     let options = options.into_read_options(shared.tuning.patience)?;
-    let turn = shared.reads.clone().try_acquire_owned();
-    let turn = turn.map_err(|_| Failure::busy("the gateway is serving all the reads it can; try again"))?;
-    let reader = session.client.reader(path.as_str(), options).await?;
+    let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
+    let reader =
+        deadline.run("finding where to start", session.client.reader(path.as_str(), options)).await?;
 
-    let mut pieces = Pieces { shared, reader, format, cursors, _turn: turn };
+    let mut pieces = Pieces { shared, reader, format, cursors, _claims: claims };
     let first = if follow {
         runtime::timeout(FIRST_LOOK_TIME, pieces.next()).await.unwrap_or(Ok(None))?
     } else {
-        pieces.next().await?
+        deadline.run("waiting for the first record", pieces.next()).await?
     };
     let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next().await {
         Ok(piece) => Ok(piece.map(|piece| (piece, pieces))),
@@ -117,7 +120,7 @@ struct Pieces {
     format: Format,
     /// Each piece ends with the place after it.
     cursors: bool,
-    _turn: OwnedSemaphorePermit,
+    _claims: [Claim; 2],
 }
 
 impl Pieces {

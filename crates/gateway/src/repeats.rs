@@ -20,6 +20,7 @@ use tokio::sync::OnceCell;
 use crate::Tuning;
 use crate::append::Offsets;
 use crate::failure::Failure;
+use crate::quota::Owner;
 
 const ENTRY_BYTES: usize = 256;
 
@@ -43,7 +44,7 @@ impl Label {
     }
 }
 
-/// Of a file, a label and the records. Its key is secret, so nobody can craft one batch to pass for another.
+/// Of an owner, a file, a label and the records. Its key is secret, so nobody can craft one batch to pass for another.
 type Digest = [u64; 2];
 
 pub struct Repeats {
@@ -57,8 +58,32 @@ pub struct Repeats {
 struct Memory {
     /// A cell is filled by the first attempt that succeeds. Others wait while one is under way.
     batches: FxHashMap<Digest, Arc<OnceCell<Offsets>>>,
+    by_owner: FxHashMap<Owner, Remembered>,
+    bytes: usize,
+}
+
+/// One owner's batches, of which there is at least one.
+#[derive(Default)]
+struct Remembered {
     oldest_first: VecDeque<(Digest, Instant, usize)>,
     bytes: usize,
+}
+
+impl Memory {
+    fn next_expiry(&self, owner: Owner) -> Option<Instant> {
+        self.by_owner.get(&owner)?.oldest_first.front().map(|(_, expiry, _)| *expiry)
+    }
+
+    fn forget_oldest(&mut self, owner: Owner) {
+        let remembered = self.by_owner.get_mut(&owner).expect("the owner has a batch");
+        let (digest, _, bytes) = remembered.oldest_first.pop_front().expect("the owner has a batch");
+        remembered.bytes -= bytes;
+        if remembered.oldest_first.is_empty() {
+            self.by_owner.remove(&owner);
+        }
+        self.batches.remove(&digest);
+        self.bytes -= bytes;
+    }
 }
 
 impl Repeats {
@@ -68,21 +93,50 @@ impl Repeats {
     }
 
     /// The place for this batch's offsets, which every attempt at it shares.
-    pub fn outcome(&self, file: FileId, label: &Label, records: &[Bytes]) -> Arc<OnceCell<Offsets>> {
-        let digest = self.keys.each_ref().map(|key| key.hash_one((file, label, records)));
+    pub fn outcome(
+        &self,
+        owner: Owner,
+        file: FileId,
+        label: &Label,
+        records: &[Bytes],
+    ) -> Arc<OnceCell<Offsets>> {
+        let digest = self.keys.each_ref().map(|key| key.hash_one((owner, file, label, records)));
         let (now, mut memory) = (runtime::now(), self.memory.lock());
-        while let Some(&(oldest, expiry, bytes)) = memory.oldest_first.front()
-            && (expiry <= now || memory.bytes > self.limit_bytes)
+        while memory.next_expiry(owner).is_some_and(|expiry| expiry <= now) {
+            memory.forget_oldest(owner);
+        }
+        // Whoever has most gives way, so that a busy token can't push out a quiet one's batches.
+        while memory.bytes > self.limit_bytes
+            && let Some((&largest, _)) = memory.by_owner.iter().max_by_key(|(_, it)| it.bytes)
         {
-            memory.oldest_first.pop_front();
-            memory.batches.remove(&oldest);
-            memory.bytes -= bytes;
+            memory.forget_oldest(largest);
         }
         if !memory.batches.contains_key(&digest) {
             let bytes = ENTRY_BYTES + records.len() * size_of::<Option<client::Offset>>();
-            memory.oldest_first.push_back((digest, now + self.keep_time, bytes));
+            let remembered = memory.by_owner.entry(owner).or_default();
+            remembered.oldest_first.push_back((digest, now + self.keep_time, bytes));
+            remembered.bytes += bytes;
             memory.bytes += bytes;
         }
         memory.batches.entry(digest).or_default().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::TokenId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_busy_token_pushes_out_only_its_own_batches() {
+        let repeats = Repeats::new(&Tuning { repeat_bytes: 10 * ENTRY_BYTES, ..Tuning::default() });
+        let outcome = |token, sequence| {
+            repeats.outcome(Some(TokenId(token)), FileId(1), &Label { producer: vec![1], sequence }, &[])
+        };
+        let (quiet, busy) = (outcome(1, 0), outcome(2, 0));
+        (1..100).for_each(|sequence| drop(outcome(2, sequence)));
+        assert!(Arc::ptr_eq(&quiet, &outcome(1, 0)));
+        assert!(!Arc::ptr_eq(&busy, &outcome(2, 0)));
     }
 }

@@ -11,13 +11,17 @@ use parking_lot::Mutex;
 use protocol::{Addr, FilePath, Fingerprint, Token, TokenId};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
 
 use crate::failure::Failure;
+use crate::quota::{Claim, Owner, Quota};
+use crate::request::Deadline;
 use crate::{Shared, Tuning};
 
-/// Beyond this many appenders, those that no request is using are dropped.
-const KEPT_APPENDERS: usize = 4096;
-
+/// How many appenders all sessions together keep between requests.
+const KEPT_APPENDERS: usize = 8192;
+/// Anyone can make up a token, and finding that out takes a client and a connection to a coordinator.
+const NEW_TOKEN_CHECKS_MAX: usize = 64;
 /// Beyond this many tokens, the one that was used longest ago loses its session.
 const KEPT_SESSIONS: usize = 1024;
 /// The cluster judges every request. A token is also checked this often before a body is read, so that one that
@@ -29,32 +33,53 @@ pub struct Sessions {
     coordinators: Vec<Addr>,
     /// The cluster's, if this gateway has a certificate.
     authority: Option<Fingerprint>,
-    anonymous: Session,
+    tuning: Tuning,
+    kept_appenders: Arc<Quota>,
+    new_token_checks: Semaphore,
+    anonymous: Arc<Session>,
     by_token: Mutex<FxHashMap<TokenId, Kept>>,
 }
 
 #[derive(Clone)]
 struct Kept {
     token: Token,
-    session: Session,
+    session: Arc<Session>,
     checked: Instant,
 }
 
-#[derive(Clone)]
 pub struct Session {
     pub client: Client,
-    patience: Duration,
+    pub owner: Owner,
+    /// A token's share of [`Tuning::unpackers`]. Its other bodies wait here, and not ahead of other tokens'.
+    pub unpackers: Arc<Semaphore>,
     /// A writer for each request would soon fill a primary's table of them, and end its lease (S8).
-    appenders: Arc<Mutex<FxHashMap<FileId, Arc<Appender>>>>,
+    appenders: Mutex<FxHashMap<FileId, (Arc<Appender>, Claim)>>,
+    kept_appenders: Arc<Quota>,
+}
+
+/// A request whose token has been checked, and which is within that token's share of requests.
+pub struct Admitted {
+    pub session: Arc<Session>,
+    pub deadline: Deadline,
+    /// To be kept until the reply has been sent.
+    pub request_claim: Claim,
 }
 
 impl Sessions {
     pub fn new(coordinators: Vec<Addr>, authority: Option<Fingerprint>, tuning: &Tuning) -> Self {
-        let anonymous = Session::new(coordinators.clone(), tuning.patience, None);
-        Self { coordinators, authority, anonymous, by_token: Mutex::default() }
+        let kept_appenders = Quota::new(KEPT_APPENDERS, "appenders");
+        Self {
+            anonymous: Session::new(&coordinators, tuning, &kept_appenders, None),
+            coordinators,
+            authority,
+            tuning: tuning.clone(),
+            kept_appenders,
+            new_token_checks: Semaphore::new(NEW_TOKEN_CHECKS_MAX),
+            by_token: Mutex::default(),
+        }
     }
 
-    async fn for_request(&self, headers: &HeaderMap) -> Result<Session, Failure> {
+    async fn for_request(&self, headers: &HeaderMap) -> Result<Arc<Session>, Failure> {
         match (bearer(headers).map(str::parse::<Token>), self.authority) {
             (Some(Ok(token)), Some(ours)) if token.authority != ours => {
                 Err(Failure::unauthenticated("that token is for another cluster"))
@@ -68,12 +93,15 @@ impl Sessions {
         }
     }
 
-    async fn for_token(&self, token: Token) -> Result<Session, Failure> {
+    async fn for_token(&self, token: Token) -> Result<Arc<Session>, Failure> {
         let kept = self.by_token.lock().get(&token.key.id).filter(|kept| kept.token == token).cloned();
-        let session = match kept {
+        let (session, _turn) = match kept {
             Some(kept) if kept.checked.elapsed() < RECHECK_TIME => return Ok(kept.session),
-            Some(kept) => kept.session,
-            None => Session::new(self.coordinators.clone(), self.anonymous.patience, Some(&token)),
+            Some(kept) => (kept.session, None),
+            None => {
+                let turn = self.new_token_checks.acquire().await.ok();
+                (Session::new(&self.coordinators, &self.tuning, &self.kept_appenders, Some(&token)), turn)
+            }
         };
         match session.client.stat("/").await {
             Ok(_) | Err(Error::Forbidden(_)) => {}
@@ -96,36 +124,67 @@ fn bearer(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
-impl FromRequestParts<Arc<Shared>> for Session {
+impl FromRequestParts<Arc<Shared>> for Admitted {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Failure> {
-        shared.sessions.for_request(&parts.headers).await
+        let deadline = Deadline::after(shared.tuning.patience);
+        let session = deadline.run("checking the token", shared.sessions.for_request(&parts.headers)).await?;
+        let request_claim = shared.requests.claim(session.owner, 1)?;
+        Ok(Self { session, deadline, request_claim })
     }
 }
 
 impl Session {
-    fn new(coordinators: Vec<Addr>, patience: Duration, token: Option<&Token>) -> Self {
+    fn new(
+        coordinators: &[Addr],
+        tuning: &Tuning,
+        kept_appenders: &Arc<Quota>,
+        token: Option<&Token>,
+    ) -> Arc<Self> {
         let client = Client::with_credentials(
-            coordinators,
-            client::Tuning { patience, ..client::Tuning::default() },
+            coordinators.to_vec(),
+            client::Tuning { patience: tuning.patience, ..client::Tuning::default() },
             token.map(tls::for_token),
         );
-        Self { client, patience, appenders: Arc::default() }
+        let unpackers = if token.is_some() { tuning.unpackers.div_ceil(2) } else { tuning.unpackers };
+        Arc::new(Self {
+            client,
+            owner: token.map(|token| token.key.id),
+            unpackers: Arc::new(Semaphore::new(unpackers)),
+            appenders: Mutex::default(),
+            kept_appenders: kept_appenders.clone(),
+        })
     }
 
     /// Looks the name up every time, so that a request made after a rename or removal never reaches the old file.
     pub async fn appender(&self, path: &FilePath, create: bool) -> Result<Arc<Appender>, Error> {
         let file = self.client.open(path.as_str(), create).await?.file;
-        if let Some(appender) = self.appenders.lock().get(&file) {
-            return Ok(appender.clone());
+        // One that has closed on finding the file removed is of no use now that the file is back.
+        let find = |appenders: &FxHashMap<_, (Arc<Appender>, _)>, file| {
+            appenders
+                .get(&file)
+                .map(|(appender, _)| appender.clone())
+                .filter(|appender| !appender.is_closed())
+        };
+        if let Some(appender) = find(&self.appenders.lock(), file) {
+            return Ok(appender);
         }
-        let options = AppendOptions { create, give_up_after: self.patience, ..AppendOptions::default() };
-        let appender = self.client.appender_with(path.as_str(), options).await?;
+        let give_up_after = self.client.tuning().patience;
+        let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
+        let appender = Arc::new(self.client.appender_with(path.as_str(), options).await?);
         let mut appenders = self.appenders.lock();
-        if appenders.len() >= KEPT_APPENDERS {
-            appenders.retain(|_, appender| Arc::strong_count(appender) > 1);
+        if let Some(appender) = find(&appenders, appender.file()) {
+            return Ok(appender);
         }
-        Ok(appenders.entry(appender.file()).or_insert_with(|| Arc::new(appender)).clone())
+        let claim = self.kept_appenders.claim(self.owner, 1).or_else(|_| {
+            appenders.retain(|_, (appender, _)| Arc::strong_count(appender) > 1);
+            self.kept_appenders.claim(self.owner, 1)
+        });
+        // With no room to keep it, the appender serves this request alone.
+        if let Ok(claim) = claim {
+            appenders.insert(appender.file(), (appender.clone(), claim));
+        }
+        Ok(appender)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use protocol::Addr;
 use protocol::messages::admin::ClusterStatus;
@@ -11,14 +12,16 @@ use protocol::vitals::{CoordinatorVitals, Probe};
 use rpc::Identity;
 
 use crate::overview::Observer;
-use crate::{Sheet, http, page};
+use crate::{AllowedHosts, Sheet, http, page};
 
-/// `addr` and `identity` are the coordinator's own, by which it asks whoever leads.
+/// `addr` and `identity` are the coordinator's own, by which it asks whoever leads. `allowed_hosts` is for a
+/// coordinator without credentials.
 pub fn watch_coordinator(
     node: &mut rpc::Router,
     addr: Addr,
     identity: Identity,
     probe: Probe<CoordinatorVitals>,
+    allowed_hosts: Option<AllowedHosts>,
 ) {
     let observer = Arc::new(Observer::new(addr, identity));
     let scraped = (probe.clone(), observer.clone());
@@ -26,7 +29,8 @@ pub fn watch_coordinator(
         let (probe, observer) = scraped.clone();
         async move { http::metrics(sheet(probe(), &observer).await) }
     });
-    http::host(node, move || probe().health, page::routes(observer).route("/metrics", metrics));
+    let page = page::routes(observer).route_layer(from_fn_with_state(allowed_hosts, http::check_site));
+    http::host(node, move || probe().health, page.route("/metrics", metrics));
 }
 
 async fn sheet(vitals: CoordinatorVitals, observer: &Observer) -> Sheet {

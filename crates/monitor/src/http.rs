@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -15,7 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use protocol::{Access, Refusal};
 use rpc::{Visit, Visitor};
 
-use crate::Sheet;
+use crate::{AllowedHosts, Sheet};
 
 /// The most that a connection buffers, and so the limit on a request's headers.
 const BUFFER_BYTES: usize = 16 << 10;
@@ -56,6 +56,13 @@ async fn serve(Visit { stream, visitor }: Visit, routes: Router) {
     if runtime::timeout(VISIT_TIME, &mut connection).await.is_err() {
         connection.as_mut().graceful_shutdown();
         _ = runtime::timeout(VISIT_TIME, connection).await;
+    }
+}
+
+pub async fn check_site(State(hosts): State<Option<AllowedHosts>>, request: Request, next: Next) -> Response {
+    match hosts.map_or(Ok(()), |hosts| hosts.check(request.headers())) {
+        Ok(()) => next.run(request).await,
+        Err(reason) => (StatusCode::FORBIDDEN, reason + "\n").into_response(),
     }
 }
 

@@ -5,6 +5,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod browsers;
 mod chunkserver;
 mod coordinator;
 mod http;
@@ -12,6 +13,7 @@ mod overview;
 mod page;
 mod sheet;
 
+pub use crate::browsers::AllowedHosts;
 pub use crate::chunkserver::watch_chunkserver;
 pub use crate::coordinator::watch_coordinator;
 pub use crate::sheet::Sheet;

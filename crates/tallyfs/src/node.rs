@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use monitor::AllowedHosts;
 use protocol::{Addr, Role};
 use tls::Certificate;
 
@@ -48,6 +49,21 @@ impl Options {
             Certificate { role: theirs, .. } => Err(Exit::Usage
                 .because(format!("{} holds the {theirs}'s credentials, not a {role}'s", file.display()))),
         }
+    }
+}
+
+/// What a gateway or a coordinator is told besides, since a browser could read data from it.
+#[derive(clap::Args)]
+pub struct Hosts {
+    /// Without --credentials: another DNS name by which HTTP clients know this node, or * for any. Other names with
+    /// a dot are refused, so that no web page can pass itself off as this node. Give one for each
+    #[arg(long, value_name = "NAME")]
+    allow_host: Vec<String>,
+}
+
+impl Hosts {
+    pub fn allowed<'a>(&self, own: impl IntoIterator<Item = &'a Addr>) -> AllowedHosts {
+        AllowedHosts::new(own.into_iter().map(ToString::to_string).chain(self.allow_host.clone()))
     }
 }
 

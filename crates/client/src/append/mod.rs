@@ -113,6 +113,17 @@ impl Appender {
         self.outlet.flush(self.sent_writer).await.unwrap_or_else(|_| Err(receipts::stopped()))
     }
 
+    /// Whether it has learned that its file was removed, or is beyond its token's reach. It then takes no more
+    /// records, even if that is undone, so that none follows a gap unnoticed. A new appender starts afresh.
+    pub fn is_closed(&self) -> bool {
+        self.outlet.is_barred()
+    }
+
+    /// The error that an outstanding record would fail with if its time ran out now.
+    pub fn timeout_cause(&self) -> Error {
+        self.outlet.cause()
+    }
+
     /// The id that readers see on its records.
     pub fn writer(&self) -> WriterId {
         self.writer

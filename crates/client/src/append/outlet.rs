@@ -84,7 +84,9 @@ impl Outlet {
     /// Adds a writer to the file's outlet, which is started if need be.
     pub fn attach(client: &Client, opened: &Opened, id: WriterId, room: Arc<Semaphore>) -> Arc<Self> {
         let mut outlets = client.shared.outlets.0.lock();
-        let outlet = outlets.get(&opened.file).and_then(Weak::upgrade).unwrap_or_else(|| {
+        // A removed file can be restored, and its new appenders must not inherit the verdict.
+        let running = outlets.get(&opened.file).and_then(Weak::upgrade).filter(|outlet| !outlet.is_barred());
+        let outlet = running.unwrap_or_else(|| {
             let state = Mutex::new(State::new(Route::new(opened.chunk_size)));
             let outlet =
                 Arc::new(Self { client: client.clone(), file: opened.file, news: Notify::new(), state });
@@ -280,12 +282,19 @@ impl Outlet {
     fn retire_if_unused(self: &Arc<Self>) -> Duty {
         let mut outlets = self.client.shared.outlets.0.lock();
         let state = self.state.lock();
-        // A removed file can be restored, and its new appenders must not inherit the verdict.
         if state.slots.is_empty() || state.barred.is_some() {
             outlets.retain(|_, outlet| outlet.as_ptr() != Arc::as_ptr(self));
             return Duty::Retire;
         }
         Duty::Sleep
+    }
+
+    pub fn is_barred(&self) -> bool {
+        self.state.lock().barred.is_some()
+    }
+
+    pub fn cause(&self) -> Error {
+        self.state.lock().cause()
     }
 
     pub fn awaits_answers(&self) -> bool {

@@ -2,6 +2,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use monitor::AllowedHosts;
 use protocol::{Addr, Role};
 
 use crate::exit::Exit;
@@ -26,6 +27,8 @@ pub struct Coordinator {
     #[command(flatten)]
     callers: node::Callers,
     #[command(flatten)]
+    hosts: node::Hosts,
+    #[command(flatten)]
     node: node::Options,
 }
 
@@ -46,12 +49,17 @@ impl Coordinator {
             peers: global.cluster.given().to_vec(),
             tuning,
         };
-        node::block_on(self.node.threads, serve(config))
+        let hosts = self.hosts.allowed(config.advertise.iter().chain([&config.listen]));
+        let hosts = config.credentials.is_none().then_some(hosts);
+        node::block_on(self.node.threads, serve(config, hosts))
     }
 }
 
-async fn serve(config: coordinator::Config) -> Result<()> {
-    let member = coordinator::Coordinator::start_watched(config, monitor::watch_coordinator).await?;
+async fn serve(config: coordinator::Config, hosts: Option<AllowedHosts>) -> Result<()> {
+    let watch: coordinator::Watcher = Box::new(|router, addr, identity, probe| {
+        monitor::watch_coordinator(router, addr, identity, probe, hosts)
+    });
+    let member = coordinator::Coordinator::start_watched(config, watch).await?;
     let stop = signals::stop_requested()?;
     tracing::info!(addr = %member.addr(), "the coordinator is listening");
     tokio::select! {

@@ -8,6 +8,8 @@ use crate::exit::Exit;
 use crate::{Global, node, signals, units};
 
 /// Run an HTTP gateway, which appends what is POSTed to /v1/files/PATH and streams it back to a GET
+///
+/// --timeout is for the whole of a request [default: 20s]. One token gets about half of each limit at most.
 #[derive(clap::Args)]
 pub struct Gateway {
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr, default_value = "127.0.0.1:7480")]
@@ -24,6 +26,8 @@ pub struct Gateway {
     /// Connections at once, before more have to wait [default: 8192]
     #[arg(long, value_name = "N")]
     max_connections: Option<NonZero<u32>>,
+    #[command(flatten)]
+    hosts: node::Hosts,
     #[command(flatten)]
     node: node::Options,
 }
@@ -45,6 +49,7 @@ impl Gateway {
         let certificate = self.node.certificate(Role::Gateway, &self.listen, global)?;
         let config = gateway::Config {
             certificate,
+            allowed_hosts: self.hosts.allowed([&self.listen]),
             listen: self.listen,
             coordinators: global.cluster.addrs(),
             tuning,
