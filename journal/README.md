@@ -47,6 +47,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## The edges
 
 - [The gateway](gateway.md): what it can promise a shipper that only knows how to retry or drop.
+- [The gateway's limits](gateway-limits.md): one deadline, a share for each token, and no trust in browsers.
+- [Slips](slips.md): units, dry runs, a cursor behind a pipe, and lines that aren't records.
 - [Python](python.md): a Rust client in a process that forks and expects Ctrl-C.
 - [What those two cost](edge-costs.md), beside the Rust client.
 - [TLS and tokens](tls-and-tokens.md): certificates name roles, and chunkservers check passes.

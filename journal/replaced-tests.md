@@ -233,3 +233,12 @@ were killed. Refusing was right. The fault now resumes its server, and nothing e
 The simulator's `never_false` checker compared the writer id in an append with the one that the secondaries took. Since a primary [binds the id to the token](binding-writer-ids.md),
 the two differ in a secured cluster, and every secured story failed at its first record. The checker now binds the id itself, from the token in the request and the first key that
 any chunkserver was given, and then compares as before. So it also fails if a primary doesn't bind, or if the key changes.
+
+## Blank lines, and asking first
+
+These follow intended changes, and have yet to be checked independently.
+
+- The black-box probe `bad_records` and `a_bad_record_stops_the_append…` required `append` to stop at a blank or overlong line. The probe now requires
+  exactly the other lines to be stored, with exit 0 for a blank line and 1 for an overlong one. The test checks stopping with `--format json`, and
+  `blank_and_overlong_lines_cost_only_themselves…` checks lines.
+- Calls of `trim`, `retention`, `rm --purge` and `trash empty` gained `--yes`, in the probes and in `e2e/recovery.rs`, `repair.rs` and `security.rs`. No assertion changed.

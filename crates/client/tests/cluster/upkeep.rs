@@ -3,8 +3,8 @@
 use protocol::messages::data::{Check, Ping};
 use protocol::messages::heartbeat::Heartbeat;
 use protocol::messages::orders::{Adopt, Discard, Fate};
-use protocol::messages::upkeep::{EmptyTrash, Keep, Trim};
-use protocol::{Decision, FilePath, Incarnation, LogIndex, Offset};
+use protocol::messages::upkeep::{EmptyTrash, Keep, Trim, Undelete};
+use protocol::{Decision, FilePath, Incarnation, LogIndex, Nonce, Offset};
 use tallyfs_client::*;
 
 use crate::cluster::{FILE, SECOND, append, on_cluster, queue};
@@ -41,6 +41,30 @@ fn a_full_cluster_says_so_serves_reads_and_recovers_once_there_is_room() {
             let kept = server.disk().files().into_iter().filter(|(path, _)| !path.ends_with("reserve"));
             assert!(kept.map(|(_, length)| length).sum::<usize>() < 256 << 10, "they were only moved aside");
         }
+    });
+}
+
+#[test]
+fn a_restored_file_is_served_at_once_though_an_old_appender_still_awaits_answers() {
+    on_cluster(async |cluster| {
+        let old = cluster.appender(20 * SECOND).await;
+        append(&old, 1).await;
+        let mut follower = cluster.reader(Start::End, true).await;
+        cluster.client.remove(FILE, false).await.unwrap();
+        assert_eq!(follower.next().await, Err(Error::Removed));
+        cluster.servers.iter().for_each(|server| cluster.world.network().cut(server, &cluster.here));
+        queue(&old).await;
+        while !old.is_closed() {
+            runtime::sleep(SECOND / 1000).await;
+        }
+
+        let path: FilePath = FILE.parse().unwrap();
+        cluster.client.change(&Undelete { nonce: Nonce(1), path: path.clone(), to: path }).await.unwrap();
+        let new = cluster.appender(20 * SECOND).await;
+        cluster.world.network().heal();
+        append(&new, 1).await;
+        assert_eq!(follower.next().await.unwrap().unwrap().writer, new.writer());
+        assert_eq!(old.append("late").await.unwrap_err(), Error::Removed);
     });
 }
 
