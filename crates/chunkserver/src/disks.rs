@@ -1,54 +1,109 @@
-//! A server's disks. It outlives a broken one as long as it has another, and takes it back if it recovers.
+//! A server's disks. It outlives a broken or hung one as long as it has another, and takes it back if it recovers.
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use protocol::messages::heartbeat::DiskReport;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use protocol::messages::heartbeat::{DiskReport, FailedDisk};
 use rpc::Identity;
+use runtime::Task;
 use store::{OpenError, Store};
 
 use crate::server::Server;
 use crate::{Config, StartError};
 
 const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
+/// Once a disk has opened, the server waits for the next as long again as it has waited so far, and at least this.
+const OPEN_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
-/// Each directory, with its store once that has opened.
-pub(crate) struct Disks(Vec<(PathBuf, OnceLock<Store>)>);
+/// An attempt to open a disk. It is never abandoned for another, or a hung disk would gather threads.
+type Opening = Task<Result<Store, OpenError>>;
+
+pub(crate) struct Disks(Vec<Disk>);
+
+struct Disk {
+    dir: PathBuf,
+    store: OnceLock<Store>,
+    /// Why there is no store yet.
+    open_failure: Mutex<String>,
+}
+
+impl Disk {
+    fn new(dir: PathBuf) -> Self {
+        let open_failure = "it hasn't finished opening, and may be hung".to_owned().into();
+        Self { dir, store: OnceLock::new(), open_failure }
+    }
+
+    fn open(&self, tuning: &store::Tuning) -> Opening {
+        let (dir, tuning) = (self.dir.clone(), tuning.clone());
+        Task::spawn(async move { Store::open(&dir, tuning).await })
+    }
+}
 
 impl Disks {
-    pub async fn open(config: &Config, identity: &Identity) -> Result<Self, StartError> {
-        let disks = Self(config.disks.iter().map(|dir| (dir.clone(), OnceLock::new())).collect());
+    /// Opens them all at once. Gives the attempt on each that is still under way, for [`supervise`] to wait for.
+    pub async fn open(
+        config: &Config,
+        identity: &Identity,
+    ) -> Result<(Self, Vec<Option<Opening>>), StartError> {
+        let disks = Self(config.disks.iter().cloned().map(Disk::new).collect());
+        let mut openings: Vec<_> = disks.0.iter().map(|disk| Some(disk.open(&config.tuning.store))).collect();
+        let began = runtime::now();
+        let mut deadline = began + Duration::MAX;
         let mut broken = None;
-        for (nth, dir) in config.disks.iter().enumerate() {
-            match Store::open(dir, config.tuning.store.clone()).await {
-                Ok(store) => disks.admit(nth, store, identity)?,
+        let mut outcomes: FuturesUnordered<_> = (openings.iter_mut().enumerate())
+            .map(async |(nth, opening)| {
+                let outcome = opening.as_mut().expect("each has begun").await;
+                *opening = None;
+                (nth, outcome)
+            })
+            .collect();
+        while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
+            match outcome {
+                Ok(store) => {
+                    disks.admit(nth, store, identity)?;
+                    deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
+                }
                 Err(error @ (OpenError::Io { .. } | OpenError::DamagedIdentity(_))) => {
                     tracing::error!(%error, "carrying on without this disk");
+                    *disks.0[nth].open_failure.lock() = error.to_string();
                     broken = Some(error);
                 }
                 Err(error) => return Err(error.into()),
             }
         }
+        drop(outcomes);
         match broken {
             Some(error) if disks.iter().next().is_none() => Err(error.into()),
-            _ => Ok(disks),
+            _ => Ok((disks, openings)),
         }
     }
 
     /// Those that are open. None ever leaves.
     pub fn iter(&self) -> impl Iterator<Item = &Store> {
-        self.0.iter().filter_map(|(_, store)| store.get())
+        self.0.iter().filter_map(|disk| disk.store.get())
     }
 
     pub fn reports(&self) -> Vec<(PathBuf, Option<DiskReport>)> {
-        self.0.iter().map(|(dir, store)| (dir.clone(), store.get().map(Store::report))).collect()
+        self.0.iter().map(|disk| (disk.dir.clone(), disk.store.get().map(Store::report))).collect()
     }
 
-    fn admit(&self, nth: usize, store: Store, identity: &Identity) -> Result<(), StartError> {
-        let (dir, slot) = &self.0[nth];
+    pub fn failed(&self) -> Vec<FailedDisk> {
+        let describe = |disk: &Disk| {
+            let cause =
+                disk.store.get().map_or_else(|| Some(disk.open_failure.lock().clone()), Store::failure)?;
+            Some(FailedDisk { dir: disk.dir.display().to_string(), cause })
+        };
+        self.0.iter().filter_map(describe).collect()
+    }
+
+    fn admit(&self, nth: usize, store: Store, identity: &Identity) -> Result<&Store, StartError> {
+        let disk = &self.0[nth];
         if self.iter().any(|other| other.disk() == store.disk()) {
-            return Err(StartError::SameDisk(dir.clone()));
+            return Err(StartError::SameDisk(disk.dir.clone()));
         }
         if let Some(ours) = store.cluster().filter(|ours| identity.join(*ours).is_err()) {
             return Err(StartError::OtherCluster {
@@ -56,31 +111,45 @@ impl Disks {
                 theirs: identity.cluster().expect("it has joined one"),
             });
         }
-        slot.get_or_init(|| store);
-        Ok(())
+        Ok(disk.store.get_or_init(|| store))
     }
 }
 
-/// Keeps trying the disks that didn't open. A failed lease may be waiting for the testimony of one (S10).
-pub(crate) async fn reopen_broken(server: Arc<Server>) {
-    let mut broken: Vec<_> =
-        server.disks.0.iter().enumerate().filter(|(_, (_, store))| store.get().is_none()).collect();
-    while !broken.is_empty() {
-        runtime::sleep(REOPEN_INTERVAL).await;
-        for (nth, disk @ (dir, _)) in std::mem::take(&mut broken) {
-            let Ok(store) = Store::open(dir, server.tuning.store.clone()).await else {
-                broken.push((nth, disk));
-                continue;
-            };
-            let decision = store.decision();
-            match server.disks.admit(nth, store, &server.identity) {
-                Ok(()) => {
-                    runtime::probe("a disk that failed to open comes back");
-                    tracing::info!(dir = %dir.display(), "this disk works again");
-                    decision.inspect(|decision| server.note(*decision));
-                }
-                Err(error) => tracing::error!(dir = %dir.display(), %error, "leaving this disk out"),
+/// Sees that a disk opens, and from then on tells the leader at once whenever it stalls, hangs or answers again.
+pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<Opening>) {
+    let disk = &server.disks.0[nth];
+    if disk.store.get().is_none() {
+        match server.disks.admit(nth, keep_opening(&server, disk, opening).await, &server.identity) {
+            Ok(store) => {
+                runtime::probe("a disk that failed to open comes back");
+                tracing::info!(dir = %disk.dir.display(), "this disk works again");
+                store.decision().inspect(|decision| server.note(*decision));
+            }
+            Err(error) => {
+                tracing::error!(dir = %disk.dir.display(), %error, "leaving this disk out");
+                *disk.open_failure.lock() = error.to_string();
             }
         }
+    }
+    while let Some(store) = disk.store.get() {
+        server.pulse.hurry();
+        store.stall_changed().await;
+    }
+}
+
+/// A failed lease may be waiting for this disk's testimony (S10), so it is never given up on.
+async fn keep_opening(server: &Server, disk: &Disk, mut opening: Option<Opening>) -> Store {
+    if opening.is_some() {
+        tracing::error!(dir = %disk.dir.display(), "carrying on without this disk, until it has opened");
+    }
+    loop {
+        if let Some(opening) = opening {
+            match opening.await {
+                Ok(store) => return store,
+                Err(error) => *disk.open_failure.lock() = error.to_string(),
+            }
+        }
+        runtime::sleep(REOPEN_INTERVAL).await;
+        opening = Some(disk.open(&server.tuning.store));
     }
 }

@@ -37,8 +37,13 @@ impl Pulse {
     /// Asks for a heartbeat, and waits for the next view. That may answer one that was already on its way.
     async fn next_view(&self) {
         let followed = self.view_followed.notified();
-        self.beat_now.notify_one();
+        self.hurry();
         followed.await;
+    }
+
+    /// Has the next heartbeat go at once.
+    pub fn hurry(&self) {
+        self.beat_now.notify_one();
     }
 
     pub fn health(&self) -> Result<(), &'static str> {
@@ -114,8 +119,8 @@ async fn register(server: &Server) -> Result<ChunkSize, CallError> {
     };
     let Registered { cluster, chunk_size } = server.coordinators.call(&request, PATIENCE).await?;
     server.identity.join(cluster).map_err(|error| Refusal::Invalid(error.to_string()))?;
-    for store in server.disks.iter().filter(|store| store.cluster().is_none()) {
-        store.join(cluster).await.map_err(Refusal::from)?;
+    if server.disks.iter().any(|store| store.cluster().is_none()) {
+        server.save_identities().await;
     }
     Ok(chunk_size)
 }
@@ -156,6 +161,7 @@ fn heartbeat(server: &Server) -> Heartbeat {
         progress: server.leases.progress(),
         leaving: server.pulse.leaving.load(Ordering::Relaxed),
         appends,
+        failed_disks: server.disks.failed(),
     }
 }
 

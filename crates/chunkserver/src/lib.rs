@@ -102,7 +102,7 @@ impl Chunkserver {
             return Err(StartError::Incomplete);
         }
         let identity = Identity::default().with(config.credentials.clone());
-        let disks = Disks::open(&config, &identity).await?;
+        let (disks, openings) = Disks::open(&config, &identity).await?;
         let listening = runtime::net::listen(&config.listen).await;
         let listener =
             listening.map_err(|error| StartError::Listen { addr: config.listen.clone(), error })?;
@@ -112,11 +112,13 @@ impl Chunkserver {
         let (mut router, probed) = (routes(&server), server.clone());
         watch(&mut router, Arc::new(move || probed.vitals()));
 
-        let background = vec![
+        let mut background = vec![
             Task::spawn(rpc::serve(listener, identity, router)),
             Task::spawn(server.clone().remember_decisions()),
-            Task::spawn(disks::reopen_broken(server.clone())),
         ];
+        let disks = openings.into_iter().enumerate();
+        background
+            .extend(disks.map(|(nth, opening)| Task::spawn(disks::supervise(server.clone(), nth, opening))));
         let heartbeats = Mutex::new(Task::spawn(heartbeat::run(server.clone())));
         Ok(Self { server, heartbeats, _background: background })
     }
@@ -138,7 +140,8 @@ impl Chunkserver {
         heartbeat::leave(&self.server).await;
         let lingered = runtime::now() + if as_primary > 0 { LINGER_TIME } else { Duration::ZERO };
         // If this fails, the next start replays the journal.
-        futures::future::join_all(self.server.disks.iter().map(store::Store::checkpoint)).await;
+        let answering = self.server.disks.iter().filter(|store| !store.is_stalled());
+        futures::future::join_all(answering.map(store::Store::checkpoint)).await;
         runtime::sleep_until(lingered).await;
     }
 }

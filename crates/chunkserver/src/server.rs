@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::messages::heartbeat::{Cause, Suspect};
@@ -141,25 +142,34 @@ impl Server {
         }
     }
 
-    /// Checks a decision and remembers it on disk, before something is done that can't be undone.
-    pub async fn act_on(&self, decision: Decision) -> Result<(), Refusal> {
+    /// Checks a decision and remembers it on a disk, before something is done to that disk that can't be undone.
+    pub async fn act_on(&self, decision: Decision, store: &Store) -> Result<(), Refusal> {
         self.pulse.until_trusted(decision.reign).await?;
         self.note(decision);
-        self.save(decision).await;
+        // A full disk must still be deleted from, and a broken one reports its own trouble.
+        let _ = store.remember(decision).await;
         Ok(())
     }
 
-    async fn save(&self, decision: Decision) {
-        for store in self.disks.iter() {
-            // A broken disk mustn't stop work on the others, and reports its own trouble.
-            let _ = store.remember(decision).await;
-        }
+    /// Writes the cluster and the newest decision to each disk that lacks them. One that fails has its turn again
+    /// with the next decision, and one that is slow finishes by itself.
+    pub async fn save_identities(&self) {
+        let save = async |store: &Store| {
+            if let Some(cluster) = self.identity.cluster().filter(|_| store.cluster().is_none()) {
+                let _ = store.join(cluster).await;
+            }
+            if let Some(decision) = self.newest_decision() {
+                let _ = store.remember(decision).await;
+            }
+        };
+        let saves: Vec<_> = self.disks.iter().map(save).collect();
+        let _ = runtime::timeout(REMEMBER_INTERVAL, join_all(saves)).await;
     }
 
     pub async fn remember_decisions(self: Arc<Self>) {
         loop {
             self.decision_unsaved.notified().await;
-            self.save(self.newest_decision().expect("one was noted")).await;
+            self.save_identities().await;
             runtime::sleep(REMEMBER_INTERVAL).await;
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use protocol::Refusal;
 use protocol::messages::orders::{Fence, Testimony};
+use store::Store;
 
 use crate::server::Server;
 
@@ -13,6 +14,10 @@ const SETTLE_TIME: Duration = Duration::from_secs(5);
 
 pub(crate) async fn fence(server: Arc<Server>, order: Fence) -> Result<Testimony, Refusal> {
     server.note(order.decision);
+    if server.disk(order.seat.disk).is_ok_and(Store::is_stalled) {
+        // The answer will be late, and the leader gives an accused server no lease until it has heard from it.
+        server.pulse.hurry();
+    }
     if order.seat.incarnation == server.incarnation {
         from_memory(&server, &order).await
     } else {

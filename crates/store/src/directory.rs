@@ -31,7 +31,7 @@ impl Shared {
         let mut ended = syncs.ended.lock().await;
         if ended.last < needed {
             let number = syncs.begun.fetch_add(1, SeqCst) + 1;
-            if let Err(error) = disk::sync_dir(&self.dir.join(CHUNKS)).await {
+            if let Err(error) = self.watchdog.write(disk::sync_dir(&self.dir.join(CHUNKS))).await {
                 ended.last_failure = Some((number, self.write_failed(&error)));
             }
             ended.last = number;

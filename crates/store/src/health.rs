@@ -11,17 +11,20 @@ use runtime::disk::{self, Mode, Space};
 
 use crate::StoreError;
 use crate::identity::Identity;
-use crate::layout::{CHUNKS, RESERVE};
+use crate::layout::{CHUNKS, IDENTITY, RESERVE};
 use crate::receive::discard;
 use crate::store::Shared;
 use crate::table::Damage;
 
 const IDLE_CHECK_FACTOR: u32 = 5;
+const READ_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(crate) struct Health {
     /// Why writes are refused: `Full` or `Failed`.
     trouble: Option<StoreError>,
+    /// What the disk last said to a write, for an operator.
+    cause: String,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
     doubted: bool,
     pub space: Space,
@@ -29,7 +32,7 @@ pub(crate) struct Health {
 
 impl Health {
     pub fn new(space: Space) -> Self {
-        Self { trouble: None, doubted: false, space }
+        Self { trouble: None, cause: String::new(), doubted: false, space }
     }
 
     pub fn state(&self) -> DiskHealth {
@@ -53,17 +56,25 @@ fn is_shortage(error: &io::Error) -> bool {
 }
 
 impl Shared {
+    /// Why the disk has failed, if it has.
+    pub fn failure(&self) -> Option<String> {
+        let health = self.health.lock();
+        (health.state() == DiskHealth::Failed).then(|| health.cause.clone())
+    }
+
     pub fn check_writable(&self) -> Result<(), StoreError> {
         self.health.lock().trouble.clone().map_or(Ok(()), Err)
     }
 
     /// Draws the conclusion from a failed write, sync, rename or removal.
     pub fn write_failed(&self, error: &io::Error) -> StoreError {
-        let trouble = if is_out_of_space(error) { StoreError::Full } else { self.describe(error) };
+        let is_full = is_out_of_space(error) && !self.watchdog.is_hung();
+        let trouble = if is_full { StoreError::Full } else { self.describe(error) };
         if !is_shortage(error) {
             let mut health = self.health.lock();
             let before = health.state();
             health.trouble = Some(trouble.clone());
+            health.cause = error.to_string();
             if health.state() != before {
                 tracing::error!(dir = %self.dir.display(), %error, "the disk takes no writes until a probe succeeds");
             }
@@ -82,7 +93,7 @@ impl Shared {
         self.describe(error)
     }
 
-    fn describe(&self, error: &io::Error) -> StoreError {
+    pub fn describe(&self, error: &io::Error) -> StoreError {
         StoreError::Failed(format!("{}: {error}", self.dir.display()))
     }
 
@@ -114,6 +125,21 @@ impl Shared {
                 }
             }
             self.clone().retry_unreadable().await;
+        }
+    }
+
+    /// Reads from the drive itself now and then, so that an idle disk that hangs or fails is noticed too.
+    pub async fn probe_reads(self: Arc<Self>) {
+        loop {
+            runtime::sleep(READ_PROBE_INTERVAL).await;
+            let reading = async {
+                let file = disk::open(&self.dir.join(IDENTITY), Mode::Read).await?;
+                file.evict().await?;
+                file.read_at(0, 1).await
+            };
+            if self.watchdog.read(reading).await.is_err_and(|error| !is_shortage(&error)) {
+                self.health.lock().doubted = true;
+            }
         }
     }
 
@@ -151,8 +177,11 @@ impl Shared {
             self.release_reserve().await;
             return Ok(());
         }
-        self.probe().await?;
+        self.watchdog.write(self.probe()).await?;
         let mut health = self.health.lock();
+        if self.watchdog.is_hung() {
+            return Ok(());
+        }
         health.doubted = false;
         if health.trouble.take().is_some() {
             runtime::probe("a disk recovered");

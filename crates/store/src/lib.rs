@@ -26,6 +26,7 @@ mod store;
 mod table;
 mod tuning;
 mod verify;
+mod watchdog;
 
 pub use append::Syncing;
 pub use error::{OpenError, StoreError};

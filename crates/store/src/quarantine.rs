@@ -95,7 +95,7 @@ impl Shared {
                 copy.write_at(copied_bytes, vec![piece]).await?;
                 copied_bytes += piece_bytes;
             }
-            copy.sync().await?;
+            self.watchdog.write(copy.sync()).await?;
             self.sync_quarantine().await
         };
         let Err(error) = copying.await else { return Ok(()) };
@@ -116,7 +116,7 @@ impl Shared {
 
     async fn sync_quarantine(&self) -> io::Result<()> {
         self.quarantine_grew.store(true, Relaxed);
-        disk::sync_dir(&self.dir.join(QUARANTINE)).await
+        self.watchdog.write(disk::sync_dir(&self.dir.join(QUARANTINE))).await
     }
 
     /// Brings the quarantine back within its limits.

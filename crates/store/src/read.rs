@@ -13,7 +13,7 @@ use crate::table::Replica;
 
 impl Shared {
     pub async fn read(
-        &self,
+        self: &Arc<Self>,
         handle: Handle,
         version: Version,
         position: u32,
@@ -40,7 +40,7 @@ impl Shared {
     }
 
     async fn read_file(
-        &self,
+        self: &Arc<Self>,
         handle: Handle,
         replica: Replica,
         position: u32,
@@ -49,8 +49,21 @@ impl Shared {
         if length == 0 {
             return Ok(Bytes::new());
         }
-        let _slot = self.read_slots.acquire().await.expect("it is never closed");
-        self.file(handle, replica, Mode::Read).await?.read_at(position.into(), length as usize).await
+        let slot = self.read_slots.clone().acquire_owned().await.expect("it is never closed");
+        let shared = self.clone();
+        // The slot goes with the thread, which a hung disk keeps long after the reader has given up.
+        runtime::on_disk_thread(async move {
+            let _slot = slot;
+            let reading = async {
+                shared
+                    .file(handle, replica, Mode::Read)
+                    .await?
+                    .read_at(position.into(), length as usize)
+                    .await
+            };
+            shared.watchdog.read(reading).await
+        })
+        .await
     }
 
     /// A replica's file, which is kept open for the next append or read.

@@ -108,16 +108,18 @@ impl Incoming {
     /// Flushes what has been written, so that it doesn't pile up for an append to wait behind.
     pub async fn sync(&mut self) -> Result<(), StoreError> {
         let file = self.file.take().ok_or(StoreError::BadCopy(self.handle))?;
-        file.sync().await.map_err(|error| self.shared.write_failed(&error))?;
+        self.shared.watchdog.write(file.sync()).await.map_err(|error| self.shared.write_failed(&error))?;
         (self.synced_bytes, self.file) = (self.written_bytes, Some(file));
         Ok(())
     }
 
     /// Makes the copy this disk's replica, in place of any at the same version or an older one.
     pub async fn finish(mut self) -> Result<(), StoreError> {
-        let file = self.file.take().filter(|_| self.verifier.summary == self.expected);
-        let file = file.ok_or(StoreError::BadCopy(self.handle))?;
-        file.sync().await.map_err(|error| self.shared.write_failed(&error))?;
+        if self.verifier.summary != self.expected {
+            return Err(StoreError::BadCopy(self.handle));
+        }
+        self.sync().await?;
+        self.file = None;
         to_the_end(self.install()).await
     }
 

@@ -69,6 +69,6 @@ impl Shared {
         }
         self.table.lock().update(handle, |replica| replica.length = length);
         // Even with nothing to cut: an earlier try may have got as far as cutting, and no further.
-        file.sync().await
+        self.watchdog.write(file.sync()).await
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use protocol::messages::heartbeat::DiskReport;
 use protocol::{ClusterId, Decision, DiskId, Handle, LeaseId, Summary, Version};
@@ -21,6 +22,7 @@ use crate::journal::Journal;
 use crate::meter::Meter;
 use crate::quarantine::Removal;
 use crate::table::{Replica, Table};
+use crate::watchdog::Watchdog;
 use crate::{Incoming, OpenError, ReplicaInfo, StoreError, Syncing, Tuning, replica_path};
 
 /// The rest wait for a later report, by when these have been repaired.
@@ -30,7 +32,7 @@ const MAX_REPORTED_DAMAGED: usize = 1024;
 #[derive(Clone)]
 pub struct Store {
     shared: Arc<Shared>,
-    _keepers: Arc<[Task; 2]>,
+    _keepers: Arc<[Task; 4]>,
 }
 
 pub(crate) struct Shared {
@@ -44,11 +46,12 @@ pub(crate) struct Shared {
     pub write_path: WritePath,
     pub journal: Journal,
     pub directory_syncs: DirectorySyncs,
-    pub read_slots: Semaphore,
+    pub read_slots: Arc<Semaphore>,
     pub scan_slots: Semaphore,
     /// Held by the one copy that is writing between appends.
     pub copy_turn: tokio::sync::Mutex<()>,
     pub health: Mutex<Health>,
+    pub watchdog: Watchdog,
     pub meter: Mutex<Meter>,
     /// Something was written or removed since the disk was last looked at.
     pub active: AtomicBool,
@@ -62,7 +65,12 @@ impl Store {
     /// Locks `dir`, and formats it as a new disk if it is empty or missing.
     pub async fn open(dir: &Path, tuning: Tuning) -> Result<Self, OpenError> {
         let shared = crate::open::open(dir, tuning).await?;
-        let keepers = [Task::spawn(shared.clone().watch()), Task::spawn(shared.clone().keep_journal())];
+        let keepers = [
+            Task::spawn(shared.clone().watch()),
+            Task::spawn(shared.clone().keep_journal()),
+            Task::spawn(shared.clone().watch_for_hangs()),
+            Task::spawn(shared.clone().probe_reads()),
+        ];
         Ok(Self { _keepers: Arc::new(keepers), shared })
     }
 
@@ -81,7 +89,7 @@ impl Store {
     /// Gives the disk to `cluster` for good. Fails if it belongs to another.
     pub async fn join(&self, cluster: ClusterId) -> Result<(), StoreError> {
         let join = move |old: Identity| Identity { cluster: old.cluster.or(Some(cluster)), ..old };
-        to_the_end(self.shared.clone().change_identity(join)).await?;
+        self.run(self.shared.clone().change_identity(join)).await?;
         match self.cluster() {
             Some(ours) if ours != cluster => Err(StoreError::OtherCluster { ours, theirs: cluster }),
             _ => Ok(()),
@@ -102,7 +110,7 @@ impl Store {
         let advance = move |old: Identity| {
             if is_news(old.decision) { Identity { decision: Some(decision), ..old } } else { old }
         };
-        to_the_end(self.shared.clone().change_identity(advance)).await
+        self.run(self.shared.clone().change_identity(advance)).await
     }
 
     /// Queues frames during the call, so that a caller can check its lease and write in one step (S4). Position 0
@@ -136,7 +144,7 @@ impl Store {
     /// Leaves all that has been appended durable in the replicas' own files, and none of it in the journal. This
     /// happens by itself soon after appends stop.
     pub async fn checkpoint(&self) -> Result<(), StoreError> {
-        to_the_end(self.shared.clone().checkpoint()).await
+        self.run(self.shared.clone().checkpoint()).await
     }
 
     /// Unverified bytes of the replica at exactly `version` (S14). They stop short only where the replica does.
@@ -147,24 +155,24 @@ impl Store {
         position: u32,
         length: u32,
     ) -> Result<Bytes, StoreError> {
-        self.shared.read(handle, version, position, length).await
+        self.unless_hung(self.shared.read(handle, version, position, length)).await
     }
 
     /// Closes a replica, and waits for the appends that were queued for it.
-    pub async fn drain(&self, handle: Handle) {
-        self.shared.drain(handle).await;
+    pub async fn drain(&self, handle: Handle) -> Result<(), StoreError> {
+        self.unless_hung(self.shared.drain(handle).map(Ok)).await
     }
 
     /// The longest run of good frames, within `at_most` bytes, that the disk itself holds, whatever the page cache
     /// says. It is empty if there is no such replica. Nothing is cut.
     pub async fn examine(&self, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {
-        to_the_end(self.shared.clone().examine(handle, at_most)).await
+        self.run(self.shared.clone().examine(handle, at_most)).await
     }
 
     /// Closes the replica, and takes `version` if that isn't older than its own and its frames begin with exactly
     /// `sealed` (S11). What lies beyond goes to quarantine. Returns whether it took it. Safe to repeat.
     pub async fn adopt(&self, handle: Handle, version: Version, sealed: Summary) -> Result<bool, StoreError> {
-        to_the_end(self.shared.clone().adopt(handle, version, sealed)).await
+        self.run(self.shared.clone().adopt(handle, version, sealed)).await
     }
 
     /// Starts a copy of a chunk, which must add up to `summary` (S21).
@@ -174,7 +182,7 @@ impl Store {
         version: Version,
         summary: Summary,
     ) -> Result<Incoming, StoreError> {
-        to_the_end(Incoming::begin(self.shared.clone(), handle, version, summary)).await
+        self.run(Incoming::begin(self.shared.clone(), handle, version, summary)).await
     }
 
     /// Reads a whole replica, and lists it as [damaged](Self::damaged) if any of it fails to verify. One in use is
@@ -182,7 +190,7 @@ impl Store {
     ///
     /// A replica that lost whole frames from its end still verifies: compare the summary with the coordinator's.
     pub async fn verify(&self, handle: Handle) -> Result<Summary, StoreError> {
-        to_the_end(self.shared.clone().verify(handle)).await
+        self.run(self.shared.clone().verify(handle)).await
     }
 
     /// Replicas that this process found damaged, until each is replaced, removed or shown to be sound.
@@ -190,7 +198,8 @@ impl Store {
         self.shared.table.lock().damaged().collect()
     }
 
-    /// It is no error if there is no such replica.
+    /// It is no error if there is no such replica. A removal waits even for a hung disk, so that it can't take effect
+    /// after its caller has gone on to other things (S20).
     pub async fn delete(&self, handle: Handle) -> Result<(), StoreError> {
         self.delete_if(handle, |_| true).await.map(drop)
     }
@@ -229,6 +238,36 @@ impl Store {
         self.shared.table.lock().of_lease(lease).collect()
     }
 
+    /// Why the disk has failed, if it has.
+    pub fn failure(&self) -> Option<String> {
+        self.shared.failure()
+    }
+
+    /// Whether calls are pending, and none has finished for [`Tuning::stall_timeout`].
+    pub fn is_stalled(&self) -> bool {
+        self.shared.watchdog.is_stalled()
+    }
+
+    /// Resolves when the disk next stalls, hangs or answers again.
+    pub async fn stall_changed(&self) {
+        self.shared.watchdog.changed().await;
+    }
+
+    /// Doesn't start `work` if the disk is hung, and drops it if the disk hangs.
+    pub async fn unless_hung<T, E: From<StoreError>>(
+        &self,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        self.shared.unless_hung(work).await
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        self.unless_hung(to_the_end(work)).await
+    }
+
     /// Never waits for the disk.
     pub fn report(&self) -> DiskReport {
         let (disk, load) = (self.disk(), self.shared.meter.lock().load(runtime::now()));
@@ -242,6 +281,7 @@ impl Store {
             append_bytes_per_second: load.bytes_per_second,
             append_latency: load.latency,
             damaged,
+            stalled: self.is_stalled(),
         }
     }
 }
@@ -257,10 +297,11 @@ impl Shared {
             write_path: WritePath::new(&tuning),
             journal: Journal::default(),
             directory_syncs: DirectorySyncs::default(),
-            read_slots: Semaphore::new(tuning.concurrent_reads),
+            read_slots: Arc::new(Semaphore::new(tuning.concurrent_reads)),
             scan_slots: Semaphore::new(tuning.concurrent_scans),
             copy_turn: tokio::sync::Mutex::default(),
             health: Mutex::new(Health::new(space)),
+            watchdog: Watchdog::default(),
             meter: Mutex::new(Meter::new(runtime::now())),
             active: AtomicBool::new(false),
             quarantine_grew: AtomicBool::new(false),
@@ -306,7 +347,7 @@ impl Shared {
                     saved => saved,
                 }
             });
-            saved.await.map_err(|error| self.write_failed(&error))?;
+            self.watchdog.write(saved).await.map_err(|error| self.write_failed(&error))?;
             *self.identity.lock() = new;
         }
         Ok(())

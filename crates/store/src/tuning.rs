@@ -38,6 +38,10 @@ pub struct Tuning {
     pub quarantine_time: Duration,
     /// How often a disk that is busy or unwell is looked at. An idle one is looked at a fifth as often.
     pub check_interval: Duration,
+    /// A disk that has calls pending, and finishes none for this long, is avoided for new leases and copies.
+    pub stall_timeout: Duration,
+    /// After this long it counts as failed. A hard disk may take 7 s to give up on a bad sector.
+    pub hang_timeout: Duration,
     /// How long to wait for the directory's lock, which a process that was just killed may still hold.
     pub lock_patience: Duration,
 }
@@ -64,6 +68,8 @@ impl Default for Tuning {
             quarantine_bytes: 64 << 30,
             quarantine_time: Duration::from_secs(7 * 24 * 60 * 60),
             check_interval: Duration::from_secs(1),
+            stall_timeout: Duration::from_millis(400),
+            hang_timeout: Duration::from_secs(8),
             lock_patience: Duration::from_secs(1),
         }
     }

@@ -165,7 +165,7 @@ impl Shared {
         if !replica.trusted {
             // The sync isn't the evidence, since an earlier one may have failed and left its pages looking
             // clean. It only lets all pages be evicted, so that the bytes which verify came from the disk.
-            file.sync().await.map_err(|error| self.write_failed(&error))?;
+            self.watchdog.write(file.sync()).await.map_err(|error| self.write_failed(&error))?;
         }
         if !replica.trusted || source == Source::Disk {
             file.evict().await.map_err(unreadable)?;

@@ -28,10 +28,15 @@ pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), R
 }
 
 pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refusal> {
+    // The slots for copies are the whole server's, so a hung disk mustn't keep any.
+    server.disk(order.adopt.disk)?.unless_hung(copy(&server, &order)).await
+}
+
+async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
     let (began, chunk) = (runtime::now(), &order.adopt);
     let store = server.disk(chunk.disk)?;
     let turn = server.maintenance.claims.turn(chunk.disk, chunk.handle).await;
-    match adopt_in_turn(&server, chunk, &turn).await {
+    match adopt_in_turn(server, chunk, &turn).await {
         Ok(true) => {
             runtime::probe("a copy's target had the chunk already");
             return Ok(());
@@ -44,7 +49,7 @@ pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refus
     let slots = if order.pace == Pace::FLAT_OUT { urgent_copy_slots } else { paced_copy_slots };
     let _slot = slots.acquire().await.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;
-    let mut gatherer = Gatherer::new(&server, &order);
+    let mut gatherer = Gatherer::new(server, order);
     while incoming.written_bytes() < chunk.summary.length as usize {
         let frames = gatherer.next_frames().await?;
         // Neither pace can stand in for the other. A budget sets a rate for a long repair, from latencies that are

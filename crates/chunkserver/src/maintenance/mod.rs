@@ -73,8 +73,11 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
 }
 
 async fn adopt(server: Arc<Server>, order: Adopt) -> Result<bool, Refusal> {
-    let turn = server.maintenance.claims.turn(order.disk, order.handle).await;
-    adopt_in_turn(&server, &order, &turn).await
+    let adopting = async {
+        let turn = server.maintenance.claims.turn(order.disk, order.handle).await;
+        adopt_in_turn(&server, &order, &turn).await
+    };
+    server.disk(order.disk)?.unless_hung(adopting).await
 }
 
 async fn adopt_in_turn(server: &Server, order: &Adopt, turn: &Turn<'_>) -> Result<bool, Refusal> {
@@ -85,7 +88,7 @@ async fn adopt_in_turn(server: &Server, order: &Adopt, turn: &Turn<'_>) -> Resul
         server.note(order.decision);
         return Ok(false);
     }
-    server.act_on(order.decision).await?;
+    server.act_on(order.decision, store).await?;
     Ok(store.adopt(order.handle, order.version, order.summary).await?)
 }
 
@@ -95,7 +98,7 @@ async fn examine(server: Arc<Server>, order: Examine) -> Result<Summary, Refusal
     // The first seal may have been made without us. A batch that we took after this answer could then be
     // acknowledged, beyond the new end (S13).
     let _ = server.leases.fence(order.handle.lease, order.decision.index);
-    store.drain(order.handle).await;
+    store.drain(order.handle).await?;
     Ok(store.examine(order.handle, order.at_most).await?)
 }
 
@@ -124,7 +127,7 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
         return Err(Refusal::Unavailable("the order is for another process at this address".to_owned()));
     }
     let (server, store) = (&server, server.disk(order.disk)?);
-    server.act_on(order.decision).await?;
+    store.unless_hung(server.act_on(order.decision, store)).await?;
     let discard_one = |(handle, fate)| async move {
         let turn = server.maintenance.claims.turn(order.disk, handle).await;
         if !turn.may_discard(order.decision.index) {

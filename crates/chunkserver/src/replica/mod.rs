@@ -36,11 +36,11 @@ impl Taken<'_> {
         let Self { replica, batch, ticket, _locked } = self;
         let (handle, weak) = (replica.lease.handle(batch.index), Arc::downgrade(replica));
         replica.store.append_then(handle, batch.position, batch.frames, move |synced| {
-            if let Some(replica) = weak.upgrade() {
-                replica.state.lock().sync_returned(ticket, synced.is_ok());
-                replica.sync_returned.notify_waiters();
+            let mut outcome = synced.map_err(|error| Refusal::DiskFailed(error.to_string()));
+            if !weak.upgrade().is_some_and(|replica| replica.sync_returned(ticket, outcome.is_ok())) {
+                outcome = outcome.and(Err(Refusal::NoLease));
             }
-            then(synced.map_err(|error| Refusal::DiskFailed(error.to_string())));
+            then(outcome);
         });
         if batch.summary.padded {
             replica.store.close(handle);
@@ -89,14 +89,26 @@ impl Replica {
         self.sync_returned.notified()
     }
 
-    /// After a fence, waits for the syncs that were under way.
+    /// Returns whether the batch counts as synced.
+    fn sync_returned(&self, ticket: Ticket, succeeded: bool) -> bool {
+        let counts = self.state.lock().sync_returned(ticket, succeeded);
+        self.sync_returned.notify_waiters();
+        counts
+    }
+
+    /// After a fence, waits for the syncs that were under way, or gives them up if the disk hangs.
     pub async fn settled(&self) {
-        loop {
-            let returned = self.sync_returned.notified();
-            if self.state.lock().is_settled() {
-                return;
+        let waiting = async {
+            loop {
+                let returned = self.sync_returned.notified();
+                if self.state.lock().is_settled() {
+                    return Ok::<_, Refusal>(());
+                }
+                returned.await;
             }
-            returned.await;
+        };
+        if self.store.unless_hung(waiting).await.is_err() {
+            self.state.lock().give_up_syncs();
         }
     }
 

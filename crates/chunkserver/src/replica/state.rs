@@ -94,14 +94,24 @@ impl ReplicaState {
     }
 
     /// A failed sync ends this replica's part in the lease, and nothing from it on ever counts as synced (S6).
-    pub fn sync_returned(&mut self, ticket: Ticket, succeeded: bool) {
+    /// Returns whether the batch may be answered for.
+    pub fn sync_returned(&mut self, ticket: Ticket, succeeded: bool) -> bool {
         let (_, sync) =
             self.syncs.iter_mut().find(|(taken, _)| *taken == ticket).expect("a ticket is used once");
+        let succeeded = succeeded && *sync == Sync::Running;
         *sync = if succeeded { Sync::Returned } else { Sync::Failed };
         self.fenced |= !succeeded;
         while let Some((ticket, _)) = self.syncs.pop_front_if(|(_, sync)| *sync == Sync::Returned) {
             self.synced.grow(ticket.index, ticket.summary);
         }
+        succeeded
+    }
+
+    /// Takes the running syncs for failed. None is answered for if it does return, so the testimony isn't short (S10).
+    pub fn give_up_syncs(&mut self) {
+        self.fenced = true;
+        let running = self.syncs.iter_mut().filter(|(_, sync)| *sync == Sync::Running);
+        running.for_each(|(_, sync)| *sync = Sync::Failed);
     }
 
     pub fn learn_commit(&mut self, commit: Offset) {

@@ -82,7 +82,15 @@ fn a_discard_that_is_refused_does_not_keep_back_the_deletions_that_would_make_ro
         let _ = client.call_server(addr, &Ping, SECOND).await;
         let incarnation = client.call_server(addr, &Ping, SECOND).await.unwrap();
         let (disks, progress) = Default::default();
-        let beat = Heartbeat { incarnation, decision: None, disks, progress, leaving: false, appends: None };
+        let beat = Heartbeat {
+            incarnation,
+            decision: None,
+            disks,
+            progress,
+            leaving: false,
+            appends: None,
+            failed_disks: Vec::new(),
+        };
         let decision = client.call(&beat).await.unwrap().decision;
 
         let mut replicas = vec![(chunk.handle, Fate::Quarantine); 100];

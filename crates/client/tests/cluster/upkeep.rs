@@ -85,6 +85,7 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
             progress: vec![],
             leaving: false,
             appends: None,
+            failed_disks: Vec::new(),
         };
         let latest = client.call(&heartbeat).await.unwrap().decision;
         let decision = |nth| Decision { index: LogIndex(latest.index.0 - 3 + nth), ..latest };

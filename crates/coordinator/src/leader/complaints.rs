@@ -90,6 +90,12 @@ impl Leader {
             return Err(Refusal::Invalid(format!("lease {} doesn't name that server", suspect.lease)));
         }
         let is_slow = suspect.cause == Cause::Slow;
+        let accused = grant.lease.seats.iter().position(|seat| seat.incarnation == suspect.accused);
+        if is_slow && accused.is_some_and(|seat| self.roster.read().is_stalled_with_spare(grant.disks[seat]))
+        {
+            // Waiting is for a load that the whole cluster shares, and this is one disk's trouble.
+            return self.end(suspect.lease, Reason::Suspected(suspect.cause), Some(suspect.accused)).await;
+        }
         if is_slow && self.wards.lock().get(&suspect.lease).is_some_and(|ward| ward.swamped) {
             return self.move_on(self.hand_over(suspect.lease, HandOverCause::Overloaded)).await;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use protocol::Refusal;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
-use protocol::messages::heartbeat::DiskReport;
+use protocol::messages::heartbeat::{DiskReport, FailedDisk};
 use protocol::messages::traffic::{AskTraffic, Traffic};
 use protocol::messages::upkeep::Census;
 
@@ -15,6 +15,7 @@ use crate::repair;
 use crate::roster::Roster;
 
 const BUSIEST_SHOWN: usize = 6;
+const FAILED_DISKS_SHOWN: usize = 20;
 const OVERDUE_SHOWN: usize = 10;
 
 impl Leader {
@@ -71,6 +72,7 @@ impl Leader {
         let refusals = [self.check_history(), roster.can_place()].into_iter().filter_map(Result::err);
         let mut alarms: Vec<_> = refusals.map(|refusal| refusal.to_string()).collect();
         alarms.extend(self.clone_alarm());
+        alarms.extend(failed_disk_alarms(roster));
         alarms.extend(catalog.leases().filter_map(|grant| overdue_alarm(catalog, grant)).take(OVERDUE_SHOWN));
         let Census { under_replicated, unavailable, .. } = *census;
         if unavailable > 0 {
@@ -99,6 +101,18 @@ fn overdue_alarm(catalog: &Catalog, grant: &Grant) -> Option<String> {
         "part of {path} {trouble}; what follows it can be read with `--from {end}`, and \
          `tallyfs trim {path} --before {end}` gives up on it and on all before it"
     ))
+}
+
+fn failed_disk_alarms(roster: &Roster) -> Vec<String> {
+    let up = roster.presences().map(|(_, presence)| presence).filter(|presence| presence.is_up());
+    let mut failed = up.flat_map(|it| it.failed_disks.iter().map(|disk| (&it.server.addr, disk)));
+    let describe = |(addr, FailedDisk { dir, cause }): (_, &FailedDisk)| {
+        format!("disk {dir} of {addr} is out of use until it works again or is replaced: {cause}")
+    };
+    let mut alarms: Vec<_> = failed.by_ref().take(FAILED_DISKS_SHOWN).map(describe).collect();
+    let more = failed.count();
+    alarms.extend((more > 0).then(|| format!("more disks that are out of use: {more}")));
+    alarms
 }
 
 fn racks(roster: &Roster) -> Vec<RackStatus> {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use protocol::DiskId;
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
@@ -47,6 +47,7 @@ pub struct Presence {
     known_since: Instant,
     pub missing: bool,
     pub leaving: bool,
+    pub failed_disks: Vec<FailedDisk>,
     /// Accused, and not heard from since.
     doubted: bool,
     /// Its rack seems to have failed, and it has not been heard from since.
@@ -167,6 +168,7 @@ impl Roster {
             return false;
         };
         presence.leaving = heartbeat.leaving;
+        presence.failed_disks.clone_from(&heartbeat.failed_disks);
         for disk in &presence.server.disks {
             if let Some(shelf) = self.shelves.get_mut(disk) {
                 let report = heartbeat.disks.iter().find(|report| report.disk == shelf.id);
@@ -270,6 +272,7 @@ impl Presence {
             known_since: now,
             missing: false,
             leaving: false,
+            failed_disks: Vec::new(),
             doubted: false,
             in_failed_rack: false,
             conduct,

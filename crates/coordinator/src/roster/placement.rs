@@ -10,6 +10,9 @@ use crate::catalog::{Catalog, DiskNumber, ServerNumber};
 /// The best of this many copysets is nearly as good as the best of all, at a cost that doesn't grow.
 const SAMPLES: usize = 32;
 
+/// More than any load, so a stalled disk is chosen only if nothing else will do. By its load it would come first.
+const STALLED_COST: u64 = 1 << 60;
+
 /// Three disks on three servers, the primary's first.
 type Trio = [DiskNumber; 3];
 
@@ -123,6 +126,16 @@ impl Roster {
         self.presences[&server].server.disks.iter().copied().filter(|disk| self.has_room(*disk))
     }
 
+    fn is_stalled(&self, disk: DiskNumber) -> bool {
+        self.report(disk).is_some_and(|report| report.stalled)
+    }
+
+    /// Whether the disk has stalled while another of its server's could take a lease in its place.
+    pub fn is_stalled_with_spare(&self, disk: DiskNumber) -> bool {
+        self.is_stalled(disk)
+            && self.disks_with_room(self.shelves[&disk].server).any(|other| !self.is_stalled(other))
+    }
+
     fn best_disk(&self, server: ServerNumber, weight: u64) -> DiskNumber {
         self.disks_with_room(server).min_by_key(|disk| self.cost(*disk, weight)).expect("it isn't cramped")
     }
@@ -146,6 +159,9 @@ impl Roster {
     /// Room counts in steps, or the one with a few bytes more would get every lease of a quiet cluster.
     fn cost(&self, disk: DiskNumber, weight: u64) -> u64 {
         const STEPS: u64 = 16;
+        if self.is_stalled(disk) {
+            return STALLED_COST;
+        }
         let free = self.report(disk).map(|report| report.free_bytes / (report.total_bytes / STEPS).max(1));
         (self.bookings.load(disk).written + weight) * STEPS
             / (free.unwrap_or(STEPS / 2).min(STEPS) + STEPS / 4)

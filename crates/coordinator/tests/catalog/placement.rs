@@ -42,10 +42,18 @@ impl Fleet {
             append_bytes_per_second: 0,
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
+            stalled: false,
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);
-        let heartbeat =
-            Heartbeat { incarnation, decision: None, disks, progress, leaving: false, appends: None };
+        let heartbeat = Heartbeat {
+            incarnation,
+            decision: None,
+            disks,
+            progress,
+            leaving: false,
+            appends: None,
+            failed_disks: Vec::new(),
+        };
         assert!(self.roster.hear(self.number(server), &heartbeat, self.now));
     }
 

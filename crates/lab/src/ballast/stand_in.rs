@@ -137,6 +137,7 @@ impl StandIn {
             append_bytes_per_second: 0,
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
+            stalled: false,
         };
         let (incarnation, decision) = (self.incarnation, *self.decision.lock());
         let heartbeat = Heartbeat {
@@ -146,6 +147,7 @@ impl StandIn {
             progress: Vec::new(),
             leaving: false,
             appends: None,
+            failed_disks: Vec::new(),
         };
         let view = self.coordinators.call(&heartbeat, PATIENCE).await?;
         let mut decision = self.decision.lock();

@@ -51,6 +51,14 @@ pub struct Heartbeat {
     pub leaving: bool,
     /// Unlike the rest, this is said once, heard or not.
     pub appends: Option<Box<RecentAppends>>,
+    pub failed_disks: Vec<FailedDisk>,
+}
+
+/// A directory that a server was given, and whose disk has failed, hung, or yet to open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedDisk {
+    pub dir: String,
+    pub cause: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +72,8 @@ pub struct DiskReport {
     pub append_latency: Duration,
     /// Replicas that failed verification, for as long as they are on the disk.
     pub damaged: Vec<Handle>,
+    /// It has calls pending, and has finished none for a moment. It may be about to count as hung.
+    pub stalled: bool,
 }
 
 impl DiskReport {

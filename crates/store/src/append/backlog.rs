@@ -197,6 +197,21 @@ impl<W> Backlog<W> {
         Some(group)
     }
 
+    /// Fails the appends that aren't at the disk. Gives their waiters, and the closed replicas that this ends.
+    pub fn fail_waiting(&mut self, error: &StoreError) -> (Vec<W>, Vec<Handle>) {
+        for handle in self.for_journal.drain(..).chain(self.for_own_sync.drain(..)) {
+            self.queues.get_mut(&handle).expect("a replica in line is open").is_busy = false;
+        }
+        let mut waiters = Vec::new();
+        for queue in self.queues.values_mut().filter(|queue| !queue.waiting.is_empty()) {
+            queue.failure = Some(error.clone());
+            queue.end -= mem::take(&mut queue.waiting_bytes) as u32;
+            waiters.extend(queue.waiting.drain(..).map(|append| append.waiter));
+        }
+        let ended = self.queues.extract_if(|_, queue| queue.is_closed && !queue.is_busy);
+        (waiters, ended.map(|(handle, _)| handle).collect())
+    }
+
     /// Takes a group back from the disk, and lines its replica up again if more has come.
     pub fn settle(&mut self, group: Group<W>, outcome: &Result<(), StoreError>, now: Instant) -> Settled<W> {
         let Group { handle, position, bytes, mut appends, entered_window } = group;

@@ -79,6 +79,11 @@ impl Shared {
             state.backlog.open(handle, now);
         }
         match state.backlog.push(handle, position, Append { frames, queued: now, waiter }) {
+            // The disk's threads may all be stuck, so none can be counted on to turn it down.
+            Ok(()) if self.watchdog.is_hung() => {
+                drop(state);
+                self.fail_waiting_appends(&self.hang_error());
+            }
             Ok(()) => self.dispatch(state),
             Err((error, waiter)) => runtime::spawn(async { waiter(Err(error)) }),
         }
@@ -89,6 +94,15 @@ impl Shared {
         if state.backlog.close(handle) {
             self.end_replica(handle);
         }
+    }
+
+    /// Fails every append that has yet to reach the disk, which frees the memory that its sender holds for it.
+    pub fn fail_waiting_appends(&self, error: &StoreError) {
+        let mut state = self.write_path.state.lock();
+        let (waiters, ended) = state.backlog.fail_waiting(error);
+        ended.into_iter().for_each(|handle| self.end_replica(handle));
+        let outcome = Err(error.clone());
+        runtime::spawn(async move { tell(waiters, outcome) });
     }
 
     /// Closes a replica, and waits until nothing more will be written to its file.
@@ -144,7 +158,8 @@ impl Shared {
             self.next_alone(state)
         };
         while let Some(mut group) = next {
-            let outcome = self.write_and_sync(group.handle, group.position, group.take_frames()).await;
+            let writing = self.write_and_sync(group.handle, group.position, group.take_frames());
+            let outcome = self.watchdog.write(writing).await;
             let mut state = self.write_path.state.lock();
             let waiters = self.settle(&mut state, group, &outcome);
             next = self.next_alone(state);
@@ -187,25 +202,29 @@ impl Shared {
     /// Writes bundles of the journal, for as long as any group is waiting for one.
     async fn sync_together(self: Arc<Self>) {
         while let Some(groups) = self.next_bundle() {
-            let bytes = groups.iter().map(|group| group.bytes).sum();
-            let writable = self.check_writable().is_ok() && !groups.is_empty();
-            let mut turn = if writable { self.take_turn(groups.len(), bytes).await } else { None };
-            let mut written = Vec::with_capacity(groups.len());
-            for mut group in groups {
-                let Some(turn) = turn.as_mut().filter(|turn| turn.has_room_for(group.handle)) else {
-                    let mut state = self.write_path.state.lock();
-                    state.backlog.turn_away(group);
-                    self.dispatch(state);
-                    continue;
-                };
-                match turn.append(group.handle, group.position, group.take_frames()).await {
-                    Ok(()) => written.push(group),
-                    Err(error) => self.settle_all(vec![group], Err(self.write_failed(&error))),
-                }
+            self.watchdog.write(self.write_bundle(groups)).await;
+        }
+    }
+
+    async fn write_bundle(self: &Arc<Self>, groups: Vec<Group>) {
+        let bytes = groups.iter().map(|group| group.bytes).sum();
+        let writable = self.check_writable().is_ok() && !groups.is_empty();
+        let mut turn = if writable { self.take_turn(groups.len(), bytes).await } else { None };
+        let mut written = Vec::with_capacity(groups.len());
+        for mut group in groups {
+            let Some(turn) = turn.as_mut().filter(|turn| turn.has_room_for(group.handle)) else {
+                let mut state = self.write_path.state.lock();
+                state.backlog.turn_away(group);
+                self.dispatch(state);
+                continue;
+            };
+            match turn.append(group.handle, group.position, group.take_frames()).await {
+                Ok(()) => written.push(group),
+                Err(error) => self.settle_all(vec![group], Err(self.write_failed(&error))),
             }
-            if let Some(turn) = turn {
-                self.settle_all(written, turn.sync().await);
-            }
+        }
+        if let Some(turn) = turn {
+            self.settle_all(written, turn.sync().await);
         }
     }
 

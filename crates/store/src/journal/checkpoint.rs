@@ -87,7 +87,7 @@ impl Shared {
             }
             self.replay_into(handle, &*borrower.file).await?;
         }
-        borrower.sync(&mut progress, borrower.journaled.load(SeqCst)).await
+        self.watchdog.write(borrower.sync(&mut progress, borrower.journaled.load(SeqCst))).await
     }
 
     async fn retire_what_is_due(self: &Arc<Self>) -> Result<(), StoreError> {
@@ -151,7 +151,7 @@ impl Shared {
             file.write_at(0, vec![vec![0; PAGE_BYTES].into()]).await?;
             file.sync().await
         };
-        blanking.await.map_err(|error| self.write_failed(&error))?;
+        self.watchdog.write(blanking).await.map_err(|error| self.write_failed(&error))?;
         // No bundle is under way, whose replicas would be borrowers that no segment mentions yet.
         let _head = self.journal.head.lock().await;
         let mut state = self.journal.state.lock();

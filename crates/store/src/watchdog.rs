@@ -1,0 +1,157 @@
+//! Noticing a disk that has stopped answering.
+//!
+//! A slow or overloaded disk finishes some call now and then, so the sign of a hung one is that calls are pending and
+//! none finishes. Reads and writes are judged apart, since the page cache answers reads while the drive answers nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use tokio::sync::{Notify, watch};
+
+use crate::StoreError;
+use crate::store::Shared;
+
+/// Waiting is counted in ticks, so a process that was paused doesn't blame its disk for the pause.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Answering,
+    /// It may only be busy, so it is avoided but not failed.
+    Stalled,
+    /// It stays so until every call that is pending has returned.
+    Hung,
+}
+
+#[derive(Default)]
+pub(crate) struct Watchdog {
+    reads: Calls,
+    writes: Calls,
+    call_begun: Notify,
+    state: watch::Sender<State>,
+}
+
+#[derive(Default)]
+struct Calls {
+    pending: AtomicU64,
+    finished: AtomicU64,
+}
+
+/// Counts as pending until it is dropped.
+struct Pending<'a>(&'a Calls);
+
+impl Drop for Pending<'_> {
+    fn drop(&mut self) {
+        self.0.pending.fetch_sub(1, SeqCst);
+    }
+}
+
+impl Watchdog {
+    pub fn read<T>(&self, call: impl Future<Output = T>) -> impl Future<Output = T> {
+        self.watch(&self.reads, call)
+    }
+
+    /// `call` should end in a sync, since the page cache takes a write whatever the drive does.
+    pub fn write<T>(&self, call: impl Future<Output = T>) -> impl Future<Output = T> {
+        self.watch(&self.writes, call)
+    }
+
+    async fn watch<T>(&self, calls: &Calls, call: impl Future<Output = T>) -> T {
+        let was_idle = calls.pending.fetch_add(1, SeqCst) == 0;
+        let _pending = Pending(calls);
+        if was_idle {
+            self.call_begun.notify_one();
+        }
+        let outcome = call.await;
+        calls.finished.fetch_add(1, SeqCst);
+        outcome
+    }
+
+    /// True of a hung disk too.
+    pub fn is_stalled(&self) -> bool {
+        *self.state.borrow() != State::Answering
+    }
+
+    pub fn is_hung(&self) -> bool {
+        *self.state.borrow() == State::Hung
+    }
+
+    /// Resolves when the disk next stalls, hangs or answers again.
+    pub async fn changed(&self) {
+        let _ = self.state.subscribe().changed().await;
+    }
+
+    fn is_idle(&self) -> bool {
+        [&self.reads, &self.writes].iter().all(|calls| calls.pending.load(SeqCst) == 0)
+    }
+}
+
+/// How long calls of one kind have been pending with none finishing.
+#[derive(Default)]
+struct Stall {
+    finished: u64,
+    length: Duration,
+}
+
+impl Stall {
+    fn tick(&mut self, calls: &Calls) -> Duration {
+        let finished = calls.finished.load(SeqCst);
+        let is_stuck = calls.pending.load(SeqCst) > 0 && finished == self.finished;
+        self.finished = finished;
+        self.length = if is_stuck { self.length + TICK_INTERVAL } else { Duration::ZERO };
+        self.length
+    }
+}
+
+impl Shared {
+    pub async fn watch_for_hangs(self: Arc<Self>) {
+        let watchdog = &self.watchdog;
+        let (mut reads, mut writes) = (Stall::default(), Stall::default());
+        loop {
+            if watchdog.is_idle() && !watchdog.is_stalled() {
+                watchdog.call_begun.notified().await;
+            }
+            runtime::sleep(TICK_INTERVAL).await;
+            let stall = reads.tick(&watchdog.reads).max(writes.tick(&watchdog.writes));
+            let before = *watchdog.state.borrow();
+            let state = match before {
+                State::Hung if !watchdog.is_idle() => State::Hung,
+                _ if stall >= self.tuning.hang_timeout => State::Hung,
+                _ if stall >= self.tuning.stall_timeout => State::Stalled,
+                _ => State::Answering,
+            };
+            if state != before {
+                watchdog.state.send_replace(state);
+                if state == State::Hung {
+                    runtime::probe("a disk hung");
+                    self.fail_waiting_appends(&self.write_failed(&self.hang()));
+                }
+            }
+        }
+    }
+
+    fn hang(&self) -> std::io::Error {
+        let limit = self.tuning.hang_timeout;
+        std::io::Error::other(format!("it is hung, with no answer to a read or a sync for over {limit:?}"))
+    }
+
+    pub fn hang_error(&self) -> StoreError {
+        self.describe(&self.hang())
+    }
+
+    /// Doesn't start `work` on a hung disk, and stops waiting for it if the disk hangs.
+    pub async fn unless_hung<T, E: From<StoreError>>(
+        &self,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let mut state = self.watchdog.state.subscribe();
+        let hung = async { drop(state.wait_for(|state| *state == State::Hung).await) };
+        tokio::select! {
+            biased;
+            () = hung => Err(self.hang_error().into()),
+            done = work => done,
+        }
+    }
+}
