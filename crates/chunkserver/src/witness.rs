@@ -43,7 +43,7 @@ async fn from_disk(server: &Server, order: &Fence) -> Result<Testimony, Refusal>
     let last = store.replicas_of(order.lease).iter().map(|replica| replica.handle.index).max();
     let (mut index, mut chunks) = (order.from, Vec::new());
     while Some(index) <= last {
-        chunks.push(store.examine(order.lease.handle(index), u32::MAX).await?);
+        chunks.push(store.examine_for_seal(order.lease.handle(index), u32::MAX).await?);
         index = index + 1;
     }
     Ok(Testimony::Restarted { chunks })

@@ -85,6 +85,32 @@ pub fn choose_end(evidence: &Evidence) -> Option<Verdict> {
     (end >= commit).then(|| Verdict { end, commit, chunks: evidence.keep(chunks, commit) })
 }
 
+/// What a replica says of the frames that follow a prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rest {
+    /// They verify this far, which is the prefix itself if it has no good frame there.
+    Verified(Summary),
+    /// It has none, but it knows that it may have lost some. That says as little as a destroyed disk does.
+    Lost,
+    /// It is silent, or can't read there. Either may pass.
+    Unknown,
+}
+
+/// The furthest that any replica carries `prefix`. That is `prefix` itself only if the chunk ends there, and `None`
+/// while some replica might have the next frame, or none can say that there never was one.
+pub fn extend(prefix: Summary, answers: &[Rest]) -> Option<Summary> {
+    let verified = answers.iter().filter_map(|answer| match answer {
+        Rest::Verified(summary) => Some(*summary),
+        Rest::Lost | Rest::Unknown => None,
+    });
+    let longest = verified.max_by_key(|summary| summary.length)?;
+    if longest.length > prefix.length {
+        Some(longest)
+    } else {
+        (!answers.contains(&Rest::Unknown)).then_some(prefix)
+    }
+}
+
 /// What the witnesses heard so far have verified between them, for readers of a lease whose seal is overdue.
 pub fn verified(evidence: &Evidence) -> Vec<Kept> {
     evidence.keep(longest(&Evidence { pieced: Vec::new(), ..evidence.clone() }), Offset(0))

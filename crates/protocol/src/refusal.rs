@@ -61,4 +61,6 @@ pub enum Refusal {
     Forbidden(String),
     #[error("the pass for this file has run out, or isn't the coordinator's")]
     BadPass(FileId),
+    #[error("the replica has no more, but may have lost its end")]
+    Incomplete,
 }

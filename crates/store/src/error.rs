@@ -34,6 +34,8 @@ pub enum StoreError {
         "the end of replica {0} is in the journal, and the disk is too full to replay it; free some space"
     )]
     Unreplayed(Handle),
+    #[error("replica {0} may lack its end, which a bad sector kept the journal from restoring")]
+    Incomplete(Handle),
     #[error("{0}")]
     Failed(String),
     #[error("replica {handle} takes no append at position {position}")]
@@ -54,6 +56,7 @@ impl From<StoreError> for Refusal {
             StoreError::NoReplica => Self::NoReplica,
             StoreError::Full => Self::Full,
             StoreError::Unreplayed(_) => Self::Unavailable(error.to_string()),
+            StoreError::Incomplete(_) => Self::Incomplete,
             StoreError::Failed(reason) => Self::DiskFailed(reason),
             StoreError::NotAppendable { .. } => Self::OutOfOrder,
             StoreError::Damaged { .. } | StoreError::BadCopy(_) => Self::Corrupt,

@@ -10,7 +10,7 @@ use protocol::messages::heartbeat::DiskHealth;
 use runtime::disk::{self, Mode, Space};
 
 use crate::StoreError;
-use crate::identity::Identity;
+use crate::identity::{self, Identity};
 use crate::layout::{CHUNKS, IDENTITY, RESERVE};
 use crate::receive::discard;
 use crate::store::Shared;
@@ -108,6 +108,7 @@ impl Shared {
         loop {
             runtime::sleep(interval).await;
             self.table.lock().close_idle_files(self.tuning.idle_file_time);
+            self.table.lock().forget_old_scans();
             self.discard_abandoned_copies().await;
             let sweep_interval = SWEEP_INTERVAL.min(self.tuning.quarantine_time);
             if self.quarantine_grew.swap(false, Relaxed) || last_sweep.elapsed() >= sweep_interval {
@@ -171,7 +172,8 @@ impl Shared {
         if !self.needs_probe() && self.reserve_bytes() >= reserve_before {
             return Ok(());
         }
-        if space.free_bytes < self.tuning.resume_free_bytes.min(space.total_bytes / 50)
+        let resume_bytes = self.tuning.resume_free_bytes.min(space.total_bytes / 50);
+        if space.free_bytes < resume_bytes.max(2 * self.reserve_bytes())
             && self.check_writable() == Err(StoreError::Full)
         {
             self.release_reserve().await;
@@ -196,19 +198,26 @@ impl Shared {
         // Writing over the old one would take no new blocks, and so would pass on a full disk.
         self.release_reserve().await;
         self.fill_reserve().await?;
-        self.check_identity().await
+        if !self.check_identity().await? {
+            let _saving = self.saving_identity.lock().await;
+            let identity = *self.identity.lock();
+            // The good copy will do if the file can't be mended now.
+            let _ = identity.save(&self.dir).await;
+        }
+        Ok(())
     }
 
-    pub async fn check_identity(&self) -> io::Result<()> {
+    /// Returns whether both copies are sound.
+    pub async fn check_identity(&self) -> io::Result<bool> {
         let ours = self.identity.lock().disk;
         match Identity::load(&self.dir).await.map_err(io::Error::other)? {
-            Some((found, _)) if found.disk == ours => Ok(()),
+            Some((found, both_sound)) if found.disk == ours => Ok(both_sound),
             _ => Err(io::Error::other("its identity file is gone, or is another disk's; restart the server")),
         }
     }
 
     pub fn reserve_bytes(&self) -> u64 {
-        self.tuning.reserve_bytes.min(self.health.lock().space.total_bytes / 100).max(1)
+        self.tuning.reserve_bytes.min(self.health.lock().space.total_bytes / 100).max(identity::FILE_BYTES)
     }
 
     pub async fn fill_reserve(&self) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::{Buf, BufMut};
 use protocol::frame::crc;
 use protocol::{ClusterId, Decision, DiskId, LogIndex, Reign};
-use runtime::disk;
+use runtime::disk::{self, Mode};
 
 use crate::OpenError;
 use crate::layout::IDENTITY;
@@ -15,6 +15,11 @@ const MAGIC: [u8; 8] = *b"TLFSDISK";
 /// The version of everything in the directory, replicas included.
 const FORMAT: u32 = 1;
 const RECORD_BYTES: usize = 52;
+/// Where the two copies are. A page apart, so that no one bad sector has both.
+const POSITIONS: [usize; 2] = [0, 4096];
+pub(crate) const FILE_BYTES: u64 = (POSITIONS[1] + RECORD_BYTES) as u64;
+/// Where earlier programs put the second copy.
+const ADJACENT_POSITION: usize = RECORD_BYTES;
 const HAS_CLUSTER: u32 = 1;
 const HAS_DECISION: u32 = 2;
 
@@ -27,31 +32,48 @@ pub(crate) struct Identity {
 
 enum BadRecord {
     Damaged,
+    Unreadable(io::Error),
     Format(u32),
 }
 
 /// The disk that an identity file is for, if either of its copies is sound.
 pub fn disk_named_in(file: &[u8]) -> Option<DiskId> {
-    file.chunks(RECORD_BYTES).find_map(|record| Some(Identity::decode(record).ok()?.disk))
+    POSITIONS.into_iter().find_map(|at| Some(Identity::decode(file.get(at..at + RECORD_BYTES)?).ok()?.disk))
 }
 
 impl Identity {
     /// The identity in `dir`, and whether both of its copies were sound.
     pub async fn load(dir: &Path) -> Result<Option<(Self, bool)>, OpenError> {
         let path = dir.join(IDENTITY);
-        let read = disk::read(&path).await.map_err(|error| OpenError::Io { dir: dir.to_owned(), error })?;
-        let Some(bytes) = read else { return Ok(None) };
-        let (first, second) = bytes.split_at(bytes.len().min(RECORD_BYTES));
-        match (Self::decode(first), Self::decode(second)) {
-            (Ok(identity), _) | (_, Ok(identity)) => Ok(Some((identity, first == second))),
+        let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
+        let file = match disk::open(&path, Mode::Read).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file.map_err(failed)?,
+        };
+        let read = async |position: usize| {
+            Self::decode(&file.read_at(position as u64, RECORD_BYTES).await.map_err(BadRecord::Unreadable)?)
+        };
+        let (first, mut second) = (read(POSITIONS[0]).await, read(POSITIONS[1]).await);
+        if let (Err(_), Err(BadRecord::Damaged)) = (&first, &second) {
+            second = read(ADJACENT_POSITION).await;
+        }
+        match (first, second) {
+            (Ok(first), Ok(second)) => Ok(Some((first, first == second))),
+            (Ok(identity), _) | (_, Ok(identity)) => Ok(Some((identity, false))),
             (Err(BadRecord::Format(format)), _) => Err(OpenError::UnknownFormat { path, format }),
+            (Err(BadRecord::Unreadable(error)), _) | (_, Err(BadRecord::Unreadable(error))) => {
+                Err(failed(error))
+            }
             (Err(BadRecord::Damaged), _) => Err(OpenError::DamagedIdentity(path)),
         }
     }
 
-    /// The record is written twice, so that one rotten byte doesn't cost a whole disk.
+    /// The record is written twice, so that one rotten byte or bad sector doesn't cost a whole disk.
     pub async fn save(self, dir: &Path) -> io::Result<()> {
-        disk::replace(&dir.join(IDENTITY), self.encode().repeat(2).into()).await
+        let mut file = self.encode();
+        file.resize(POSITIONS[1], 0);
+        file.extend(self.encode());
+        disk::replace(&dir.join(IDENTITY), file.into()).await
     }
 
     fn encode(self) -> Vec<u8> {

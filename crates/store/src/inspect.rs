@@ -11,7 +11,8 @@ use runtime::disk::{self, Mode};
 use crate::identity::Identity;
 use crate::journal::{journal_entries, read_segments};
 use crate::layout::{CHUNKS, JOURNAL, QUARANTINE, parse_replica_name};
-use crate::verify::{Scan, scan};
+use crate::verify::{Scan, Verifier, scan};
+use crate::watchdog::Watchdog;
 use crate::{OpenError, Tuning};
 
 #[derive(Debug)]
@@ -82,7 +83,9 @@ pub async fn inspect_frames(
     let file_bytes = file.length().await.map_err(failed)?;
     let (length, piece_bytes) =
         (file_bytes.try_into().unwrap_or(u32::MAX), Tuning::default().scan_piece_bytes);
-    let Scan { summary, fault } = scan(&*file, handle, length, piece_bytes, visit).await.map_err(failed)?;
+    let verifier = Verifier::new(handle, Summary::default());
+    let scan = scan(&*file, &Watchdog::default(), verifier, length, piece_bytes, visit).await;
+    let Scan { summary, fault, .. } = scan.unless_unreadable().map_err(failed)?;
     Ok(ReplicaInspection { path: path.to_owned(), handle, version, file_bytes, summary, fault })
 }
 

@@ -20,6 +20,9 @@ pub const INCOMING: &str = "incoming-";
 /// Begins the name of an empty file in the journal's directory, which says that a replay left a hole in a replica.
 pub(crate) const HOLE: &str = "hole-";
 
+/// A file in the journal's directory, which lists the replicas that a bad sector may have kept a replay from completing.
+pub(crate) const INCOMPLETE: &str = "incomplete";
+
 pub fn identity_path(dir: &Path) -> PathBuf {
     dir.join(IDENTITY)
 }

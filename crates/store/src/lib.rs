@@ -22,6 +22,7 @@ mod quarantine;
 mod read;
 mod receive;
 mod seal;
+mod sectors;
 mod store;
 mod table;
 mod tuning;

@@ -45,6 +45,7 @@ pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Arc<Shared>, Open
     if shared.is_replay_postponed() {
         shared.withhold_unreplayed().await.map_err(failed)?;
     }
+    shared.mark_incomplete().await.map_err(failed)?;
     shared.look_into_holes().await.map_err(failed)?;
     // The replay may have used the reserve up.
     let entries = disk::list(dir).await.map_err(failed)?;
@@ -99,7 +100,7 @@ async fn establish_identity(dir: &Path, has_chunks: bool) -> Result<Identity, Op
 }
 
 impl Shared {
-    async fn find_replicas(&self) -> io::Result<()> {
+    async fn find_replicas(self: &Arc<Self>) -> io::Result<()> {
         let chunks = self.dir.join(CHUNKS);
         disk::sync_dir(&chunks).await?;
         self.replay_or_postpone().await?;

@@ -12,6 +12,7 @@ use runtime::disk::{self, Entry, File, Mode};
 use crate::health::is_out_of_space;
 use crate::layout::{QUARANTINE, replica_name};
 use crate::receive::discard;
+use crate::sectors::read_until_error;
 use crate::store::Shared;
 use crate::{ReplicaInfo, StoreError};
 
@@ -73,7 +74,8 @@ impl Shared {
         disk::rename(&self.path_of(handle, named), &to).await
     }
 
-    /// Copies what `file` holds from `position` on. A full disk goes without, or it could never be sealed.
+    /// Copies what `file` holds from `position` on, up to any bad sector. A full disk goes without, or it could never
+    /// be sealed.
     pub async fn quarantine_tail(
         &self,
         file: &dyn File,
@@ -86,8 +88,8 @@ impl Shared {
             let copy = disk::open(&path, Mode::Create).await?;
             let mut copied_bytes = 0;
             loop {
-                let piece =
-                    file.read_at(u64::from(position) + copied_bytes, self.tuning.scan_piece_bytes).await?;
+                let from = u64::from(position) + copied_bytes;
+                let piece = read_until_error(file, from, self.tuning.scan_piece_bytes).await.bytes;
                 if piece.is_empty() {
                     break;
                 }
@@ -109,12 +111,12 @@ impl Shared {
     }
 
     /// Names begin with the time, so that they sort oldest first.
-    fn quarantine_path(&self, name: &str) -> PathBuf {
+    pub fn quarantine_path(&self, name: &str) -> PathBuf {
         let (seconds, unique) = (since_epoch().as_secs(), runtime::random() as u32);
         self.dir.join(QUARANTINE).join(format!("{seconds:012}_{unique:08x}_{name}"))
     }
 
-    async fn sync_quarantine(&self) -> io::Result<()> {
+    pub async fn sync_quarantine(&self) -> io::Result<()> {
         self.quarantine_grew.store(true, Relaxed);
         self.watchdog.write(disk::sync_dir(&self.dir.join(QUARANTINE))).await
     }

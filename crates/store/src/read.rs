@@ -8,17 +8,19 @@ use protocol::{Handle, Version};
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
+use crate::sectors::{Readable, read_until_error};
 use crate::store::Shared;
 use crate::table::Replica;
 
 impl Shared {
+    /// Gives what could be read, and the error that stopped it short, if one did.
     pub async fn read(
         self: &Arc<Self>,
         handle: Handle,
         version: Version,
         position: u32,
         length: u32,
-    ) -> Result<Bytes, StoreError> {
+    ) -> Result<(Bytes, Option<StoreError>), StoreError> {
         let mut claim = None;
         loop {
             let replica = self.table.lock().get(handle).filter(|replica| replica.version == version);
@@ -28,7 +30,9 @@ impl Shared {
                 return Err(StoreError::Unreplayed(handle));
             }
             match self.read_file(handle, replica, position, length).await {
-                Ok(bytes) => return Ok(bytes),
+                Ok(Readable { bytes, error }) => {
+                    return Ok((bytes, error.map(|it| self.read_failed(handle, &it))));
+                }
                 // Its name may be changing. Under a claim, the table and the directory agree.
                 Err(error) if error.kind() == io::ErrorKind::NotFound && claim.is_none() => {
                     runtime::probe("a read raced with a rename");
@@ -45,9 +49,9 @@ impl Shared {
         replica: Replica,
         position: u32,
         length: u32,
-    ) -> io::Result<Bytes> {
+    ) -> io::Result<Readable> {
         if length == 0 {
-            return Ok(Bytes::new());
+            return Ok(Readable { bytes: Bytes::new(), error: None });
         }
         let slot = self.read_slots.clone().acquire_owned().await.expect("it is never closed");
         let shared = self.clone();
@@ -55,11 +59,8 @@ impl Shared {
         runtime::on_disk_thread(async move {
             let _slot = slot;
             let reading = async {
-                shared
-                    .file(handle, replica, Mode::Read)
-                    .await?
-                    .read_at(position.into(), length as usize)
-                    .await
+                let file = shared.file(handle, replica, Mode::Read).await?;
+                Ok(read_until_error(&*file, position.into(), length as usize).await)
             };
             shared.watchdog.read(reading).await
         })

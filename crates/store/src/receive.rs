@@ -50,7 +50,7 @@ impl Incoming {
             handle,
             version,
             expected,
-            verifier: Verifier::new(handle),
+            verifier: Verifier::new(handle, Summary::default()),
             file: Some(file),
             draft_path: Some(path),
             written_bytes: 0,

@@ -8,7 +8,7 @@ use runtime::disk::{self, Mode};
 
 use crate::StoreError;
 use crate::store::Shared;
-use crate::table::Damage;
+use crate::table::{Damage, RecentScan, Replica};
 use crate::verify::Source;
 
 impl Shared {
@@ -24,8 +24,7 @@ impl Shared {
         if version < replica.named {
             return Ok(false);
         }
-        let source = if self.table.lock().is_damaged(handle) { Source::Disk } else { Source::Cache };
-        if self.scan_replica(handle, replica, sealed.length, source).await?.summary != sealed {
+        if !self.begins_with(handle, replica, sealed).await? {
             runtime::probe("a replica didn't match its seal");
             if version == replica.version {
                 // It claims the very version that it doesn't match.
@@ -56,7 +55,37 @@ impl Shared {
         let mut table = self.table.lock();
         table.update(handle, |replica| replica.version = version);
         table.clear_damage(handle, Damage::Mismatched);
+        // For retries of this order only. Asking again and again doesn't keep an old scan alive.
+        let expires = runtime::now() + self.tuning.idle_file_time;
+        let expires = table.recent_scan(handle).map_or(expires, |recent| recent.expires.min(expires));
+        table.note_scan(handle, RecentScan { verified: sealed, disk_bytes: 0, expires });
         Ok(true)
+    }
+
+    /// Reads only what a recent scan leaves open.
+    async fn begins_with(
+        self: &Arc<Self>,
+        handle: Handle,
+        replica: Replica,
+        sealed: Summary,
+    ) -> Result<bool, StoreError> {
+        replica.check_replayed(handle)?;
+        if replica.length < sealed.length {
+            return Ok(false);
+        }
+        let recent = self.table.lock().recent_scan(handle);
+        if let Some(RecentScan { verified, .. }) = recent.filter(|it| it.verified.length >= sealed.length) {
+            // Each step of a summary can be undone. So if the frames past the seal lead from it to what the scan
+            // found, the frames before it add up to the seal.
+            if self.scan_replica(handle, replica, sealed, verified.length, Source::Cache).await?.summary
+                == verified
+            {
+                return Ok(true);
+            }
+        }
+        let source = if self.table.lock().is_damaged(handle) { Source::Disk } else { Source::Cache };
+        let scan = self.scan_replica(handle, replica, Summary::default(), sealed.length, source).await?;
+        Ok(scan.unless_unreadable()?.summary == sealed)
     }
 
     /// Moves whatever lies past `length` to quarantine.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use protocol::messages::heartbeat::DiskReport;
 use protocol::{ClusterId, Decision, DiskId, Handle, LeaseId, Summary, Version};
@@ -40,7 +39,7 @@ pub(crate) struct Shared {
     pub tuning: Tuning,
     /// As it is on the disk.
     pub identity: Mutex<Identity>,
-    saving_identity: tokio::sync::Mutex<()>,
+    pub saving_identity: tokio::sync::Mutex<()>,
     pub table: Mutex<Table>,
     pub claims: Claims,
     pub write_path: WritePath,
@@ -155,18 +154,41 @@ impl Store {
         position: u32,
         length: u32,
     ) -> Result<Bytes, StoreError> {
-        self.unless_hung(self.shared.read(handle, version, position, length)).await
+        let (bytes, error) = self.unless_hung(self.shared.read(handle, version, position, length)).await?;
+        error.map_or(Ok(bytes), Err)
     }
 
-    /// Closes a replica, and waits for the appends that were queued for it.
-    pub async fn drain(&self, handle: Handle) -> Result<(), StoreError> {
-        self.unless_hung(self.shared.drain(handle).map(Ok)).await
+    /// Like [`read`](Self::read), at whatever version the replica has, but it stops short at a bad sector. It fails only
+    /// if that leaves nothing.
+    pub async fn salvage(&self, handle: Handle, position: u32, length: u32) -> Result<Bytes, StoreError> {
+        let version = self.replica(handle).ok_or(StoreError::NoReplica)?.version;
+        let (bytes, error) = self.unless_hung(self.shared.read(handle, version, position, length)).await?;
+        error.filter(|_| bytes.is_empty()).map_or(Ok(bytes), Err)
     }
 
     /// The longest run of good frames, within `at_most` bytes, that the disk itself holds, whatever the page cache
     /// says. It is empty if there is no such replica. Nothing is cut.
     pub async fn examine(&self, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {
         self.run(self.shared.clone().examine(handle, at_most)).await
+    }
+
+    /// Closes the replica and [examines](Self::examine) it. Retries, and the adoption that follows, share the one scan.
+    ///
+    /// It stops short at a sector that can't be read, so only [`examine_rest`](Self::examine_rest) shows that there is
+    /// no more (S10).
+    pub async fn examine_for_seal(&self, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {
+        self.run(self.shared.clone().examine_for_seal(handle, at_most)).await
+    }
+
+    /// How far good frames go on from `after`, within `at_most` bytes. It gives `after` itself only if the replica has
+    /// no next frame, and never had one for all that the store knows. If it can't tell, it fails.
+    pub async fn examine_rest(
+        &self,
+        handle: Handle,
+        after: Summary,
+        at_most: u32,
+    ) -> Result<Summary, StoreError> {
+        self.run(self.shared.clone().examine_rest(handle, after, at_most)).await
     }
 
     /// Closes the replica, and takes `version` if that isn't older than its own and its frames begin with exactly

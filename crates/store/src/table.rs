@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::{ChunkIndex, Handle, LeaseId, Version};
+use protocol::{ChunkIndex, Handle, LeaseId, Summary, Version};
 use runtime::Instant;
 use runtime::disk::{File, Mode};
 
@@ -36,6 +36,8 @@ pub(crate) struct Replica {
     pub trusted: bool,
     /// From here on its bytes may be only in the journal, which the disk has had no room to replay.
     pub unreplayed_from: Option<u32>,
+    /// A bad sector may have kept a replay from restoring all that was acknowledged.
+    pub incomplete: bool,
 }
 
 impl Replica {
@@ -59,6 +61,15 @@ pub(crate) enum Damage {
     Mismatched,
 }
 
+/// What a scan found in a closed replica. The orders that follow it, and their retries, needn't read the replica again.
+#[derive(Clone, Copy)]
+pub(crate) struct RecentScan {
+    pub verified: Summary,
+    /// How far it was asked to read, if it read the disk and not the page cache.
+    pub disk_bytes: u32,
+    pub expires: Instant,
+}
+
 struct OpenFile {
     file: Arc<dyn File>,
     mode: Mode,
@@ -70,6 +81,7 @@ pub(crate) struct Table {
     replicas: BTreeMap<Handle, Replica>,
     damaged: BTreeMap<Handle, Damage>,
     files: BTreeMap<Handle, OpenFile>,
+    recent_scans: BTreeMap<Handle, RecentScan>,
     last_serial: u64,
 }
 
@@ -91,6 +103,7 @@ impl Table {
             open: false,
             trusted: true,
             unreplayed_from: None,
+            incomplete: false,
         };
         self.replicas.entry(handle).or_insert(replica)
     }
@@ -103,6 +116,26 @@ impl Table {
         self.replicas.remove(&handle);
         self.damaged.remove(&handle);
         self.files.remove(&handle);
+        self.recent_scans.remove(&handle);
+    }
+
+    /// Returns whether the replica is here, and still at its lease's version.
+    pub fn mark_incomplete(&mut self, handle: Handle) -> bool {
+        let replica = self.replicas.get_mut(&handle).filter(|replica| replica.named == handle.lease.version);
+        replica.map(|replica| replica.incomplete = true).is_some()
+    }
+
+    pub fn recent_scan(&self, handle: Handle) -> Option<RecentScan> {
+        self.recent_scans.get(&handle).copied()
+    }
+
+    pub fn note_scan(&mut self, handle: Handle, scan: RecentScan) {
+        self.recent_scans.insert(handle, scan);
+    }
+
+    pub fn forget_old_scans(&mut self) {
+        let now = runtime::now();
+        self.recent_scans.retain(|_, scan| now < scan.expires);
     }
 
     pub fn note_replayed(&mut self) {
@@ -129,6 +162,7 @@ impl Table {
     /// Returns whether this is the first that is known against the replica.
     pub fn note_damage(&mut self, handle: Handle, damage: Damage) -> bool {
         let known = self.damaged.get(&handle).copied();
+        self.recent_scans.remove(&handle);
         if self.replicas.contains_key(&handle) {
             self.damaged.insert(handle, known.map_or(damage, |known| known.max(damage)));
         }

@@ -29,7 +29,7 @@ pub struct Tuning {
     pub scan_piece_bytes: usize,
     /// A copy syncs each time it has written this much, so that no append waits behind a whole chunk.
     pub copy_sync_bytes: usize,
-    /// Set aside, and given up when the disk fills. At most a hundredth of the disk.
+    /// Set aside, and given up when the disk fills. At most a hundredth of the disk, and enough to replace its identity.
     pub reserve_bytes: u64,
     /// A full disk takes writes again once this much is free, or a fiftieth of it.
     pub resume_free_bytes: u64,

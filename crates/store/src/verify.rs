@@ -2,14 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use protocol::frame::{BadFrame, HEADER_BYTES, Header};
 use protocol::{Handle, Summary};
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
+use crate::sectors::read_until_error;
 use crate::store::Shared;
-use crate::table::{Damage, Replica};
+use crate::table::{Damage, RecentScan, Replica};
+use crate::watchdog::Watchdog;
+
+/// Longer than a disk takes to read all its open chunks, since a seal may wait for the last of them.
+const SEAL_SCAN_LIFETIME: Duration = Duration::from_secs(600);
 
 /// Checks a chunk that comes in pieces, cut anywhere.
 pub(crate) struct Verifier {
@@ -21,8 +27,9 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(handle: Handle) -> Self {
-        Self { handle, summary: Summary::default(), partial: Vec::new() }
+    /// The first piece is to follow the frames that `summary` describes.
+    pub fn new(handle: Handle, summary: Summary) -> Self {
+        Self { handle, summary, partial: Vec::new() }
     }
 
     /// Shows `visit` the position, header and payload of each good frame that `piece` completes.
@@ -67,33 +74,41 @@ fn top_up(partial: &mut Vec<u8>, wanted_bytes: usize, piece: &mut &[u8]) {
 }
 
 /// The good frames at the start of a file, and what stopped them short, if anything did.
-pub(crate) struct Scan {
+pub(crate) struct Scan<E> {
     pub summary: Summary,
     pub fault: Option<BadFrame>,
+    /// A read failed. That may pass, so there may be more good frames.
+    pub read_error: Option<E>,
 }
 
-/// Verifies the first `length` bytes of a replica's file.
+impl<E> Scan<E> {
+    pub fn unless_unreadable(mut self) -> Result<Self, E> {
+        self.read_error.take().map_or(Ok(self), Err)
+    }
+}
+
+/// Carries `verifier` on through a replica's file, to `length`.
 pub(crate) async fn scan(
     file: &dyn File,
-    handle: Handle,
+    watchdog: &Watchdog,
+    mut verifier: Verifier,
     length: u32,
     piece_bytes: usize,
     mut visit: impl FnMut(u32, &Header, &[u8]),
-) -> io::Result<Scan> {
-    let mut verifier = Verifier::new(handle);
-    let mut position = 0;
-    while position < length {
-        let piece = file.read_at(position.into(), piece_bytes.min((length - position) as usize)).await?;
-        if piece.is_empty() {
+) -> Scan<io::Error> {
+    let (mut position, mut fault, mut read_error) = (verifier.summary.length, None, None);
+    while position < length && fault.is_none() && read_error.is_none() {
+        let wanted = piece_bytes.min((length - position) as usize);
+        let piece = watchdog.read(read_until_error(file, position.into(), wanted)).await;
+        fault = verifier.feed(&piece.bytes, &mut visit).err();
+        read_error = piece.error;
+        position += piece.bytes.len() as u32;
+        if piece.bytes.is_empty() {
             break;
         }
-        if let Err(fault) = verifier.feed(&piece, &mut visit) {
-            return Ok(Scan { summary: verifier.summary, fault: Some(fault) });
-        }
-        position += piece.len() as u32;
     }
     let summary = verifier.summary;
-    Ok(Scan { summary, fault: (summary.length < length).then_some(BadFrame::Incomplete) })
+    Scan { summary, fault: fault.or((summary.length < length).then_some(BadFrame::Incomplete)), read_error }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -107,14 +122,57 @@ pub(crate) enum Source {
 impl Shared {
     pub async fn examine(self: Arc<Self>, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {
         let Some((_claim, replica)) = self.claim_replica(handle).await else { return Ok(Summary::default()) };
-        Ok(self.scan_replica(handle, replica, at_most, Source::Disk).await?.summary)
+        let scan = self.scan_replica(handle, replica, Summary::default(), at_most, Source::Disk).await?;
+        Ok(scan.unless_unreadable()?.summary)
+    }
+
+    pub async fn examine_for_seal(
+        self: Arc<Self>,
+        handle: Handle,
+        at_most: u32,
+    ) -> Result<Summary, StoreError> {
+        let Some((_claim, replica)) = self.claim_drained_replica(handle).await else {
+            return Ok(Summary::default());
+        };
+        let disk_bytes = at_most.min(replica.length);
+        let recent = self.table.lock().recent_scan(handle);
+        if let Some(recent) = recent.filter(|recent| recent.disk_bytes == disk_bytes && disk_bytes > 0) {
+            runtime::probe("a seal shares an earlier scan");
+            return Ok(recent.verified);
+        }
+        let verified =
+            self.scan_replica(handle, replica, Summary::default(), at_most, Source::Disk).await?.summary;
+        let expires = runtime::now() + SEAL_SCAN_LIFETIME;
+        self.table.lock().note_scan(handle, RecentScan { verified, disk_bytes, expires });
+        Ok(verified)
+    }
+
+    /// How far a replica's good frames go on from `after`, which other replicas may have supplied.
+    pub async fn examine_rest(
+        self: Arc<Self>,
+        handle: Handle,
+        after: Summary,
+        at_most: u32,
+    ) -> Result<Summary, StoreError> {
+        let Some((_claim, replica)) = self.claim_replica(handle).await else { return Ok(after) };
+        let scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
+        if scan.summary != after {
+            return Ok(scan.summary);
+        }
+        scan.unless_unreadable()?;
+        if replica.incomplete && after.length < at_most {
+            Err(StoreError::Incomplete(handle))
+        } else {
+            Ok(after)
+        }
     }
 
     pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<Summary, StoreError> {
         let (_claim, replica) = self.claim_replica(handle).await.ok_or(StoreError::NoReplica)?;
         let is_damaged = self.table.lock().is_damaged(handle);
         let source = if self.is_hot(handle) && !is_damaged { Source::Cache } else { Source::Disk };
-        let Scan { summary, fault } = self.scan_replica(handle, replica, u32::MAX, source).await?;
+        let scan = self.scan_replica(handle, replica, Summary::default(), u32::MAX, source).await?;
+        let Scan { summary, fault, .. } = scan.unless_unreadable()?;
         let Some(fault) = fault else {
             if source == Source::Disk {
                 self.table.lock().clear_damage(handle, Damage::Unverifiable);
@@ -134,32 +192,35 @@ impl Shared {
         self.journal.borrower(handle).is_some() || self.table.lock().is_hot(handle)
     }
 
-    /// Verifies up to `at_most` bytes of a claimed replica.
+    /// Verifies a claimed replica from the end of `after` to `at_most`.
     pub async fn scan_replica(
         self: &Arc<Self>,
         handle: Handle,
         replica: Replica,
+        after: Summary,
         at_most: u32,
         source: Source,
-    ) -> Result<Scan, StoreError> {
+    ) -> Result<Scan<StoreError>, StoreError> {
         replica.check_replayed(handle)?;
         let length = at_most.min(replica.length);
-        if length == 0 {
-            return Ok(Scan { summary: Summary::default(), fault: None });
+        if length <= after.length {
+            return Ok(Scan { summary: after, fault: None, read_error: None });
         }
         self.catch_up(handle, replica.length).await?;
         let _slot = self.scan_slots.acquire().await.expect("it is never closed");
         let shared = self.clone();
-        runtime::on_disk_thread(async move { shared.scan_file(handle, replica, length, source).await }).await
+        runtime::on_disk_thread(async move { shared.scan_file(handle, replica, after, length, source).await })
+            .await
     }
 
     async fn scan_file(
         &self,
         handle: Handle,
         replica: Replica,
+        after: Summary,
         length: u32,
         source: Source,
-    ) -> Result<Scan, StoreError> {
+    ) -> Result<Scan<StoreError>, StoreError> {
         let unreadable = |error| self.read_failed(handle, &error);
         let file = disk::open(&self.path_of(handle, replica.named), Mode::Read).await.map_err(unreadable)?;
         if !replica.trusted {
@@ -172,11 +233,13 @@ impl Shared {
             self.table.lock().update(handle, |replica| replica.trusted = true);
         }
         let piece_bytes = self.tuning.scan_piece_bytes;
-        let scan = scan(&*file, handle, length, piece_bytes, |_, _, _| ()).await.map_err(unreadable)?;
+        let Scan { summary, fault, read_error } =
+            scan(&*file, &self.watchdog, Verifier::new(handle, after), length, piece_bytes, |_, _, _| ())
+                .await;
         if source == Source::Disk && !self.is_hot(handle) {
             // Otherwise a scrub would push everything that is wanted out of the cache.
             file.evict().await.map_err(unreadable)?;
         }
-        Ok(scan)
+        Ok(Scan { summary, fault, read_error: read_error.map(unreadable) })
     }
 }

@@ -16,15 +16,15 @@ use super::{Maintenance, adopt_in_turn};
 use crate::server::Server;
 
 const FETCH_TIME: Duration = Duration::from_secs(3);
+/// A copy that hasn't begun by now is dropped, since the leader has stopped waiting for it and ordered another.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 /// On a disk that is taking appends, a copy is synced in slices of this much of its time.
 const SLICE_TIME: Duration = Duration::from_millis(10);
 const LEAST_SLICE_BYTES: usize = 256 << 10;
 
 pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), Refusal> {
     let Fetch { disk, handle, position, length } = request;
-    let store = server.disk(disk)?;
-    let version = store.replica(handle).ok_or(Refusal::NoReplica)?.version;
-    Ok(((), store.read(handle, version, position, length.min(MAX_READ_BYTES)).await?))
+    Ok(((), server.disk(disk)?.salvage(handle, position, length.min(MAX_READ_BYTES)).await?))
 }
 
 pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refusal> {
@@ -35,7 +35,10 @@ pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refus
 async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
     let (began, chunk) = (runtime::now(), &order.adopt);
     let store = server.disk(chunk.disk)?;
-    let turn = server.maintenance.claims.turn(chunk.disk, chunk.handle).await;
+    let deadline = began + QUEUE_TIMEOUT + order.pace.delay();
+    let busy = |_| Refusal::Unavailable("the server is busy with earlier copies".to_owned());
+    let turn = server.maintenance.claims.turn(chunk.disk, chunk.handle);
+    let turn = runtime::timeout_at(deadline, turn).await.map_err(busy)?;
     match adopt_in_turn(server, chunk, &turn).await {
         Ok(true) => {
             runtime::probe("a copy's target had the chunk already");
@@ -47,7 +50,8 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
     }
     let Maintenance { paced_copy_slots, urgent_copy_slots, .. } = &server.maintenance;
     let slots = if order.pace == Pace::FLAT_OUT { urgent_copy_slots } else { paced_copy_slots };
-    let _slot = slots.acquire().await.expect("it is never closed");
+    let _slot =
+        runtime::timeout_at(deadline, slots.acquire()).await.map_err(busy)?.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;
     let mut gatherer = Gatherer::new(server, order);
     while incoming.written_bytes() < chunk.summary.length as usize {

@@ -13,9 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use protocol::frame::{self, BadFrame};
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::data::MAX_READ_BYTES;
 use protocol::messages::orders::{Adopt, Audit, Discard, Examine, ExamineRest, Fate};
 use protocol::{DiskId, Handle, Refusal, Summary};
 use rpc::{Call, Identity, Pool, Router};
@@ -36,8 +34,8 @@ pub(crate) struct Maintenance {
     paced_copy_slots: Semaphore,
     /// A chunk that is down to one copy doesn't wait for copies that are taking their time.
     urgent_copy_slots: Semaphore,
-    /// The last replica scrubbed on each disk.
-    scrubbed_to: Mutex<BTreeMap<DiskId, Handle>>,
+    /// The last replica scrubbed on each disk, locked for as long as a scrub of it is under way.
+    scrubbed_to: Mutex<BTreeMap<DiskId, Arc<tokio::sync::Mutex<Option<Handle>>>>>,
     checks: Checks,
 }
 
@@ -98,27 +96,11 @@ async fn examine(server: Arc<Server>, order: Examine) -> Result<Summary, Refusal
     // The first seal may have been made without us. A batch that we took after this answer could then be
     // acknowledged, beyond the new end (S13).
     let _ = server.leases.fence(order.handle.lease, order.decision.index);
-    store.drain(order.handle).await?;
-    Ok(store.examine(order.handle, order.at_most).await?)
+    Ok(store.examine_for_seal(order.handle, order.at_most).await?)
 }
 
 async fn examine_rest(server: Arc<Server>, order: ExamineRest) -> Result<Summary, Refusal> {
-    let (store, handle, mut verified) = (server.disk(order.disk)?, order.handle, order.after);
-    let Some(replica) = store.replica(handle) else { return Ok(verified) };
-    let end = replica.length.min(order.at_most);
-    while verified.length < end {
-        // Any frame fits in one read, so a read that gets no further has met the last.
-        let (position, length) = (verified.length, MAX_READ_BYTES.min(end - verified.length));
-        let bytes = match store.read(handle, replica.version, position, length).await.map_err(Refusal::from) {
-            Err(Refusal::DiskFailed(_)) => break,
-            bytes => bytes?,
-        };
-        let fault = frame::verify_all(&bytes, handle, &mut verified).err();
-        if verified.length == position || fault.is_some_and(|fault| fault != BadFrame::Incomplete) {
-            break;
-        }
-    }
-    Ok(verified)
+    Ok(server.disk(order.disk)?.examine_rest(order.handle, order.after, order.at_most).await?)
 }
 
 async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {

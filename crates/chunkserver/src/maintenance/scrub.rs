@@ -12,10 +12,13 @@ const LEAST_BYTES_PER_REPLICA: u32 = 64 << 10;
 
 pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusal> {
     let store = server.disk(order.disk)?;
+    let scrubbed_to = server.maintenance.scrubbed_to.lock().entry(order.disk).or_default().clone();
+    let Ok(mut last) = scrubbed_to.try_lock() else {
+        return Err(Refusal::Unavailable("an earlier scrub of this disk is still under way".to_owned()));
+    };
     let replicas = store.replicas();
-    let last = server.maintenance.scrubbed_to.lock().get(&order.disk).copied();
     // A new process starts anywhere, or a disk that restarts often would never have its end scrubbed.
-    let first = match last {
+    let first = match *last {
         Some(last) => replicas.partition_point(|replica| replica.handle <= last),
         None => runtime::random_below(replicas.len() as u64) as usize,
     };
@@ -25,7 +28,7 @@ pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusa
         // Open replicas too, since a quiet file's stays open for minutes. Whatever goes wrong, the store notes it.
         let _ = store.verify(replica.handle).await;
         scrubbed.bytes += u64::from(replica.length.max(LEAST_BYTES_PER_REPLICA));
-        server.maintenance.scrubbed_to.lock().insert(order.disk, replica.handle);
+        *last = Some(replica.handle);
         scrubbed.finished_pass |= nth + 1 == replicas.len();
         if scrubbed.bytes >= order.bytes {
             break;

@@ -1,19 +1,21 @@
-//! Finding how much of a chunk its replicas hold between them, when each is rotten somewhere (S10, S13).
+//! Finding how much of a chunk its replicas hold between them, when each is rotten or unreadable somewhere (S10, S13).
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::orders::ExamineRest;
-use protocol::{Handle, Summary};
+use protocol::{Handle, Refusal, Summary};
+use rpc::CallError;
 
 use super::Leader;
 use crate::catalog::DiskNumber;
+use crate::seal::{self, Rest};
 
 const EXAMINE_TIME: Duration = Duration::from_secs(10);
 
 impl Leader {
     /// Carries a verified prefix on through whichever of `disks` has the next frame, until none has, or it is
-    /// `at_most` long. `None` if one of them doesn't answer, since silence isn't loss.
+    /// `at_most` long. `None` while that can't be known.
     pub async fn piece_together(
         &self,
         handle: Handle,
@@ -21,19 +23,22 @@ impl Leader {
         mut prefix: Summary,
         at_most: u32,
     ) -> Option<Summary> {
-        // The prefix is as far as any one replica goes by itself.
-        while disks.len() > 1 && !prefix.padded {
+        while !disks.is_empty() && !prefix.padded {
             let ask = async |disk: &DiskNumber| {
-                let holder = self.read(|catalog| catalog.holder(*disk))?;
+                let Some(holder) = self.read(|catalog| catalog.holder(*disk)) else { return Rest::Unknown };
                 let order = ExamineRest { disk: holder.disk, handle, after: prefix, at_most };
-                self.fences.call(&holder.addr, &order, EXAMINE_TIME).await.ok()
+                match self.fences.call(&holder.addr, &order, EXAMINE_TIME).await {
+                    Ok(verified) => Rest::Verified(verified),
+                    Err(CallError::Refused(Refusal::Incomplete)) => Rest::Lost,
+                    Err(_) => Rest::Unknown,
+                }
             };
-            let answers: Option<Vec<_>> = join_all(disks.iter().map(ask)).await.into_iter().collect();
-            match answers?.into_iter().max_by_key(|summary| summary.length) {
-                Some(longer) if longer.length > prefix.length => prefix = longer,
-                _ => break,
+            let longer = seal::extend(prefix, &join_all(disks.iter().map(ask)).await)?;
+            if longer == prefix {
+                break;
             }
             runtime::probe("a chunk is pieced together from rotten replicas");
+            prefix = longer;
         }
         Some(prefix)
     }

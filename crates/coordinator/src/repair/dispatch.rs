@@ -205,6 +205,7 @@ impl Job {
         if let (Ok(()), Some(replaced)) = (&outcome, to.instead_of) {
             reconcile::collect(&leader, replaced, &[handle]).await;
         }
+        let outcome = outcome.map_err(|error| error.to_string());
         leader.repair.work.lock().finish(&self, outcome, leader.tuning.repair.retry_time);
         leader.repair.work_changed.notify_one();
     }

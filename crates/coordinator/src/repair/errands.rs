@@ -18,7 +18,18 @@ const DISCARDS_AT_ONCE: usize = 64;
 const VOUCHES: usize = 3;
 
 pub const NO_TARGET: &str = "no other server is up, in service and has room; add one, or free some space";
-pub const NO_SOURCE: &str = "the servers within reach don't have the whole chunk between them";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CopyError {
+    #[error("the servers within reach don't have the whole chunk between them")]
+    NoSource,
+    #[error("the chunk, or the disk that it was to be copied to, is gone")]
+    Gone,
+    #[error("copying to {target} fails: {error}")]
+    Failed { target: Addr, error: CallError },
+    #[error(transparent)]
+    NotCommitted(Refusal),
+}
 
 /// A request that a disk hold a chunk, and what its success would prove.
 pub struct Plea {
@@ -83,22 +94,22 @@ pub async fn copy(
     to: Move,
     sources: &[DiskNumber],
     pace: Pace,
-) -> Result<(), String> {
+) -> Result<(), CopyError> {
     let mut outcome = Ok(());
     for attempt in 0..VOUCHES {
         let (plea, sources) = leader.read(|catalog| {
             let sources = sources.iter().filter_map(|disk| catalog.holder(*disk)).collect();
             (Plea::new(catalog, handle, version, to.target), sources)
         });
-        let plea = plea.ok_or("the chunk, or the disk that it was to be copied to, is gone")?;
+        let plea = plea.ok_or(CopyError::Gone)?;
         let order = MakeCopy { adopt: plea.adopt.clone(), sources, pace };
         if let Err(error) = call(leader, &plea.addr, to.target, &order, pace.delay()).await {
             runtime::probe("a copy failed");
             tracing::debug!(%handle, to = %plea.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;
             return Err(match error {
-                CallError::Refused(Refusal::NoReplica) => NO_SOURCE.to_owned(),
-                error => format!("copying to {} fails: {error}", plea.addr),
+                CallError::Refused(Refusal::NoReplica) => CopyError::NoSource,
+                error => CopyError::Failed { target: plea.addr, error },
             });
         }
         if attempt == 0 {
@@ -113,7 +124,7 @@ pub async fn copy(
         runtime::probe("a copy was overtaken before it was committed");
     }
     leader.repair.audits.lock().recheck(to.target);
-    outcome.map_err(|refusal| refusal.to_string())
+    outcome.map_err(CopyError::NotCommitted)
 }
 
 /// Commits a command that lets replicas go, and sends the orders that the catalog makes for it (S20).

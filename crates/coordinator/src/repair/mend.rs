@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use protocol::messages::orders::{Examine, Pace};
 use protocol::{ChunkIndex, Handle, Incarnation, LeaseId, Summary, Version};
 
-use super::errands::{self, Plea};
+use super::errands::{self, CopyError, Plea};
 use super::fleet::Standing;
 use super::need::Condition;
 use super::plan::Move;
@@ -155,6 +155,10 @@ impl Case {
         }
         let pleas = leader.read(|catalog| self.pleas(catalog, &row));
         let mut answers = gather(leader, &pleas, !self.confirmed.is_empty(), patience).await;
+        // A holder with a bad sector says neither yes nor no, but its other frames can be copied.
+        let is_damaged =
+            |disk| leader.roster.read().report(disk).is_some_and(|it| it.damaged.contains(&self.handle));
+        self.may_be_salvaged |= row.holders.iter().any(is_damaged);
         // Holders first, so that a late disk never displaces one that has answered.
         answers.sort_by_key(|(plea, _)| !row.holders.contains(plea.proof.disk));
         for (plea, has_it) in answers {
@@ -223,11 +227,11 @@ impl Case {
         let can_wait = self.confirmed.len() == 2;
         let pace = if can_wait { Pace::GiveWayFor(leader.tuning.repair.order_time) } else { Pace::FLAT_OUT };
         let copied = errands::copy(leader, self.handle, self.version, to, &sources, pace).await;
-        if copied.as_ref().is_err_and(|reason| reason == errands::NO_SOURCE) {
+        if matches!(copied, Err(CopyError::NoSource)) {
             // Those that confirmed it may have lost it since, and it can't be sealed again while they count.
             self.confirmed.clear();
         }
-        copied?;
+        copied.map_err(|error| error.to_string())?;
         self.failed_target = None;
         self.confirmed.push(target);
         Ok(())

@@ -11,6 +11,7 @@ use crate::cluster::scripted;
 
 fn heartbeat(lease: &Lease, seat: &Seat, count: u64, time: Duration) -> Heartbeat {
     let disk = DiskReport {
+        stalled: false,
         disk: seat.disk,
         health: DiskHealth::Healthy,
         total_bytes: count,
@@ -28,6 +29,7 @@ fn heartbeat(lease: &Lease, seat: &Seat, count: u64, time: Duration) -> Heartbea
     let tally = AppendTally { bytes: count, waited: time, by_latency: [count; LATENCY_BUCKETS] };
     let appends = RecentAppends { over: time, tally, busiest: vec![(lease.id.file, count)] };
     Heartbeat {
+        failed_disks: Vec::new(),
         incarnation: seat.incarnation,
         decision: None,
         disks: vec![disk],

@@ -48,7 +48,8 @@ pub enum Testimony {
     /// From the process that the lease names, out of its memory: what it has synced. All chunks but the last
     /// are padded.
     Live { commit: Offset, chunks: Vec<Summary> },
-    /// From a later process with the same disk: the verified prefix of each chunk, which may be empty.
+    /// From a later process with the same disk: the verified prefix of each chunk, which may be empty. It stops at a
+    /// sector that can't be read, so a seal that rests on it needs an [`ExamineRest`] too.
     Restarted { chunks: Vec<Summary> },
 }
 
@@ -104,6 +105,9 @@ pub struct Examine {
 }
 
 /// Asks a disk that has testified, or been examined, how far its replica verifies beyond a prefix that others hold.
+///
+/// The answer is `after` only if the replica has no next frame. One that can't be read there refuses with `DiskFailed`,
+/// and one that may have lost its end with `Incomplete` (S10).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExamineRest {
     pub disk: DiskId,

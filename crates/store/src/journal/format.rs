@@ -51,18 +51,38 @@ impl Bundle {
 /// The entries in a segment's file, up to the first bundle that is torn, or left from an earlier use of the file.
 pub fn journal_entries(mut segment: &[u8]) -> impl Iterator<Item = JournalEntry<'_>> {
     let mut first_salt = None;
-    let bundles = std::iter::from_fn(move || {
-        let mut header = segment.get(..BUNDLE_HEADER_BYTES)?;
-        let (checksum, length, salt) =
-            (header.get_u32_le(), header.get_u32_le() as usize, header.get_u64_le());
-        let entries = segment.get(BUNDLE_HEADER_BYTES..length)?;
-        if salt != *first_salt.get_or_insert(salt) || checksum != crc(&segment[4..length]) {
-            return None;
-        }
-        segment = segment.get(length.next_multiple_of(PAGE_BYTES)..).unwrap_or_default();
-        Some(entries)
-    });
+    let bundles = std::iter::from_fn(move || take_bundle(&mut segment, &mut first_salt).ok());
     bundles.flat_map(|mut entries| std::iter::from_fn(move || take_entry(&mut entries)))
+}
+
+/// Whether a segment that begins like this may have had more bundles after it.
+pub(super) fn is_cut_short(mut start: &[u8]) -> bool {
+    let mut first_salt = None;
+    loop {
+        if let Err(end) = take_bundle(&mut start, &mut first_salt) {
+            return end == End::OutOfBytes;
+        }
+    }
+}
+
+#[derive(PartialEq, Eq)]
+enum End {
+    OutOfBytes,
+    NotABundle,
+}
+
+fn take_bundle<'a>(segment: &mut &'a [u8], first_salt: &mut Option<u64>) -> Result<&'a [u8], End> {
+    let mut header = segment.get(..BUNDLE_HEADER_BYTES).ok_or(End::OutOfBytes)?;
+    let (checksum, length, salt) = (header.get_u32_le(), header.get_u32_le() as usize, header.get_u64_le());
+    if length < BUNDLE_HEADER_BYTES || salt != *first_salt.get_or_insert(salt) {
+        return Err(End::NotABundle);
+    }
+    let bundle = segment.get(..length).ok_or(End::OutOfBytes)?;
+    if checksum != crc(&bundle[4..]) {
+        return Err(End::NotABundle);
+    }
+    *segment = segment.get(length.next_multiple_of(PAGE_BYTES)..).unwrap_or_default();
+    Ok(&bundle[BUNDLE_HEADER_BYTES..])
 }
 
 fn take_entry<'a>(entries: &mut &'a [u8]) -> Option<JournalEntry<'a>> {

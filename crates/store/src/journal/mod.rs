@@ -7,6 +7,7 @@
 mod checkpoint;
 mod format;
 mod holes;
+mod incomplete;
 mod postponed;
 mod replay;
 

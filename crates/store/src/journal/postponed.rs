@@ -19,7 +19,7 @@ use crate::store::Shared;
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 impl Shared {
-    pub async fn replay_or_postpone(&self) -> io::Result<()> {
+    pub async fn replay_or_postpone(self: &Arc<Self>) -> io::Result<()> {
         match self.replay_journal().await {
             Err(error) if is_out_of_space(&error) => self.make_room_for_replay().await?,
             outcome => return outcome,
@@ -83,6 +83,7 @@ impl Shared {
         self.replay_journal().await?;
         self.check_identity().await?;
         self.table.lock().note_replayed();
+        self.mark_incomplete().await?;
         self.look_into_holes().await?;
         self.journal.state.lock().is_replay_postponed = false;
         Ok(())

@@ -6,14 +6,18 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use protocol::Handle;
 use runtime::disk::{self, File, Mode};
 
+use super::format::PAGE_BYTES;
 use super::journal_entries;
+use crate::health::is_out_of_space;
 use crate::layout::{JOURNAL, segment_paths};
+use crate::sectors::SECTOR_BYTES;
 use crate::store::Shared;
 
 /// The path and contents of each segment's file, read one at a time.
@@ -38,7 +42,8 @@ impl Shared {
     }
 
     /// Leaves the journal empty. It comes before anything looks at a replica that the journal has bytes for.
-    pub(super) async fn replay_journal(&self) -> io::Result<()> {
+    pub(super) async fn replay_journal(self: &Arc<Self>) -> io::Result<()> {
+        self.set_aside_unreadable_segments().await?;
         self.note_holes().await?;
         let mut segments = read_segments(&self.dir);
         while let Some((path, segment)) = segments.try_next().await? {
@@ -49,11 +54,13 @@ impl Shared {
                     .or_default()
                     .push((entry.position, segment.slice_ref(entry.bytes)));
             }
-            let replays = stream::iter(replicas).map(|(handle, entries)| {
-                let path = self.path_of(handle, handle.lease.version);
-                runtime::on_disk_thread(replay(path, entries))
-            });
-            replays.buffer_unordered(self.tuning.concurrent_scans).try_collect::<()>().await?;
+            let replays = stream::iter(replicas)
+                .map(|(handle, entries)| runtime::on_disk_thread(self.clone().replay(handle, entries)));
+            let incomplete: Vec<_> =
+                replays.buffer_unordered(self.tuning.concurrent_scans).try_collect().await?;
+            if incomplete.iter().any(Option::is_some) {
+                self.note_incomplete(incomplete.into_iter().flatten().collect()).await?;
+            }
             if self.is_replay_postponed() {
                 // A replica that was just deleted mustn't come back without its end.
                 self.sync_directory().await.map_err(io::Error::other)?;
@@ -73,18 +80,42 @@ impl Shared {
         }
         Ok(())
     }
-}
 
-async fn replay(path: PathBuf, entries: Vec<(u32, Bytes)>) -> io::Result<()> {
-    let file = match disk::open(&path, Mode::Update).await {
-        // Its name was durable before its first entry was written, so it has since been removed or sealed.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        other => other?,
-    };
-    runtime::probe("a start replays the journal");
-    let run = last_run(&entries);
-    file.write_at(run[0].0.into(), run.iter().map(|(_, bytes)| bytes.clone()).collect()).await?;
-    file.sync().await
+    /// Gives back the handle if a bad sector in the replica's file kept some of the bytes out.
+    async fn replay(
+        self: Arc<Self>,
+        handle: Handle,
+        entries: Vec<(u32, Bytes)>,
+    ) -> io::Result<Option<Handle>> {
+        let file = match disk::open(&self.path_of(handle, handle.lease.version), Mode::Update).await {
+            // Its name was durable before its first entry was written, so it has since been removed or sealed.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other?,
+        };
+        runtime::probe("a start replays the journal");
+        let run = last_run(&entries);
+        let (start, pieces) =
+            (run[0].0 as usize, run.iter().map(|(_, bytes)| bytes.clone()).collect::<Vec<_>>());
+        let Err(error) = file.write_at(start as u64, pieces.clone()).await else {
+            return file.sync().await.map(|()| None);
+        };
+        // To write part of a page, the kernel has to read the rest.
+        let mut rest = Bytes::from(pieces.concat());
+        let end = start + rest.len();
+        let pages = start - start % PAGE_BYTES..end.next_multiple_of(PAGE_BYTES);
+        if is_out_of_space(&error)
+            || self.find_bad_sector(&*file, pages.start as u64, pages.len()).await?.is_none()
+        {
+            return Err(error);
+        }
+        runtime::probe("a replay meets a bad sector in a replica");
+        while !rest.is_empty() {
+            let position = end - rest.len();
+            let sector = rest.split_to(rest.len().min(SECTOR_BYTES - position % SECTOR_BYTES));
+            let _ = file.write_at(position as u64, vec![sector]).await;
+        }
+        file.sync().await.map(|()| Some(handle))
+    }
 }
 
 /// Of one replica's entries in one segment, those that its file may lack. What is missing between two of them was

@@ -179,7 +179,7 @@ fn a_scrub_finds_rot_beneath_the_page_cache_of_a_cold_replica() {
 fn any_one_rotten_byte_of_the_identity_is_mended() {
     in_a_process(async |disk| {
         let id = open().await.disk();
-        for position in 0..104 {
+        for position in (0..52).chain(4096..4096 + 52) {
             assert!(disk.rot("/disk/identity", position));
             disk.evict();
             assert_eq!(open().await.disk(), id);

@@ -58,11 +58,16 @@ async fn the_identity_file_is_as_documented() {
     let mut record = b"TLFSDISK\x01\0\0\0\x03\0\0\0".to_vec();
     record.extend([0x11_u64, 0x22, 0x33, 9].map(u64::to_le_bytes).as_flattened());
     record.extend(crc(&record).to_le_bytes());
-    fs::write(dir.path().join("identity"), record.repeat(2)).unwrap();
     fs::create_dir(dir.path().join("chunks")).unwrap();
-    let store = open(dir.path()).await;
-    assert_eq!((store.disk(), store.cluster()), (DiskId(0x11), Some(ClusterId(0x22))));
-    assert_eq!(store.decision(), Some(decision(0x33)));
+    let file = [&record[..], &[0; 4096 - 52], &record].concat();
+    // Earlier programs wrote the copies side by side. Such a file is read, from either, and written afresh.
+    for before in [file.clone(), record.repeat(2), [&[0; 52], &record[..]].concat()] {
+        fs::write(dir.path().join("identity"), before).unwrap();
+        let store = open(dir.path()).await;
+        assert_eq!((store.disk(), store.cluster()), (DiskId(0x11), Some(ClusterId(0x22))));
+        assert_eq!(store.decision(), Some(decision(0x33)));
+        assert_eq!(fs::read(dir.path().join("identity")).unwrap(), file);
+    }
 }
 
 #[tokio::test]
@@ -97,7 +102,7 @@ async fn an_identity_that_is_lost_or_unknown_is_never_replaced() {
     let good = fs::read(&path).unwrap();
     let with_both_changed = |at: usize| {
         let mut bytes = good.clone();
-        (bytes[at], bytes[at + 52]) = (!good[at], !good[at]);
+        (bytes[at], bytes[at + 4096]) = (!good[at], !good[at]);
         bytes
     };
     for bad in [with_both_changed(20), good[..30].to_vec(), Vec::new()] {

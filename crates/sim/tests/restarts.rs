@@ -1,0 +1,246 @@
+//! Sealing after every server has restarted, from disks that are slow or have bad sectors (S10).
+
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, ReadOptions};
+use futures::future::join_all;
+use protocol::Lease;
+use protocol::messages::admin::Status;
+use runtime::{now, sleep};
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use world::Volume;
+
+const PATH: &str = "/queues/0";
+const SECOND: Duration = Duration::from_secs(1);
+/// With its header, a record fills two sectors.
+const FRAME_BYTES: usize = 1024;
+const RECORD_BYTES: usize = FRAME_BYTES - protocol::frame::HEADER_BYTES;
+
+fn tell_on(settings: fn() -> Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
+    for seed in 0..2 {
+        world::run(seed, move |world| async move {
+            let cluster = Cluster::start(&world, settings()).await;
+            let operator = cluster.operator.clone();
+            operator.run(async move { story(&cluster, cluster.client()).await }).await;
+        });
+    }
+}
+
+fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
+    tell_on(|| Settings::plain(1 << 20), story);
+}
+
+/// Appends a record for each letter, one at a time.
+async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [Rc<Node>; 3]) {
+    let appender = client.appender(PATH).await.unwrap();
+    for letter in letters.bytes() {
+        cluster.append(&appender, vec![letter; RECORD_BYTES].into()).await.unwrap().await.unwrap();
+    }
+    let lease = cluster.lease(cluster.files()[0].id).unwrap();
+    let seats = cluster.seats(&lease);
+    (lease, seats)
+}
+
+async fn read(client: &Client) -> String {
+    let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+    let mut letters = String::new();
+    while let Some(record) = reader.next().await.unwrap() {
+        letters.push(record.data[0].into());
+    }
+    letters
+}
+
+fn disk(server: &Node) -> &Volume {
+    &server.disks[0].1
+}
+
+fn replica(server: &Node, lease: &Lease) -> PathBuf {
+    let handle = lease.id.handle(lease.first);
+    store::replica_path(&server.disks[0].0, handle, lease.id.version)
+}
+
+fn spoil_frame(server: &Node, lease: &Lease, frame: usize) {
+    assert!(disk(server).make_bad_sector(replica(server, lease), frame * FRAME_BYTES + 600));
+}
+
+/// The journal's bundles are a page each, and the first holds the second record.
+fn spoil_journal(server: &Node, frame: usize) {
+    let segment = store::segment_paths(&server.disks[0].0).remove(0);
+    assert!(disk(server).make_bad_sector(segment, (frame - 1) * 4096));
+}
+
+fn while_down(servers: &[Rc<Node>], damage: impl FnOnce()) {
+    servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+    damage();
+    servers.iter().for_each(|server| server.restart());
+}
+
+async fn is_sealed_within(client: &Client, time: Duration) -> bool {
+    let deadline = now() + time;
+    // The leader has to notice the restart first.
+    sleep(2 * SECOND).await;
+    while client.call(&Status).await.unwrap().unsealed_leases > 0 {
+        if now() >= deadline {
+            return false;
+        }
+        sleep(SECOND / 4).await;
+    }
+    true
+}
+
+/// Long enough for the journal to be checkpointed, so that no replay writes over a bad sector.
+async fn rest() {
+    sleep(4 * SECOND).await;
+}
+
+#[test]
+fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
+    const FILES: usize = 30;
+    const CHUNK_BYTES: usize = 100_000;
+    const READ_TIME: Duration = Duration::from_secs(40);
+    let settings = || {
+        let mut settings = Settings { disks_by_server: vec![1; 3], files: FILES, ..Settings::plain(1 << 20) };
+        // Pieces take as long here as whole ones do on a real disk. The scrubber's reads aren't the subject.
+        settings.chunkserver.store.scan_piece_bytes = 4096;
+        settings.coordinator.repair.scrub_bytes_per_second = 1;
+        settings
+    };
+    tell_on(settings, async |cluster, client| {
+        let fill = async |path: String| {
+            let appender = client.appender(&path).await.unwrap();
+            cluster.append(&appender, vec![b'a'; CHUNK_BYTES].into()).await.unwrap().await.unwrap();
+        };
+        join_all(cluster.files().into_iter().map(|file| fill(file.path))).await;
+        let (slow, open_bytes) = (disk(&cluster.servers[0]), (FILES * CHUNK_BYTES) as u64);
+        while_down(&cluster.servers, || slow.set_read_rate(Some(open_bytes / READ_TIME.as_secs())));
+        let before = slow.bytes_read();
+
+        assert!(is_sealed_within(&client, READ_TIME * 3 / 2).await);
+        sleep(10 * SECOND).await;
+        assert!(client.call(&Status).await.unwrap().healthy);
+        let read_bytes = slow.bytes_read() - before;
+        assert!(read_bytes < open_bytes * 11 / 10, "it read {read_bytes} bytes, and holds {open_bytes}");
+    });
+}
+
+#[test]
+fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
+    tell(async |cluster, client| {
+        let (lease, seats) = append(cluster, &client, "abcde").await;
+        rest().await;
+        while_down(&seats, || spoil_frame(&seats[0], &lease, 2));
+        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        assert_eq!(read(&client).await, "abcde");
+        cluster.calm_down().await;
+    });
+}
+
+#[test]
+fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
+    for restart_all in [true, false] {
+        tell(async move |cluster, client| {
+            let (lease, seats) = append(cluster, &client, "abcde").await;
+            rest().await;
+            let down = if restart_all { &seats[..] } else { &seats[..1] };
+            while_down(down, || (0..3).for_each(|seat| spoil_frame(&seats[seat], &lease, 2 * seat)));
+            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            rest().await;
+            assert_eq!(read(&client).await, "abcde");
+        });
+    }
+}
+
+#[test]
+fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
+    // The others are old images, or rotten in that frame, or gone.
+    for loss in 0..3 {
+        tell(async move |cluster, client| {
+            let (_, seats) = append(cluster, &client, "ab").await;
+            rest().await;
+            let images = [seats[1].images(), seats[2].images()];
+            // No heartbeat gets to report these as committed.
+            let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
+            cluster.world.network().partition(&[seats[0].machine.clone()], &coordinators);
+            let appender = client.appender(PATH).await.unwrap();
+            let large = vec![b'c'; 100_000];
+            cluster.append(&appender, large.into()).await.unwrap().await.unwrap();
+            let lease = cluster.lease(cluster.files()[0].id).unwrap();
+            while_down(&seats, || {
+                spoil_frame(&seats[0], &lease, 2);
+                for (seat, image) in seats[1..].iter().zip(&images) {
+                    match loss {
+                        0 => seat.restore(image),
+                        1 => assert!(disk(seat).rot(replica(seat, &lease), 3 * FRAME_BYTES)),
+                        _ => disk(seat).wipe(),
+                    }
+                }
+            });
+            cluster.world.network().heal();
+            assert!(!is_sealed_within(&client, 60 * SECOND).await);
+
+            disk(&seats[0]).clear_bad_sectors();
+            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            rest().await;
+            assert_eq!(read(&client).await, "abc");
+        });
+    }
+}
+
+#[test]
+fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
+    for frame in [1, 3] {
+        tell(async move |cluster, client| {
+            let (_, seats) = append(cluster, &client, "abcde").await;
+            while_down(&seats, || spoil_journal(&seats[0], frame));
+            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            assert_eq!(read(&client).await, "abcde");
+            cluster.calm_down().await;
+        });
+    }
+}
+
+#[test]
+fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening() {
+    tell(async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+        let (lease, seats) = append(cluster, &client, "bcde").await;
+        while_down(&seats, || assert!(disk(&seats[0]).make_bad_sector(replica(&seats[0], &lease), 0)));
+        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        assert_eq!(read(&client).await, "abcde");
+        cluster.calm_down().await;
+    });
+}
+
+#[test]
+fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
+    tell(async |cluster, client| {
+        let (_, seats) = append(cluster, &client, "abcde").await;
+        while_down(&seats, || {
+            spoil_journal(&seats[0], 3);
+            seats[1..].iter().for_each(|seat| disk(seat).wipe());
+        });
+        assert!(!is_sealed_within(&client, 20 * SECOND).await);
+        // The segment has gone by now, and the doubt outlasts it.
+        while_down(&seats[..1], || {});
+        assert!(!is_sealed_within(&client, 20 * SECOND).await);
+    });
+}
+
+#[test]
+fn a_bad_sector_in_the_identity_file_is_mended() {
+    for (position, restarts) in [(0, true), (0, false), (4096, true)] {
+        tell(async move |cluster, client| {
+            let (_, seats) = append(cluster, &client, "ab").await;
+            rest().await;
+            let identity = store::identity_path(&seats[0].disks[0].0);
+            let down = if restarts { &seats[..] } else { &[] };
+            while_down(down, || assert!(disk(&seats[0]).make_bad_sector(&identity, position)));
+            sleep(10 * SECOND).await;
+            assert!(!disk(&seats[0]).has_bad_sector(&identity));
+            cluster.calm_down().await;
+        });
+    }
+}
