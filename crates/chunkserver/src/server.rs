@@ -51,6 +51,8 @@ pub(crate) struct Server {
     /// How much of a lease's wait has lately been the load, and no one replica's fault.
     pub overload: Mutex<Peak>,
     pub primary_room: Arc<Semaphore>,
+    /// The entries that its primaries' tables of writers can borrow.
+    pub writer_table_pool: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,
     newest_decision: Mutex<Option<Decision>>,
     decision_unsaved: Notify,
@@ -71,6 +73,7 @@ impl Server {
             meter: Mutex::new(Meter::new(runtime::now())),
             overload: Mutex::new(Peak::new(OVERLOAD_HALF_LIFE)),
             primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
+            writer_table_pool: Arc::new(Semaphore::new(config.tuning.server_writer_table_entries)),
             secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
             newest_decision: Mutex::new(disks.iter().filter_map(Store::decision).max()),
             decision_unsaved: Notify::new(),

@@ -20,6 +20,9 @@ pub struct Tuning {
     pub secondary_queue_bytes: usize,
     /// How many writers, and how many of their records, a primary remembers before it hands over (S8).
     pub writer_table_entries: usize,
+    /// Each lease has this many of those to itself. It borrows more, as many at a time, from the server's.
+    pub own_writer_table_entries: usize,
+    pub server_writer_table_entries: usize,
     /// A lease with no appends for this long is given back.
     pub idle_time: Duration,
     /// A hand-over after this long with no appends grants no successor, whose idle time would start afresh.
@@ -57,6 +60,8 @@ impl Default for Tuning {
             own_queue_bytes: 512 << 10,
             secondary_queue_bytes: 256 << 20,
             writer_table_entries: 1 << 18,
+            own_writer_table_entries: 1 << 14,
+            server_writer_table_entries: 1 << 22,
             idle_time: Duration::from_secs(60),
             lull_time: Duration::from_secs(30),
             keepalive_interval: Duration::from_millis(100),

@@ -29,6 +29,7 @@ use self::flights::{Flights, Round};
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
 pub(crate) use self::tail::tail;
+use self::writers::Writers;
 use crate::replica::{Batch, Replica};
 use crate::server::Server;
 
@@ -122,11 +123,12 @@ impl InOrder<Append> for Server {
 impl Primary {
     /// It accepts nothing until it is first [renewed](Self::renew).
     pub fn start(server: &Arc<Server>, lease: &Lease, replica: Arc<Replica>) -> (Arc<Self>, Task) {
+        let writers = Writers::new(&server.tuning, server.writer_table_pool.clone());
         let state = State {
             stage: Stage::Serving,
             live_until: Instant::BOOT,
             last_append: runtime::now(),
-            sequencer: Sequencer::new(lease, replica.chunk_size, &server.tuning),
+            sequencer: Sequencer::new(lease, replica.chunk_size, &server.tuning, writers),
             flights: Flights::new(replica.chunk_size, lease.first),
             unanswered: VecDeque::new(),
             round_wanted: Round::default(),

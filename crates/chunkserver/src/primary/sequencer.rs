@@ -72,7 +72,6 @@ pub(super) struct Sequencer {
     batch_bytes: usize,
     batches_in_flight: usize,
     eager_bytes: usize,
-    writer_table_entries: usize,
     writers: Writers,
     /// The open chunk.
     index: ChunkIndex,
@@ -81,7 +80,7 @@ pub(super) struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(lease: &Lease, chunk_size: ChunkSize, tuning: &Tuning) -> Self {
+    pub fn new(lease: &Lease, chunk_size: ChunkSize, tuning: &Tuning, writers: Writers) -> Self {
         Self {
             lease: lease.id,
             chunk_size,
@@ -89,8 +88,7 @@ impl Sequencer {
             batch_bytes: tuning.batch_bytes,
             batches_in_flight: tuning.batches_in_flight,
             eager_bytes: tuning.eager_bytes,
-            writer_table_entries: tuning.writer_table_entries,
-            writers: Writers::default(),
+            writers,
             index: lease.first,
             chunk: Summary::default(),
             unsent: VecDeque::new(),
@@ -109,7 +107,7 @@ impl Sequencer {
     /// Gives every record its offset, or takes none of them. A repeat gets the offset that it got before.
     pub fn place(&mut self, request: &Append, records: Records) -> Result<Vec<Offset>, Rejection> {
         let Records { headers, mut frames } = records;
-        if self.writers.entries() >= self.writer_table_entries {
+        if !self.writers.make_room() {
             runtime::probe("a table of writers fills up");
             return Err(Rejection::Exhausted);
         }

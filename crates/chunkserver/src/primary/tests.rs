@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -8,9 +9,11 @@ use protocol::{
     Summary, Version, WriterId,
 };
 use runtime::Instant;
+use tokio::sync::Semaphore;
 
 use super::flights::Flights;
 use super::sequencer::{Records, Rejection, Sequencer};
+use super::writers::Writers;
 use crate::Tuning;
 use crate::peak::Peak;
 use crate::replica::Batch;
@@ -24,6 +27,10 @@ fn chunk_size() -> ChunkSize {
 }
 
 fn sequencer(limit: u32, tuning: &Tuning) -> Sequencer {
+    sequencer_sharing(limit, tuning, &Arc::new(Semaphore::new(tuning.server_writer_table_entries)))
+}
+
+fn sequencer_sharing(limit: u32, tuning: &Tuning, pool: &Arc<Semaphore>) -> Sequencer {
     let seats =
         [1, 2, 3].map(|n| Seat { addr: "server".into(), disk: DiskId(n), incarnation: Incarnation(n) });
     let lease = Lease {
@@ -34,7 +41,7 @@ fn sequencer(limit: u32, tuning: &Tuning) -> Sequencer {
         limit: ChunkIndex(limit),
         follows_hand_over: false,
     };
-    Sequencer::new(&lease, chunk_size(), tuning)
+    Sequencer::new(&lease, chunk_size(), tuning, Writers::new(tuning, pool.clone()))
 }
 
 /// Sends records from `first` on, whose frames have the given sizes, and gives their offsets.
@@ -122,6 +129,20 @@ fn a_full_table_of_writers_ends_the_lease_rather_than_forget_one() {
     let mut sequencer = sequencer(9, &Tuning { writer_table_entries: 2, ..Tuning::default() });
     append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
     assert_eq!(append(&mut sequencer, 2, 0, 0, &[100]), Err(Rejection::Exhausted));
+}
+
+#[test]
+fn a_servers_tables_of_writers_share_a_limit_and_each_keeps_its_own_part() {
+    let (tuning, pool) =
+        (Tuning { own_writer_table_entries: 4, ..Tuning::default() }, Arc::new(Semaphore::new(8)));
+    // A writer and its record are two entries.
+    let fill = |sequencer: &mut Sequencer| {
+        (0..).take_while(|writer| append(sequencer, *writer, 0, 0, &[50]).is_ok()).count()
+    };
+    let [mut first, mut second, mut third] = [(); 3].map(|()| sequencer_sharing(9, &tuning, &pool));
+    assert_eq!([fill(&mut first), fill(&mut second)], [6, 2]);
+    drop(first);
+    assert_eq!(fill(&mut third), 6);
 }
 
 #[test]

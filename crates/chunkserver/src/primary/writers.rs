@@ -1,16 +1,26 @@
 //! What a primary remembers of each writer, to keep its records in order and to recognise repeats (S8).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use protocol::frame::Header;
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::{Offset, Refusal, Sequence, WriterId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-#[derive(Debug, Default)]
+use crate::Tuning;
+
+#[derive(Debug)]
 pub(super) struct Writers {
     /// Not a hash map, since clients choose the ids and could make them collide.
     writers: BTreeMap<WriterId, Writer>,
     records: usize,
+    entries_max: usize,
+    own_entries: usize,
+    /// Shared by all of a server's tables, so that many leases can't each have a full one.
+    pool: Arc<Semaphore>,
+    /// Each is for another `own_entries`.
+    borrowed: Vec<OwnedSemaphorePermit>,
 }
 
 #[derive(Debug, Default)]
@@ -28,8 +38,21 @@ struct Taken {
 }
 
 impl Writers {
-    pub fn entries(&self) -> usize {
-        self.writers.len() + self.records
+    pub fn new(tuning: &Tuning, pool: Arc<Semaphore>) -> Self {
+        let (entries_max, own_entries) = (tuning.writer_table_entries, tuning.own_writer_table_entries);
+        Self { writers: BTreeMap::new(), records: 0, entries_max, own_entries, pool, borrowed: Vec::new() }
+    }
+
+    /// Whether the table can take another request, once it has borrowed what it needs.
+    pub fn make_room(&mut self) -> bool {
+        let entries = self.writers.len() + self.records;
+        while entries >= self.own_entries * (1 + self.borrowed.len()) {
+            let Ok(more) = self.pool.clone().try_acquire_many_owned(self.own_entries as u32) else {
+                return false;
+            };
+            self.borrowed.push(more);
+        }
+        entries < self.entries_max
     }
 
     /// Checks that consecutive `records` leave no gap after what was taken from their writer, and gives the
