@@ -49,6 +49,9 @@ pub struct Tuning {
     /// How many writers a reader remembers, or up to 16 times as many if a look-back finds them. Forgetting one
     /// costs a look-back, never a duplicate.
     pub remembered_writers: usize,
+    /// The most stored data that a reader searches for a resent record's first copy, since any writer can ask for a
+    /// search of the whole file. A record that was first sent before that may be delivered twice (S16).
+    pub look_back_bytes_max: u64,
 }
 
 impl Default for Tuning {
@@ -75,6 +78,7 @@ impl Default for Tuning {
             locate_chunks: 1024,
             settle_time: Duration::from_secs(3),
             remembered_writers: 1 << 17,
+            look_back_bytes_max: 16 << 30,
         }
     }
 }

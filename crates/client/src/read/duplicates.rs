@@ -4,14 +4,17 @@
 //! from its oldest outstanding record (S8). So when a copy of record n is in the file, each earlier record that
 //! could still be resent is there before it, and one sequence number a writer says all that a reader needs.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use protocol::frame::{Header, Kind};
 use protocol::{Offset, Sequence, WriterId};
-use rustc_hash::FxHashMap;
 
 use super::Record;
 use super::doubts::Doubts;
+
+/// How much more a reader whose table of writers is full may read in look-backs than it reads going forward.
+const LOOK_BACK_CREDIT_BYTES: i64 = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -22,7 +25,8 @@ pub enum Verdict {
 }
 
 pub struct Duplicates {
-    writers: FxHashMap<WriterId, Seen>,
+    /// Not a hash map, since clients choose the ids and could make them collide.
+    writers: BTreeMap<WriterId, Seen>,
     /// Where the reader started, or the first of those that it took over from.
     start: Offset,
     /// What it or those delivered that a look-back may not find.
@@ -32,6 +36,9 @@ pub struct Duplicates {
     limit: usize,
     /// What a look-back that finds many writers may raise `limit` to.
     most: usize,
+    /// A full table can't keep what a look-back finds, so every resent record could ask for the same one again. Such
+    /// look-backs spend this, and frames passed earn it. While it is negative, there are none.
+    credit_bytes: i64,
 }
 
 #[derive(Default)]
@@ -95,13 +102,19 @@ pub struct LookBack {
     /// The writer that it is made for, who is kept even if there is no room.
     cause: WriterId,
     start: Offset,
-    writers: FxHashMap<WriterId, Seen>,
+    writers: BTreeMap<WriterId, Seen>,
     room: usize,
     overflowed: bool,
+    scanned_bytes: i64,
 }
 
 impl LookBack {
+    pub(super) fn is_empty(&self) -> bool {
+        self.scanned_bytes == 0
+    }
+
     pub fn observe(&mut self, offset: Offset, header: &Header) {
+        self.scanned_bytes += header.frame_bytes() as i64;
         if header.kind == Kind::Pad {
             return;
         }
@@ -125,7 +138,15 @@ impl Duplicates {
     /// For a reader that will show it every record from `start` on. It remembers about `limit` writers.
     pub fn new(start: Offset, limit: usize) -> Self {
         let (writers, doubts) = Default::default();
-        Self { writers, start, doubts, covered_from: start, limit, most: limit }
+        Self {
+            writers,
+            start,
+            doubts,
+            covered_from: start,
+            limit,
+            most: limit,
+            credit_bytes: LOOK_BACK_CREDIT_BYTES,
+        }
     }
 
     /// Lets look-backs keep up to `most` writers, since one that runs out of room has to be made again.
@@ -145,13 +166,14 @@ impl Duplicates {
         let verdict = match header.kind {
             Kind::Resent { .. } if seen.has(header.sequence) => Verdict::Duplicate,
             Kind::Resent { .. } if self.doubts.has(header.writer, header.sequence) => Verdict::Duplicate,
-            Kind::Resent { look_back_to } if look_back_to < covered_from => {
+            Kind::Resent { look_back_to } if look_back_to < covered_from && self.credit_bytes >= 0 => {
                 return Verdict::LookBack(look_back_to..self.covered_from);
             }
             // A record goes out unmarked only once, under the first lease that it is ever sent to.
             _ => Verdict::First,
         };
         seen.pass(header.sequence, offset);
+        self.credit_bytes = LOOK_BACK_CREDIT_BYTES.min(self.credit_bytes + header.frame_bytes() as i64);
         if self.writers.len() > self.limit {
             self.forget_half();
         }
@@ -165,7 +187,15 @@ impl Duplicates {
 
     pub fn begin_look_back(&self, range: Range<Offset>, cause: WriterId) -> LookBack {
         let room = self.most.saturating_sub(self.writers.len());
-        LookBack { range, cause, start: self.start, writers: FxHashMap::default(), room, overflowed: false }
+        LookBack {
+            range,
+            cause,
+            start: self.start,
+            writers: BTreeMap::new(),
+            room,
+            overflowed: false,
+            scanned_bytes: 0,
+        }
     }
 
     /// Even one that ran out of room missed nothing of the writers that it kept.
@@ -180,6 +210,15 @@ impl Duplicates {
             self.covered_from = found.range.start;
         }
         self.limit = (2 * self.writers.len()).clamp(self.limit, self.most);
+        if self.limit == self.most {
+            self.credit_bytes -= found.scanned_bytes;
+        }
+        if self.credit_bytes < 0 {
+            tracing::warn!(
+                writers = self.most,
+                "too many writers to remember; resent records may be delivered twice"
+            );
+        }
     }
 
     /// Forgets the writers heard from longest ago, and with them that part of the covered range.

@@ -1,11 +1,10 @@
 //! Finding places in a file without reading all of it: its end, its last records, and one record.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use protocol::frame::Kind;
 use protocol::messages::layout::Beyond;
 use protocol::{ChunkIndex, Offset, Sequence, WriterId};
-use rustc_hash::FxHashSet;
 
 use super::cutter::{Cutter, Frame};
 use super::scan::Scan;
@@ -22,7 +21,7 @@ pub struct Last {
     pub start: Offset,
     pub records: u64,
     /// Those that were resent, and were taken for first copies.
-    pub resent: FxHashSet<(WriterId, Sequence)>,
+    pub resent: BTreeSet<(WriterId, Sequence)>,
 }
 
 impl Source {

@@ -17,6 +17,9 @@ use crate::Error;
 
 /// A reader whose look-backs find many writers may come to remember this many times the usual number of writers.
 const MOST_GROWTH: usize = 16;
+/// After this many look-backs that found no frame, the next goes to the horizon. Otherwise a writer could lead a reader
+/// back through a trimmed part of the file, one chunk for each record.
+const EMPTY_LOOK_BACKS_MAX: usize = 8;
 
 /// Some records, and the frame boundary after them.
 pub struct Sifted {
@@ -40,6 +43,9 @@ pub struct Sieve {
     first_passed: Option<Offset>,
     unjudged: VecDeque<Frame>,
     duplicates: Duplicates,
+    /// A look-back to before this would read more than is allowed.
+    horizon: Offset,
+    empty_look_backs: usize,
     /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
     pub from_beginning: bool,
     pub keeps_all_frames: bool,
@@ -62,6 +68,8 @@ impl Sieve {
             first_passed: None,
             unjudged: VecDeque::new(),
             duplicates,
+            horizon: Offset(0),
+            empty_look_backs: 0,
             from_beginning: false,
             keeps_all_frames: false,
             owed: Last::default(),
@@ -90,13 +98,13 @@ impl Sieve {
                     self.duplicates.judge(frame.offset, &Header { kind: Kind::Record, ..frame.header });
                     Some(RecordKind::Record)
                 }
-                _ => match self.duplicates.judge(frame.offset, &frame.header) {
+                _ => match self.duplicates.judge(frame.offset, &self.within_horizon(frame.header)) {
                     Verdict::First => Some(RecordKind::Record),
                     Verdict::Duplicate => Some(RecordKind::Duplicate),
                     // What is ready goes out first, since a look-back can be slow, or fail.
                     Verdict::LookBack(_) if !records.is_empty() => break,
                     Verdict::LookBack(range) => {
-                        self.look_back(range, frame.header.writer).await?;
+                        self.look_back(range, frame.offset, frame.header.writer).await?;
                         continue;
                     }
                 },
@@ -126,9 +134,53 @@ impl Sieve {
         Err(Error::Unavailable(reason.to_owned()))
     }
 
-    /// Shows the filter the frames in `range`, so that it can judge a record that `writer` has resent.
-    async fn look_back(&mut self, range: Range<Offset>, writer: WriterId) -> Result<(), Error> {
+    /// Has a record that was first sent beyond the horizon judged by what the filter knows already.
+    fn within_horizon(&self, header: Header) -> Header {
+        match header.kind {
+            Kind::Resent { look_back_to } if look_back_to < self.horizon => {
+                Header { kind: Kind::Resent { look_back_to: Offset(u64::MAX) }, ..header }
+            }
+            _ => header,
+        }
+    }
+
+    /// Where a look-back to `wanted`, for the record at `at`, is to start. `None` if that is beyond the horizon.
+    async fn plan_look_back(&mut self, wanted: Offset, at: Offset) -> Result<Option<Offset>, Error> {
+        let (start, limit) = (self.boundary_before(wanted), self.source.client.tuning().look_back_bytes_max);
+        let is_near = self.source.holds_at_most(start..at, limit).await?;
+        if is_near && self.empty_look_backs < EMPTY_LOOK_BACKS_MAX {
+            return Ok(Some(start));
+        }
+        let horizon = self.source.horizon(at, limit).await?;
+        self.horizon = self.horizon.max(horizon);
+        if !is_near {
+            tracing::warn!(%at, limit, "a record was first sent too far back to look; it may be a repeat");
+            self.horizon = self.horizon.max(wanted + 1);
+        }
+        self.empty_look_backs = 0;
+        Ok(is_near.then_some(start.min(horizon)))
+    }
+
+    /// Where to scan from, for the frames at `offset` and after. A writer's word is no proof that a frame starts
+    /// there: it may be in a payload that the writer has made to look like another's frame.
+    fn boundary_before(&self, offset: Offset) -> Offset {
+        let known = [self.origin, self.from].into_iter().filter(|known| *known <= offset);
+        known.fold(self.source.chunk_start(offset), Offset::max)
+    }
+
+    /// Shows the filter the frames in `range`, so that it can judge a record that `writer` has resent at `at`. If
+    /// that is too much to read, it moves the horizon instead.
+    async fn look_back(&mut self, range: Range<Offset>, at: Offset, writer: WriterId) -> Result<(), Error> {
         runtime::probe("a reader looks back");
+        let range = match self.plan_look_back(range.start, at).await {
+            Ok(Some(start)) if start < range.end => start..range.end,
+            Ok(_) => return Ok(()),
+            Err(error) if self.scan.follows() && error.is_transient() => {
+                runtime::sleep(self.source.client.tuning().longest_backoff).await;
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+        };
         let mut found = self.duplicates.begin_look_back(range.clone(), writer);
         // What this reader has delivered itself counts, even if it could yet drop out.
         let own = self.first_passed.expect("it is at or before this frame");
@@ -139,6 +191,7 @@ impl Sieve {
         ] {
             Box::pin(scan_into(&self.source, purpose, part, &mut found, self.scan.follows())).await?;
         }
+        self.empty_look_backs += usize::from(found.is_empty());
         self.duplicates.handle_look_back(found);
         Ok(())
     }

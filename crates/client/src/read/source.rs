@@ -1,8 +1,9 @@
 //! A file to read, and how patiently.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use protocol::messages::layout::{Layout, Locate};
+use protocol::messages::layout::{Beyond, Layout, Locate};
 use protocol::{ChunkIndex, ChunkSize, FileId, Offset};
 
 use crate::{Client, Error};
@@ -24,6 +25,48 @@ impl Source {
         let limit = limit.clamp(1, self.client.tuning().locate_chunks);
         let patience = self.give_up_after.min(self.client.tuning().patience);
         self.client.call_within(&Locate { file: self.file, from, limit }, patience).await
+    }
+
+    /// Whether at most `limit` bytes are stored in `range`. Offsets don't tell, since a failover can skip many (S12).
+    pub async fn holds_at_most(&self, range: Range<Offset>, limit: u64) -> Result<bool, Error> {
+        let bytes_from = |start: Offset| range.end.0.saturating_sub(start.0);
+        let (mut at, mut stored) = (range.start, 0);
+        while stored <= limit && stored.saturating_add(bytes_from(at)) > limit {
+            let layout = self.locate(self.chunk_size.index_of(at), u32::MAX).await?;
+            for chunk in &layout.chunks {
+                let start = self.chunk_size.start_of(chunk.handle.index);
+                // However short a chunk is, it takes a request to read it.
+                let bytes = chunk.summary.length.max(self.chunk_size.bytes() / 64);
+                stored += bytes_from(start).min(bytes.into());
+                at = self.chunk_size.start_of(chunk.handle.index + 1);
+            }
+            at = match layout.beyond {
+                Beyond::More => at,
+                Beyond::Unsealed { indices, .. } if self.chunk_size.index_of(at) < indices.end => {
+                    self.chunk_size.start_of(indices.end)
+                }
+                Beyond::Open(lease) => {
+                    stored += bytes_from(self.chunk_size.start_of(lease.unrecorded).max(at));
+                    range.end
+                }
+                Beyond::Unsealed { .. } | Beyond::End { .. } => range.end,
+            };
+        }
+        Ok(stored <= limit)
+    }
+
+    /// The start of the earliest chunk from which at most `limit` bytes are stored before `end`.
+    pub async fn horizon(&self, end: Offset, limit: u64) -> Result<Offset, Error> {
+        let (mut low, mut high) = (0, self.chunk_size.index_of(end).0);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.holds_at_most(self.chunk_size.start_of(ChunkIndex(middle))..end, limit).await? {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        Ok(self.chunk_size.start_of(ChunkIndex(high)))
     }
 
     pub fn chunk_start(&self, offset: Offset) -> Offset {

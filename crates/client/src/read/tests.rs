@@ -5,9 +5,9 @@ use proptest::prelude::*;
 use protocol::frame::{Header, Kind};
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId};
 
-use super::Cursor;
 use super::cutter::{Cutter, Frame};
 use super::duplicates::{Duplicates, Verdict};
+use super::{Cursor, Record, RecordKind};
 
 const HANDLE: Handle =
     Handle { lease: LeaseId { file: FileId(1), version: Version(1) }, index: ChunkIndex(0) };
@@ -64,6 +64,17 @@ fn a_cursor_survives_being_text_but_not_being_edited() {
     }
 }
 
+#[test]
+fn a_cursor_stays_short_however_many_writers_it_has_seen() {
+    let mut cursor = Cursor { origin: Some(Offset(0)), ..Cursor::at_boundary(FileId(7), Offset(0)) };
+    for writer in 0..100_000 {
+        let frame =
+            Frame { offset: Offset(writer), header: header(!writer, 1 << 62, None), payload: Bytes::new() };
+        cursor.doubts.handle_delivery(&Record::new(frame, RecordKind::Record), true);
+    }
+    assert!(cursor.to_string().len() < 70_000);
+}
+
 fn header(writer: u64, sequence: u64, look_back_to: Option<u64>) -> Header {
     let kind = look_back_to.map_or(Kind::Record, |offset| Kind::Resent { look_back_to: Offset(offset) });
     Header { kind, ..Header::record(WriterId(writer), Sequence(sequence), b"x") }
@@ -111,6 +122,17 @@ fn a_reader_that_is_short_of_room_looks_back_once_a_writer_and_not_once_a_record
     let others = (1..=50).map(|writer| header(writer, 0, None));
     let file: Vec<_> = others.chain((0..20).map(|sequence| header(0, sequence, Some(0)))).collect();
     assert_eq!(deliver(&file, 50, 4, |_| true), ((50..70).collect(), 50));
+}
+
+#[test]
+fn more_writers_than_a_reader_can_remember_do_not_cost_a_look_back_each() {
+    let large = |header| Header { payload_bytes: 256 << 10, ..header };
+    let [originals, resent] = [(0..1000, None), (1000..2000, Some(0))]
+        .map(|(writers, bound)| writers.map(move |writer| large(header(writer, 0, bound))));
+    let file: Vec<_> = originals.chain(resent).collect();
+    let (delivered, scanned) = deliver(&file, 0, 4, |_| true);
+    assert_eq!(delivered.len(), file.len());
+    assert!(scanned < 3 * file.len(), "{scanned} frames were scanned");
 }
 
 #[test]

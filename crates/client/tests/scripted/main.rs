@@ -1,5 +1,6 @@
 //! What a reader makes of bad replicas, unsettled seals and trims.
 
+mod look_backs;
 mod stage;
 
 use std::time::Duration;

@@ -9,7 +9,7 @@ use protocol::frame::{Header, Kind};
 use protocol::messages::data::{Read, ReportDamage};
 use protocol::messages::layout::{Beyond, Layout, Locate, Watch};
 use protocol::messages::namespace::Open;
-use protocol::{Chunk, ChunkIndex, DiskId, Holder, LeaseId, Refusal, Summary, Version};
+use protocol::{Chunk, ChunkIndex, DiskId, Handle, Holder, LeaseId, Refusal, Summary, Version};
 use rpc::{Identity, Router};
 use tallyfs_client::*;
 use world::{Machine, World};
@@ -23,6 +23,7 @@ pub struct Script {
     pub replicas: BTreeMap<(u64, u32), (Version, Vec<u8>)>,
     pub reported: Vec<(u64, u32)>,
     pub bytes_served: usize,
+    pub layouts_served: usize,
 }
 
 pub struct Stage {
@@ -57,7 +58,13 @@ impl Stage {
             chunks: Vec::new(),
             beyond,
         };
-        let script = Script { layout, replicas: BTreeMap::new(), reported: Vec::new(), bytes_served: 0 };
+        let script = Script {
+            layout,
+            replicas: BTreeMap::new(),
+            reported: Vec::new(),
+            bytes_served: 0,
+            layouts_served: 0,
+        };
         let script = Arc::new(Mutex::new(script));
         let serve = |name: &str| {
             let (machine, router, addr) = (world.machine(name), router(&script), format!("{name}:1"));
@@ -78,14 +85,19 @@ impl Stage {
 
     /// Writes a chunk to all three servers, and records it.
     pub fn add_chunk(&self, index: u32, records: impl IntoIterator<Item = (u64, Kind)>) {
+        let frame = |(sequence, kind): (u64, Kind)| (WriterId(1), sequence, kind, vec![sequence as u8; 100]);
+        self.add_frames(index, |_| records.into_iter().map(frame).collect());
+    }
+
+    /// Like [`add_chunk`](Self::add_chunk), for any writers and payloads.
+    pub fn add_frames(&self, index: u32, frames: impl FnOnce(Handle) -> Vec<(WriterId, u64, Kind, Vec<u8>)>) {
         let mut script = self.script();
         script.layout.version.0 += 1;
         let version = script.layout.version;
         let handle = LeaseId { file: FILE, version }.handle(ChunkIndex(index));
         let (mut bytes, mut summary) = (Vec::new(), Summary::default());
-        for (sequence, kind) in records {
-            let payload = [sequence as u8; 100];
-            let header = Header { kind, ..Header::record(WriterId(1), Sequence(sequence), &payload) };
+        for (writer, sequence, kind, payload) in frames(handle) {
+            let header = Header { kind, ..Header::record(writer, Sequence(sequence), &payload) };
             let header = header.stamp(handle, summary.length);
             summary.add(&header);
             bytes.extend(header.encode().into_iter().chain(payload));
@@ -149,6 +161,7 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
             Ok(Opened { file: FILE, chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap() })
         })
         .call(script, |script, Locate { from, limit, .. }| async move {
+            script.lock().layouts_served += 1;
             let mut layout = script.lock().layout.clone();
             layout.chunks.retain(|chunk| chunk.handle.index >= from);
             if layout.chunks.len() > limit as usize {
