@@ -242,3 +242,9 @@ These follow intended changes, and have yet to be checked independently.
   exactly the other lines to be stored, with exit 0 for a blank line and 1 for an overlong one. The test checks stopping with `--format json`, and
   `blank_and_overlong_lines_cost_only_themselves…` checks lines.
 - Calls of `trim`, `retention`, `rm --purge` and `trash empty` gained `--yes`, in the probes and in `e2e/recovery.rs`, `repair.rs` and `security.rs`. No assertion changed.
+
+## A child that got in first
+
+`test_children_forked_under_load…` failed once, at a load average near 100: the file began with a child's record. The test forks before the parent's first record is
+acknowledged, and no order is promised between writers. It now requires the parent's reader to give whichever record is first in the file, and the parent's own
+records to begin with its first. This has yet to be checked independently.

@@ -155,8 +155,9 @@ def test_children_forked_under_load_are_writers_of_their_own(fs, path):
             list(map(step, children))
         stop.set()
     assert [child.exitcode for child in children] == [0] * 20
-    assert next(reader).data == b"first"
     records = list(fs.read(path))
+    assert next(reader) == records[0]
+    assert [record.data for record in records if record.data not in names][0] == b"first"
     assert (len(records), len({record.writer for record in records})) == (1 + load.result() + 2000, 21)
 
 
