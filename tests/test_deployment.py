@@ -90,7 +90,7 @@ def test_only_an_observer_sees_a_secured_clusters_metrics_and_page(site):
     guarded += [(site.coordinator, path) for path in ("/", "/api/overview", "/api/files?path=/")]
     for addr, path in guarded:
         eventually("it is healthy", lambda: site.status_of(addr, "/health") == 200)
-        assert site.status_of(addr, path, certificate="monitor") == 200
+        assert site.status_of(addr, path, certificate="monitor") == (403 if "/files" in path else 200)
         assert site.status_of(addr, path) == 401
         assert site.status_of(addr, path, certificate="gateway") in (401, 403)
         assert site.status_of(addr, path, authorization=f"Bearer {narrow}") in (401, 403)

@@ -106,19 +106,6 @@ def test_one_token_gets_only_its_share_of_a_gateway(secured, flags, request_line
         eventually("the share is given back", lambda: attempt(hog).status == 200)
 
 
-def test_a_monitor_sees_the_clusters_health_but_cant_list_its_files(secured):
-    def get(path, *login):
-        argv = ["curl", "-s", "--noproxy", "*", "--cacert", secured.credentials / "ca.pem", "-w", "%{http_code}"]
-        url = f"https://{secured.addrs.split(',')[0]}{path}"
-        return int(subprocess.run([*argv, *login, url], stdout=subprocess.PIPE, timeout=PATIENCE).stdout[-3:])
-
-    monitor = ["--cert", secured.credentials / "monitor.pem"]
-    reader = ["--user", ":" + create(secured, "--rights", "read")["token"]]
-    assert get("/api/overview", *monitor) == 200
-    assert get("/api/files?path=/", *monitor) == 403
-    eventually("the token is known", lambda: get("/api/files?path=/", *reader) == 200)
-
-
 def test_python_takes_a_token(secured, monkeypatch):
     with pytest.raises(PermissionError):
         tallyfs.connect(secured.addrs)
