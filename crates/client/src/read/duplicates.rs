@@ -4,7 +4,6 @@
 //! from its oldest outstanding record (S8). So when a copy of record n is in the file, each earlier record that
 //! could still be resent is there before it, and one sequence number a writer says all that a reader needs.
 
-use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use protocol::frame::{Header, Kind};
@@ -12,6 +11,10 @@ use protocol::{Offset, Sequence, WriterId};
 
 use super::Record;
 use super::doubts::Doubts;
+
+/// Its hash is seeded, since clients choose the ids and could make them collide.
+#[expect(clippy::disallowed_types, reason = "nothing here depends on the order of its entries")]
+type Writers = std::collections::HashMap<WriterId, Seen>;
 
 /// How much more a reader whose table of writers is full may read in look-backs than it reads going forward.
 const LOOK_BACK_CREDIT_BYTES: i64 = 256 << 20;
@@ -25,8 +28,7 @@ pub enum Verdict {
 }
 
 pub struct Duplicates {
-    /// Not a hash map, since clients choose the ids and could make them collide.
-    writers: BTreeMap<WriterId, Seen>,
+    writers: Writers,
     /// Where the reader started, or the first of those that it took over from.
     start: Offset,
     /// What it or those delivered that a look-back may not find.
@@ -102,7 +104,7 @@ pub struct LookBack {
     /// The writer that it is made for, who is kept even if there is no room.
     cause: WriterId,
     start: Offset,
-    writers: BTreeMap<WriterId, Seen>,
+    writers: Writers,
     room: usize,
     overflowed: bool,
     scanned_bytes: i64,
@@ -191,7 +193,7 @@ impl Duplicates {
             range,
             cause,
             start: self.start,
-            writers: BTreeMap::new(),
+            writers: Writers::default(),
             room,
             overflowed: false,
             scanned_bytes: 0,
