@@ -20,6 +20,9 @@ use crate::seal::Verdict;
 /// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
 const LAST_GRANTED: u32 = u32::MAX - (1 << 20);
 
+/// Each heartbeat's reply lists all of a server's leases, and must fit in one message.
+pub const MAX_LEASES_PER_SERVER: usize = 50_000;
+
 /// A lease that isn't sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
@@ -81,9 +84,13 @@ impl Catalog {
     }
 
     pub fn leases_naming(&self, incarnation: Incarnation) -> impl Iterator<Item = &Grant> {
+        self.lease_ids_naming(incarnation).map(|lease| &*self.leases[lease])
+    }
+
+    fn lease_ids_naming(&self, incarnation: Incarnation) -> impl Iterator<Item = &LeaseId> {
         let first = (incarnation, LeaseId { file: FileId(0), version: Version(0) });
         let seats = self.indices.seats.range(first..).take_while(move |(named, _)| *named == incarnation);
-        seats.map(|(_, lease)| &*self.leases[lease])
+        seats.map(|(_, lease)| lease)
     }
 
     /// How many racks a lease is in. If that is fewer than it could be, the chunks that it finishes will need spreading.
@@ -127,6 +134,12 @@ impl Catalog {
                 "a disk moved to another server as it was given a lease".to_owned(),
             ));
         }
+        if let Some(seat) = seats.iter().find(|seat| self.is_at_lease_limit(seat.incarnation)) {
+            return Err(Refusal::Unavailable(format!(
+                "{} has its limit of {MAX_LEASES_PER_SERVER} leases; append to fewer files at once, or add servers",
+                seat.addr
+            )));
+        }
 
         let id = LeaseId { file, version: self.raise_version(file) };
         let lease = Lease {
@@ -145,6 +158,11 @@ impl Catalog {
             Arc::new(Grant { lease, disks: [a, b, c], stage: Stage::Active, commit, open_chunk }),
         );
         Ok(())
+    }
+
+    fn is_at_lease_limit(&self, incarnation: Incarnation) -> bool {
+        self.leases.len() >= MAX_LEASES_PER_SERVER
+            && self.lease_ids_naming(incarnation).nth(MAX_LEASES_PER_SERVER - 1).is_some()
     }
 
     /// The seat's disk, if the seat's process still runs it (S1).

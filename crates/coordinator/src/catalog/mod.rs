@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 
 pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, Outcome, Proposal, Terms};
-pub use leases::{Grant, Stage};
+pub use leases::{Grant, MAX_LEASES_PER_SERVER, Stage};
 pub use namespace::{File, Node, Place, ROOT, Totals};
 pub use path_limits::MAX_PATH_DEPTH;
 pub use protocol::messages::upkeep::Mode;

@@ -1,15 +1,16 @@
 //! Waking those who wait on one file, and nobody else.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::FileId;
-use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
 
 #[derive(Default)]
 pub struct News {
-    awaited: Mutex<FxHashMap<FileId, Arc<SetOnce<()>>>>,
+    /// Not a hash map, since a caller can ask about any id, and could make them collide.
+    awaited: Mutex<BTreeMap<FileId, Arc<SetOnce<()>>>>,
 }
 
 impl News {

@@ -2,8 +2,9 @@
 
 use proptest::prelude::*;
 use protocol::messages::quotas::{Resource, SetQuota};
+use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{MAX_PATH_BYTES, TokenId};
-use tallyfs_coordinator::catalog::{MAX_PATH_DEPTH, ROOT, Upkeep};
+use tallyfs_coordinator::catalog::{MAX_LEASES_PER_SERVER, MAX_PATH_DEPTH, ROOT, Upkeep};
 
 use super::*;
 
@@ -148,6 +149,21 @@ fn a_token_gets_only_its_share_of_leases_and_keeps_them_through_hand_overs() {
     log.apply(grant(c, OTHER)).unwrap();
     release(&mut log, None);
     log.apply(grant(b, HOG)).unwrap();
+}
+
+#[test]
+fn a_server_gets_no_more_leases_than_fit_in_a_heartbeats_reply() {
+    let mut log = Log::new(6, 3);
+    let mut terms_at_length = terms([0, 1, 2]);
+    terms_at_length.seats.iter_mut().for_each(|seat| seat.addr = "h".repeat(80).into());
+    for nth in 0..MAX_LEASES_PER_SERVER {
+        let file = log.create(&format!("/{nth}"));
+        log.apply(Command::Grant { file, terms: terms_at_length.clone() }).unwrap();
+    }
+    assert!(postcard::to_stdvec(&log.assignments(Incarnation(0))).unwrap().len() < MAX_MESSAGE_BYTES);
+    let file = log.create("/another");
+    refused(log.apply(Command::Grant { file, terms: terms([3, 4, 0]) }), "limit of 50000 leases");
+    log.apply(Command::Grant { file, terms: terms([3, 4, 5]) }).unwrap();
 }
 
 #[test]
