@@ -76,13 +76,13 @@ impl Office {
         self.route(router, operator::ask_repair);
         self.route(router, operator::set_limits);
         self.route(router, operator::rebalance);
-        self.route(router, operator::preview_drop);
+        self.route_as(router, operator::preview_drop);
         self.route(router, operator::trim);
         self.route(router, operator::set_retention);
         self.route(router, operator::ask_retention);
-        self.route(router, operator::list_trash);
+        self.route_as(router, operator::list_trash);
         self.route_as(router, operator::undelete);
-        self.route(router, operator::empty_trash);
+        self.route_as(router, operator::empty_trash);
     }
 
     /// Has the leader answer `R`, if this member has one, and for as long as it does.

@@ -14,6 +14,7 @@ mod pool;
 mod replies;
 mod router;
 mod server;
+mod turns;
 mod visit;
 mod wire;
 
@@ -30,6 +31,7 @@ pub use pool::Pool;
 pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
 pub use server::{serve, turn_away_during};
+pub use turns::{Turn, Turns, WeakMap};
 pub use visit::{Principal, Visit, Visitor};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,13 +4,13 @@
 //! waiting for the same scan shares it. Nobody joins one that has begun, since it may have missed a later append.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked, ReportDamage};
 use protocol::{DiskId, Handle, Refusal};
-use rpc::Principal;
-use tokio::sync::{Mutex as Queue, SetOnce};
+use rpc::{Principal, Turns, WeakMap};
+use tokio::sync::SetOnce;
 
 use crate::server::Server;
 
@@ -18,36 +18,11 @@ use crate::server::Server;
 pub struct Checks {
     checks: Waiting<Checked>,
     reports: Waiting<()>,
-    /// Each principal has one request at a time in a disk's queue.
-    principals: Registry<(DiskId, Principal), Queue<()>>,
-    disks: Registry<DiskId, Queue<()>>,
+    turns: Mutex<BTreeMap<DiskId, Arc<Turns<Principal>>>>,
 }
 
 /// The outcomes of scans that have yet to begin.
-type Waiting<T> = Registry<(DiskId, Handle), SetOnce<Result<T, Refusal>>>;
-
-/// Values that last for as long as somebody holds them.
-struct Registry<K, V>(Mutex<BTreeMap<K, Weak<V>>>);
-
-impl<K, V> Default for Registry<K, V> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<K: Ord, V: Default> Registry<K, V> {
-    fn get(&self, key: K) -> Arc<V> {
-        let mut values = self.0.lock();
-        values.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if values.len().is_power_of_two() {
-                values.retain(|_, value| value.strong_count() > 0);
-            }
-            let value = Arc::default();
-            values.insert(key, Arc::downgrade(&value));
-            value
-        })
-    }
-}
+type Waiting<T> = WeakMap<(DiskId, Handle), SetOnce<Result<T, Refusal>>>;
 
 impl Checks {
     async fn share<T: Clone + Send + Sync + 'static>(
@@ -58,26 +33,23 @@ impl Checks {
         scan: impl Future<Output = Result<T, Refusal>> + Send + 'static,
     ) -> Result<T, Refusal> {
         let outcome = waiting.get((disk, handle));
-        let queueing = async {
-            let own_turn = self.principals.get((disk, principal)).lock_owned().await;
-            (own_turn, self.disks.get(disk).lock_owned().await)
-        };
-        let turns = tokio::select! {
+        let turns = self.turns.lock().entry(disk).or_default().clone();
+        let turn = tokio::select! {
             biased;
             shared = outcome.wait() => return shared.clone(),
-            turns = runtime::timeout(CHECK_QUEUE_TIMEOUT, queueing) => turns.map_err(|_| busy())?,
+            turn = runtime::timeout(CHECK_QUEUE_TIMEOUT, turns.take(principal)) => turn.map_err(|_| busy())?,
         };
         // Whoever scanned last set its outcome before giving up the turn.
         if let Some(shared) = outcome.get() {
             return shared.clone();
         }
-        waiting.0.lock().remove(&(disk, handle));
+        waiting.remove(&(disk, handle));
         let shared = outcome.clone();
         runtime::spawn(async move {
             let began = runtime::now();
             let _ = shared.set(scan.await);
             runtime::sleep(began.elapsed()).await;
-            drop(turns);
+            drop(turn);
         });
         outcome.wait().await.clone()
     }

@@ -34,9 +34,9 @@ mod yielding;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::Refusal;
 use protocol::messages::upkeep::{Census, Limits, Totals};
-use rpc::{Identity, Pool};
+use protocol::{Refusal, TokenId};
+use rpc::{Identity, Pool, Turns};
 use runtime::Instant;
 use tokio::sync::{Notify, watch};
 
@@ -64,8 +64,8 @@ pub(crate) struct Repair {
     budget: Mutex<Budget>,
     audits: Mutex<Audits>,
     totals: Mutex<Totals>,
-    /// Dry runs count one at a time, since each copies the part of the chunk table that it drops from.
-    preview_lock: Arc<tokio::sync::Mutex<()>>,
+    /// For walks of the catalog that clients ask for. Each takes a thread, and a dry run copies part of the chunk table.
+    scan_turns: Turns<Option<TokenId>>,
     censuses_asked: watch::Sender<u64>,
     /// The latest, and how many had been asked for when it began.
     census: watch::Sender<Option<(u64, Census)>>,
@@ -82,7 +82,7 @@ impl Repair {
             budget: Mutex::new(Budget::new(limits, tuning, runtime::now())),
             audits: Mutex::default(),
             totals: Mutex::default(),
-            preview_lock: Arc::default(),
+            scan_turns: Turns::default(),
             censuses_asked: watch::Sender::new(0),
             census: watch::Sender::new(None),
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use protocol::messages::upkeep::{
     AskRepair, AskRetention, DiskFacts, DropPreview, EmptyTrash, Forget, Keep, ListServers, ListTrash, Mode,
@@ -13,6 +14,29 @@ use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 use super::{census, errands, expiry, propose};
 use crate::catalog::{Catalog, Command, DiskNumber, Upkeep};
 use crate::leader::Leader;
+
+/// A request that has waited this long for its turn to scan the catalog is refused.
+const SCAN_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs a walk of the catalog on a thread of its own. One runs at a time, and tokens take turns.
+async fn scan<T: Send + 'static>(
+    leader: &Leader,
+    token: Option<TokenId>,
+    walk: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Refusal> {
+    let turn =
+        runtime::timeout(SCAN_QUEUE_TIMEOUT, leader.repair.scan_turns.take(token)).await.map_err(|_| {
+            let seconds = SCAN_QUEUE_TIMEOUT.as_secs();
+            Refusal::Unavailable(format!(
+                "other searches of the catalog, which run one at a time, took {seconds} s; try again"
+            ))
+        })?;
+    let walking = runtime::on_disk_thread(async move {
+        let _turn = turn;
+        walk()
+    });
+    Ok(walking.await)
+}
 
 async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
     leader.confirm().await?;
@@ -144,20 +168,19 @@ async fn await_finished_chunks(leader: &Leader, file: FileId, keep: Keep) {
     }
 }
 
-pub async fn preview_drop(leader: Arc<Leader>, change: PreviewDrop) -> Result<DropPreview, Refusal> {
+pub async fn preview_drop(
+    leader: Arc<Leader>,
+    change: PreviewDrop,
+    token: Option<TokenId>,
+) -> Result<DropPreview, Refusal> {
     if let PreviewDrop::Trim(Trim { path, keep }) = &change {
         await_finished_chunks(&leader, current_catalog(&leader).await?.resolve_file(path)?, *keep).await;
     }
     let catalog = current_catalog(&leader).await?;
-    let target = runtime::on_disk_thread(async move { catalog.drop_target(&change) }).await?;
+    let target = scan(&leader, token, move || catalog.drop_target(&change)).await??;
     let Some((top, keep)) = target else { return Ok(DropPreview::default()) };
-    let turn = leader.repair.preview_lock.clone().lock_owned().await;
     let (catalog, now) = (leader.read(Catalog::clone), leader.clock.uptime());
-    let counting = runtime::on_disk_thread(async move {
-        let _turn = turn;
-        catalog.count_drops(top, keep, now)
-    });
-    Ok(counting.await)
+    scan(&leader, token, move || catalog.count_drops(top, keep, now)).await
 }
 
 pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offset, Refusal> {
@@ -195,14 +218,15 @@ pub async fn ask_retention(
 pub async fn list_trash(
     leader: Arc<Leader>,
     ListTrash { within }: ListTrash,
+    token: Option<TokenId>,
 ) -> Result<Vec<Trashed>, Refusal> {
     let (catalog, limit) = (current_catalog(&leader).await?, leader.tuning.entries_per_page);
     let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
-    let listing = runtime::on_disk_thread(async move {
+    scan(&leader, token, move || {
         let named = catalog.recoverable().rev().filter(|(_, path)| path.is_within(&within));
         named.filter_map(|((_, id), _)| catalog.trashed(id, now, time_of_day)).take(limit).collect()
-    });
-    Ok(listing.await)
+    })
+    .await
 }
 
 pub async fn undelete(
@@ -215,15 +239,19 @@ pub async fn undelete(
         return answer.clone().map(drop);
     }
     let missing = Refusal::Invalid(format!("{path} isn't in the trash; see `trash list`"));
-    let node = runtime::on_disk_thread(async move { catalog.find_in_trash(&path) }).await.ok_or(missing)?;
+    let node = scan(&leader, token, move || catalog.find_in_trash(&path)).await?.ok_or(missing)?;
     leader.propose(Command::Upkeep(Upkeep::Undelete { nonce, node, to }).by(token)).await.map(drop)
 }
 
-pub async fn empty_trash(leader: Arc<Leader>, EmptyTrash { within }: EmptyTrash) -> Result<(), Refusal> {
+pub async fn empty_trash(
+    leader: Arc<Leader>,
+    EmptyTrash { within }: EmptyTrash,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
     let catalog = current_catalog(&leader).await?;
-    let listing = runtime::on_disk_thread(async move {
+    let listing = scan(&leader, token, move || {
         let named = catalog.recoverable().filter(|(_, path)| path.is_within(&within));
         named.map(|(entry, _)| entry).collect()
     });
-    expiry::purge(&leader, listing.await).await
+    expiry::purge(&leader, listing.await?).await
 }
