@@ -26,7 +26,7 @@ requests! {
         PreviewDrop::Trim(Trim { path, .. }) => Path(Rights::ADMIN, path),
         PreviewDrop::SetRetention(SetRetention { path, .. }) => Path(Rights::ADMIN, path),
         PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
-    }, held WAIT_FOR_HEARTBEATS;
+    }, held WAIT_FOR_HEARTBEATS, reads 0;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
