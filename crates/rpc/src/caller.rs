@@ -20,12 +20,26 @@ use crate::{Responder, Visitor};
 const LARGEST_CHARGE_BYTES: usize = 4 << 20;
 /// What any request is charged besides its reply, so that the number of requests in flight is bounded too.
 const REQUEST_BYTES: usize = 128;
+/// What a request that has a task of its own takes of its connection's window.
+const TASK_BYTES: usize = 1 << 10;
+/// What such a request takes of the budget besides. It stands for work more than for memory: other principals wait
+/// behind these requests for the CPU, the disks and the Raft log, so one principal gets only about 2,000 at a time.
+const WORK_BYTES: usize = 40 << 10;
+/// The same for a long poll, which mostly sleeps.
+const HELD_WORK_BYTES: usize = 4 << 10;
 /// A stranger has no share of the budget, so it can have few requests in flight.
 const STRANGERS_WINDOW_BYTES: usize = 16 << 10;
 /// A caller that takes longer over the start of a payload, or over the rest, is cut off.
 const PAYLOAD_TIME: Duration = Duration::from_secs(10);
 /// A client that stalls in mid-payload is cut off after this long, if others are waiting for the memory that it holds.
 const CONTENDED_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How a route answers its requests.
+pub(crate) enum Dispatch {
+    /// On the connection's task, with [admission](crate::InOrder::admit) of its own.
+    InOrder,
+    Task,
+}
 
 pub(crate) struct Caller {
     visitor: Visitor,
@@ -65,12 +79,12 @@ impl Caller {
         Ok((envelope, self.inbox.take_message(envelope).await?, reservation))
     }
 
-    /// `None` if the caller may not ask that, and has been told so. `task_bytes` is what answering it will hold.
+    /// `None` if the caller may not ask that, and has been told so.
     pub async fn begin<R: Request>(
         &mut self,
         envelope: Envelope,
         message: &[u8],
-        task_bytes: usize,
+        dispatch: Dispatch,
     ) -> io::Result<Option<(R, Responder<R>)>> {
         let (request, warrant) = decode_request::<R>(message).map_err(io::Error::other)?;
         let access = request.access();
@@ -96,27 +110,33 @@ impl Caller {
             Access::File(_, file) => Some(Account { principal, file: Some(file) }),
             _ => Some(Account { principal, file: None }),
         };
-        let charge = self.charge(account, message.len() + task_bytes + request.reply_bytes()).await;
+        let (task_bytes, work_bytes) = match dispatch {
+            Dispatch::InOrder => (0, 0),
+            Dispatch::Task if R::HOLD.is_zero() => (TASK_BYTES, WORK_BYTES),
+            Dispatch::Task => (TASK_BYTES, HELD_WORK_BYTES),
+        };
+        let charge =
+            self.charge(account, message.len() + task_bytes + request.reply_bytes(), work_bytes).await;
         Ok(Some((request, Responder::new(self.replies.clone(), envelope, principal, charge))))
     }
 
     pub async fn refuse(&mut self, envelope: Envelope, refusal: Refusal) -> io::Result<()> {
         tracing::debug!(method = envelope.method, %refusal, "a request was turned away");
         in_payload_time(self.inbox.skip(envelope.payload_bytes)).await?;
-        let charge = self.charge(None, 0).await;
+        let charge = self.charge(None, 0, 0).await;
         self.replies.refuse(envelope, refusal, charge);
         Ok(())
     }
 
     /// A request that needed no right, or lacked it, is charged to the connection's own principal.
-    async fn charge(&mut self, account: Option<Account>, bytes: usize) -> Charge {
+    async fn charge(&mut self, account: Option<Account>, bytes: usize, work_bytes: usize) -> Charge {
         let (account, limit) = match self.place.principal() {
             None => (None, WINDOW_BYTES),
             Some(_) if self.place.is_stranger() => (None, STRANGERS_WINDOW_BYTES),
             Some(principal) => (account.or(Some(Account { principal, file: None })), WINDOW_BYTES),
         };
         let bytes = (bytes + REQUEST_BYTES).min(LARGEST_CHARGE_BYTES).min(limit);
-        self.replies.window.charge(account, bytes, limit).await
+        self.replies.window.charge(account, bytes, work_bytes, limit).await
     }
 
     /// A whole payload, with the reservation that it took if it is a client's and is large.

@@ -36,11 +36,13 @@ pub(crate) struct Replies {
     owed: AtomicUsize,
 }
 
-/// One connection's count of the bytes that its replies are charged.
+/// One connection's count of what its replies are charged.
 pub(crate) struct Window {
     budget: Arc<Budget>,
     held: AtomicUsize,
     released: Notify,
+    /// How much of the connection's allowance is in use.
+    allowance_used: AtomicUsize,
     /// Whom the budget last charged for this connection.
     debtor: Mutex<Option<Principal>>,
 }
@@ -51,43 +53,62 @@ pub struct Charge {
     /// `None` if only the window bounds it: a node's replies, or a stranger's.
     account: Option<Account>,
     bytes: usize,
-    _reservation: Option<Reservation>,
+    cover: Cover,
+}
+
+/// What a charge was paid from.
+enum Cover {
+    Allowance(usize),
+    Budget { _reservation: Reservation },
 }
 
 impl Window {
-    /// Waits until the connection would hold no more than `limit`, and then for the node's budget.
-    pub async fn charge(self: &Arc<Self>, account: Option<Account>, bytes: usize, limit: usize) -> Charge {
+    /// Waits until the connection would hold no more than `limit`, and then for the node's budget, which is charged
+    /// `work_bytes` besides.
+    pub async fn charge(
+        self: &Arc<Self>,
+        account: Option<Account>,
+        bytes: usize,
+        work_bytes: usize,
+        limit: usize,
+    ) -> Charge {
         while self.held.load(Relaxed) + bytes > limit {
             self.released.notified().await;
         }
-        let reservation = match self.beyond_allowance(account, bytes) {
-            Some(account) => Some(self.budget.reserve(account, bytes).await),
-            None => None,
+        let cover = match self.use_allowance(account, bytes + work_bytes) {
+            Ok(cover) => cover,
+            Err(account) => {
+                Cover::Budget { _reservation: self.budget.reserve(account, bytes + work_bytes).await }
+            }
         };
-        self.take(account, bytes, reservation)
+        self.take(account, bytes, cover)
     }
 
     fn try_charge(self: &Arc<Self>, account: Option<Account>, bytes: usize) -> Option<Charge> {
         if self.held.load(Relaxed) + bytes > WINDOW_BYTES {
             return None;
         }
-        let reservation = match self.beyond_allowance(account, bytes) {
-            Some(account) => Some(self.budget.try_reserve(account, bytes)?),
-            None => None,
+        let cover = match self.use_allowance(account, bytes) {
+            Ok(cover) => cover,
+            Err(account) => Cover::Budget { _reservation: self.budget.try_reserve(account, bytes)? },
         };
-        Some(self.take(account, bytes, reservation))
+        Some(self.take(account, bytes, cover))
     }
 
-    /// The account to reserve from, if these bytes need a reservation.
-    fn beyond_allowance(&self, account: Option<Account>, bytes: usize) -> Option<Account> {
-        let account = account.filter(|_| self.held.load(Relaxed) + bytes > ALLOWANCE_BYTES)?;
+    /// If the allowance is too small, the error is the account to reserve from.
+    fn use_allowance(&self, account: Option<Account>, bytes: usize) -> Result<Cover, Account> {
+        let Some(account) = account else { return Ok(Cover::Allowance(0)) };
+        let add = |used| Some(used + bytes).filter(|used| *used <= ALLOWANCE_BYTES);
+        if self.allowance_used.fetch_update(Relaxed, Relaxed, add).is_ok() {
+            return Ok(Cover::Allowance(bytes));
+        }
         *self.debtor.lock() = Some(account.principal);
-        Some(account)
+        Err(account)
     }
 
-    fn take(self: &Arc<Self>, account: Option<Account>, bytes: usize, from: Option<Reservation>) -> Charge {
+    fn take(self: &Arc<Self>, account: Option<Account>, bytes: usize, cover: Cover) -> Charge {
         self.held.fetch_add(bytes, Relaxed);
-        Charge { window: self.clone(), account, bytes, _reservation: from }
+        Charge { window: self.clone(), account, bytes, cover }
     }
 
     /// Whether to give up on a caller that has read next to nothing for this long.
@@ -102,14 +123,18 @@ impl Charge {
     fn excess(&self, reply_bytes: usize) -> Option<Self> {
         let Self { window, account, .. } = self;
         let bytes = reply_bytes.checked_sub(self.bytes).filter(|bytes| *bytes > 0)?;
-        let reservation =
-            window.beyond_allowance(*account, bytes).map(|it| window.budget.overdraw(it, bytes));
-        Some(window.take(*account, bytes, reservation))
+        let cover = window
+            .use_allowance(*account, bytes)
+            .unwrap_or_else(|account| Cover::Budget { _reservation: window.budget.overdraw(account, bytes) });
+        Some(window.take(*account, bytes, cover))
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        if let Cover::Allowance(bytes) = self.cover {
+            self.window.allowance_used.fetch_sub(bytes, Relaxed);
+        }
         self.window.held.fetch_sub(self.bytes, Relaxed);
         self.window.released.notify_one();
     }
@@ -117,7 +142,13 @@ impl Drop for Charge {
 
 impl Replies {
     pub fn new(budget: Arc<Budget>) -> Arc<Self> {
-        let window = Window { budget, held: 0.into(), released: Notify::new(), debtor: Mutex::default() };
+        let window = Window {
+            budget,
+            held: 0.into(),
+            released: Notify::new(),
+            allowance_used: 0.into(),
+            debtor: Mutex::default(),
+        };
         Arc::new(Self {
             outbox: Outbox::default(),
             window: Arc::new(window),

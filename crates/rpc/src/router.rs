@@ -9,11 +9,8 @@ use protocol::wire::Envelope;
 use protocol::{Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, Dispatch};
 use crate::{Call, Guard, Limits, Responder, Visit};
-
-/// About what a request's task takes.
-const TASK_BYTES: usize = 1 << 10;
 
 type Route =
     Box<dyn for<'a> Fn(&'a mut Caller, Envelope, BytesMut) -> BoxFuture<'a, io::Result<()>> + Send + Sync>;
@@ -104,7 +101,7 @@ impl Router {
                 let service = service.clone();
                 Box::pin(async move {
                     let Some((request, responder)) =
-                        caller.begin::<R>(envelope, &message, TASK_BYTES).await?
+                        caller.begin::<R>(envelope, &message, Dispatch::Task).await?
                     else {
                         return Ok(());
                     };
@@ -137,7 +134,9 @@ impl Router {
             Box::new(move |caller, envelope, message| {
                 let service = service.clone();
                 Box::pin(async move {
-                    let Some((request, responder)) = caller.begin::<R>(envelope, &message, 0).await? else {
+                    let Some((request, responder)) =
+                        caller.begin::<R>(envelope, &message, Dispatch::InOrder).await?
+                    else {
                         return Ok(());
                     };
                     let (payload, _reservation) = caller.payload(envelope, responder.account()).await?;

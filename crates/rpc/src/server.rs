@@ -20,6 +20,9 @@ use crate::{Identity, Principal, Router, Visit, Visitor};
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
+/// A connection whose requests never run out lets other tasks run after this many.
+const REQUESTS_PER_TURN: usize = 128;
+
 /// What all of a node's connections share.
 struct Node {
     identity: Identity,
@@ -109,7 +112,10 @@ async fn answer(stream: Stream, peer: IpAddr, mut place: Place, node: &Node) -> 
     let mut caller = Caller::new(visitor, place, stream.reader, replies.clone(), node.payloads.clone());
     let dispatching = async {
         loop {
-            router.dispatch_next(&mut caller).await?;
+            for _ in 0..REQUESTS_PER_TURN {
+                router.dispatch_next(&mut caller).await?;
+            }
+            runtime::give_way().await;
         }
     };
     tokio::select! {

@@ -10,9 +10,10 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use protocol::messages::layout::{AwaitLease, Watch};
+use protocol::messages::namespace::Stat;
 use protocol::messages::recovery::ReadBackup;
 use protocol::wire::MAX_MESSAGE_BYTES;
-use protocol::{Addr, FileId, Nonce, Refusal, Version};
+use protocol::{Addr, FileId, FilePath, Nonce, Refusal, Version};
 use runtime::net::Stream;
 use tallyfs_rpc::{CallError, Connection, Identity, InOrder, Limits, Responder, Router, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -26,11 +27,11 @@ const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 const NODE: &str = "node:1";
 
-/// Takes `Keep`s into a queue of 16 MiB, as a primary does, and never answers a long poll.
+/// Takes `Keep`s into a queue of 16 MiB, as a primary does, and never answers a long poll or a `Stat`.
 struct Service {
     queue: Arc<Semaphore>,
     fetched_bytes: AtomicUsize,
-    /// Each long poll holds a clone.
+    /// Each unanswered request holds a clone.
     polls: Arc<()>,
 }
 
@@ -69,6 +70,7 @@ fn with_node(limits: Limits, test: impl AsyncFnOnce(World, Arc<Service>) + 'stat
         let mut router = Router::default();
         router.limits(limits).in_order(&service);
         router.call(&service, async |_, Echo(number)| Ok(number));
+        router.call(&service, |service, _: Stat| service.hold());
         router.call(&service, |service, _: Watch| service.hold());
         router.call(&service, |service, _: AwaitLease| service.hold());
         router.call(&service, async |_, _: ReadBackup| Ok(Some(vec![0; MAX_MESSAGE_BYTES].into())));
@@ -216,8 +218,18 @@ fn requests_in_flight_are_bounded_for_the_node() {
     with_node(Limits::default(), async |_, service| {
         let _polling = crowd(20, &encode(&watch(), 0).repeat(8000)).await;
         runtime::sleep(SECOND).await;
-        assert!((10_000..100_000).contains(&service.polls()), "{}", service.polls());
+        assert!((10_000..20_000).contains(&service.polls()), "{}", service.polls());
         assert_eq!(connect().call(&Echo(1), A_WHILE).await, Ok(1));
+    });
+}
+
+#[test]
+fn one_principal_can_queue_little_work_ahead_of_another() {
+    with_node(Limits::default(), async |world, service| {
+        let _asking = crowd(20, &encode(&Stat { path: FilePath::root() }, 0).repeat(1000)).await;
+        runtime::sleep(SECOND).await;
+        assert!((1000..2500).contains(&service.polls()), "{}", service.polls());
+        assert_eq!(world.machine("elsewhere").run(fetch(MIB, A_WHILE)).await, Ok(MIB));
     });
 }
 
