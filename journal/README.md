@@ -55,6 +55,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Python](python.md): a Rust client in a process that forks and expects Ctrl-C.
 - [What those two cost](edge-costs.md), beside the Rust client.
 - [TLS and tokens](tls-and-tokens.md): certificates name roles, and chunkservers check passes.
+- [Fair shares of a node](fair-shares.md): connections, memory and work are counted against a token, and the largest holder gives way.
 - [Monitoring](monitoring.md): HTTP on a node's own port, and metrics that cost nothing until asked for.
 
 ## Testing and measuring
