@@ -63,11 +63,3 @@ never waits for a peer: the oldest stranger of the address with the most is clos
 doubled to 8,192, which is more than 4,000 servers and 3,000 clients arriving at a new leader together.
 
 Connections are evicted, not pushed back on as memory is, because an idle one is never given back. Under a threshold, five tokens in turn could have taken nearly all for good.
-
-## What it costs
-
-Five alternating pairs against 15503e8, of `scripts/bench small` and `orchard` with `--warmup 1 --seconds 4` on tmpfs. The machine was very busy, so throughput says nothing.
-
-| Servers' CPU, s/GB: median and range | Before | After |
-|---|---|---|
-BENCH

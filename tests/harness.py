@@ -104,12 +104,12 @@ class Cluster:
                 dev.wait()
 
     @contextlib.contextmanager
-    def another_gateway(self, *flags):
+    def another_gateway(self, *flags, **options):
         with socket.socket() as reserved:
             reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reserved.bind(("127.0.0.1", 0))
             addr = "{}:{}".format(*reserved.getsockname())
-            with running([BINARY, "gateway", "--cluster", self.addrs, "--listen", addr, *flags]) as process:
+            with running([BINARY, "gateway", "--cluster", self.addrs, "--listen", addr, *flags], **options) as process:
                 gateway = Gateway(addr, process)
                 eventually("the gateway listens", gateway.listens)
                 yield gateway

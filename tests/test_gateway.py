@@ -1,11 +1,13 @@
 """The promises of docs/gateway.md."""
 
 import base64
+import contextlib
 import gzip
 import http.client
 import json
 import os
 import re
+import resource
 import signal
 import subprocess
 import time
@@ -282,6 +284,20 @@ def test_a_crowd_is_told_to_wait_rather_than_given_memory(doomed, path, tmp_path
         assert int(peak_kib) < 128 << 10, "512 MiB was offered"
         assert gateway.post(path, body).status == 200
     assert len(doomed.lines(path)) == 4096 * (statuses.count(200) + 1)
+
+
+@pytest.mark.parametrize("flags, open_files", [(["--max-connections", "8"], 1024), ([], 256)])
+def test_silent_sockets_shut_out_no_client(cluster, path, flags, open_files):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (open_files, open_files))
+
+    with cluster.another_gateway(*flags, preexec_fn=limit) as gateway, contextlib.ExitStack() as sockets:
+        for _ in range(400):
+            sockets.enter_context(gateway.socket())
+        # A silent socket is closed after 75 s in any case, so the client must be answered before that.
+        client = http.client.HTTPConnection(gateway.addr, timeout=60)
+        client.request("POST", f"/v1/files{path}", b"honest")
+        assert client.getresponse().status == 200
 
 
 def test_a_tail_gets_each_record_as_it_comes_and_gives_its_turn_back(cluster, path):

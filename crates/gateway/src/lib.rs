@@ -54,7 +54,7 @@ pub struct Tuning {
     pub memory_bytes: usize,
     /// Reads and tails at once. Each holds as much as the client reads ahead.
     pub reads: u32,
-    pub connections: u32,
+    pub connections: rpc::Limits,
     /// Large or compressed bodies that are taken apart at once. Many would each get halfway, and then find no memory.
     pub unpackers: usize,
     /// From the arrival of a request's headers until the answer is 503. Also how long a read may go without progress.
@@ -74,7 +74,7 @@ impl Default for Tuning {
             body_bytes: 64 << 20,
             memory_bytes: 512 << 20,
             reads: 256,
-            connections: 8192,
+            connections: rpc::Limits { clients: 8192, ..rpc::Limits::default() },
             unpackers: 4,
             patience: Duration::from_secs(20),
             header_time: Duration::from_secs(75),
@@ -107,7 +107,7 @@ impl Shared {
             sessions: Sessions::new(coordinators, certificate.as_ref().map(|it| it.authority), &tuning),
             certificate,
             allowed_hosts,
-            requests: Quota::new(tuning.connections as usize, "requests at once (--max-connections)"),
+            requests: Quota::new(tuning.connections.clients, "requests at once (--max-connections)"),
             memory: Quota::new(tuning.memory_bytes, "bytes for appends under way (--memory)"),
             reads: Quota::new(tuning.reads as usize, "reads and tails at once (--max-reads)"),
             unpackers: Arc::new(Semaphore::new(tuning.unpackers)),

@@ -1,21 +1,28 @@
 //! Connections: how many, for how long, and ending them cleanly.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use protocol::TokenId;
+use rpc::{Door, Place, Principal};
 use runtime::Task;
 use runtime::net::Stream;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::watch;
 
+use crate::failure::Failure;
 use crate::{Config, Shared};
 
 /// The most that a connection buffers each way, and so the limit on a request's headers.
@@ -28,7 +35,8 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 pub struct Gateway {
     addr: SocketAddr,
     shared: Arc<Shared>,
-    connections: Arc<Semaphore>,
+    /// Each open connection has a receiver.
+    connections: Arc<watch::Sender<()>>,
     accepting: Task,
 }
 
@@ -38,7 +46,7 @@ impl Gateway {
         let listener = TcpListener::bind(&*config.listen).await?;
         rustix::net::listen(&listener, BACKLOG)?;
         let addr = listener.local_addr()?;
-        let connections = Arc::new(Semaphore::new(config.tuning.connections as usize));
+        let connections = Arc::new(watch::Sender::new(()));
         let shared = Arc::new(Shared::new(config));
         let accepting = Task::spawn(accept(listener, shared.clone(), connections.clone()));
         Ok(Self { addr, shared, connections, accepting })
@@ -52,20 +60,41 @@ impl Gateway {
     pub async fn leave(self) {
         drop(self.accepting);
         self.shared.leaving.send_replace(true);
-        _ = self.connections.acquire_many(self.shared.tuning.connections).await;
+        self.connections.closed().await;
     }
 }
 
-async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<Semaphore>) {
-    let routes = crate::routes(shared.clone());
+/// A connection's place at the door, which each of its requests carries.
+#[derive(Clone)]
+pub(crate) struct ConnectionPermit {
+    place: Arc<Mutex<Place>>,
+    peer: IpAddr,
+}
+
+impl ConnectionPermit {
+    /// Counts the connection as a client's, now that its token is known to be good or none is needed.
+    pub fn authenticated(&self, token: Option<TokenId>) -> Result<(), Failure> {
+        let principal = token.map_or(Principal::at(self.peer), Principal::Token);
+        self.place.lock().stay_as_client(principal).map_err(Failure::busy)
+    }
+}
+
+async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<watch::Sender<()>>) {
+    let (routes, door) = (crate::routes(shared.clone()), Door::new(shared.tuning.connections));
     loop {
-        let place = connections.clone().acquire_owned().await.expect("it is never closed");
         match listener.accept().await {
-            Ok((socket, _)) => {
-                let serving = serve(socket, routes.clone(), shared.clone());
+            Ok((socket, peer)) => {
+                let place = door.enter(peer.ip()).await;
+                let (evicted, open) = (place.evicted(), connections.subscribe());
+                let permit = ConnectionPermit { place: Arc::new(Mutex::new(place)), peer: peer.ip() };
+                let serving = serve(socket, permit, routes.clone(), shared.clone());
                 runtime::spawn(async {
-                    serving.await;
-                    drop(place);
+                    tokio::select! {
+                        biased;
+                        () = serving => {}
+                        () = evicted => {}
+                    }
+                    drop(open);
                 });
             }
             Err(error) => {
@@ -76,7 +105,7 @@ async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<Sem
     }
 }
 
-async fn serve(socket: TcpStream, mut routes: Router, shared: Arc<Shared>) {
+async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, shared: Arc<Shared>) {
     _ = socket.set_nodelay(true);
     _ = notice_silence(&socket, shared.tuning.stall_time);
     let (reader, writer) = socket.into_split();
@@ -90,9 +119,14 @@ async fn serve(socket: TcpStream, mut routes: Router, shared: Arc<Shared>) {
         }
     }
     let socket = tokio::io::join(stream.reader, stream.writer);
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(permit.clone());
+        routes.call(request)
+    });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(shared.tuning.header_time).max_buf_size(BUFFER_BYTES);
-    let mut connection = pin!(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)));
+    let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
     tokio::select! {
         _ = &mut connection => return,
         () = shared.until_leaving() => connection.as_mut().graceful_shutdown(),

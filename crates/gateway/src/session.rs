@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::failure::Failure;
 use crate::quota::{Claim, Owner, Quota};
 use crate::request::Deadline;
+use crate::server::ConnectionPermit;
 use crate::{Shared, Tuning};
 
 /// How many appenders all sessions together keep between requests.
@@ -130,6 +131,11 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Failure> {
         let deadline = Deadline::after(shared.tuning.patience);
         let session = deadline.run("checking the token", shared.sessions.for_request(&parts.headers)).await?;
+        parts
+            .extensions
+            .get::<ConnectionPermit>()
+            .expect("the server adds it")
+            .authenticated(session.owner)?;
         let request_claim = shared.requests.claim(session.owner, 1)?;
         Ok(Self { session, deadline, request_claim })
     }

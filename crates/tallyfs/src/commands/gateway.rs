@@ -23,9 +23,9 @@ pub struct Gateway {
     /// Reads and tails at once, before more get 429 [default: 256]
     #[arg(long, value_name = "N")]
     max_reads: Option<NonZero<u32>>,
-    /// Connections at once, before more have to wait [default: 8192]
+    /// Clients' connections at once, shared between their tokens [default: 8192]
     #[arg(long, value_name = "N")]
-    max_connections: Option<NonZero<u32>>,
+    max_connections: Option<NonZero<usize>>,
     #[command(flatten)]
     hosts: node::Hosts,
     #[command(flatten)]
@@ -39,7 +39,7 @@ impl Gateway {
             body_bytes: self.max_body.map_or(usual.body_bytes, |bytes| bytes as usize),
             memory_bytes: self.memory.map_or(usual.memory_bytes, |bytes| bytes as usize),
             reads: self.max_reads.map_or(usual.reads, NonZero::get),
-            connections: self.max_connections.map_or(usual.connections, NonZero::get),
+            connections: node::connection_limits(usual.connections, self.max_connections),
             patience: global.cluster.timeout().unwrap_or(usual.patience),
             ..usual
         };
