@@ -45,7 +45,7 @@ impl Node {
     }
 
     /// The disk whose identity is this.
-    pub(crate) fn disk_named(&self, id: DiskId) -> Option<&Volume> {
+    pub fn disk_named(&self, id: DiskId) -> Option<&Volume> {
         let is_it = |(dir, volume): &&(PathBuf, Volume)| {
             volume.with_durable(store::identity_path(dir), store::disk_named_in) == Some(Some(id))
         };

@@ -1,10 +1,11 @@
 //! The data that the nemesis has destroyed, and how much more the promises allow it to.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::Path;
 use std::rc::Rc;
 
 use protocol::{Addr, Handle};
+use world::{Image, Volume};
 
 use crate::settings::{NEVER, Settings};
 use crate::{Cluster, Node, Stop};
@@ -70,20 +71,32 @@ impl Losses {
 impl Cluster {
     /// Restarts a server with empty disks.
     pub fn wipe(&self, server: &Rc<Node>) {
+        self.lose_disks(server, || server.volumes().for_each(|disk| disk.wipe()));
+    }
+
+    /// Restarts a server on old images of its disks.
+    pub fn roll_back(&self, server: &Rc<Node>, images: &[Image]) {
+        self.lose_disks(server, || server.restore(images));
+    }
+
+    fn lose_disks(&self, server: &Rc<Node>, replace_them: impl FnOnce()) {
         assert!(self.losses.borrow_mut().try_lose_server(&server.addr), "no promise survives this loss");
         server.stop(Stop::PowerCut);
-        server.volumes().for_each(|disk| disk.wipe());
+        replace_them();
         server.restart();
     }
 
-    /// Spoils the first frame of a replica that is still at its lease's version.
-    pub fn rot(&self, server: &Node, handle: Handle) {
+    /// Spoils one byte of a replica, which `position` picks from the replica's length.
+    pub fn rot(&self, server: &Node, handle: Handle, position: impl Fn(usize) -> usize) {
         assert!(
             self.losses.borrow_mut().try_lose_replica(&server.addr, handle),
             "no promise survives this loss"
         );
-        let path = |dir: &PathBuf| store::replica_path(dir, handle, handle.lease.version);
-        assert!(server.disks.iter().any(|(dir, disk)| disk.rot(path(dir), 0)), "there is no such replica");
+        let is_it = |path: &Path| store::replica_at(path).is_some_and(|(held, _)| held == handle);
+        let rots = |disk: &Volume| {
+            disk.files().iter().any(|(path, length)| is_it(path) && disk.rot(path, position(*length)))
+        };
+        assert!(server.volumes().any(rots), "there is no such replica");
         server.volumes().for_each(|disk| disk.evict());
     }
 }

@@ -40,3 +40,16 @@ fn a_hand_over_does_not_start_the_idle_time_afresh() {
         });
     }
 }
+
+#[test]
+fn an_idle_file_is_not_handed_from_lease_to_lease_for_ever() {
+    world::run(0, |world| async move {
+        // Each lease is handed over long before it could go idle.
+        let mut settings = Settings::plain(1000);
+        settings.coordinator.tenure = Duration::from_millis(300);
+        let cluster = Cluster::start(&world, settings).await;
+        let appender = cluster.client().appender("/queues/0").await.unwrap();
+        cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
+        cluster.calm_down().await;
+    });
+}

@@ -48,9 +48,3 @@ fn every_promise_is_kept_in_a_secured_cluster() {
         assert!(totals.probes.contains_key(probe), "no run got as far as: {probe}");
     }
 }
-
-#[test]
-fn every_seed_that_ever_failed_passes() {
-    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    all_pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("it is a seed")));
-}

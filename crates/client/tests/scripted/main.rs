@@ -325,6 +325,23 @@ fn a_reader_that_forgets_writers_repeats_nothing_though_its_copies_drop_out() {
 }
 
 #[test]
+fn a_reader_that_forgets_writers_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional() {
+    on_stage(async |stage| {
+        stage.add_chunk(0, (0..4).map(first));
+        let client =
+            Client::new(["coordinator:1".into()], Tuning { remembered_writers: 0, ..Tuning::default() });
+        let mut reader =
+            client.reader("/file", ReadOptions { follow: true, ..ReadOptions::default() }).await.unwrap();
+        let mut next = async || reader.next().await.unwrap().unwrap().sequence.0;
+        assert_eq!([next().await, next().await, next().await, next().await], [0, 1, 2, 3]);
+
+        stage.script().layout.chunks[0].provisional = true;
+        stage.add_chunk(1, (2..5).map(again));
+        assert_eq!(runtime::timeout(60 * SECOND, next()).await, Ok(4));
+    });
+}
+
+#[test]
 fn a_cursor_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional() {
     on_stage(async |stage| {
         add_failover(&stage);

@@ -55,6 +55,19 @@ fn a_trim_drops_whole_chunks_and_orders_their_replicas_gone() {
 }
 
 #[test]
+fn a_trim_keeps_a_short_chunk_whose_range_holds_the_offset_to_keep() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/file");
+    let lease = log.grant(file);
+    let mut short = progress(lease, 0, CHUNK);
+    short.chunks[0].length = 100;
+    log.report(short);
+    assert_eq!(log.indices(file), [0]);
+    log.discards(Upkeep::Trim { file, keep: Keep::From(Offset(500)), at_most: 100 });
+    assert_eq!((log.locate(file, 0).start, log.indices(file)), (Offset(0), vec![0]));
+}
+
+#[test]
 fn a_trim_stops_at_a_lease_whose_end_is_unknown_unless_it_takes_all_of_it() {
     let mut log = Log::new(3, 3);
     let file = log.fill("/file", 1);

@@ -14,7 +14,7 @@ use runtime::sleep;
 
 use super::socket::broken;
 use super::{Attacker, HOME};
-use crate::history::{Appended, RecordId};
+use crate::history::RecordId;
 
 /// How long connections are left as they are, before new ones take their place.
 const HOLD_TIME: Duration = Duration::from_secs(30);
@@ -80,7 +80,7 @@ impl Attacker {
     }
 
     async fn poison_look_backs(&self) -> Result<(), Error> {
-        let (random, writer) = (self.cluster.random(), self.own_writer().await?);
+        let (random, writer) = (self.cluster.random(), WriterId(runtime::random()));
         let lease = self.queues.lease(self.victim.id).await?;
         let end = self.cluster.ledger.borrow_mut().file(self.victim.id).frontier_before(Duration::MAX).end.0;
         runtime::probe("a hostile client poisons look-backs");
@@ -91,11 +91,6 @@ impl Attacker {
             Kind::Resent { look_back_to: Offset(offset) }
         });
         self.append_to_victim(&lease, writer, Sequence(0), kinds).await
-    }
-
-    /// A fresh id that the attacker's token may use.
-    async fn own_writer(&self) -> Result<WriterId, Error> {
-        Ok(self.queues.client.appender(&self.victim.path).await?.writer())
     }
 
     /// The attacker may append here, so its records go into the history, and readers must get those that are taken.
@@ -109,9 +104,10 @@ impl Attacker {
         let (file, data) = (self.victim.id, Bytes::from_static(b"h"));
         let mut socket =
             self.to_chunkserver(&self.queues, &lease.primary().addr, file).await?.discarding_replies();
+        let binding = self.cluster.ledger.borrow().writer_key.zip(self.queues.token);
+        let stored_as = binding.map_or(writer, |(key, token)| writer.bind(&key, token.id, file));
         for (sequence, kind) in (first.0..).map(Sequence).zip(kinds) {
-            let appended = Appended { file, data: data.clone(), outcome: None };
-            self.cluster.history.borrow_mut().appends.insert(RecordId { writer, sequence }, appended);
+            self.cluster.note_append(file, stored_as, sequence, data.clone());
             let header = Header { kind, ..Header::record(writer, sequence, &data) };
             let append = Append { lease: lease.id, writer, oldest_outstanding: first };
             socket.send(&append, &[&header.encode()[..], &data].concat()).await?;
@@ -177,7 +173,7 @@ impl Attacker {
     }
 
     async fn leave_payloads_unfinished(&self) -> Result<(), Error> {
-        let (random, writer) = (self.cluster.random(), self.own_writer().await?);
+        let (random, writer) = (self.cluster.random(), WriterId(runtime::random()));
         let lease = self.queues.lease(self.victim.id).await?;
         let append = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
         let payload_bytes = *random.pick(&[MAX_APPEND_BYTES, self.cluster.chunk_size().bytes() as usize]);

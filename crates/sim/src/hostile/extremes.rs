@@ -11,7 +11,7 @@ use protocol::messages::layout::{AwaitLease, CannotReach, Locate, Watch};
 use protocol::messages::namespace::{MakeDirectory, Open};
 use protocol::messages::upkeep::{Keep, Retention, SetRetention, Trim};
 use protocol::wire::decode_message;
-use protocol::{ChunkIndex, FilePath, Nonce, Offset, Request, Sequence};
+use protocol::{ChunkIndex, FilePath, Nonce, Offset, Request, Sequence, WriterId};
 use world::Random;
 
 use super::attacks::first_chunk;
@@ -24,7 +24,7 @@ impl Attacker {
         let (file, path) = (self.create(&name).await?, name.parse::<FilePath>()?);
         let appender = self.home.client.appender(&name).await?;
         let _ = appender.append("sound").await?.await;
-        let (lease, writer) = (self.home.lease(file).await?, appender.writer());
+        let (lease, writer) = (self.home.lease(file).await?, WriterId(extreme(random)));
         let (id, handle, disk) = (lease.id, first_chunk(&lease), lease.primary().disk);
         let retention = Retention { age: Some(Duration::from_secs(1)), bytes: Some(1) };
         let mut leader = self.to_coordinator(&self.cluster.leader().addr).await?.discarding_replies();

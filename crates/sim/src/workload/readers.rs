@@ -30,6 +30,13 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     }
 }
 
+impl Cluster {
+    /// Reads a file to its end, for a story. The calm judges what was delivered.
+    pub async fn scan(&self, file: &QueueFile, from: Start) -> Result<(), Error> {
+        Visit { cluster: self, client: &self.patient_client(), file: file.clone() }.scan(from, None).await
+    }
+}
+
 /// A client's visit to one file.
 pub(crate) struct Visit<'a> {
     pub cluster: &'a Cluster,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use client::{AppendError, AppendOptions, Appender, Client, Error};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use protocol::Offset;
+use protocol::{FileId, Offset, Sequence, WriterId};
 
 use crate::Cluster;
 use crate::history::{Appended, RecordId};
@@ -55,6 +55,14 @@ fn payload(cluster: &Cluster, bytes: usize) -> Bytes {
 }
 
 impl Cluster {
+    /// Enters a record that is sent without an appender, so that a reader may get it. `writer` is the id as stored.
+    pub fn note_append(&self, file: FileId, writer: WriterId, sequence: Sequence, data: Bytes) {
+        self.history
+            .borrow_mut()
+            .appends
+            .insert(RecordId { writer, sequence }, Appended { file, data, outcome: None });
+    }
+
     /// Queues a record, and gives a future for its outcome. Both go into the history.
     pub async fn append<'a>(
         &'a self,

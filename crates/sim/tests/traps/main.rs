@@ -1,6 +1,10 @@
-//! Orders of events that are too rare for random seeds, each of which a shortcut in `plants.toml` wouldn't survive.
+//! Orders of events that a shortcut in `plants.toml` wouldn't survive. Unlike a seed's, they don't drift as the code
+//! changes.
 //!
 //! A story only sets the trap. What happens then is for the promises' own checkers to judge.
+
+mod recoveries;
+mod seals;
 
 use std::time::Duration;
 
@@ -8,7 +12,7 @@ use protocol::frame::Header;
 use protocol::messages::data::{Append, Tail};
 use protocol::messages::layout::{AwaitLease, Locate};
 use protocol::{ChunkIndex, Lease, Offset, Request, Sequence, Version, WriterId};
-use rpc::{Connection, Identity};
+use rpc::{Connection, Identity, Pending};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
 use world::Pace;
@@ -17,7 +21,10 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Tells a story several times over, on a cluster with one empty file.
 fn set_trap(story: impl AsyncFn(&Cluster) + Copy + 'static) {
-    let mut settings = Settings::plain(1 << 20);
+    set_trap_on(Settings::plain(1 << 20), story);
+}
+
+fn set_trap_on(mut settings: Settings, story: impl AsyncFn(&Cluster) + Copy + 'static) {
     // A leader that loses its quorum soon resigns, but nothing may rest on that.
     settings.coordinator.consensus.cut_off_after = 100 * SECOND;
     for seed in 0..5 {
@@ -60,13 +67,38 @@ fn end_of_file(lease: &Lease) -> Tail {
     Tail { lease: lease.id, from: Offset(0), max_bytes: 0, wait: false }
 }
 
+/// Sends the primary a record that is never resent, and gives it time to reach the seats that it can.
+async fn append_by_hand(cluster: &Cluster, lease: &Lease) -> Pending<Append> {
+    cluster.note_append(lease.id.file, WriterId(1), Sequence(0), "late".into());
+    let writer = Connection::open(lease.primary().addr.clone(), Identity::client());
+    let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let frame = [&Header::record(WriterId(1), Sequence(0), b"late").encode()[..], b"late"].concat();
+    let appended = writer.send(&append, &[frame.into()]);
+    sleep(SECOND / 10).await;
+    appended
+}
+
+/// No server can call another.
+fn stop_copies(cluster: &Cluster) {
+    for caller in &cluster.servers {
+        for callee in &cluster.servers {
+            cluster.world.network().raise_firewall(&caller.machine, &callee.machine);
+        }
+    }
+}
+
 /// Keeps these seats from the coordinators, and returns once their lease has been replaced.
 async fn depose_unawares(cluster: &Cluster, old: &Lease, seats: &[&Node]) {
+    wall_off(cluster, seats);
+    lease_after(cluster, old.id.version).await;
+}
+
+/// No call gets through between these seats and the coordinators.
+fn wall_off(cluster: &Cluster, seats: &[&Node]) {
     for (seat, coordinator) in pairs(cluster, seats) {
         cluster.world.network().raise_firewall(&seat.machine, &coordinator.machine);
         cluster.world.network().raise_firewall(&coordinator.machine, &seat.machine);
     }
-    lease_after(cluster, old.id.version).await;
 }
 
 fn pairs<'a>(cluster: &'a Cluster, seats: &'a [&Node]) -> impl Iterator<Item = (&'a Node, &'a Node)> {
@@ -142,16 +174,12 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
         // A record is synced on two seats, and held up on its way to the third.
         let ([primary, witness, late], network) = (cluster.seats(&old), cluster.world.network());
         network.cut(&primary.machine, &late.machine);
-        let writer = Connection::open(primary.addr.clone(), Identity::client());
-        let append = Append { lease: old.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
-        let frame = [&Header::record(WriterId(1), Sequence(0), b"late").encode()[..], b"late"].concat();
-        let appended = writer.send(&append, &[frame.into()]);
-        sleep(SECOND / 10).await;
+        let appended = append_by_hand(cluster, &old).await;
 
         // One witness seals the lease with that record. Before it can pass it on, both copies are lost.
         witness.disks[0].1.set_pace(Pace { sync: 9 * SECOND..=9 * SECOND, ..Pace::default() });
         depose_unawares(cluster, &old, &[&primary, &late]).await;
-        cluster.rot(&primary, old.id.handle(old.first));
+        cluster.rot(&primary, old.id.handle(old.first), |_| 0);
         witness.disks[0].1.set_pace(Pace::default());
         cluster.wipe(&witness);
 
