@@ -44,18 +44,12 @@ impl Node {
         disks.find_map(|disk| with_replica_on(disk, handle, version, <[u8]>::len))
     }
 
-    /// The disk whose identity is this.
-    pub fn disk_named(&self, id: DiskId) -> Option<&Volume> {
+    /// The disk with this identity, and its directory.
+    pub fn disk_named(&self, id: DiskId) -> Option<&(PathBuf, Volume)> {
         let is_it = |(dir, volume): &&(PathBuf, Volume)| {
             volume.with_durable(store::identity_path(dir), store::disk_named_in) == Some(Some(id))
         };
-        self.disks.iter().find(is_it).map(|(_, volume)| volume)
-    }
-
-    /// Looks at what is durable of one replica's own file, whatever the journal holds.
-    pub fn with_file<T>(&self, handle: Handle, version: Version, look: impl Fn(&[u8]) -> T) -> Option<T> {
-        let path = |dir: &PathBuf| store::replica_path(dir, handle, version);
-        self.disks.iter().find_map(|(dir, volume)| volume.with_durable(path(dir), &look))
+        self.disks.iter().find(is_it)
     }
 }
 

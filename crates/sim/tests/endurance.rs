@@ -58,6 +58,11 @@ fn a_node_that_is_dead_frozen_or_cut_off_for_good_needs_no_operator() {
 }
 
 #[test]
+fn a_servers_disk_that_hangs_for_good_is_named_and_its_chunks_are_copied() {
+    outlasts(Fault::HangDisk, SERVERS);
+}
+
+#[test]
 fn a_coordinators_disk_that_hangs_for_good_needs_no_operator() {
     outlasts(Fault::HangDisk, COORDINATORS);
 }
@@ -73,13 +78,38 @@ fn a_coordinator_that_starves_for_good_needs_no_operator() {
 }
 
 #[test]
+fn a_forged_writer_id_hides_no_record() {
+    withstands(Attack::ForgedWriter, "a hostile client forges a writer id");
+}
+
+#[test]
+fn poisoned_look_backs_stall_no_reader() {
+    withstands(Attack::PoisonedLookBacks, "a hostile client poisons look-backs");
+}
+
+#[test]
+fn files_that_are_moved_ever_deeper_stop_no_coordinator() {
+    withstands(Attack::DeepPaths, "a hostile client moves files ever deeper");
+}
+
+#[test]
 fn false_reports_of_failure_stall_no_append() {
     withstands(Attack::FalseReports, "a hostile client reports failures that didn't happen");
 }
 
 #[test]
+fn unfinished_payloads_stall_no_append() {
+    withstands(Attack::UnfinishedPayloads, "a hostile client leaves payloads unfinished");
+}
+
+#[test]
 fn unread_replies_stall_nobody_else() {
     withstands(Attack::UnreadReplies, "a hostile client leaves replies unread");
+}
+
+#[test]
+fn silent_sockets_keep_nobody_out() {
+    withstands(Attack::SilentSockets, "a hostile client opens silent sockets");
 }
 
 #[test]

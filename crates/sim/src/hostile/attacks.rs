@@ -42,9 +42,18 @@ pub enum Attack {
 }
 
 impl Attack {
-    pub const ALL: [Self; 3] = {
+    pub const ALL: [Self; 8] = {
         use Attack::*;
-        [FalseReports, UnreadReplies, ExtremeNumbers]
+        [
+            ForgedWriter,
+            PoisonedLookBacks,
+            DeepPaths,
+            FalseReports,
+            UnfinishedPayloads,
+            UnreadReplies,
+            SilentSockets,
+            ExtremeNumbers,
+        ]
     };
 }
 
@@ -87,7 +96,7 @@ impl Attacker {
         // Each points further back than the one before, so that no look-back serves the next.
         let mut offset = *random.pick(&[end, end, end / 2, end + 1000, u64::MAX]);
         let kinds = (0..random.spread(1..=64)).map(|_| {
-            offset = offset.saturating_sub(random.spread(1..=7) as u64);
+            offset = offset.saturating_sub(random.spread(1..=200) as u64);
             Kind::Resent { look_back_to: Offset(offset) }
         });
         self.append_to_victim(&lease, writer, Sequence(0), kinds).await

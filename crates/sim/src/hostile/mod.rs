@@ -65,7 +65,7 @@ impl Cluster {
             let attacker = Attacker { victim: cluster.files()[0].clone(), cluster, home, queues };
             join_all(attacks.iter().map(|attack| attacker.keep_making(*attack))).await;
         });
-        self.operator.run(no_denial::appends_go_on(self.clone(), ATTACK_TIME)).await;
+        self.operator.run(no_denial::honest_clients_go_on(self.clone(), ATTACK_TIME)).await;
         machine.pause();
         self.calm_down().await;
         no_denial::no_elections(self, reigns_before);

@@ -54,7 +54,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 24] = {
+    pub const ALL: [Self; 25] = {
         use Fault::*;
         [
             Crash,
@@ -72,6 +72,7 @@ impl Fault {
             DriftClock,
             StepWallTime,
             SlowDisk,
+            HangDisk,
             FailSyncs,
             FailWrites,
             FailReads,

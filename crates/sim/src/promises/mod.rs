@@ -8,7 +8,7 @@
 //! | [`one_primary`] | A chunk has at most one primary accepting appends |
 //! | [`never_false`] | Appends may be delayed or refused, but never falsely acknowledged |
 //! | [`one_history`] | What the coordinator has decided stays decided |
-//! | [`no_denial`] | No client can stall the others' appends, or cause an election |
+//! | [`no_denial`] | No client can stall the others' appends and reads, or cause an election |
 
 /// Ends the run unless `holds`, naming the checker that it is used in.
 macro_rules! require {

@@ -1,31 +1,39 @@
 //! No client can deny the others their service, whatever it sends.
 
+use std::fmt::Debug;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::AppendOptions;
+use client::{AppendOptions, Error, Start};
 
 use crate::Cluster;
 
-/// How long an honest append may take under attack. With no attack, it takes well under a second.
+/// How long an honest append or a short read may take under attack.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// For this long, one new client after another connects and appends to the file that is being attacked.
-pub(crate) async fn appends_go_on(cluster: Rc<Cluster>, time: Duration) {
+/// For this long, one new client after another connects and appends to the file that is being attacked, and another
+/// reads from there to the end a little later.
+pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
     let (began, file) = (runtime::now(), cluster.files()[0].clone());
     while began.elapsed() < time {
         let append = async {
             let options = AppendOptions { create: false, ..AppendOptions::default() };
             let appender = cluster.patient_client().appender_with(&file.path, options).await?;
-            Ok::<_, client::Error>(cluster.append(&appender, "honest".into()).await?.await?)
+            Ok(cluster.append(&appender, "honest".into()).await?.await?)
         };
-        let outcome = runtime::timeout(STALL_TIMEOUT, append).await;
-        require!(
-            matches!(outcome, Ok(Ok(_))),
-            "an honest append was given {STALL_TIMEOUT:?}, and got {outcome:?}"
-        );
+        let offset = promptly("append", append).await;
         runtime::sleep(Duration::from_millis(500)).await;
+        promptly("read", cluster.scan(&file, Start::Offset(offset))).await;
     }
+}
+
+async fn promptly<T: Debug>(what: &str, work: impl Future<Output = Result<T, Error>>) -> T {
+    let outcome = runtime::timeout(STALL_TIMEOUT, work).await;
+    require!(
+        matches!(outcome, Ok(Ok(_))),
+        "an honest {what} was given {STALL_TIMEOUT:?}, and got {outcome:?}"
+    );
+    outcome.expect("it was in time").expect("it succeeded")
 }
 
 pub(crate) fn no_elections(cluster: &Cluster, reigns_before: usize) {

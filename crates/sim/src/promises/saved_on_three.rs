@@ -73,22 +73,19 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
         return Err("a chunk isn't confirmed on three servers".to_owned());
     }
     let mut replicas = BTreeSet::new();
-    for addr in servers {
+    for Holder { addr, disk } in &chunk.holders {
         let server = cluster.node(addr).expect("a holder is a server");
-        for (dir, disk) in &server.disks {
-            let path = store::replica_path(dir, chunk.handle, chunk.version);
-            if disk.has_bad_sector(&path) {
-                return Err(format!("the replica on {addr} has a bad sector"));
-            }
+        let (dir, disk) =
+            server.disk_named(*disk).ok_or_else(|| format!("{addr} lacks the disk of a holder"))?;
+        let path = store::replica_path(dir, chunk.handle, chunk.version);
+        if disk.has_bad_sector(&path) {
+            return Err(format!("the replica on {addr} has a bad sector"));
         }
-        let is_out = |holder: &Holder| {
-            server.disk_named(holder.disk).is_some_and(|it| cluster.is_out_for_good(server, it))
-        };
-        if chunk.holders.iter().any(|holder| holder.addr == *addr && is_out(holder)) {
+        if cluster.is_out_for_good(server, disk) {
             return Err(format!("the replica on {addr} is counted on, though it is out of use for good"));
         }
-        let bytes = server.with_file(chunk.handle, chunk.version, <[u8]>::to_vec);
-        let bytes = bytes.ok_or_else(|| format!("{addr} lacks a replica"))?;
+        let bytes =
+            disk.with_durable(path, <[u8]>::to_vec).ok_or_else(|| format!("{addr} lacks a replica"))?;
         let mut summary = Summary::default();
         if frame::verify_all(&bytes, chunk.handle, &mut summary).is_err() || summary != chunk.summary {
             return Err(format!("the replica on {addr} doesn't match the table"));

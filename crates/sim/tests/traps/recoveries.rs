@@ -14,7 +14,7 @@ fn a_disk_that_fails_to_open_is_tried_again_for_its_testimony() {
         append(cluster).await;
         let lease = lease_after(cluster, Version(0)).await;
         let seats = cluster.seats(&lease);
-        let disk = seats[0].disk_named(lease.primary().disk).unwrap();
+        let (_, disk) = seats[0].disk_named(lease.primary().disk).unwrap();
 
         // With no live witness the seal needs all three disks. One can't be read while its server starts.
         disk.fail_reads(u64::MAX);

@@ -68,7 +68,9 @@ fn a_primary_whose_lease_has_run_out_still_reports_what_it_acknowledged() {
 
 #[test]
 fn a_holder_that_goes_back_to_an_old_image_after_its_report_does_not_adopt_the_seal() {
-    set_trap(async |cluster| {
+    let mut settings = Settings::plain(1 << 20);
+    settings.coordinator.repair.head_start = SECOND;
+    set_trap_on(settings, async |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;
         let [primary, near, _] = cluster.seats(&old);
@@ -78,8 +80,8 @@ fn a_holder_that_goes_back_to_an_old_image_after_its_report_does_not_adopt_the_s
         // The seal is committed with the next lease, and adopted only a little later.
         primary.stop(Stop::Crash);
         lease_after(cluster, old.id.version).await;
+        cluster.world.network().reset_connections(&near.machine, 1);
         cluster.roll_back(&near, &images);
-        stop_copies(cluster);
         sleep(5 * SECOND).await;
         primary.restart();
     });
