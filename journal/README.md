@@ -61,6 +61,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## Testing and measuring
 
 - [The simulator](simulator.md): why it is our own, and what it found.
+- [Faults that never end, and a hostile client](standing-faults-and-hostile-clients.md), in the simulator.
 - [Planting shortcuts](planting-shortcuts.md), to see that the checkers can fail.
 - [Making faults from outside](making-faults-from-outside.md), since the binary has no switches for them.
 - [Judging a history](judging-a-history.md) without trusting any server, and what the first runs found.

@@ -4,7 +4,7 @@
 
 Thousands of passing seeds mean little unless a wrong system would have failed them. [A first planting](simulator.md) was done by
 hand. It couldn't be repeated, missed one shortcut, and caught two only as "recovery never finished", which names no promise.
-[docs/simulator.md](../docs/simulator.md#the-checkers-can-fail) has the command and the results.
+[docs/simulator.md](../docs/simulator.md#the-checkers-can-fail) has the command.
 
 ## How to plant
 
@@ -65,3 +65,14 @@ the story's partition prevented, so it never arrived at all. A lease now starts 
 
 Three of sixteen shortcuts get past 600 random seeds. So a bug of that depth would likely get past the seeds of `scripts/test` too, and is
 left to long sweeps, the model and the stories.
+
+## A story for every plant
+
+Twelve shortcuts used to be left to whichever seed caught them first, so the full run took CPU-minutes, its result moved with every commit, and CI left it out.
+Now each has a story, and `scripts/test` runs them all. Seven new stories were enough, since one trap can catch several shortcuts.
+
+We guessed that an unoptimised copy would be cheapest, since the stories are short. It built in about a minute, but one run of a story then took over 5 s, and the whole took
+18 CPU-minutes. The copy uses the ordinary development profile.
+
+The story for `adopt-without-checking` missed twice. The order to adopt met a dead connection to the restarted holder, and a copy replaced the replica before a second
+order was sent. The story now resets that connection first.

@@ -248,3 +248,13 @@ These follow intended changes, and have yet to be checked independently.
 `test_children_forked_under_load…` failed once, at a load average near 100: the file began with a child's record. The test forks before the parent's first record is
 acknowledged, and no order is promised between writers. It now requires the parent's reader to give whichever record is first in the file, and the parent's own
 records to begin with its first. This has yet to be checked independently.
+
+## The simulator's failed seeds, and its reading of a holder's disk
+
+These have yet to be checked independently.
+
+- `every_seed_that_ever_failed_passes` and its list are gone. Each bug of the system that they had found has [a scripted test, and a plant](simulator.md#each-bug-has-a-scripted-test) that shows it failing.
+- The calm read a holder's replica from the first of its server's disks that had the chunk at that version. With a hung disk, that can be a leftover that the table doesn't count.
+  It now reads the disk that the table names, and also fails if that disk is missing, is out of use for good, or has a bad sector in the replica.
+- The calm's check for surplus passes over disks that are out of use for good, and over the hostile client's own files. Neither exists in a first calm.
+- The storm draws four more kinds of fault, and two of them in ambushes, so every seed runs differently. Rot picks its files as before, through code that bad sectors share.

@@ -123,3 +123,28 @@ gone: a server verifies each frame before its store sees it, so only the store's
 | A server shows a decision that the leader never made | It is S19's alarm, and a storm that raises it fails | The story of coordinators restored from a backup |
 | A look-back passes over a damaged chunk | One frame would have to be bad on all three holders, which is more than is promised | `a_copy_that_is_damaged_or_lost_or_trimmed…` |
 | A replay leaves a hole in a replica | No fault cuts synced bytes off a file and leaves the journal | `a_replay_does_not_hide_that_a_file_was_cut_short`, `a_hole_is_not_forgotten…` |
+
+## Each bug has a scripted test
+
+Seeds that had failed used to be kept in a list, and run again. But a seed does something else after nearly any change, so the list soon guarded nothing.
+Each bug now has a scripted test, and a plant that undoes its fix, so `scripts/plant` sees the test fail. Six of the tests had to be written.
+
+| Bug | Seeds, at the time | Plant | Test |
+|---|---|---|---|
+| A late retry of a creation brings a removed file back | 591 | `create-without-a-nonce` | `a_late_retry_of_a_creation_does_not_bring_a_removed_file_back` |
+| Two coordinators on old images vouch for each other (S18) | 1122 | `count-every-restarted-member` | `four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_image` |
+| A disk that failed to open is never tried again | 9, 200 | `never-reopen-a-disk` | `a_disk_that_fails_to_open_is_tried_again_for_its_testimony` |
+| A lease that took nothing has a successor | 55 and 7 more | `renew-an-unused-lease` | `an_idle_file_is_not_handed_from_lease_to_lease_for_ever` |
+| An audit stops at its first page | 4 and 8 more | `audit-one-page` | `disks_that_each_have_more_than_a_page_of_surplus_do_not_wait_for_each_other` |
+| A holder that has confirmed a seal is never asked again | 819 | `trust-a-confirmation-for-ever` | `a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rotted` |
+| A trim drops a short chunk, and so passes the offset that it was to keep | 497, 655, 1226 | `trim-by-a-chunks-length` | `a_trim_keeps_a_short_chunk_whose_range_holds_the_offset_to_keep` |
+| Two new disks that register one after the other replace no old one | 3363 | `forget-how-many-disks` | `new_disks_that_turn_up_one_at_a_time_replace_the_old_ones_once_all_are_there` |
+| A request needs more chunks than any lease covers | 31 | `let-a-request-span-chunks` | `a_burst_that_needs_more_chunks_than_a_lease_covers_is_still_appended` |
+| A look-back doesn't trust a provisional copy that this reader delivered | 941, 1393 | `distrust-what-was-delivered` | `a_reader_that_forgets_writers_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional` |
+| A reader that forgets a writer repeats its records that drop out | 35907 | `forget-provisional-deliveries` | `a_reader_that_forgets_writers_repeats_nothing_though_its_copies_drop_out` |
+| A reader that keeps looking back doesn't grow its table of writers | 2815, 6891, 7337, 15429 | `never-remember-more-writers` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
+| A reader that is short of room looks back for each of a writer's resent records | 5310 | `look-back-for-each-record` | `a_reader_that_is_short_of_room_looks_back_once_a_writer_and_not_once_a_record` |
+| A look-back has only the room that the reader has so far, and is made again and again | 507225 | `look-back-with-little-room` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
+
+Two fixes now stand between a rotten holder and a stuck seal, so that plant undoes both. Seeds 572, 2144, 5302 and 54711 found mistakes in the
+simulator itself, which are described above and in [replaced-tests.md](replaced-tests.md), and have no test.

@@ -1,0 +1,41 @@
+# Faults that never end, and a hostile client
+
+Some seeds of the simulator run a second round after the calm: the workload starts again on a cluster that is whole, under a fault that never ends or under
+a hostile client, and a second calm judges it. [docs/simulator.md](../docs/simulator.md#faults-that-never-end) lists the faults and attacks.
+
+## The problem
+
+Hundreds of thousands of seeds had passed at 15503e8, and an independent check then stopped the cluster with one hung disk, one bad sector, or one token.
+Every simulated fault ended before the verdict, so a cluster that merely waited it out looked like one that had got round it. And every client was our own.
+
+## Why a second round
+
+Only the last of these was built.
+
+| Option | |
+|---|---|
+| Leave one of the storm's faults standing | By design, a silent server blocks the seal of a lease whose other two have restarted (S10). The calm would need a model of which stalls are excused, and a mistake in it would hide real ones |
+| Attack during the storm | The storm causes elections and stalls of its own, so no bound on them could be tight |
+| **A second round** | Any stall is a bug, and the bound on elections is zero. The storm is as it was. The price is that an attack never meets a fault |
+
+Bad sectors do stand through the first calm, since they count as losses, just as rot does.
+
+## Do they bite?
+
+These are the tests of `crates/sim/tests/endurance.rs`, on the code before its fixes.
+
+| Fault or attack | What failed |
+|---|---|
+| A server's disk hangs | No alarm named it. In random seeds, its replicas also went on counting |
+| Forged writer | `read_once` |
+| Poisoned look-backs | An honest read took over 10 s |
+| Deep paths | A coordinator's snapshot asserted |
+| Pestered follower | The leader changed 3 times |
+| Unfinished payloads, silent sockets | An honest append took over 10 s |
+| False reports, unread replies, extreme numbers | Nothing. The simulator doesn't measure memory, which is what unread replies cost |
+
+Bad sectors failed random seeds, with leases that were never sealed and servers that never started.
+
+Four attacks were at first too weak to fail a system that was known to be open to them. The forger didn't move the lease, so the honest writer was only refused. The
+lease went idle after 3 s, which freed its queue of unfinished payloads. 2,000 silent sockets were fewer than a node allows, so that test lowers the limit. And poison was met only
+by the few readers that happened to start just before it, so `no_denial` now reads too.
