@@ -26,6 +26,8 @@ pub struct Tuning {
     pub longest_election_wait: Duration,
     /// A leader that no quorum has answered for this long gives up its term.
     pub cut_off_after: Duration,
+    /// A disk that keeps the log waiting for this long is reported as hung, and its member stops leading.
+    pub log_stall_timeout: Duration,
     /// How long a vote or an acknowledgement counts toward a quorum, and so how long a restarted member waits
     /// when some voter doesn't answer it (S18). A call between members may take half of this.
     pub answer_life: Duration,
@@ -55,6 +57,7 @@ impl Default for Tuning {
             shortest_election_wait: Duration::from_millis(250),
             longest_election_wait: Duration::from_millis(450),
             cut_off_after: Duration::from_secs(1),
+            log_stall_timeout: Duration::from_secs(8),
             answer_life: Duration::from_secs(4),
             old_images_tolerated: 2,
             survey_time: Duration::from_millis(500),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
@@ -39,6 +39,7 @@ pub struct Member<M: Machine> {
     pub raft: OnceLock<Raft<M>>,
     pub leadership: watch::Sender<Option<Leadership<M>>>,
     pub failure: SetOnce<StartError>,
+    is_disk_hung: AtomicBool,
     /// Taken away when the member stops, to unlock the directory though connections still refer to the member.
     pub disk: Mutex<Option<Arc<Disk<M>>>>,
 }
@@ -78,6 +79,7 @@ impl<M: Machine> Member<M> {
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
             failure: SetOnce::new(),
+            is_disk_hung: AtomicBool::new(false),
             disk: Mutex::new(Some(Arc::new(disk))),
             config,
         });
@@ -122,6 +124,7 @@ impl<M: Machine> Member<M> {
             biased;
             reason = halted(raft) => Err(self.stopped_by(reason)),
             never = self.lead_when_elected(raft) => match never {},
+            never = self.watch_for_hangs() => match never {},
             never = self.compact(raft) => match never {},
             failure = self.keep_in_touch(raft, cluster) => Err(failure),
         }
@@ -134,6 +137,24 @@ impl<M: Machine> Member<M> {
         loop {
             storage::scrub(&disk.directory, &badge, &self.peers.log, &disk.snapshots).await?;
             runtime::sleep(runtime::jitter(self.tuning().scrub_interval)).await;
+        }
+    }
+
+    /// The others make a quorum without this member's disk, so a leader could carry on. But it would take no snapshots,
+    /// its log would grow in memory, and nobody would know that the cluster was a member short.
+    async fn watch_for_hangs(&self) -> Infallible {
+        let timeout = self.tuning().log_stall_timeout;
+        loop {
+            runtime::sleep(timeout / 8).await;
+            let mut synced = std::pin::pin!(self.peers.log.sync());
+            while runtime::timeout(timeout, &mut synced).await.is_err() {
+                if !self.is_disk_hung.swap(true, Ordering::Relaxed) {
+                    runtime::probe("a coordinator's disk hung");
+                    tracing::error!(dir = %self.config.dir.display(), "this coordinator's disk is hung");
+                }
+                self.step_down(None).await;
+            }
+            self.is_disk_hung.store(false, Ordering::Relaxed);
         }
     }
 
@@ -197,7 +218,9 @@ impl<M: Machine> Member<M> {
             .ok_or("it is blank, and waits for `tallyfs init` or for a leader to take it in")?;
         let raft = self.raft.get().ok_or("it has restarted, and waits to hear from the others")?;
         let votes = self.peers.log.membership().is_some_and(|dated| dated.membership.is_voter(self.peers.me));
-        if self.leadership().is_none() && !self.is_led(raft) {
+        if self.is_disk_hung.load(Ordering::Relaxed) {
+            Err("its disk is hung")
+        } else if self.leadership().is_none() && !self.is_led(raft) {
             Err("it is in touch with no leader")
         } else if !votes || self.peers.is_short() {
             Err("it is catching up")
@@ -270,6 +293,7 @@ impl<M: Machine> Member<M> {
             vote: log.vote(),
             last: log.last(),
             membership: log.membership(),
+            is_disk_hung: self.is_disk_hung.load(Ordering::Relaxed),
         }
     }
 

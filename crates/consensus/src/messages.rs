@@ -91,6 +91,7 @@ pub struct Standing {
     pub vote: Option<Vote>,
     pub last: Option<EntryId>,
     pub membership: Option<DatedMembership>,
+    pub is_disk_hung: bool,
 }
 
 /// Has a blank member begin a cluster, as its only voter.

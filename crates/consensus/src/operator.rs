@@ -33,6 +33,7 @@ async fn list<M: Machine>(member: Arc<Member<M>>, _: ListMembers) -> Result<Vec<
             _ => Role::Learner,
         };
         let condition = match standing {
+            Some(standing) if standing.is_disk_hung => Condition::DiskHung,
             Some(standing) if standing.active => Condition::Up,
             Some(_) => Condition::Waiting,
             None if heard.is_gone(*id, addr) => Condition::DiskGone,

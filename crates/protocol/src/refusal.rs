@@ -61,6 +61,6 @@ pub enum Refusal {
     Forbidden(String),
     #[error("the pass for this file has run out, or isn't the coordinator's")]
     BadPass(FileId),
-    #[error("the replica has no more, but may have lost its end")]
+    #[error("the replica has no more frames, but may have lost some to a bad sector")]
     Incomplete,
 }

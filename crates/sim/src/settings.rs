@@ -182,6 +182,7 @@ impl Dice<'_> {
 
     fn tune_store(&self, tuning: &mut store::Tuning, chunk_bytes: usize) {
         tuning.reserve_bytes = self.0.spread(1..=2048) as u64;
+        tuning.bad_sector_timeout = Duration::from_secs(20);
         self.vary(&mut tuning.concurrent_syncs, 1, 4);
         self.vary(&mut tuning.least_window_syncs, 1, 2);
         self.vary_ms(&mut tuning.window_time, 1, 200);

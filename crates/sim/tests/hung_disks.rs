@@ -6,6 +6,7 @@ use std::time::Duration;
 use client::Client;
 use futures::future::join_all;
 use protocol::messages::admin::{ClusterStatus, Status};
+use protocol::messages::members::{Condition, ListMembers};
 use runtime::{now, sleep};
 use tallyfs_sim::{Cluster, Settings, Stop};
 use world::{Hang, Pace};
@@ -93,11 +94,13 @@ fn appends_leave_a_hung_disk_within_a_second_and_its_chunks_are_copied() {
 
 #[test]
 fn an_idle_disk_that_hangs_is_named() {
-    tell(async |cluster, client| {
-        sleep(10 * SECOND).await;
-        cluster.servers[0].disks[0].1.hang(Hang::AllCalls);
-        status_within(&client, 15 * SECOND, |it| names_first_disk(it, "hung")).await;
-    });
+    for hang in HANGS {
+        tell(async move |cluster, client| {
+            sleep(10 * SECOND).await;
+            cluster.servers[0].disks[0].1.hang(hang);
+            status_within(&client, 15 * SECOND, |it| names_first_disk(it, "hung")).await;
+        });
+    }
 }
 
 #[test]
@@ -163,7 +166,8 @@ fn a_leader_whose_disk_hangs_does_not_stop_the_cluster() {
     for hang in HANGS {
         tell(async move |cluster, client| {
             append_for(cluster, &client, SECOND).await;
-            cluster.leader().volumes().for_each(|disk| disk.hang(hang));
+            let hung = cluster.leader().clone();
+            hung.volumes().for_each(|disk| disk.hang(hang));
             let began = now();
             client.open("/new", true).await.unwrap();
             assert!(began.elapsed() < 5 * SECOND, "a change took {:?}", began.elapsed());
@@ -171,6 +175,12 @@ fn a_leader_whose_disk_hangs_does_not_stop_the_cluster() {
             let longest = append_for(cluster, &client, 60 * SECOND).await;
             assert!(longest < SECOND, "an append took {longest:?}");
             client.open("/newer", true).await.unwrap();
+            assert_ne!(client.call(&Status).await.unwrap().leader, hung.addr);
+            let members = client.call(&ListMembers).await.unwrap();
+            assert!(members.iter().all(|it| (it.condition == Condition::DiskHung) == (it.addr == hung.addr)));
+
+            hung.volumes().for_each(|disk| disk.end_hang());
+            cluster.calm_down().await;
         });
     }
 }

@@ -189,6 +189,30 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
 }
 
 #[test]
+fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on() {
+    let settings = || {
+        let mut settings = Settings::plain(1 << 20);
+        settings.chunkserver.store.bad_sector_timeout = 20 * SECOND;
+        settings
+    };
+    // If it stays up, the primary is a live witness, and becomes the only holder.
+    for first_down in [0, 1] {
+        tell_on(settings, async move |cluster, client| {
+            let (lease, seats) = append(cluster, &client, "ab").await;
+            rest().await;
+            seats[1..].iter().for_each(|seat| seat.machine.pause());
+            let appender = client.appender(PATH).await.unwrap();
+            let _unacknowledged = cluster.append(&appender, vec![b'c'; 100_000].into()).await.unwrap();
+            sleep(SECOND / 20).await;
+            while_down(&seats[first_down..], || spoil_frame(&seats[0], &lease, 2));
+            sleep(30 * SECOND).await;
+            assert!(client.call(&Status).await.unwrap().healthy);
+            assert_eq!(read(&client).await, "abc");
+        });
+    }
+}
+
+#[test]
 fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
     for frame in [1, 3] {
         tell(async move |cluster, client| {

@@ -34,7 +34,7 @@ pub enum StoreError {
         "the end of replica {0} is in the journal, and the disk is too full to replay it; free some space"
     )]
     Unreplayed(Handle),
-    #[error("replica {0} may lack its end, which a bad sector kept the journal from restoring")]
+    #[error("replica {0} may have lost frames to a bad sector")]
     Incomplete(Handle),
     #[error("{0}")]
     Failed(String),

@@ -1,5 +1,6 @@
 //! Noticing that the disk is full or has failed, and that it has recovered.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use protocol::Handle;
 use protocol::messages::heartbeat::DiskHealth;
+use runtime::Instant;
 use runtime::disk::{self, Mode, Space};
 
 use crate::StoreError;
@@ -17,7 +19,7 @@ use crate::store::Shared;
 use crate::table::Damage;
 
 const IDLE_CHECK_FACTOR: u32 = 5;
-const READ_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_secs(3);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(crate) struct Health {
@@ -27,12 +29,21 @@ pub(crate) struct Health {
     cause: String,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
     doubted: bool,
+    /// When each replica's reads began to fail, and when they last did. A failure of the whole disk forgets them all.
+    failing_reads: BTreeMap<Handle, (Instant, Instant)>,
     pub space: Space,
 }
 
 impl Health {
     pub fn new(space: Space) -> Self {
-        Self { trouble: None, cause: String::new(), doubted: false, space }
+        Self { trouble: None, cause: String::new(), doubted: false, failing_reads: BTreeMap::new(), space }
+    }
+
+    /// Failures that are further apart than `gap` don't add up.
+    fn note_failed_read(&mut self, handle: Handle, now: Instant, gap: Duration) {
+        self.doubted = true;
+        self.failing_reads.retain(|_, (_, last)| now - *last < gap);
+        self.failing_reads.entry(handle).or_insert((now, now)).1 = now;
     }
 
     pub fn state(&self) -> DiskHealth {
@@ -75,6 +86,9 @@ impl Shared {
             let before = health.state();
             health.trouble = Some(trouble.clone());
             health.cause = error.to_string();
+            if !is_full {
+                health.failing_reads.clear();
+            }
             if health.state() != before {
                 tracing::error!(dir = %self.dir.display(), %error, "the disk takes no writes until a probe succeeds");
             }
@@ -85,12 +99,18 @@ impl Shared {
     pub fn read_failed(&self, handle: Handle, error: &io::Error) -> StoreError {
         if !is_shortage(error) {
             runtime::probe("a replica was unreadable");
-            self.health.lock().doubted = true;
+            self.health.lock().note_failed_read(handle, runtime::now(), self.tuning.bad_sector_timeout / 2);
             if self.table.lock().note_damage(handle, Damage::Unreadable) {
                 tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read a replica");
             }
         }
         self.describe(error)
+    }
+
+    /// Whether a read of this replica that has just failed is past hoping for.
+    pub fn has_lasting_bad_sector(&self, handle: Handle) -> bool {
+        let failing = self.health.lock().failing_reads.get(&handle).copied();
+        failing.is_some_and(|(first, last)| last - first >= self.tuning.bad_sector_timeout)
     }
 
     pub fn describe(&self, error: &io::Error) -> StoreError {
@@ -129,19 +149,28 @@ impl Shared {
         }
     }
 
-    /// Reads from the drive itself now and then, so that an idle disk that hangs or fails is noticed too.
-    pub async fn probe_reads(self: Arc<Self>) {
+    /// Has the drive itself answer now and then, so that an idle disk that hangs or fails is noticed too.
+    pub async fn keep_pinging(self: Arc<Self>) {
         loop {
-            runtime::sleep(READ_PROBE_INTERVAL).await;
-            let reading = async {
-                let file = disk::open(&self.dir.join(IDENTITY), Mode::Read).await?;
-                file.evict().await?;
-                file.read_at(0, 1).await
-            };
-            if self.watchdog.read(reading).await.is_err_and(|error| !is_shortage(&error)) {
+            runtime::sleep(PING_INTERVAL).await;
+            if self.ping().await.is_err_and(|error| !is_shortage(&error)) {
                 self.health.lock().doubted = true;
             }
         }
+    }
+
+    /// Reads a sector, and has the drive flush its cache. It writes nothing.
+    async fn ping(&self) -> io::Result<()> {
+        let reading = async {
+            let file = disk::open(&self.dir.join(IDENTITY), Mode::Read).await?;
+            file.evict().await?;
+            file.read_at(0, 1).await.map(|_| file)
+        };
+        let file = self.watchdog.read(reading).await?;
+        if self.meter.lock().is_taking_appends(runtime::now()) {
+            return Ok(());
+        }
+        self.watchdog.write(file.sync()).await
     }
 
     /// So that a fault which passes, such as a loose cable, doesn't condemn every replica that it touched.

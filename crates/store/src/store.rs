@@ -1,5 +1,6 @@
 //! The store's front door.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -68,7 +69,7 @@ impl Store {
             Task::spawn(shared.clone().watch()),
             Task::spawn(shared.clone().keep_journal()),
             Task::spawn(shared.clone().watch_for_hangs()),
-            Task::spawn(shared.clone().probe_reads()),
+            Task::spawn(shared.clone().keep_pinging()),
         ];
         Ok(Self { _keepers: Arc::new(keepers), shared })
     }
@@ -138,6 +139,12 @@ impl Store {
     /// No more appends will come. Those queued still complete. Closing twice, or what was never open, does nothing.
     pub fn close(&self, handle: Handle) {
         self.shared.close(handle);
+    }
+
+    /// Fails a lease's appends that have yet to reach the disk, which frees the memory that is held for them.
+    pub fn cancel_waiting(&self, lease: LeaseId) {
+        let error = self.shared.describe(&io::Error::other("it has stalled"));
+        self.shared.fail_waiting_appends(&error, |handle| handle.lease == lease);
     }
 
     /// Leaves all that has been appended durable in the replicas' own files, and none of it in the journal. This

@@ -42,6 +42,9 @@ pub struct Tuning {
     pub stall_timeout: Duration,
     /// After this long it counts as failed. A hard disk may take 7 s to give up on a bad sector.
     pub hang_timeout: Duration,
+    /// A replica that keeps failing reads for this long, on a disk that otherwise works, has lost those bytes. Until
+    /// then a seal that may need them waits (S10).
+    pub bad_sector_timeout: Duration,
     /// How long to wait for the directory's lock, which a process that was just killed may still hold.
     pub lock_patience: Duration,
 }
@@ -70,6 +73,7 @@ impl Default for Tuning {
             check_interval: Duration::from_secs(1),
             stall_timeout: Duration::from_millis(400),
             hang_timeout: Duration::from_secs(8),
+            bad_sector_timeout: Duration::from_secs(600),
             lock_patience: Duration::from_secs(1),
         }
     }

@@ -159,12 +159,12 @@ impl Shared {
         if scan.summary != after {
             return Ok(scan.summary);
         }
-        scan.unless_unreadable()?;
-        if replica.incomplete && after.length < at_most {
-            Err(StoreError::Incomplete(handle))
-        } else {
-            Ok(after)
-        }
+        let may_have_lost = match scan.read_error {
+            Some(error) if !self.has_lasting_bad_sector(handle) => return Err(error),
+            Some(_) => true,
+            None => replica.incomplete && after.length < at_most,
+        };
+        if may_have_lost { Err(StoreError::Incomplete(handle)) } else { Ok(after) }
     }
 
     pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<Summary, StoreError> {

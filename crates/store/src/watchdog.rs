@@ -126,7 +126,7 @@ impl Shared {
                 watchdog.state.send_replace(state);
                 if state == State::Hung {
                     runtime::probe("a disk hung");
-                    self.fail_waiting_appends(&self.write_failed(&self.hang()));
+                    self.fail_waiting_appends(&self.write_failed(&self.hang()), |_| true);
                 }
             }
         }

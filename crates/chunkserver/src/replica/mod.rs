@@ -82,6 +82,10 @@ impl Replica {
         let mut state = self.state.lock();
         state.fence();
         self.store.close(self.lease.handle(state.open_chunk().0));
+        if self.store.is_stalled() {
+            // Its batches hold room that the server's other disks need, and may never be written.
+            self.store.cancel_waiting(self.lease);
+        }
     }
 
     /// Resolves when the first sync after this *call* returns.

@@ -27,6 +27,7 @@ fn member(id: u64, last: u64, electorates: &[&[u64]]) -> Standing {
         cluster: Some(CLUSTER),
         active: false,
         is_whole: false,
+        is_disk_hung: false,
         leads: false,
         vote: None,
         last: Some(at(last)),

@@ -59,6 +59,8 @@ pub enum Condition {
     /// Its data is lost. The process at its address is about to rejoin in its place (S17).
     DiskGone,
     Unreachable,
+    /// It answers, but can't write its log, and so counts toward no quorum.
+    DiskHung,
 }
 
 /// Adds a running coordinator as a learner. It is no error if it is a member already.

@@ -107,7 +107,7 @@ pub struct Examine {
 /// Asks a disk that has testified, or been examined, how far its replica verifies beyond a prefix that others hold.
 ///
 /// The answer is `after` only if the replica has no next frame. One that can't be read there refuses with `DiskFailed`,
-/// and one that may have lost its end with `Incomplete` (S10).
+/// and one that has given such frames up for lost with `Incomplete` (S10).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExamineRest {
     pub disk: DiskId,

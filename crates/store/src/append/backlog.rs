@@ -197,13 +197,23 @@ impl<W> Backlog<W> {
         Some(group)
     }
 
-    /// Fails the appends that aren't at the disk. Gives their waiters, and the closed replicas that this ends.
-    pub fn fail_waiting(&mut self, error: &StoreError) -> (Vec<W>, Vec<Handle>) {
-        for handle in self.for_journal.drain(..).chain(self.for_own_sync.drain(..)) {
-            self.queues.get_mut(&handle).expect("a replica in line is open").is_busy = false;
-        }
+    /// Fails some replicas' appends that aren't at the disk. Gives their waiters, and the closed replicas that this ends.
+    pub fn fail_waiting(
+        &mut self,
+        error: &StoreError,
+        chooses: impl Fn(Handle) -> bool,
+    ) -> (Vec<W>, Vec<Handle>) {
+        let mut stays_in_line = |handle: &Handle| {
+            let queue = self.queues.get_mut(handle).expect("a replica in line is open");
+            queue.is_busy = !chooses(*handle);
+            queue.is_busy
+        };
+        self.for_journal.retain(&mut stays_in_line);
+        self.for_own_sync.retain(stays_in_line);
         let mut waiters = Vec::new();
-        for queue in self.queues.values_mut().filter(|queue| !queue.waiting.is_empty()) {
+        for (_, queue) in
+            self.queues.iter_mut().filter(|(handle, it)| chooses(**handle) && !it.waiting.is_empty())
+        {
             queue.failure = Some(error.clone());
             queue.end -= mem::take(&mut queue.waiting_bytes) as u32;
             waiters.extend(queue.waiting.drain(..).map(|append| append.waiter));

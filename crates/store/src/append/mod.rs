@@ -82,7 +82,7 @@ impl Shared {
             // The disk's threads may all be stuck, so none can be counted on to turn it down.
             Ok(()) if self.watchdog.is_hung() => {
                 drop(state);
-                self.fail_waiting_appends(&self.hang_error());
+                self.fail_waiting_appends(&self.hang_error(), |_| true);
             }
             Ok(()) => self.dispatch(state),
             Err((error, waiter)) => runtime::spawn(async { waiter(Err(error)) }),
@@ -96,13 +96,15 @@ impl Shared {
         }
     }
 
-    /// Fails every append that has yet to reach the disk, which frees the memory that its sender holds for it.
-    pub fn fail_waiting_appends(&self, error: &StoreError) {
+    /// Fails the appends to some replicas that have yet to reach the disk.
+    pub fn fail_waiting_appends(&self, error: &StoreError, chooses: impl Fn(Handle) -> bool) {
         let mut state = self.write_path.state.lock();
-        let (waiters, ended) = state.backlog.fail_waiting(error);
+        let (waiters, ended) = state.backlog.fail_waiting(error, chooses);
         ended.into_iter().for_each(|handle| self.end_replica(handle));
-        let outcome = Err(error.clone());
-        runtime::spawn(async move { tell(waiters, outcome) });
+        if !waiters.is_empty() {
+            let outcome = Err(error.clone());
+            runtime::spawn(async move { tell(waiters, outcome) });
+        }
     }
 
     /// Closes a replica, and waits until nothing more will be written to its file.

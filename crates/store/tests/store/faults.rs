@@ -210,7 +210,7 @@ fn quarantine_is_bounded_in_size_and_in_age() {
 }
 
 #[test]
-fn the_report_shows_the_load_and_an_idle_disk_is_left_alone() {
+fn the_report_shows_the_load_and_an_idle_disk_is_only_pinged() {
     in_a_process(async |disk| {
         let store = open().await;
         Sample::small(0).write(&store, 5).await;
@@ -221,12 +221,13 @@ fn the_report_shows_the_load_and_an_idle_disk_is_left_alone() {
         );
 
         let syncs = disk.syncs();
+        // Any write would fail the disk.
+        disk.fail_writes(u64::MAX);
         runtime::sleep(Duration::from_secs(1000)).await;
         let idle = store.report();
-        assert_eq!(
-            (idle.append_bytes_per_second, idle.append_latency, disk.syncs()),
-            (0, Duration::ZERO, syncs)
-        );
+        assert_eq!((idle.append_bytes_per_second, idle.append_latency), (0, Duration::ZERO));
+        assert_eq!(idle.health, DiskHealth::Healthy);
+        assert!(disk.syncs() - syncs <= 1000 / 3 + 1);
     });
 }
 

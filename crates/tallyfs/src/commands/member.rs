@@ -162,5 +162,6 @@ fn condition(member: &members::Member) -> &'static str {
         Condition::Waiting => "waiting",
         Condition::DiskGone => "disk-gone",
         Condition::Unreachable => "unreachable",
+        Condition::DiskHung => "disk-hung",
     }
 }
