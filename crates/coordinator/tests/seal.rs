@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use protocol::messages::orders::Testimony;
 use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
 use tallyfs_coordinator::seal::Witness::{Destroyed, Silent};
-use tallyfs_coordinator::seal::{Evidence, Verdict, Witness, choose_end, verified};
+use tallyfs_coordinator::seal::{Evidence, Rest, Verdict, Witness, choose_end, extend, verified};
 
 /// So that offset 2300 reads as position 300 of chunk 2.
 const CHUNK: u64 = 1000;
@@ -109,6 +109,17 @@ fn readers_of_an_overdue_seal_get_what_a_witness_verified() {
     let kept = verified(&evidence(1000, [restarted(&[1000, 300]), Silent, Silent]));
     let lengths: Vec<_> = kept.iter().map(|kept| (kept.summary.length, kept.held)).collect();
     assert_eq!(lengths, [(1000, [true, false, false]), (300, [true, false, false])]);
+}
+
+#[test]
+fn a_chunk_ends_only_where_no_replica_might_have_the_next_frame() {
+    let (prefix, longer) = (chunk(300), chunk(400));
+    let (ends, goes_on) = (Rest::Verified(prefix), Rest::Verified(longer));
+    assert_eq!(extend(prefix, &[ends, ends, ends]), Some(prefix));
+    assert_eq!(extend(prefix, &[ends, Rest::Unknown, goes_on]), Some(longer));
+    assert_eq!(extend(prefix, &[ends, ends, Rest::Unknown]), None);
+    assert_eq!(extend(prefix, &[ends, Rest::Lost, Rest::Lost]), Some(prefix));
+    assert_eq!(extend(prefix, &[Rest::Lost]), None);
 }
 
 proptest! {

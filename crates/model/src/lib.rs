@@ -32,6 +32,8 @@ pub enum Focus {
     Freshness,
     /// Replicas adopt the seal, are copied and are sealed again, and a reader looks back meanwhile.
     Mending,
+    /// Restarted witnesses fail to read a frame that they have. That may pass, so it isn't one of the losses.
+    BadSectors,
 }
 
 /// Tempting departures from the protocol. Each breaks a promise, which shows that the model can tell.
@@ -42,6 +44,7 @@ pub enum Shortcut {
     TrustRestartedAsLive,
     TakeShortestRestarted,
     TakeSilenceForLoss,
+    TakeUnreadableForLoss,
     ForgetAnExpiredLease,
     AdoptWithoutChecking,
     LetRestartedConfirm,

@@ -9,7 +9,7 @@ use protocol::{Offset, Sequence, WriterId};
 use stateright::Property;
 
 use crate::log::{Lengths, Log, MOST_CHUNKS};
-use crate::state::{Read, Stage, State};
+use crate::state::{Heard, Read, Stage, State};
 use crate::{Focus, Scope, Shortcut};
 
 pub fn promises() -> Vec<Property<Scope>> {
@@ -45,6 +45,18 @@ pub fn sights(scope: Scope) -> Vec<Property<Scope>> {
                 state.table.iter().any(|row| row.resealed)
             }),
             Property::sometimes("a look-back finds an earlier copy", |_, state: &State| state.dropped != 0),
+        ],
+        Focus::BadSectors => [
+            Property::sometimes("no witness can read all that it has", |_, state: &State| {
+                state.heard.iter().all(|heard| matches!(heard, Heard::Unreadable { .. }))
+            }),
+            Property::sometimes(
+                "two replicas have lost data, and the third can't be read",
+                |_, state: &State| {
+                    let is_unreadable = |seat: usize| matches!(state.heard[seat], Heard::Unreadable { .. });
+                    is_unreadable(0) && state.seats[1..].iter().all(|seat| seat.has_lost_data)
+                },
+            ),
         ],
     });
     sights

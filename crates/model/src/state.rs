@@ -70,6 +70,11 @@ pub enum Heard {
         commit: u8,
     },
     Restarted(Lengths),
+    /// Restarted, and it can't read the frame that follows what it verified of `chunk`.
+    Unreadable {
+        verified: Lengths,
+        chunk: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -1,8 +1,8 @@
 //! What can happen. Each step returns `None` where it can't.
 
-use coordinator::seal::{Evidence, Witness, choose_end};
+use coordinator::seal::{Evidence, Rest, Witness, choose_end, extend};
 use protocol::messages::orders::Testimony;
-use protocol::{ChunkIndex, Offset};
+use protocol::{ChunkIndex, Offset, Summary};
 
 use crate::Shortcut::*;
 use crate::log::{Lengths, Log, MOST_CHUNKS};
@@ -37,6 +37,11 @@ pub enum Step {
     End,
     Fence {
         seat: usize,
+    },
+    /// Like `Fence`, but the last frame of a chunk can't be read.
+    FenceAtBadSector {
+        seat: usize,
+        chunk: usize,
     },
     Seal,
 
@@ -77,6 +82,9 @@ impl Scope {
             match self.focus {
                 Focus::Freshness => steps.push(Step::Confirm { seat }),
                 Focus::Mending => steps.extend(chunks.clone().map(|chunk| Step::Adopt { seat, chunk })),
+                Focus::BadSectors => {
+                    steps.extend(chunks.clone().map(|chunk| Step::FenceAtBadSector { seat, chunk }))
+                }
             }
         }
         match self.focus {
@@ -84,6 +92,7 @@ impl Scope {
             Focus::Mending => {
                 steps.extend(chunks.flat_map(|chunk| [Step::Copy { chunk }, Step::Reseal { chunk }]));
             }
+            Focus::BadSectors => {}
         }
     }
 
@@ -97,6 +106,7 @@ impl Scope {
             Step::Heartbeat => self.heartbeat(state),
             Step::End => only_if(state.stage == Stage::Active).map(|()| state.stage = Stage::Ending),
             Step::Fence { seat } => self.fence(state, seat),
+            Step::FenceAtBadSector { seat, chunk } => self.fence_at_bad_sector(state, seat, chunk),
             Step::Seal => self.seal(state),
             Step::Expire => only_if(!state.expired).map(|()| state.expired = true),
             Step::Skip => self.skip(state),
@@ -213,6 +223,30 @@ impl Scope {
         Some(())
     }
 
+    fn fence_at_bad_sector(&self, state: &mut State, seat: usize, chunk: usize) -> Option<()> {
+        self.fence(state, seat)?;
+        let Heard::Restarted(mut verified) = state.heard[seat] else { return None };
+        verified[chunk] = verified[chunk].checked_sub(1)?;
+        state.heard[seat] = Heard::Unreadable { verified, chunk: chunk as u8 };
+        Some(())
+    }
+
+    /// Whether the witnesses, asked for the frame after the seal's last, all say that they have none.
+    fn is_end_certain(&self, state: &State) -> bool {
+        let sealed = state.sealed_lengths();
+        let Some(last) = sealed.iter().position(|frames| *frames < self.log.whole()) else { return true };
+        let prefix = Summary::default();
+        let answers = state.heard.map(|heard| match heard {
+            Heard::Unreadable { verified, chunk }
+                if usize::from(chunk) == last && verified[last] == sealed[last] =>
+            {
+                Rest::Unknown
+            }
+            _ => Rest::Verified(prefix),
+        });
+        extend(prefix, &answers).is_some()
+    }
+
     fn witness(&self, state: &State, heard: Heard) -> Witness {
         let chunks = |lengths| self.log.summaries(lengths, state.finished.into());
         let live = |lengths, commit| Witness::Heard(Testimony::Live { commit, chunks: chunks(lengths) });
@@ -224,7 +258,9 @@ impl Scope {
             Heard::Live { synced, commit } => live(self.log.prefix(synced), self.log.offset(commit)),
             Heard::Restarted(disk) if self.takes(TrustRestartedAsLive) => live(disk, Offset(0)),
             Heard::Restarted(disk) if self.takes(TakeShortestRestarted) && all_heard => live(disk, Offset(0)),
-            Heard::Restarted(disk) => Witness::Heard(Testimony::Restarted { chunks: chunks(disk) }),
+            Heard::Restarted(disk) | Heard::Unreadable { verified: disk, .. } => {
+                Witness::Heard(Testimony::Restarted { chunks: chunks(disk) })
+            }
         }
     }
 
@@ -243,9 +279,9 @@ impl Scope {
         for (row, kept) in sealed.iter_mut().zip(&verdict.chunks) {
             *row = Row { frames: Log::frames_in(kept.summary), holders: kept.held, ..Row::default() };
         }
-        if self.takes(KeepChunksPastAHole)
-            && !state.heard.iter().any(|heard| matches!(heard, Heard::Live { .. }))
-        {
+        let has_live_witness = state.heard.iter().any(|heard| matches!(heard, Heard::Live { .. }));
+        only_if(has_live_witness || self.is_end_certain(state) || self.takes(TakeUnreadableForLoss))?;
+        if self.takes(KeepChunksPastAHole) && !has_live_witness {
             for (chunk, row) in state.table.iter_mut().enumerate() {
                 let verified =
                     |heard: &Heard| if let Heard::Restarted(disk) = heard { disk[chunk] } else { 0 };

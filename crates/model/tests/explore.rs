@@ -1,4 +1,4 @@
-use tallyfs_model::Focus::{self, Freshness, Mending};
+use tallyfs_model::Focus::{self, BadSectors, Freshness, Mending};
 use tallyfs_model::Shortcut::*;
 use tallyfs_model::{Log, Scope};
 
@@ -21,9 +21,14 @@ fn mending_loses_nothing_and_readers_see_each_record_once() {
 }
 
 #[test]
+fn a_read_error_that_may_pass_cuts_nothing_off() {
+    holds(TWO_CHUNKS, BadSectors);
+}
+
+#[test]
 #[ignore = "takes minutes and gigabytes; run it with --release after changing the protocol"]
 fn the_promises_hold_for_three_records() {
-    for focus in [Freshness, Mending] {
+    for focus in [Freshness, Mending, BadSectors] {
         holds(Log { records: 3, records_per_chunk: 2 }, focus);
     }
 }
@@ -42,6 +47,7 @@ fn every_shortcut_breaks_a_promise() {
         (TrustRestartedAsLive, Mending),
         (TakeShortestRestarted, Mending),
         (TakeSilenceForLoss, Mending),
+        (TakeUnreadableForLoss, BadSectors),
         (ForgetAnExpiredLease, Freshness),
         (AdoptWithoutChecking, Mending),
         (LetRestartedConfirm, Freshness),
