@@ -9,7 +9,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::history::answer_units;
-use super::{Catalog, DiskNumber, Indices, Outcome, Proposal, ServerNumber, page};
+use super::table::PageId;
+use super::{Catalog, Disk, DiskNumber, Indices, Outcome, Proposal, Row, ServerNumber, page};
 
 const HEAD: u8 = 0;
 const REIGN: u8 = 1;
@@ -79,12 +80,12 @@ impl Machine for Catalog {
             HEAD => self.head = decode(bytes)?,
             REIGN => _ = self.reigns.insert(LogIndex(major), decode(bytes)?),
             SERVER => _ = self.servers.insert(ServerNumber(major as u32), decode(bytes)?),
-            DISK => _ = self.disks.insert(disk()?, decode(bytes)?),
+            DISK => self.restore_disk(disk()?, decode(bytes)?)?,
             NODE => _ = self.nodes.insert(FileId(major), decode(bytes)?),
             ANSWER => _ = self.answers.insert(LogIndex(major), decode(bytes)?),
             LEASE => _ = self.leases.insert(lease, decode(bytes)?),
             PROVISIONAL => _ = self.provisional.insert(lease, decode(bytes)?),
-            PAGE => self.table.restore_page((FileId(major), minor as u32), page::decode(bytes)?),
+            PAGE => self.restore_page((FileId(major), minor as u32), page::decode(bytes)?)?,
             EVICTION => _ = self.evictions.insert(disk()?, decode(bytes)?),
             RETENTION => _ = self.retentions.insert(FileId(major), decode(bytes)?),
             TOKEN => _ = self.tokens.insert(TokenId(major), decode(bytes)?),
@@ -114,6 +115,30 @@ impl Machine for Catalog {
         self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
         self.indices = indices;
         self.count_paths();
+    }
+}
+
+/// The table sizes an array by the disk numbers in its rows, so those are checked before it sees them.
+impl Catalog {
+    fn restore_disk(&mut self, number: DiskNumber, disk: Disk) -> Result<(), BadPart> {
+        if number.slot() != self.last_restored_disk().slot() + 1 {
+            return Err(BadPart(format!("disk number {} is out of sequence", number.0)));
+        }
+        self.disks.insert(number, disk);
+        Ok(())
+    }
+
+    fn restore_page(&mut self, id: PageId, rows: Vec<Row>) -> Result<(), BadPart> {
+        let last = self.last_restored_disk();
+        if rows.iter().any(|row| row.holders.iter().any(|disk| disk > last)) {
+            return Err(BadPart("a chunk is on a disk that never registered".to_owned()));
+        }
+        self.table.restore_page(id, rows);
+        Ok(())
+    }
+
+    fn last_restored_disk(&self) -> DiskNumber {
+        self.disks.get_max().map(|(number, _)| *number).unwrap_or_default()
     }
 }
 

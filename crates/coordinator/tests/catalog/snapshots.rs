@@ -112,11 +112,25 @@ fn a_page_that_is_cut_short_anywhere_is_refused() {
     log.report(progress(lease, 0, 5 * CHUNK));
     let (id, page) = log.parts(None).last().and_then(|(id, bytes)| Some((id, bytes?))).unwrap();
     let restore = |bytes| {
-        let mut catalog = Catalog::default();
+        let mut catalog = Log::new(3, 3).catalog;
         catalog.restore_part(id, bytes).ok().map(|()| catalog.table().total().chunks)
     };
     assert_eq!(restore(&page), Some(5));
     assert!((0..page.len()).all(|length| restore(&page[..length]).is_none()));
+}
+
+/// The table keeps an array with a slot for each disk number, so a wild number would take 64 GiB.
+#[test]
+fn a_snapshot_that_names_a_disk_that_never_registered_is_refused() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/file");
+    let lease = log.grant(file);
+    log.report(progress(lease, 0, CHUNK));
+    let (page, rows) = log.parts(None).last().unwrap();
+    assert!(Log::new(2, 2).catalog.restore_part(page, &rows.unwrap()).is_err());
+
+    let (PartId(kind, ..), disk) = log.parts(None).find(|(id, _)| id.0 == 3).unwrap();
+    assert!(Catalog::default().restore_part(PartId(kind, u32::MAX.into(), 0), &disk.unwrap()).is_err());
 }
 
 #[test]
