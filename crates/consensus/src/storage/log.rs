@@ -97,6 +97,10 @@ impl Log {
             return Err(Fault::Damaged("the log starts after the snapshot ends".to_owned()));
         }
         let Some(last) = snapshot.filter(|_| snapshot != self.purged()) else { return Ok(()) };
+        if self.vote().is_none_or(|vote| vote.ballot < last.ballot) {
+            // The vote was lost with the log. An election in a term that is used up would reuse its entries' ids.
+            self.write(vec![Change::Vote(Vote { ballot: last.ballot, won: false })], drop).await;
+        }
         if self.contents.lock().entries.get(&last.index).is_none_or(|entry| entry.id != last) {
             runtime::probe("a coordinator's snapshot is ahead of its log");
             self.write(vec![Change::Truncate(0), Change::Purge(last)], drop).await;

@@ -87,6 +87,18 @@ fn bytes_in(disk: &Volume, kind: &str) -> Vec<usize> {
     of_kind.map(|(_, length)| length).collect()
 }
 
+/// Otherwise it could lead in a term that it has led in before, and give an entry's id to another entry.
+#[test]
+fn a_member_that_has_lost_its_log_knows_the_term_from_its_snapshot() {
+    on_a_disk(async |_| {
+        let storage = with_entries(2).await;
+        storage.snapshots.save(image(1, &Slots::default())).await.unwrap();
+        drop(storage);
+        disk::remove(FIRST_SEGMENT.as_ref()).await.unwrap();
+        assert_eq!(open().await.unwrap().log.vote(), Some(VOTE));
+    });
+}
+
 #[test]
 fn appends_that_pile_up_share_a_sync() {
     on_a_disk(async |disk| {
