@@ -37,6 +37,7 @@ pub use init::{InitError, init};
 pub use leadership::Leadership;
 pub use machine::{BadPart, MAX_COMMAND_BYTES, Machine, PartId};
 use member::Member;
+pub use messages::visit_requests;
 pub use restore::RestoreError;
 pub use storage::Backup;
 

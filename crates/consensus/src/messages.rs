@@ -1,6 +1,7 @@
 //! What members say to each other, and what `init` says to them.
 
 use bytes::Bytes;
+use protocol::messages::Visitor;
 use protocol::{Access, Addr, ClusterId, Incarnation, Request};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,14 @@ macro_rules! requests {
                 Access::$access
             }
         }
-    )*};
+    )*
+
+        /// Shows `visitor` each request that members answer among themselves.
+        pub fn visit_requests(visitor: &mut impl Visitor) {
+            $(visitor.visit::<$request>();)*
+            visit_raft_messages(visitor);
+        }
+    };
 }
 
 requests! {
@@ -39,7 +47,12 @@ macro_rules! raft_messages {
             type Reply = $reply;
             const METHOD: u16 = $method;
         }
-    )*};
+    )*
+
+        fn visit_raft_messages(visitor: &mut impl Visitor) {
+            $(visitor.visit::<For<$message>>();)*
+        }
+    };
 }
 
 raft_messages! {

@@ -39,7 +39,12 @@ macro_rules! requests {
                 }
             )?
         }
-    )*};
+    )*
+
+        pub(super) fn visit(visitor: &mut impl $crate::messages::Visitor) {
+            $(visitor.visit::<$request>();)*
+        }
+    };
 }
 
 pub mod admin;
@@ -67,3 +72,27 @@ const LAYOUT_BYTES: usize = 256 << 10;
 const TRASH_BYTES: usize = 4 << 20;
 /// A line for each server or token of a large cluster.
 const REPORT_BYTES: usize = 1 << 20;
+
+/// Is shown each type of request, so that a test can cover them all without a list of its own.
+pub trait Visitor {
+    fn visit<R: crate::Request>(&mut self);
+}
+
+pub fn visit_requests(visitor: &mut impl Visitor) {
+    admin::visit(visitor);
+    data::visit(visitor);
+    visitor.visit::<data::Read>();
+    visitor.visit::<data::Tail>();
+    heartbeat::visit(visitor);
+    layout::visit(visitor);
+    members::visit(visitor);
+    namespace::visit(visitor);
+    orders::visit(visitor);
+    quotas::visit(visitor);
+    recovery::visit(visitor);
+    replication::visit(visitor);
+    visitor.visit::<replication::Fetch>();
+    tokens::visit(visitor);
+    traffic::visit(visitor);
+    upkeep::visit(visitor);
+}

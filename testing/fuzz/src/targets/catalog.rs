@@ -1,0 +1,308 @@
+//! Sequences of catalog commands, through snapshots and restores.
+//!
+//! A second catalog is restored from each snapshot and given the commands that follow, as a follower would be.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::time::{Duration, SystemTime};
+
+use consensus::{MAX_COMMAND_BYTES, Machine, PartId};
+use coordinator::catalog::{
+    Catalog, Command, Proof, Proposal, ROOT, Reseal, Revision, Settings, Terms, Upkeep, Uptime,
+};
+use coordinator::seal::{Kept, Verdict};
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::{Progress, Register};
+use protocol::messages::layout::Locate;
+use protocol::messages::namespace::{List, Remove, Rename};
+use protocol::messages::upkeep::Retention;
+use protocol::wire::MAX_MESSAGE_BYTES;
+use protocol::{
+    Access, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LogIndex, Nonce, Offset, Reign, Rights, Seat,
+    Secret, Summary, TokenKey,
+};
+use serde::Deserialize;
+
+use crate::cluster::CHUNK_BYTES;
+use crate::draw::{Input, Known};
+use crate::encode;
+
+const STEPS_MAX: usize = 100;
+/// Beyond this many files and directories, an input is only slower.
+const NODES_MAX: usize = 1000;
+/// How many of each thing a command can name.
+const CHOICES: usize = 4;
+
+const FULL: Summary = Summary { length: CHUNK_BYTES, checksum: 1, records: 2, padded: true };
+const HALF: Summary = Summary { length: CHUNK_BYTES / 2, checksum: 2, records: 1, padded: false };
+
+#[derive(Deserialize)]
+enum Step {
+    Apply(Command),
+    ApplyLater(u32, Command),
+    /// These two are commands too. They are drawn more often, since they have the most to reach.
+    Upkeep(Upkeep),
+    Rename(Rename),
+    Snapshot,
+    /// Draws the next few steps again and again, each time from the catalog as it has become.
+    Repeat {
+        steps: u8,
+        times: u8,
+    },
+}
+
+#[derive(Clone, Default)]
+struct Log {
+    leader: Catalog,
+    follower: Option<Catalog>,
+    snapshot: BTreeMap<PartId, Vec<u8>>,
+    snapshot_of: Option<Catalog>,
+    entries: u64,
+    seconds: u64,
+    steps: usize,
+}
+
+pub fn run(input: &[u8]) {
+    static START: LazyLock<Log> = LazyLock::new(Log::lived_in);
+    let mut log = START.clone();
+    log.take_steps(&mut Input::new(input), STEPS_MAX);
+    log.snapshot();
+}
+
+impl Log {
+    /// A lease at each stage, chunks both finished and provisional, a retention and some trash. From an empty
+    /// catalog, most commands would be many lucky steps away from doing anything.
+    fn lived_in() -> Self {
+        let mut log = Self::default();
+        let chunk_size = CHUNK_BYTES.try_into().unwrap();
+        log.apply(Command::Found(Settings { chunk_size, ..Settings::default() }));
+        log.apply(Command::BeginReign(Reign(1)));
+        let seat = |nth| Seat {
+            addr: format!("server{nth}:1").into(),
+            disk: DiskId(nth),
+            incarnation: Incarnation(nth),
+        };
+        for Seat { addr, disk, incarnation } in (0..4).map(seat) {
+            let (rack, disks) = (format!("rack{}", disk.0 % 3), vec![disk]);
+            log.apply(Command::Register(Register { addr, rack, incarnation, disks, decision: None }));
+        }
+        for name in ["/a/a", "/a/b", "/b", "/c/a"] {
+            log.apply(Command::Create(log.nonce(), name.parse().unwrap()));
+            let file = log.leader.resolve(&name.parse().unwrap()).unwrap();
+            log.apply(Command::Grant { file, terms: Terms { seats: [0, 1, 2].map(seat), reach: 200 } });
+            let lease = log.leader.current_lease(file).unwrap().lease.id;
+            let commit = chunk_size.start_of(ChunkIndex(2));
+            let progress = Progress { lease, commit, first: ChunkIndex(0), chunks: vec![FULL; 2] };
+            log.apply(Command::Progress { reports: vec![progress], reach: 200 });
+            if name != "/a/a" {
+                log.apply(Command::End { lease, reason: Reason::Restarted, accused: None });
+            }
+            let chunks = vec![Kept { summary: FULL, finished: false, held: [true, false, false] }; 2];
+            let verdict = Verdict { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks };
+            match name {
+                "/a/b" => log.apply(Command::Seal { lease, verdict, next: None }),
+                "/b" => log.apply(Command::Skip(lease)),
+                _ => {}
+            }
+        }
+        let retention = Some(Retention { age: Some(Duration::from_secs(100)), bytes: None });
+        log.apply(Command::Upkeep(Upkeep::SetRetention { path: "/a".parse().unwrap(), retention }));
+        log.apply(Command::Remove(Remove {
+            nonce: log.nonce(),
+            path: "/c".parse().unwrap(),
+            recursive: true,
+        }));
+        assert!(log.leader.trash().count() == 1 && log.leader.provisional_seals().count() == 1);
+        log
+    }
+
+    fn nonce(&self) -> Nonce {
+        Nonce(self.entries)
+    }
+
+    fn take_steps(&mut self, input: &mut Input, count: usize) {
+        for _ in 0..count {
+            self.steps += 1;
+            if self.steps > STEPS_MAX || self.leader.node(FileId(NODES_MAX as u64)).is_some() {
+                return;
+            }
+            let mut known = known_in(&self.leader);
+            known.add([self.nonce()]);
+            match input.next(&known) {
+                None => return,
+                Some(Step::Apply(command)) => self.apply(command),
+                Some(Step::ApplyLater(seconds, command)) => {
+                    self.seconds += u64::from(seconds);
+                    self.apply(command);
+                }
+                Some(Step::Upkeep(upkeep)) => self.apply(Command::Upkeep(upkeep)),
+                Some(Step::Rename(rename)) => self.apply(Command::Rename(rename)),
+                Some(Step::Snapshot) => self.snapshot(),
+                Some(Step::Repeat { steps, times }) => {
+                    let start = *input;
+                    for _ in 0..times % 40 {
+                        *input = start;
+                        self.take_steps(input, usize::from(steps % 8));
+                    }
+                }
+            }
+        }
+    }
+
+    fn apply(&mut self, command: Command) {
+        self.entries += 1;
+        let (index, uptime) = (LogIndex(self.entries), Uptime(Duration::from_secs(self.seconds)));
+        let proposal = Proposal::new(SystemTime::UNIX_EPOCH + uptime.0, uptime, command);
+        let logged = postcard::from_bytes(&encode(&proposal)).expect("a logged command can be read");
+        let outcome = self.leader.apply(index, proposal);
+        if let Some(follower) = &mut self.follower {
+            assert_eq!(follower.apply(index, logged), outcome);
+        }
+    }
+
+    /// Adds a layer to the snapshot, and restores a new follower from it.
+    fn snapshot(&mut self) {
+        assert!(self.follower.as_ref().is_none_or(|it| *it == self.leader), "a restored catalog diverged");
+        let mut previous = None;
+        for (id, bytes) in self.leader.parts(self.snapshot_of.as_ref()) {
+            assert!(previous.replace(id) < Some(id));
+            assert!(
+                bytes.as_ref().map_or(0, Vec::len) <= MAX_COMMAND_BYTES,
+                "{id:?} has grown out of all proportion"
+            );
+            self.snapshot.remove(&id);
+            self.snapshot.extend(bytes.map(|bytes| (id, bytes)));
+        }
+        let mut restored = Catalog::default();
+        self.snapshot.iter().for_each(|(id, bytes)| restored.restore_part(*id, bytes).unwrap());
+        restored.restored();
+        assert!(restored == self.leader, "the restored catalog differs");
+        for (disk, _) in restored.disks() {
+            assert_eq!(restored.table().holding(disk), self.leader.table().holding(disk));
+        }
+        check_invariants(&restored);
+        (self.follower, self.snapshot_of) = (Some(restored), Some(self.leader.clone()));
+    }
+}
+
+fn secret() -> Secret {
+    Secret::draw(|| 7)
+}
+
+/// Every file and directory, in the trash or not, each after the directory that it is in.
+fn nodes(catalog: &Catalog) -> Vec<FileId> {
+    let mut nodes: Vec<_> = [ROOT].into_iter().chain(catalog.trash().map(|(_, id)| id)).collect();
+    let mut visited = 0;
+    while let Some(&id) = nodes.get(visited) {
+        nodes.extend(catalog.children(id, None));
+        visited += 1;
+    }
+    nodes
+}
+
+pub fn check_invariants(catalog: &Catalog) {
+    let (nodes, now) = (nodes(catalog), catalog.uptime());
+    let files: Vec<_> = nodes.iter().filter_map(|id| Some((*id, catalog.file(*id)?))).collect();
+    assert_eq!(files.len() as u64, catalog.file_count(), "a file is out of reach");
+    let chunks: u64 = files.iter().map(|(_, file)| file.totals.chunks).sum();
+    assert_eq!(chunks, catalog.table().total().chunks, "a chunk has no file");
+    for (id, file) in files {
+        let rows: Vec<_> = catalog.table().rows(id, ChunkIndex(0)).collect();
+        assert_eq!(file.totals.records, rows.iter().map(|row| u64::from(row.summary().records)).sum::<u64>());
+        assert!(rows.iter().all(|row| row.lease <= row.version && row.version <= file.version));
+        assert!(rows.is_sorted_by(|a, b| a.index < b.index && a.lease <= b.lease), "leases overlap");
+        assert!(catalog.leases_of(id).filter(|grant| grant.stage.is_open()).count() <= 1, "two primaries");
+        let layout = catalog.layout(&Locate { file: id, from: ChunkIndex(0), limit: 1000 }, |_| true);
+        assert_eq!(layout.is_ok(), catalog.is_within(id, ROOT));
+        for token in catalog.tokens().filter(|_| layout.is_ok()) {
+            let (key, access) = (TokenKey { id: token.id, secret: secret() }, Access::File(Rights::READ, id));
+            if catalog.authorise(&key, access, token.created).is_ok() {
+                assert!(
+                    token.revoked.is_none() && catalog.is_within(id, catalog.resolve(&token.scope).unwrap())
+                );
+            }
+        }
+    }
+    for id in nodes.into_iter().filter(|id| catalog.children(*id, None).next().is_none()) {
+        if catalog.is_within(id, ROOT) {
+            let path: FilePath = catalog.path_of(id).parse().expect("every file has a path that names it");
+            assert_eq!(catalog.resolve(&path), Ok(id));
+            catalog.stat(&path).unwrap();
+        }
+    }
+    for grant in catalog.leases() {
+        assert!(grant.lease.first <= grant.lease.unrecorded && grant.lease.unrecorded <= grant.lease.limit);
+        assert!(catalog.racks_of(grant) <= 3 && catalog.file(grant.lease.id.file).is_some());
+    }
+    let root = catalog.list(&List { path: FilePath::root(), after: None }, 1000).unwrap();
+    assert!(encode(&(root, Vec::from_iter(catalog.failovers()))).len() <= MAX_MESSAGE_BYTES);
+    _ = (catalog.overgrown_files(now), catalog.can_purge(), catalog.pass_rules(catalog.facts().as_of));
+}
+
+/// What commands and requests could name in this catalog, and what its servers could plausibly report.
+pub fn known_in(catalog: &Catalog) -> Known {
+    let (mut known, nodes, applied) = (Known::default(), nodes(catalog), catalog.facts().index);
+    let ends = nodes.iter().take(CHOICES).chain(nodes.iter().skip(CHOICES).rev().take(CHOICES));
+    let files = nodes.iter().filter(|id| catalog.file(**id).is_some()).take(CHOICES);
+    known.add(ends.filter_map(|id| catalog.path_of(*id).parse::<FilePath>().ok()));
+    known.add(files.clone().copied());
+    known.add(catalog.trash().take(CHOICES));
+    known.add(catalog.trash().take(CHOICES).map(|(_, id)| id));
+    known.add(catalog.tokens().take(CHOICES).map(|token| token.id));
+    known.add([FULL, HALF]);
+    known.add([applied]);
+    known.add([secret().fingerprint()]);
+    known.add([catalog.chunk_size()]);
+    // Only a leader knows a disk by its number, and it takes that from the catalog.
+    known.add_all(catalog.disks().map(|(number, _)| number));
+
+    let seat = |(number, disk): (_, &coordinator::catalog::Disk)| {
+        let (addr, incarnation) = (catalog.holder(number)?.addr, catalog.incarnation_of(number)?);
+        Some((number, Seat { addr, disk: disk.id, incarnation }))
+    };
+    let (disks, seats): (Vec<_>, Vec<_>) = catalog.disks().filter_map(seat).take(CHOICES).unzip();
+    known.add(seats.array_windows().map(|seats| Terms { seats: seats.clone(), reach: 200 }));
+    known.add(seats.iter().map(|seat| seat.addr.clone()));
+    known.add(seats.iter().map(|seat| seat.disk));
+    known.add(seats.iter().map(|seat| seat.incarnation));
+    let proof =
+        |(disk, seat): (&_, &Seat)| Proof { disk: *disk, incarnation: seat.incarnation, asked_at: applied };
+    let proofs: Vec<_> = disks.iter().zip(&seats).map(proof).collect();
+    known.add(proofs.iter().copied());
+    known.add(seats);
+
+    for grant in catalog.leases().take(CHOICES) {
+        let (lease, first) = (grant.lease.id, grant.lease.unrecorded);
+        known.add([lease]);
+        known.add([lease.version]);
+        known.add([lease.handle(first)]);
+        known.add([grant.commit]);
+        for chunks in [vec![HALF], vec![FULL], vec![FULL, FULL, HALF]] {
+            let bytes: u64 = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
+            let (start, end) =
+                (catalog.chunk_size().start_of(first), catalog.chunk_size().start_of(first) + bytes);
+            let kept =
+                chunks.iter().map(|&summary| Kept { summary, finished: false, held: [true, true, false] });
+            known.add([Verdict { end, commit: start, chunks: kept.collect() }]);
+            known.add([Progress { lease, commit: end, first, chunks }]);
+        }
+    }
+    let rows = |id: &FileId| {
+        let (file, mut rows) = (*id, catalog.table().rows(*id, ChunkIndex(0)));
+        [rows.next(), rows.next_back()].into_iter().flatten().map(move |row| (file, row))
+    };
+    for (file, row) in files.flat_map(rows) {
+        let (handle, version) = (row.handle(file), row.version);
+        known.add([handle]);
+        known.add([version]);
+        known.add([catalog.chunk_size().start_of(row.index), Offset(u64::MAX)]);
+        known.add([Reseal { handle, version, verified: [Some(HALF); 3], pieced: Summary::default() }]);
+        known.add(row.holders.iter().map(|disk| Revision::Strike { handle, version, disk }));
+        known.add(proofs.iter().map(|&proof| Revision::Enlist { handle, version, proof, instead_of: None }));
+    }
+    for (lease, _) in catalog.provisional_seals().take(CHOICES) {
+        known.add([lease]);
+        known.add([catalog.provisional_rows(lease)]);
+    }
+    known
+}

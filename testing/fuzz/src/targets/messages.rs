@@ -1,0 +1,146 @@
+//! The handshake, the envelope, and every request and reply.
+
+use bytes::BytesMut;
+use protocol::messages::Visitor;
+use protocol::wire::{self, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
+use protocol::{ChunkSize, Refusal, Request, Warrant};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::damage::{self, Edit};
+use crate::draw::{Input, Known};
+use crate::{encode, within_memory};
+
+/// The most that a byte on the wire may become in memory: an empty element of the widest type, in a list that has
+/// just doubled.
+const EXPANSION_MAX: u64 = 512;
+
+#[derive(Deserialize)]
+enum Subject {
+    Request(u8),
+    Reply(u8),
+    Hello([u8; Hello::BYTES]),
+    Envelope { call: u64, method: u16, message: String, edits: Vec<Edit> },
+}
+
+/// Something to do with one type of request.
+pub trait Choice {
+    type Output;
+
+    fn with<R: Request>(&mut self) -> Self::Output;
+}
+
+/// Runs `choice` with the type of request that `nth` picks.
+pub fn choose<C: Choice>(nth: u8, choice: C) -> C::Output {
+    struct Chooser<C: Choice>(u16, C, Option<C::Output>);
+
+    impl<C: Choice> Visitor for Chooser<C> {
+        fn visit<R: Request>(&mut self) {
+            if R::METHOD == self.0 {
+                self.2 = Some(self.1.with::<R>());
+            }
+        }
+    }
+
+    let methods = methods();
+    let mut chooser = Chooser(methods[usize::from(nth) % methods.len()], choice, None);
+    visit_requests(&mut chooser);
+    chooser.2.expect("it is one of the methods")
+}
+
+/// The methods that are fuzzed.
+pub fn methods() -> Vec<u16> {
+    struct Methods(Vec<u16>);
+
+    impl Visitor for Methods {
+        fn visit<R: Request>(&mut self) {
+            self.0.push(R::METHOD);
+        }
+    }
+
+    let mut methods = Methods(Vec::new());
+    visit_requests(&mut methods);
+    methods.0
+}
+
+fn visit_requests(visitor: &mut impl Visitor) {
+    protocol::messages::visit_requests(visitor);
+    consensus::visit_requests(visitor);
+}
+
+pub fn run(input: &[u8]) {
+    let mut input = Input::new(input);
+    match input.any() {
+        Subject::Request(nth) => choose(nth, Message { input, is_reply: false }),
+        Subject::Reply(nth) => choose(nth, Message { input, is_reply: true }),
+        Subject::Hello(bytes) => match Hello::decode(&bytes) {
+            Ok(hello) => assert_eq!(hello.encode(), bytes),
+            Err(error) => drop(error.to_string()),
+        },
+        Subject::Envelope { call, method, message, edits } => check_envelope(call, method, &message, &edits),
+    }
+}
+
+fn check_envelope(call: u64, method: u16, message: &str, edits: &[Edit]) {
+    let mut written = BytesMut::new();
+    Envelope::write(&mut written, call, method, &message, 0);
+    let mut bytes = written.to_vec();
+    damage::edit(&mut bytes, edits);
+    let Some(Ok(envelope)) = bytes.first_chunk().map(Envelope::decode) else {
+        return assert_ne!(bytes, written);
+    };
+    assert!(envelope.message_bytes <= MAX_MESSAGE_BYTES && envelope.payload_bytes <= MAX_PAYLOAD_BYTES);
+    if let Some(whole) = bytes.get(..Envelope::BYTES + envelope.message_bytes) {
+        assert_eq!(Envelope::verify(whole).is_ok(), whole == written);
+        assert!(whole != written || (envelope.call, envelope.method) == (call, method));
+    }
+}
+
+struct Message<'a> {
+    input: Input<'a>,
+    is_reply: bool,
+}
+
+impl Choice for Message<'_> {
+    type Output = ();
+
+    fn with<R: Request>(&mut self) {
+        if self.is_reply {
+            let bytes = self.bytes_like::<Result<R::Reply, Refusal>>();
+            if let Some(Err(refusal)) = decode::<Result<R::Reply, Refusal>>(&bytes) {
+                drop(refusal.to_string());
+            }
+            return;
+        }
+        let bytes = if self.input.any() { self.bytes_like::<R>() } else { self.bytes_like::<(R, Warrant)>() };
+        let expected = decode::<R>(&bytes).map(|request| (request, None::<Warrant>));
+        let expected = expected.or_else(|| decode(&bytes).map(|(request, warrant)| (request, Some(warrant))));
+        let decoded = wire::decode_request::<R>(&bytes).ok();
+        assert_eq!(encode(&decoded), encode(&expected));
+        decoded.inspect(|(request, _)| _ = (request.access(), request.reply_bytes()));
+    }
+}
+
+impl Message<'_> {
+    /// A `T` with some damage, or the rest of the input as it is.
+    fn bytes_like<T: Serialize + DeserializeOwned>(&mut self) -> Vec<u8> {
+        let mut known = Known::default();
+        known.add([ChunkSize::DEFAULT]);
+        let Some(Some((edits, value))) = self.input.draw::<Option<(Vec<Edit>, T)>>(&known) else {
+            return self.input.rest().to_vec();
+        };
+        let mut bytes = encode(&value);
+        assert_eq!(decode::<T>(&bytes).map(|same| encode(&same)).as_ref(), Some(&bytes));
+        damage::edit(&mut bytes, &edits);
+        bytes
+    }
+}
+
+/// Whatever decodes does so in bounded memory, and can be passed on unchanged.
+fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let bytes_max = EXPANSION_MAX * (bytes.len() as u64 + 8);
+    let value: T = within_memory(bytes_max, || wire::decode_message(bytes)).ok()?;
+    let again = encode(&value);
+    assert_eq!(wire::decode_message::<T>(&again).map(|same| encode(&same)), Ok(again));
+    Some(value)
+}

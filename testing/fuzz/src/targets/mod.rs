@@ -1,0 +1,21 @@
+//! A module a target. `scripts/fuzz` takes their names from the files here.
+
+use crate::Target;
+
+macro_rules! targets {
+    ($($name:ident),*) => {
+        pub const TARGETS: &[Target] = &[$(Target { name: stringify!($name), body: $name::run }),*];
+    };
+}
+
+mod catalog;
+mod frames;
+mod gateway;
+pub mod messages;
+mod raft_storage;
+mod reader;
+mod requests;
+mod store;
+mod text;
+
+targets!(catalog, frames, gateway, messages, raft_storage, reader, requests, store, text);

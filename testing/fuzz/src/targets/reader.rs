@@ -1,0 +1,170 @@
+//! Readers on a simulated cluster: real and forged cursors and splits, over failovers and damaged replicas.
+
+use std::time::Duration;
+
+use client::{Client, Cursor, ReadOptions, Record, Split, Start};
+use protocol::Offset;
+use serde::Deserialize;
+
+use crate::cluster::{self, Cluster, drain, simulate};
+use crate::damage::{Edit, FileDamage, Files};
+use crate::draw::{Input, Known};
+
+const FILE: &str = "/queue";
+const STEPS_MAX: usize = 24;
+
+#[derive(Deserialize)]
+enum Write {
+    Append {
+        writer: bool,
+        records: u8,
+        bytes: u8,
+    },
+    /// Restarts a server this many hundred microseconds from now, with appends under way.
+    Restart {
+        server: u8,
+        delay: u8,
+    },
+    Flush,
+    Done,
+}
+
+#[derive(Deserialize)]
+enum Read {
+    /// Goes on from the cursor of a reader that has given this many records.
+    Resume(u8),
+    Range(Offset, Option<Offset>),
+    Last(u64),
+    Splits(u64),
+    ForgedCursor(Cursor),
+    ForgedSplit(Split),
+    Damage {
+        server: u8,
+        replica: u8,
+        edits: Vec<Edit>,
+    },
+}
+
+pub fn run(input: &[u8]) {
+    simulate(input, async |world, input| {
+        let (mut input, mut cluster) = (Input::new(input), Cluster::start(&world, |_| {}).await);
+        let (read_bytes, remembered_writers): (u8, bool) = input.any();
+        let appended = write(&cluster, &mut input).await;
+        let all = cluster.read(FILE, ReadOptions::default()).await.unwrap();
+        assert_eq!(all.len(), appended, "records were lost or repeated");
+
+        let tuning = client::Tuning {
+            read_bytes: 16 + 4 * u32::from(read_bytes),
+            remembered_writers: 1 + usize::from(remembered_writers),
+            patience: Duration::from_secs(1),
+            ..client::Tuning::default()
+        };
+        cluster.client = Client::new([cluster::addr(&cluster.coordinator)], tuning);
+        let (opened, mut known) = (cluster.client.open(FILE, false).await.unwrap(), Known::default());
+        known.add([opened.file]);
+        known.add([opened.chunk_size]);
+        known.add(all.iter().map(|record| record.offset));
+        known.add(all.iter().map(|record| record.writer));
+        let mut is_damaged = false;
+        for step in std::iter::from_fn(|| input.next(&known)).take(4) {
+            is_damaged |= matches!(step, Read::Damage { .. });
+            let mut records = Vec::new();
+            match read(&cluster, step, &all, &mut records).await {
+                Ok(Some(expected)) if !is_damaged => assert_eq!(records, expected),
+                Ok(_) => {}
+                Err(error) => assert!(is_damaged, "{error}"),
+            }
+            // Without its real history, a reader may take a record's second copy for its first.
+            let is_written = |read: &Record| {
+                all.iter()
+                    .any(|it| (it.writer, it.sequence, &it.data) == (read.writer, read.sequence, &read.data))
+            };
+            assert!(records.iter().all(is_written), "a reader gave what nobody wrote");
+        }
+    });
+}
+
+/// Gives the number of records, all of which are acknowledged.
+async fn write(cluster: &Cluster, input: &mut Input<'_>) -> usize {
+    let other = Client::new([cluster::addr(&cluster.coordinator)], client::Tuning::default());
+    let appenders = [cluster.client.appender(FILE).await.unwrap(), other.appender(FILE).await.unwrap()];
+    let mut appended = 0;
+    for step in std::iter::from_fn(|| input.next(&Known::default())).take(STEPS_MAX) {
+        match step {
+            Write::Append { writer, records, bytes } => {
+                for _ in 0..=records % 4 {
+                    let record = vec![appended as u8; 1 + 2 * usize::from(bytes)];
+                    appenders[usize::from(writer)].append(record).await.unwrap();
+                    appended += 1;
+                }
+            }
+            Write::Restart { server, delay } => {
+                runtime::sleep(Duration::from_micros(100) * delay.into()).await;
+                cluster.restart_server(server);
+            }
+            Write::Flush => appenders[0].flush().await.unwrap(),
+            Write::Done => break,
+        }
+    }
+    for appender in appenders {
+        appender.flush().await.unwrap();
+    }
+    appended
+}
+
+/// Gives what the step should have read, if that is known.
+async fn read<'a>(
+    cluster: &Cluster,
+    step: Read,
+    all: &'a [Record],
+    records: &mut Vec<Record>,
+) -> Result<Option<&'a [Record]>, client::Error> {
+    let client = &cluster.client;
+    let open = |from, to| {
+        let options =
+            ReadOptions { from, to, give_up_after: Duration::from_secs(5), ..ReadOptions::default() };
+        client.reader(FILE, options)
+    };
+    let before = |offset| all.partition_point(|record| record.offset < offset);
+    let (reader, expected) = match step {
+        Read::Resume(count) => {
+            let mut first = open(Start::Beginning, None).await?;
+            for _ in 0..count % 32 {
+                records.extend(first.next().await?);
+            }
+            (open(Start::Cursor(first.cursor().to_string().parse()?), None).await?, all)
+        }
+        Read::Range(from, to) => {
+            let end = to.map_or(all.len(), before);
+            (open(Start::Offset(from), to).await?, &all[before(from).min(end)..end])
+        }
+        Read::Last(count) => {
+            (open(Start::Last(count), None).await?, &all[all.len().saturating_sub(count as usize)..])
+        }
+        Read::Splits(target_bytes) => {
+            for split in client.splits(FILE, target_bytes).await? {
+                drain(client.read_split(&split).await?, records).await?;
+            }
+            return Ok(Some(all));
+        }
+        Read::ForgedCursor(cursor) => {
+            _ = async { drain(open(Start::Cursor(cursor), None).await?, records).await }.await;
+            return Ok(None);
+        }
+        Read::ForgedSplit(split) => {
+            _ = async { drain(client.read_split(&split).await?, records).await }.await;
+            return Ok(None);
+        }
+        Read::Damage { server, replica, edits } => {
+            let (server, Files(mut files)) = (cluster.server(server), Files::on(cluster.server(server)));
+            files.retain(|(path, _)| store::replica_at(path).is_some());
+            if !files.is_empty() {
+                let mut damaged = Files(vec![files.swap_remove(usize::from(replica) % files.len())]);
+                damaged.damage(&FileDamage::Edit(0, edits));
+                server.run(async move { damaged.write().await }).await;
+            }
+            return Ok(None);
+        }
+    };
+    drain(reader, records).await.map(|()| Some(expected))
+}
