@@ -7,6 +7,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 
 - [How servers learn of leases](how-servers-learn-of-leases.md): only through views, so a late grant can't revive a sealed lease.
 - [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
+- [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence before it is loss.
+- [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.
 - [Suspicion time](suspicion-time.md): 250 ms of silence, or half that under load, with keepalives that outrun TCP's timer.
 - [Blame and patience](blame-and-patience.md): a failure counts against all three servers, and lateness is heeded less each time.
 - [Waiting on silence](waiting-on-silence.md): four waits in a partition, each sized for something else.

@@ -1,0 +1,48 @@
+# Sealing from slow disks and bad sectors
+
+**Chosen.** A restarted witness reads each replica once, and remembers what it found for the fence's retries and for adoption. A sector
+that can't be read is silence for 10 minutes, and a loss after that. It matters only if it is in the first frame that no other replica has.
+
+## One scan
+
+A fence timed out after 10 s and was sent again, and each try queued another scan behind those that had been given up on. With 480 MB of
+open chunks on a 20 MB/s disk, 36 of 60 leases were unsealed after 100 s, by when 2,000 MB had been read.
+
+A longer timeout only moves the size at which that happens, and cancelling alone would never finish a scan that takes longer than the timeout.
+So a retry waits for the scan under way and takes its result. Adoption uses it too. Where the seal is shorter than the scan, only the frames
+between the two are read: a summary's checksum can be run on from the seal's, and must arrive at the scan's.
+
+| 300 leases, 2.4 GB, 100 MB/s, a busy machine | |
+|---|---|
+| Reading it once | 24 s |
+| Every lease sealed | 25.3 s |
+| Read by then | 2,437 MB |
+
+The price is that rot in the minutes between scan and adoption is left for the scrubber, as rot just after adoption always was.
+
+The other retried orders: an adoption is remembered for 30 s, a disk runs one scrub at a time, and a copy that is still queued when the leader
+gives up on it is dropped. Audits read no disk. Piecing reads only beyond what others have.
+
+## Bad sectors
+
+One unreadable sector made its witness fail for good, so a lease with no live witness was never sealed. Piecing had the opposite fault: it took
+a read error for the end of the replica, which could have cut off acknowledged records.
+
+The hard case is a frame that one replica can't read and neither other has. Either it was never acknowledged, or both others are old images.
+The disks look the same in both, so any rule gives something up.
+
+| Rule | |
+|---|---|
+| An error is rot | A loose cable and two losses cut off acknowledged records. The model shows it, as `TakeUnreadableForLoss` |
+| An error is silence, for ever | Built first, in 7389e51. It loses nothing, but one bad sector can block a file until an operator comes. The simulator found that twice in its standing sweep |
+| Silence for 10 minutes, and then a loss | Kept. To lose a record takes two other losses, an error that lasts that long on a disk that passes its probes and then goes away, and an acknowledgement that no heartbeat had reported |
+
+A replica that has given a frame up never says that the chunk ends there. If the other two disks are destroyed, the lease stays unsealed.
+
+## The journal
+
+A lost bundle could have held the end of any open replica on the disk, so waiting for it would block every one of their files. It is given up
+after three tries, and those replicas are listed on the disk as incomplete, with the same effect as above. This is the weaker rule: an error that
+outlasts the tries and then passes is still a loss, and the segment is only kept in quarantine.
+
+The bundles after the bad sector aren't replayed. A replay takes a gap between a replica's entries to mean that its file was synced there.
