@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
+use protocol::messages::data::{Append, Appended};
 use protocol::messages::layout::{AwaitLease, Watch};
 use protocol::messages::namespace::Stat;
 use protocol::messages::recovery::ReadBackup;
 use protocol::wire::MAX_MESSAGE_BYTES;
-use protocol::{Addr, FileId, FilePath, Nonce, Refusal, Version};
+use protocol::{Addr, FileId, FilePath, LeaseId, Nonce, Offset, Refusal, Sequence, Version, WriterId};
 use runtime::net::Stream;
 use tallyfs_rpc::{CallError, Connection, Identity, InOrder, Limits, Responder, Router, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -51,6 +52,21 @@ impl InOrder<Keep> for Service {
     }
 }
 
+/// Every file but the first is stuck.
+impl InOrder<Append> for Service {
+    type Admission = ();
+
+    async fn admit(&self, append: &Append, _: usize) {
+        if append.lease.file != FileId(0) {
+            pending().await
+        }
+    }
+
+    fn take(&self, _: Append, _: BytesMut, (): (), responder: Responder<Append>) {
+        responder.reply(Ok(Appended { offsets: Vec::new(), commit: Offset(0) }));
+    }
+}
+
 impl Service {
     async fn hold<T>(self: Arc<Self>) -> T {
         let _poll = self.polls.clone();
@@ -68,7 +84,7 @@ fn with_node(limits: Limits, test: impl AsyncFnOnce(World, Arc<Service>) + 'stat
         let queue = Arc::new(Semaphore::new(16 * MIB));
         let service = Arc::new(Service { queue, fetched_bytes: 0.into(), polls: Arc::default() });
         let mut router = Router::default();
-        router.limits(limits).in_order(&service);
+        router.limits(limits).in_order::<Keep>(&service).in_order::<Append>(&service);
         router.call(&service, async |_, Echo(number)| Ok(number));
         router.call(&service, |service, _: Stat| service.hold());
         router.call(&service, |service, _: Watch| service.hold());
@@ -165,6 +181,22 @@ fn a_flood_of_payloads_waits_in_its_senders_and_none_is_cut_off() {
             assert!(sent.load(SeqCst) <= 64, "the node holds {sent:?} MiB");
             drop(stuck);
         });
+    });
+}
+
+#[test]
+fn files_that_are_flooded_and_stuck_leave_room_for_a_quiet_file_of_the_same_principal() {
+    with_node(Limits::default(), async |_, _| {
+        let append = |file| Append {
+            lease: LeaseId { file: FileId(file), version: Version(1) },
+            writer: WriterId(1),
+            oldest_outstanding: Sequence(0),
+        };
+        let mut flood = Vec::new();
+        for file in 1..=3 {
+            flood.push(crowd(60, &[&encode(&append(file), MIB)[..], &vec![0; MIB]].concat()).await);
+        }
+        connect().transfer(&append(0), &[vec![0; MIB].into()], A_WHILE).await.unwrap();
     });
 }
 
