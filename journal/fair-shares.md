@@ -12,8 +12,8 @@ Every limit was for one connection, and an independent check multiplied them:
 | The client | Before | Now |
 |---|---|---|
 | 500 writers fall silent in the middle of a 256 KiB record | Another writer of the file waited over 60 s | Under 0.1 s |
-| 20 connections list a directory, and don't read | The leader grew by 1.2 GB | 65 MiB |
-| 200 connections read a chunk, and don't read the replies | Up to 9 MiB each | 116 MiB in all |
+| 20 connections list a directory, and don't read | The leader grew by 1.2 GB | 60 MiB |
+| 200 connections read a chunk, and don't read the replies | Up to 9 MiB each | 102 MiB in all |
 | 9,000 silent sockets at each of three chunkservers | Coordinators couldn't reach them | A handshake takes 30 ms |
 | 180,000 `Check`s, and then the client hangs up | The server stayed busy long after | It is idle at once |
 
@@ -54,6 +54,9 @@ connections pipelining one kind of request at a leader with two threads, another
 
 Without a flood it took 0.1 s. These are single runs on a busy machine, and in the second, searches of the trash also ran one at a time, where each had had a thread.
 
+We then charged less for any request that may be held, which took in `Check`. A flood of those kept a server from answering for up to 0.16 s, and ended
+leases in three runs of five. Only long polls are now charged less.
+
 So a request is also charged for its work. This is a bound on the queue, not a scheduler: within it, the CPU, the disks and the Raft log are still first come, first served.
 
 ## Connections
@@ -63,3 +66,17 @@ never waits for a peer: the oldest stranger of the address with the most is clos
 doubled to 8,192, which is more than 4,000 servers and 3,000 clients arriving at a new leader together.
 
 Connections are evicted, not pushed back on as memory is, because an idle one is never given back. Under a threshold, five tokens in turn could have taken nearly all for good.
+
+## What it costs
+
+Alternating pairs against 15503e8, of `scripts/bench small` and `orchard` with `--warmup 1 --seconds 4` on tmpfs. The machine had two to four times as many
+runnable threads as cores, so these can show only that nothing large changed.
+
+| Servers' CPU, s/GB: median and range | Before | After |
+|---|---|---|
+| `small`, five pairs, the first version | 29.8 (28.6 to 33.1) | 29.9 (26.7 to 33.5) |
+| `orchard`, the same | 7.7 (5.1 to 9.4) | 5.4 (5.4 to 7.2) |
+| `small`, three pairs at 179568c, which also binds writer ids and watches disks | 36.8 (34.8 to 38.8) | 38.8 (37.6 to 39.5) |
+| `orchard`, the same | 6.3 (6.0 to 6.4) | 6.2 (6.1 to 9.3) |
+
+`scenarios/overload.toml` acknowledged 75.5 MB/s, against 76.1, in one run each. The floods in `scenarios/speed` have yet to be run on a quiet machine.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use protocol::messages::LONG_POLL;
 use protocol::messages::data::MAX_APPEND_BYTES;
 use protocol::wire::{BadWire, Envelope, MAX_CLIENT_MESSAGE_BYTES, decode_request};
 use protocol::{Access, Refusal, Request};
@@ -26,7 +27,7 @@ const TASK_BYTES: usize = 1 << 10;
 /// behind these requests for the CPU, the disks and the Raft log, so one principal gets only about 2,000 at a time.
 const WORK_BYTES: usize = 40 << 10;
 /// The same for a long poll, which mostly sleeps.
-const HELD_WORK_BYTES: usize = 4 << 10;
+const LONG_POLL_WORK_BYTES: usize = 4 << 10;
 /// A stranger has no share of the budget, so it can have few requests in flight.
 const STRANGERS_WINDOW_BYTES: usize = 16 << 10;
 /// A caller that takes longer over the start of a payload, or over the rest, is cut off.
@@ -112,8 +113,8 @@ impl Caller {
         };
         let (task_bytes, work_bytes) = match dispatch {
             Dispatch::InOrder => (0, 0),
-            Dispatch::Task if R::HOLD.is_zero() => (TASK_BYTES, WORK_BYTES),
-            Dispatch::Task => (TASK_BYTES, HELD_WORK_BYTES),
+            Dispatch::Task if R::HOLD == LONG_POLL => (TASK_BYTES, LONG_POLL_WORK_BYTES),
+            Dispatch::Task => (TASK_BYTES, WORK_BYTES),
         };
         let charge =
             self.charge(account, message.len() + task_bytes + request.reply_bytes(), work_bytes).await;

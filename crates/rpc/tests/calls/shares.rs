@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
-use protocol::messages::data::{Append, Appended};
+use protocol::messages::data::{Append, Appended, Check};
 use protocol::messages::layout::{AwaitLease, Watch};
 use protocol::messages::namespace::Stat;
 use protocol::messages::recovery::ReadBackup;
 use protocol::wire::MAX_MESSAGE_BYTES;
-use protocol::{Addr, FileId, FilePath, LeaseId, Nonce, Offset, Refusal, Sequence, Version, WriterId};
+use protocol::{
+    Addr, ChunkIndex, DiskId, FileId, FilePath, LeaseId, Nonce, Offset, Refusal, Sequence, Version, WriterId,
+};
 use runtime::net::Stream;
 use tallyfs_rpc::{CallError, Connection, Identity, InOrder, Limits, Responder, Router, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -28,7 +30,7 @@ const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 const NODE: &str = "node:1";
 
-/// Takes `Keep`s into a queue of 16 MiB, as a primary does, and never answers a long poll or a `Stat`.
+/// Takes `Keep`s into a queue of 16 MiB, as a primary does, and never answers a long poll, a `Stat` or a `Check`.
 struct Service {
     queue: Arc<Semaphore>,
     fetched_bytes: AtomicUsize,
@@ -86,6 +88,7 @@ fn with_node(limits: Limits, test: impl AsyncFnOnce(World, Arc<Service>) + 'stat
         let mut router = Router::default();
         router.limits(limits).in_order::<Keep>(&service).in_order::<Append>(&service);
         router.call(&service, async |_, Echo(number)| Ok(number));
+        router.call(&service, |service, _: Check| service.hold());
         router.call(&service, |service, _: Stat| service.hold());
         router.call(&service, |service, _: Watch| service.hold());
         router.call(&service, |service, _: AwaitLease| service.hold());
@@ -257,12 +260,17 @@ fn requests_in_flight_are_bounded_for_the_node() {
 
 #[test]
 fn one_principal_can_queue_little_work_ahead_of_another() {
-    with_node(Limits::default(), async |world, service| {
-        let _asking = crowd(20, &encode(&Stat { path: FilePath::root() }, 0).repeat(1000)).await;
-        runtime::sleep(SECOND).await;
-        assert!((1000..2500).contains(&service.polls()), "{}", service.polls());
-        assert_eq!(world.machine("elsewhere").run(fetch(MIB, A_WHILE)).await, Ok(MIB));
-    });
+    let handle = LeaseId { file: FileId(1), version: Version(1) }.handle(ChunkIndex(0));
+    for request in
+        [encode(&Stat { path: FilePath::root() }, 0), encode(&Check { disk: DiskId(1), handle }, 0)]
+    {
+        with_node(Limits::default(), async move |world, service| {
+            let _asking = crowd(20, &request.repeat(1000)).await;
+            runtime::sleep(SECOND).await;
+            assert!((1000..2500).contains(&service.polls()), "{}", service.polls());
+            assert_eq!(world.machine("elsewhere").run(fetch(MIB, A_WHILE)).await, Ok(MIB));
+        });
+    }
 }
 
 #[test]
