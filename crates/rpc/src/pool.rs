@@ -41,6 +41,12 @@ impl Pool {
         connection
     }
 
+    /// Fails the calls that are waiting on `addr`. The next call opens a new connection.
+    pub fn disconnect(&self, addr: &Addr, reason: &str) {
+        let removed = self.connections.lock().remove(addr);
+        removed.inspect(|(connection, _)| connection.close(reason));
+    }
+
     pub async fn call<R: Request>(
         &self,
         addr: &Addr,

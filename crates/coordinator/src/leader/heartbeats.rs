@@ -18,7 +18,13 @@ impl Leader {
         // The time is noted before the view is made, since a lease is taken to run out from then (S3).
         let is_known = self.read(|catalog| {
             let number = catalog.server_run_by(heartbeat.incarnation);
-            number.is_some_and(|number| self.roster.write().hear(number, &heartbeat, runtime::now()))
+            number.is_some_and(|number| {
+                let mut roster = self.roster.write();
+                if let Some(presence) = roster.presence(number).filter(|presence| presence.missing) {
+                    self.reconnect(&presence.server.addr);
+                }
+                roster.hear(number, &heartbeat, runtime::now())
+            })
         });
         if let Some(appends) = heartbeat.appends.as_ref().filter(|_| is_known) {
             self.chronicle.lock().note(appends, self.began.elapsed());

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use protocol::Refusal;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Register, Registered};
+use protocol::{Addr, Refusal};
 
 use super::Leader;
 use crate::catalog::{Catalog, Command};
@@ -23,6 +23,7 @@ impl Leader {
         let incarnation = register.incarnation;
         if !self.read(|catalog| catalog.is_registered(&register)) {
             self.check_for_clones(&register).await?;
+            self.reconnect(&register.addr);
             self.propose(Command::Register(register)).await?;
         }
         self.read(|catalog| {
@@ -31,6 +32,16 @@ impl Leader {
             }
             Ok(Registered { cluster: self.cluster(), chunk_size: catalog.chunk_size() })
         })
+    }
+
+    /// Drops the connections to a server that has restarted, or is back after missing its heartbeats.
+    ///
+    /// A power cut closes no connection, and TCP backs off during a partition. A call that is waiting on an old
+    /// connection could use up its whole timeout, and a fence's is as long as a lease.
+    pub(super) fn reconnect(&self, server: &Addr) {
+        for pool in [&self.fences, &self.nudges, &self.repair.orders] {
+            pool.disconnect(server, "the server has been away");
+        }
     }
 
     /// A disk may move to another server. But if the last one is still running it, this is a copy, and each would

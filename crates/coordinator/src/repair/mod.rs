@@ -56,7 +56,7 @@ const REST_FACTOR: u32 = 4;
 
 /// What repair keeps in memory for one reign.
 pub(crate) struct Repair {
-    orders: Pool,
+    pub orders: Pool,
     fleet: Mutex<Option<(Instant, Arc<Fleet>)>>,
     mending: Mutex<Mending>,
     work: Mutex<Work>,

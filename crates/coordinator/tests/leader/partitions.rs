@@ -9,7 +9,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, FILE, scripted};
 
 impl Cluster {
-    async fn time_an_append(&self) -> Duration {
+    pub async fn time_an_append(&self) -> Duration {
         let began = self.world.now();
         self.append(1).await;
         self.world.now() - began
