@@ -66,8 +66,7 @@ fn main() {
 
 fn survey_the_loss_of_a_rack(catalog: &Catalog, roster: &Roster) {
     let (now, tuning) = (runtime::now(), Tuning::default().repair);
-    let clocks =
-        Clocks { now, wall: runtime::wall_time(), elected: now, roll_call_time: tuning.roll_call_time };
+    let clocks = Clocks { now, wall: runtime::wall_time(), roll_call_time: tuning.roll_call_time };
     let mut fleet = timed("looking over the fleet", || Fleet::new(catalog, roster, &clocks));
     let rack = fleet.sites.last().unwrap().place.rack;
     fleet

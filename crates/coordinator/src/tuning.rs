@@ -11,7 +11,7 @@ pub struct Tuning {
     pub missing_time: Duration,
     /// Progress is gathered for this long, and proposed as one entry.
     pub progress_interval: Duration,
-    /// An idle log gets an entry this often, so an election sets ages back by no more than twice this.
+    /// An idle log gets an entry at least this often, so an election sets ages back by no more than this.
     pub uptime_interval: Duration,
 
     /// How far a lease's limit is kept beyond its finished chunks, so that appends outlast an election.

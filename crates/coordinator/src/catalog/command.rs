@@ -95,6 +95,8 @@ pub enum Command {
     SetQuota(SetQuota),
     /// Sets the key that binds writer ids to tokens, unless there is one.
     SetWriterKey(Secret),
+    /// Says since when each of these servers has been silent, or with `None` that this no longer counts.
+    SetDownSince(Vec<(ServerNumber, Option<Uptime>)>),
 }
 
 impl Command {
@@ -182,6 +184,7 @@ impl Catalog {
             Command::RevokeToken(id) => self.revoke_token(id)?,
             Command::AcceptLoss(newest_shown) => self.accept_loss(newest_shown)?,
             Command::MarkTime => {}
+            Command::SetDownSince(changes) => self.set_down_since(changes),
             Command::ByToken(token, command) => {
                 self.caller = Some(token);
                 return self.obey(*command, previous);

@@ -77,6 +77,8 @@ pub struct Catalog {
     /// Those that are over, by the index of each one's last command.
     reigns: OrdMap<LogIndex, Reign>,
     servers: OrdMap<ServerNumber, Arc<Server>>,
+    /// The servers that a leader has found silent, so that the next leader carries on their grace periods.
+    down_since: OrdMap<ServerNumber, Uptime>,
     disks: OrdMap<DiskNumber, Disk>,
     nodes: OrdMap<FileId, Arc<Node>>,
     /// What the latest changes to the namespace were told.

@@ -1,15 +1,16 @@
-//! Servers and their disks, as they last registered. Whether they are up is only in the leader's memory.
+//! Servers and their disks, as they last registered. Whether they are up is for the leader to say.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Register;
 use protocol::messages::upkeep::Mode;
 use protocol::{Addr, DiskId, Holder, Incarnation, Refusal};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Change};
+use super::{Catalog, Change, Uptime};
 
 const MAX_DISKS_PER_SERVER: usize = 256;
 const MAX_NAME_BYTES: usize = 255;
@@ -83,6 +84,20 @@ impl Catalog {
         self.indices.incarnations.get(&incarnation).copied()
     }
 
+    /// The servers that are recorded as silent, and since when. Some may have been forgotten since.
+    pub fn down_since(&self) -> &OrdMap<ServerNumber, Uptime> {
+        &self.down_since
+    }
+
+    pub(super) fn set_down_since(&mut self, changes: Vec<(ServerNumber, Option<Uptime>)>) {
+        for (number, since) in changes {
+            match since.filter(|_| self.servers.contains_key(&number)) {
+                Some(since) => self.down_since.insert(number, since),
+                None => self.down_since.remove(&number),
+            };
+        }
+    }
+
     /// A disk is never forgotten, since rows may name it.
     pub fn disk(&self, number: DiskNumber) -> &Disk {
         &self.disks[&number]
@@ -120,6 +135,7 @@ impl Catalog {
             self.head.last_server.0 += 1;
             self.head.last_server
         });
+        self.down_since.remove(&number);
         let before = self.take_server(number);
         let had = before.as_ref().map_or(&[][..], |server| &server.disks);
         let is_moved = |id: &&DiskId| self.disk_number(**id).is_some_and(|it| self.disk(it).server != number);

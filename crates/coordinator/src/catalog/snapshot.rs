@@ -30,6 +30,7 @@ const QUOTAS: u8 = 14;
 const NAME_OWNER: u8 = 15;
 const LEASE_OWNER: u8 = 16;
 const ANSWER_OWNER: u8 = 17;
+const DOWN_SINCE: u8 = 18;
 
 impl Machine for Catalog {
     type Command = Proposal;
@@ -69,6 +70,7 @@ impl Machine for Catalog {
                 |it| &it.ledgers.answers.owners,
                 |it| PartId(ANSWER_OWNER, it.0, 0),
             ))
+            .chain(changed(self, earlier, |it| &it.down_since, |it| PartId(DOWN_SINCE, it.0.into(), 0)))
     }
 
     fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
@@ -95,6 +97,7 @@ impl Machine for Catalog {
             NAME_OWNER => _ = self.ledgers.names.owners.insert(FileId(major), decode(bytes)?),
             LEASE_OWNER => _ = self.ledgers.leases.owners.insert(lease, decode(bytes)?),
             ANSWER_OWNER => _ = self.ledgers.answers.owners.insert(LogIndex(major), decode(bytes)?),
+            DOWN_SINCE => _ = self.down_since.insert(ServerNumber(major as u32), decode(bytes)?),
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())

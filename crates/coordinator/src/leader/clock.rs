@@ -27,14 +27,30 @@ impl Clock {
 }
 
 impl Leader {
-    /// Keeps a quiet log's uptime fresh, since what passed after its last entry is lost at an election.
+    /// Keeps the catalog's uptime and its record of who is down fresh, since an election loses what isn't in the log.
     pub(super) async fn mark_time(self: Arc<Self>) {
         loop {
-            let before = self.read(Catalog::uptime);
-            runtime::sleep(self.tuning.uptime_interval).await;
-            if self.read(Catalog::uptime) == before {
-                let _ = self.propose(Command::MarkTime).await;
+            runtime::sleep(self.tuning.heartbeat_interval / 4).await;
+            if let Some(command) = self.read(|catalog| self.next_mark(catalog)) {
+                let _ = self.propose(command).await;
             }
         }
+    }
+
+    fn next_mark(&self, catalog: &Catalog) -> Option<Command> {
+        let uptime = self.clock.uptime();
+        let changes = self.roster.read().downtime_changes(catalog, runtime::now(), uptime);
+        if !changes.is_empty() {
+            return Some(Command::SetDownSince(changes));
+        }
+        let is_in_grace = |since: &Uptime| *since + catalog.settings().repair_delay > catalog.uptime();
+        let interval = if catalog.down_since().values().any(is_in_grace) {
+            self.tuning.heartbeat_interval
+        } else {
+            self.tuning.uptime_interval
+        };
+        // However short a leader's term is, most of it is recorded.
+        let unrecorded = uptime.since(catalog.uptime())?;
+        (unrecorded >= interval.min(self.began.elapsed() / 4)).then_some(Command::MarkTime)
     }
 }

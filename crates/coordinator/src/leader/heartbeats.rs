@@ -96,12 +96,12 @@ impl Leader {
     pub(super) async fn keep_watch(self: Arc<Self>) {
         let interval = self.roster.read().tick_interval();
         loop {
-            runtime::sleep(interval).await;
             let now = runtime::now();
             let missing = self.roster.write().tick(now);
             missing.into_iter().for_each(|number| self.read(|catalog| self.give_up_on(catalog, number)));
             self.complaints.lock().forget_old(now, &self.tuning);
             self.news.forget_unawaited();
+            runtime::sleep(interval).await;
         }
     }
 

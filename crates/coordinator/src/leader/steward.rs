@@ -123,8 +123,13 @@ impl Leader {
 
     /// Moves the lease on after a while, so that the file's chunks spread over the cluster.
     async fn serve_tenure(self: &Arc<Self>, id: LeaseId) {
+        // An inherited lease is at least as old as its first chunk, so elections can't keep putting this off.
+        let first_finished =
+            self.read(|it| Some(it.table().row(id.file, it.lease(id)?.lease.first)?.finished()));
+        let age = first_finished.and_then(|finished| self.clock.uptime().since(finished)).unwrap_or_default();
+        let at_most = (2 * self.tuning.tenure).saturating_sub(age);
         for _ in 0..TENURES_OF_A_SLOW_FILE {
-            runtime::sleep(runtime::jitter(self.tuning.tenure)).await;
+            runtime::sleep(runtime::jitter(self.tuning.tenure).min(at_most)).await;
             if self.grant_of(id).is_some_and(|grant| grant.lease.unrecorded > grant.lease.first) {
                 break;
             }

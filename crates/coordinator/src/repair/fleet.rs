@@ -73,7 +73,6 @@ pub struct Fleet {
 pub struct Clocks {
     pub now: runtime::Instant,
     pub wall: SystemTime,
-    pub elected: runtime::Instant,
     pub roll_call_time: Duration,
 }
 
@@ -138,7 +137,7 @@ fn standing(catalog: &Catalog, roster: &Roster, disk: DiskNumber, clocks: &Clock
         return if mode == Mode::Draining { Standing::Draining } else { Standing::Up };
     }
     let has_failed = roster.report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
-    let silence = clocks.now - presence.last_heard.unwrap_or(clocks.elected);
+    let silence = presence.silence(clocks.now);
     match mode {
         _ if presence.last_heard.is_none() && silence < clocks.roll_call_time => Standing::Unheard,
         Mode::Maintenance { until } if clocks.wall < until => Standing::Away,

@@ -92,7 +92,7 @@ impl Repair {
     fn look(&self, leader: &Leader) -> (Catalog, Arc<Fleet>) {
         let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
         let roll_call_time = leader.tuning.repair.roll_call_time;
-        let clocks = Clocks { now, wall: runtime::wall_time(), elected: leader.began, roll_call_time };
+        let clocks = Clocks { now, wall: runtime::wall_time(), roll_call_time };
         let fleet = Arc::new(Fleet::new(&catalog, &leader.roster.read(), &clocks));
         *self.fleet.lock() = Some((now, fleet.clone()));
         self.audits.lock().follow(&catalog, &fleet);

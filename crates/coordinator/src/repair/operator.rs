@@ -66,7 +66,7 @@ pub async fn list_servers(
             addr: server.addr.clone(),
             rack: server.rack.to_string(),
             mode: server.mode,
-            silent_for: down.map(|presence| presence.last_heard.unwrap_or(leader.began).elapsed()),
+            silent_for: down.map(|presence| presence.silence(runtime::now())),
             leases: catalog.leases_naming(server.incarnation).count() as u64,
             disks: server.disks.iter().map(disk_facts).collect(),
         }

@@ -1,15 +1,17 @@
 //! What a leader knows of the servers beyond the catalog: who is up, who can be trusted, and who is busy.
 //!
-//! None of it is replicated. A promise rests only on [`Presence::last_heard`], from which a lease is taken to run
-//! out (S3). No IO: time is an argument.
+//! Only [`downtime`] is replicated. A promise rests only on [`Presence::last_heard`], from which a lease is taken to
+//! run out (S3). No IO: time is an argument.
 
 mod blame;
 mod bookings;
 mod copysets;
+mod downtime;
 mod placement;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use protocol::DiskId;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat};
@@ -45,6 +47,8 @@ pub struct Presence {
     pub last_heard: Option<Instant>,
     /// When this leader learned of the process.
     known_since: Instant,
+    /// How long earlier leaders had not heard from it.
+    inherited_silence: Duration,
     pub missing: bool,
     pub leaving: bool,
     pub failed_disks: Vec<FailedDisk>,
@@ -90,6 +94,7 @@ impl Roster {
             bookings: Bookings::default(),
         };
         catalog.servers().for_each(|(number, _)| roster.follow_server(catalog, number, now));
+        roster.inherit_downtime(catalog);
         catalog.leases().for_each(|grant| roster.follow_file(catalog, grant.lease.id.file));
         roster
     }
@@ -194,7 +199,10 @@ impl Roster {
         let mut gone = Vec::new();
         for (number, presence) in self.presences.iter_mut().filter(|(_, presence)| !presence.missing) {
             let silence = now - self.listening_since.max(presence.last_heard.unwrap_or(presence.known_since));
-            presence.missing = silence > self.tuning.missing_time;
+            // The time to find a new leader is allowed once, and not again at each election.
+            let was_silent = presence.last_heard.is_none() && !presence.inherited_silence.is_zero();
+            presence.missing = silence > self.tuning.missing_time
+                || (was_silent && presence.silence(now) > 2 * self.tuning.missing_time);
             gone.extend(presence.missing.then_some(*number));
         }
         for number in self.benched.iter().chain(&gone).copied().collect::<Vec<_>>() {
@@ -203,7 +211,7 @@ impl Roster {
         gone
     }
 
-    pub fn tick_interval(&self) -> std::time::Duration {
+    pub fn tick_interval(&self) -> Duration {
         self.tuning.missing_time / 12
     }
 
@@ -270,6 +278,7 @@ impl Presence {
             server,
             last_heard: None,
             known_since: now,
+            inherited_silence: Duration::ZERO,
             missing: false,
             leaving: false,
             failed_disks: Vec::new(),
