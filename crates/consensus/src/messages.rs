@@ -63,13 +63,13 @@ raft_messages! {
     914: SnapshotEnd => Vote;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct For<T> {
     pub member: RaftId,
     pub message: T,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Heard<T> {
     Reply(T),
     /// That member's data is no longer at this address (S17).
@@ -86,7 +86,7 @@ impl<T: RaftMessage> Request for For<T> {
 }
 
 /// Asks whoever is at an address where it stands. It answers at once, from memory, in any state.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Survey;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ pub struct Standing {
 }
 
 /// Has a blank member begin a cluster, as its only voter.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Found {
     pub cluster: ClusterId,
     pub membership: Membership,
@@ -116,7 +116,7 @@ pub struct Found {
 }
 
 /// Tells a blank member which cluster it now belongs to.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Enlist {
     pub member: RaftId,
     pub cluster: ClusterId,
@@ -124,7 +124,7 @@ pub struct Enlist {
 }
 
 /// Passes on an operator's word that a member's disk is destroyed.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Destroyed {
     pub member: RaftId,
     pub written_off: bool,
@@ -139,7 +139,7 @@ pub struct Append {
     pub committed: Option<EntryId>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Appended {
     /// Everything up to here is synced.
     UpTo(Option<EntryId>),
@@ -162,7 +162,7 @@ pub struct Canvass {
     pub sponsor: Option<Vote>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Verdict {
     pub granted: bool,
     pub vote: Vote,

@@ -8,6 +8,7 @@ mod backoff;
 pub mod catalog;
 mod leader;
 mod office;
+mod relay;
 pub mod repair;
 pub mod roster;
 pub mod seal;
@@ -96,7 +97,7 @@ impl Coordinator {
         let (consensus, listener) =
             rpc::turn_away_during(listener, Consensus::start(member, &mut router)).await;
         let consensus = consensus?;
-        let office = Arc::new(Office::new(consensus.clone()));
+        let office = Arc::new(Office::new(consensus.clone(), &identity));
         office.add_routes(&mut router);
         router.guard(office.clone()).limits(tuning.connections);
         let probed = office.clone();

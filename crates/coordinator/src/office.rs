@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use consensus::Consensus;
 use parking_lot::RwLock;
-use protocol::messages::members::{Callers, CountCallers};
+use protocol::messages::members::CountServerCalls;
+use protocol::messages::relay::{Hop, Relayed};
 use protocol::vitals::CoordinatorVitals;
 use protocol::{Access, Addr, Refusal, Request, TokenId, Warrant};
 use rpc::{Guard, Identity, Router};
@@ -13,6 +14,7 @@ use rpc::{Guard, Identity, Router};
 use crate::Tuning;
 use crate::catalog::Catalog;
 use crate::leader::Leader;
+use crate::relay::Relay;
 use crate::repair::operator;
 
 pub(crate) struct Office {
@@ -20,21 +22,21 @@ pub(crate) struct Office {
     consensus: RwLock<Option<Consensus<Catalog>>>,
     leader: RwLock<Option<Arc<Leader>>>,
     server_calls: AtomicU64,
-    client_calls: AtomicU64,
+    relay: Relay,
 }
 
 impl Office {
-    pub fn new(consensus: Consensus<Catalog>) -> Self {
+    pub fn new(consensus: Consensus<Catalog>, identity: &Identity) -> Self {
         Self {
             consensus: RwLock::new(Some(consensus)),
             leader: RwLock::default(),
             server_calls: 0.into(),
-            client_calls: 0.into(),
+            relay: Relay::new(identity),
         }
     }
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
-        router.call(self, |office, CountCallers| async move { Ok(office.count_callers()) });
+        router.call(self, |office, CountServerCalls| async move { Ok(office.server_call_count()) });
         self.route(router, Leader::who_leads);
 
         self.route_as(router, Leader::open);
@@ -100,32 +102,47 @@ impl Office {
         router: &mut Router,
         answer: impl Fn(Arc<Leader>, R, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
     ) {
-        router.call_as(self, move |office, request: R, token| async move {
-            office.note_caller(request.access());
-            let leader = office.leader()?;
-            leader.during_reign(answer(leader.clone(), request, token)).await.unwrap_or(Err(Refusal::InDoubt))
+        router.call_as(self, move |office, request: R, token| office.answer(answer, request, token));
+        router.call_as(self, move |office, Relayed::<R> { hop, request }, token| async move {
+            match hop {
+                Hop::ToFollower { leader } => {
+                    office.relay.forward(&leader, request, token, || office.not_leader()).await
+                }
+                Hop::ToLeader { token } => {
+                    office.leader()?.authorise(token, request.access())?;
+                    office.answer(answer, request, token).await
+                }
+            }
         });
     }
 
-    fn note_caller(&self, access: Access) {
-        let calls = match access {
-            Access::Chunkserver => &self.server_calls,
-            Access::Path(..) | Access::Move(..) | Access::File(..) => &self.client_calls,
-            _ => return,
-        };
-        calls.fetch_add(1, Ordering::Relaxed);
+    async fn answer<R: Request, F: Future<Output = Result<R::Reply, Refusal>>>(
+        self: Arc<Self>,
+        answer: impl Fn(Arc<Leader>, R, Option<TokenId>) -> F,
+        request: R,
+        token: Option<TokenId>,
+    ) -> Result<R::Reply, Refusal> {
+        if request.access() == Access::Chunkserver {
+            self.server_calls.fetch_add(1, Ordering::Relaxed);
+        }
+        let leader = self.leader()?;
+        let answering = answer(leader.clone(), request, token);
+        leader.during_reign(answering).await.unwrap_or(Err(Refusal::InDoubt))
     }
 
-    fn count_callers(&self) -> Callers {
-        let count = |calls: &AtomicU64| calls.load(Ordering::Relaxed);
-        Callers { servers: count(&self.server_calls), clients: count(&self.client_calls) }
+    fn server_call_count(&self) -> u64 {
+        self.server_calls.load(Ordering::Relaxed)
     }
 
     pub fn leader(&self) -> Result<Arc<Leader>, Refusal> {
-        self.leader.read().clone().ok_or_else(|| match &*self.consensus.read() {
+        self.leader.read().clone().ok_or_else(|| self.not_leader())
+    }
+
+    fn not_leader(&self) -> Refusal {
+        match &*self.consensus.read() {
             Some(consensus) => consensus.not_leader(),
             None => Refusal::NotLeader { leader: None, members: Vec::new() },
-        })
+        }
     }
 
     pub fn vitals(&self) -> CoordinatorVitals {
@@ -146,7 +163,7 @@ impl Office {
                 Ok(leader) => {
                     *self.leader.write() = Some(leader.clone());
                     let office = self.clone();
-                    leader.spawn(leader.clone().stay_within_reach(move || office.count_callers()));
+                    leader.spawn(leader.clone().stay_within_reach(move || office.server_call_count()));
                     leader.reign().await;
                     *self.leader.write() = None;
                 }

@@ -17,7 +17,7 @@ pub const MAX_CLIENT_MESSAGE_BYTES: usize = 16 << 10;
 pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
 
 /// A message that asks for something. It is answered with a `Result<Self::Reply, Refusal>`.
-pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Request: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     /// Names the request on the wire. Once released, a number keeps its meaning and its layout for good.

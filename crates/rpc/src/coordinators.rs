@@ -1,24 +1,32 @@
 //! Finding the coordinators' leader, and following it as it moves.
+//!
+//! A client that can't reach the leader, while a follower can, has that follower relay its calls.
 
 use std::convert::Infallible;
 use std::mem;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::WhoLeads;
+use protocol::messages::relay::{Hop, Relayed, can_be_relayed};
 use protocol::{Access, Addr, Refusal, Request};
+use runtime::Instant;
 
-use crate::{CallError, Connection, Identity, Pool};
+use crate::{CallError, Connection, Identity, Pending, Pool};
 
 /// How long a first try may take. Each one that runs out gives the next longer, in case the leader is just slow.
 const FIRST_TRY_TIME: Duration = Duration::from_secs(1);
 /// How long an answer may take before the other members are asked whether there is a new leader.
 const DOUBT_TIME: Duration = Duration::from_millis(400);
+/// How long a leader that is out of reach has to answer a probe, before another is sent.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(150);
 
 pub struct Coordinators {
+    identity: Identity,
     pool: Pool,
     members: Mutex<Members>,
     /// One overdue call looks for a new leader on behalf of all.
@@ -28,6 +36,17 @@ pub struct Coordinators {
 struct Members {
     known: Vec<Addr>,
     likely_leader: usize,
+    /// The last member that didn't answer, unless it has since.
+    unreached: Option<Addr>,
+    detour: Option<Detour>,
+}
+
+/// Calls go through a follower, until the leader that it named answers directly.
+struct Detour {
+    follower: Addr,
+    leader: Addr,
+    probe: Pending<WhoLeads>,
+    probed: Instant,
 }
 
 impl Members {
@@ -52,8 +71,9 @@ impl Coordinators {
     pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
         assert!(!seeds.is_empty(), "a cluster has at least one coordinator");
         Self {
+            identity: identity.to_coordinators(),
             pool: Pool::new(identity.to_coordinators()),
-            members: Mutex::new(Members { known: seeds, likely_leader: 0 }),
+            members: Mutex::new(Members { known: seeds, likely_leader: 0, unreached: None, detour: None }),
             scouting: Default::default(),
         }
     }
@@ -69,17 +89,26 @@ impl Coordinators {
         let mut most_telling: Option<CallError> = None;
         let (mut followed_hint, mut is_in_overtime) = (false, false);
         loop {
-            let addr = self.likely_leader();
+            let is_relayable = can_be_relayed(request.access());
+            let (addr, relay_to) = match is_relayable.then(|| self.detour()).flatten() {
+                Some((follower, leader)) => (follower, Some(leader)),
+                None => (self.likely_leader(), None),
+            };
             let began = runtime::now();
             let limit = try_time.min((deadline - began).max(FIRST_TRY_TIME));
-            let error = match self.try_once(&addr, request, limit).await {
+            let outcome = self.try_once(&addr, relay_to.as_ref(), request, limit).await;
+            if is_relayable {
+                self.choose_route(&addr, relay_to.is_some(), outcome.as_ref().err());
+            }
+            let error = match outcome {
                 Ok(reply) => return Ok(reply),
                 Err(error) => error,
             };
             if began.elapsed() >= limit {
                 try_time += try_time / 2;
             }
-            let was_called_away = self.likely_leader() != addr && began.elapsed() < limit;
+            let was_called_away =
+                relay_to.is_none() && self.likely_leader() != addr && began.elapsed() < limit;
             let hinted = match &error {
                 CallError::Refused(Refusal::NotLeader { leader, members }) => {
                     let mut ours = self.members.lock();
@@ -110,9 +139,57 @@ impl Coordinators {
         }
     }
 
+    /// The follower to call, and the leader that it is to relay to, while that leader still doesn't answer.
+    fn detour(&self) -> Option<(Addr, Addr)> {
+        let mut members = self.members.lock();
+        let detour = members.detour.as_mut()?;
+        let probe_again = match (&mut detour.probe).now_or_never() {
+            Some(Ok(_) | Err(CallError::Refused(_))) => {
+                (members.detour, members.unreached) = (None, None);
+                return None;
+            }
+            Some(Err(_)) => true,
+            None => detour.probed.elapsed() >= PROBE_TIMEOUT,
+        };
+        if probe_again {
+            (detour.probe, detour.probed) = (self.probe(&detour.leader), runtime::now());
+        }
+        Some((detour.follower.clone(), detour.leader.clone()))
+    }
+
+    /// On a connection of its own, which goes with it, so that no call is lost with an overdue probe.
+    fn probe(&self, leader: &Addr) -> Pending<WhoLeads> {
+        Connection::open(leader.clone(), self.identity.clone()).send(&WhoLeads, &[])
+    }
+
+    /// Takes a detour when a member names a leader that has just failed to answer, and drops one that fails.
+    fn choose_route(&self, tried: &Addr, was_relayed: bool, error: Option<&CallError>) {
+        let mut members = self.members.lock();
+        match error {
+            Some(CallError::Refused(Refusal::NotLeader { .. } | Refusal::InDoubt))
+            | Some(CallError::Unreachable { .. } | CallError::Lost { .. })
+                if was_relayed =>
+            {
+                members.detour = None;
+            }
+            Some(CallError::Unreachable { .. } | CallError::Lost { .. }) => {
+                members.unreached = Some(tried.clone())
+            }
+            Some(CallError::Refused(Refusal::NotLeader { leader: Some(leader), .. }))
+                if members.unreached.as_ref() == Some(leader) && leader != tried =>
+            {
+                let (probe, probed) = (self.probe(leader), runtime::now());
+                members.detour =
+                    Some(Detour { follower: tried.clone(), leader: leader.clone(), probe, probed });
+            }
+            _ => _ = members.unreached.take_if(|unreached| unreached == tried),
+        }
+    }
+
     async fn try_once<R: Request>(
         &self,
         addr: &Addr,
+        relay_to: Option<&Addr>,
         request: &R,
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
@@ -124,6 +201,12 @@ impl Coordinators {
             _ => R::HOLD + DOUBT_TIME,
         };
         let connection = self.pool.get(addr);
+        if let Some(leader) = relay_to {
+            // The follower breaks this off by itself if its leader changes.
+            let relayed =
+                Relayed { hop: Hop::ToFollower { leader: leader.clone() }, request: request.clone() };
+            return Box::pin(connection.call(&relayed, limit)).await;
+        }
         let doubting = async {
             runtime::sleep(doubt_time).await;
             Box::pin(self.scout(&connection)).await

@@ -41,7 +41,19 @@ impl Catalog {
     }
 
     pub fn authorise(&self, key: &TokenKey, access: Access, now: SystemTime) -> Result<(), Refusal> {
-        let TokenFacts { id, rights, scope, .. } = self.authenticate(key, now)?;
+        self.allows(self.authenticate(key, now)?, access)
+    }
+
+    /// Like [`authorise`](Self::authorise), for a token whose secret has been checked already.
+    pub fn authorise_id(&self, id: TokenId, access: Access, now: SystemTime) -> Result<(), Refusal> {
+        self.allows(in_force(id, self.tokens.get(&id), now)?, access)
+    }
+
+    fn allows(
+        &self,
+        TokenFacts { id, rights, scope, .. }: &TokenFacts,
+        access: Access,
+    ) -> Result<(), Refusal> {
         let covers = |needed, path: &FilePath| rights.cover_one_of(needed) && path.is_within(scope);
         let is_allowed = match access {
             Access::Anyone => true,
@@ -91,13 +103,7 @@ impl Catalog {
     /// Only someone who knows a token's secret is told what became of it.
     fn authenticate(&self, key: &TokenKey, now: SystemTime) -> Result<&TokenFacts, Refusal> {
         let issued = self.tokens.get(&key.id).filter(|issued| issued.secret == key.secret.fingerprint());
-        let trouble = match issued.map(|issued| &issued.facts) {
-            None => "is not one of this cluster's",
-            Some(TokenFacts { revoked: Some(_), .. }) => "has been revoked",
-            Some(TokenFacts { expires: Some(expires), .. }) if *expires <= now => "has expired",
-            Some(facts) => return Ok(facts),
-        };
-        Err(Refusal::Unauthenticated(format!("token {} {trouble}; ask for a new one", key.id)))
+        in_force(key.id, issued, now)
     }
 
     /// A removed file goes by the path that it had, so that its users are told of the removal.
@@ -165,4 +171,14 @@ impl Catalog {
 
 fn since_epoch(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}
+
+fn in_force(id: TokenId, issued: Option<&Arc<Issued>>, now: SystemTime) -> Result<&TokenFacts, Refusal> {
+    let trouble = match issued.map(|issued| &issued.facts) {
+        None => "is not one of this cluster's",
+        Some(TokenFacts { revoked: Some(_), .. }) => "has been revoked",
+        Some(TokenFacts { expires: Some(expires), .. }) if *expires <= now => "has expired",
+        Some(facts) => return Ok(facts),
+    };
+    Err(Refusal::Unauthenticated(format!("token {id} {trouble}; ask for a new one")))
 }

@@ -1,14 +1,15 @@
-//! Giving way to a member that servers or clients can reach, when they can't reach this one.
+//! Giving way to a member that servers can reach, when they can't reach this one.
 //!
-//! Raft keeps a leader for as long as its quorum answers. Whoever can't get through to it comes back to the other
-//! members again and again, so the sign is that they turn away far more callers than the leader sees.
+//! Raft keeps a leader for as long as its quorum answers. A server that can't get through to it comes back to the
+//! other members again and again, so the sign is that they turn away far more servers than the leader sees.
+//! Clients have no say: followers [relay](crate::relay) for those that can't reach the leader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use protocol::Addr;
-use protocol::messages::members::{Callers, CountCallers};
+use protocol::messages::members::CountServerCalls;
 use rpc::Pool;
 
 use super::Leader;
@@ -17,7 +18,7 @@ use super::Leader;
 const LEAST_TURNED_AWAY: u64 = 3;
 const LEAST_INTERVALS: u32 = 3;
 
-/// The intervals in a row in which callers of one kind have mostly failed to get here.
+/// The intervals in a row in which servers have mostly failed to get here.
 #[derive(Default)]
 struct Drought {
     intervals: u32,
@@ -43,32 +44,28 @@ impl Drought {
 }
 
 impl Leader {
-    /// `count_callers` is what this member would answer to [`CountCallers`].
-    pub async fn stay_within_reach(self: Arc<Self>, count_callers: impl Fn() -> Callers) {
+    /// `count_calls` is what this member would answer to [`CountServerCalls`].
+    pub async fn stay_within_reach(self: Arc<Self>, count_calls: impl Fn() -> u64) {
         let (pool, interval) = (Pool::new(self.identity.to_coordinators()), self.tuning.heartbeat_interval);
-        let (mut ours, mut theirs) = (count_callers(), BTreeMap::<Addr, Callers>::new());
-        let (mut of_servers, mut of_clients) = (Drought::default(), Drought::default());
+        let (mut ours, mut theirs) = (count_calls(), BTreeMap::<Addr, u64>::new());
+        let mut drought = Drought::default();
         loop {
             runtime::sleep(interval).await;
             let others = self.consensus.members().into_iter().filter(|member| *member != self.addr);
             let ask = async |member: Addr| {
-                let callers = pool.call(&member, &CountCallers, interval / 4).await.ok()?;
-                Some((member, callers))
+                let calls = pool.call(&member, &CountServerCalls, interval / 4).await.ok()?;
+                Some((member, calls))
             };
             let answers = join_all(others.map(ask)).await.into_iter().flatten().collect();
             let before = std::mem::replace(&mut theirs, answers);
-            let ours_before = std::mem::replace(&mut ours, count_callers());
+            let ours_before = std::mem::replace(&mut ours, count_calls());
 
-            let judge = |drought: &mut Drought, kind: fn(&Callers) -> u64| {
-                let turned_away = theirs.iter().filter_map(|(member, now)| {
-                    Some((member.clone(), kind(now).saturating_sub(kind(before.get(member)?))))
-                });
-                drought.note(kind(&ours) - kind(&ours_before), turned_away)
-            };
-            let verdicts = [judge(&mut of_servers, |it| it.servers), judge(&mut of_clients, |it| it.clients)];
-            if let Some(member) = verdicts.into_iter().flatten().next() {
+            let turned_away = theirs
+                .iter()
+                .filter_map(|(member, now)| Some((member.clone(), now.saturating_sub(*before.get(member)?))));
+            if let Some(member) = drought.note(ours - ours_before, turned_away) {
                 runtime::probe("a leader that is out of reach gives way");
-                tracing::warn!(%member, "servers or clients can't reach this leader, so it is handing over");
+                tracing::warn!(%member, "servers can't reach this leader, so it is handing over");
                 self.consensus.hand_over_to(&member).await;
             }
         }

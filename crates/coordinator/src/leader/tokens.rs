@@ -6,12 +6,17 @@ use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
     AskPass, CreateToken, GetWriterId, GrantedPass, ListTokens, RevokeToken, RotatePassKey, TokenFacts,
 };
-use protocol::{Refusal, Secret, TokenId, WriterId};
+use protocol::{Access, Refusal, Secret, TokenId, WriterId};
 
 use super::Leader;
 use crate::catalog::{Catalog, Command};
 
 impl Leader {
+    /// Checks the rights of a token whose secret has been checked. `None` is a caller that needed no token.
+    pub fn authorise(&self, token: Option<TokenId>, access: Access) -> Result<(), Refusal> {
+        token.map_or(Ok(()), |id| self.read(|catalog| catalog.authorise_id(id, access, runtime::wall_time())))
+    }
+
     pub async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<(), Refusal> {
         self.check_secured()?;
         self.propose(Command::CreateToken(request)).await.map(drop)

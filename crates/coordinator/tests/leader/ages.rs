@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, FILE, scripted};
 const YEAR_SECONDS: i64 = 365 * 24 * 60 * 60;
 
 impl Cluster {
-    async fn retain_for(&self, age: Duration) {
+    pub async fn retain_for(&self, age: Duration) {
         let (path, retention) = (FilePath::root(), Some(Retention { age: Some(age), bytes: None }));
         self.with_client(
             |client| async move { client.call(&SetRetention { path, retention }).await.unwrap() },

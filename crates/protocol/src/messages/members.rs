@@ -12,23 +12,17 @@ requests! {
     802: RemoveMember => (), |_| Admin, held Duration::from_secs(5);
     803: ForgetMember => (), |_| Operator, held Duration::from_secs(2);
     804: WhoLeads => Addr, |_| Anyone;
-    805: CountCallers => Callers, |_| Coordinator;
+    805: CountServerCalls => u64, |_| Coordinator;
 }
 
 /// Anyone may ask. A leader that its quorum confirms gives its own address, and other members refuse with a hint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WhoLeads;
 
-/// A leader asks the other members this, to learn whether callers reach them and not it.
+/// How many calls for the leader have come to a member from chunkservers since it started. A leader asks the other
+/// members this, to learn whether servers reach them and not it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CountCallers;
-
-/// How many requests for the leader have come to a member since it started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Callers {
-    pub servers: u64,
-    pub clients: u64,
-}
+pub struct CountServerCalls;
 
 /// Any member answers, since this is needed most when there is no leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

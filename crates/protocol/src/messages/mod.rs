@@ -15,6 +15,7 @@
 //! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`quotas`] | operator | coordinator | 780… |
 //! | [`members`] | operator | coordinator | 800… |
+//! | [`relay`] | client | follower, and on to the leader | 10,000 more than the request's own |
 
 /// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its hold.
 /// One that `reads` is read-only, and its reply takes up to that many bytes.
@@ -56,6 +57,7 @@ pub mod namespace;
 pub mod orders;
 pub mod quotas;
 pub mod recovery;
+pub mod relay;
 pub mod replication;
 pub mod tokens;
 pub mod traffic;

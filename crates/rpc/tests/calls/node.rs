@@ -21,15 +21,15 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 pub const A_WHILE: Duration = Duration::from_millis(200);
 
 /// Is answered with its own number and payload, unless the node has been told to refuse.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Echo(pub u64);
 
 /// Is admitted only with a permit, and kept unanswered.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Keep(pub u64);
 
 /// Asks for this many bytes.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Fetch(pub usize);
 
 impl Request for Echo {

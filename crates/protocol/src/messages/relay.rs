@@ -1,0 +1,47 @@
+//! Client to leader, by way of a follower: for a client that can't reach the leader itself.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Addr, Request, TokenId};
+
+/// A request on its way to the leader through another member. Its reply is the request's own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relayed<R> {
+    pub hop: Hop,
+    pub request: R,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hop {
+    /// Refused with `NotLeader` unless the member follows that leader.
+    ToFollower { leader: Addr },
+    /// The follower has checked the caller's credentials. If they were a token, the leader checks its rights again.
+    ToLeader { token: Option<TokenId> },
+}
+
+/// Servers aren't relayed: the leader has to reach them too, so a leader that they can't reach steps down instead.
+pub fn can_be_relayed(access: Access) -> bool {
+    matches!(
+        access,
+        Access::Path(..) | Access::Move(..) | Access::File(..) | Access::Observer | Access::Admin
+    )
+}
+
+impl<R: Request> Request for Relayed<R> {
+    type Reply = R::Reply;
+    const METHOD: u16 = 10_000 + R::METHOD;
+    const HOLD: Duration = R::HOLD;
+
+    fn access(&self) -> Access<'_> {
+        match self.hop {
+            Hop::ToFollower { .. } if can_be_relayed(self.request.access()) => self.request.access(),
+            _ => Access::Coordinator,
+        }
+    }
+
+    fn reply_bytes(&self) -> usize {
+        self.request.reply_bytes()
+    }
+}
