@@ -49,7 +49,8 @@ impl Office {
         self.route_as(router, Leader::await_lease);
         self.route(router, Leader::locate);
         self.route(router, Leader::watch);
-        self.route(router, Leader::cannot_reach);
+        self.route_as(router, Leader::cannot_reach);
+        self.route(router, Leader::tail);
 
         self.route(router, Leader::register);
         self.route(router, Leader::heartbeat);

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Beyond, Layout, Watch};
-use protocol::{Lease, Offset, Version};
+use protocol::messages::layout::{Beyond, Layout, TailViaLeader, Watch};
+use protocol::{Lease, LeaseId, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
 
 use super::scope::{Purpose, Scope, Stop};
 use super::source::Source;
 use super::stretch::{MAX_FRAME_BYTES, Stretch};
-use crate::Error;
+use crate::{Client, Error};
 
 pub struct Survey {
     pub source: Source,
@@ -25,7 +25,8 @@ pub struct Survey {
     open: Option<Lease>,
     /// Ends when the file is past `version`.
     watch: Option<Task<Version>>,
-    checking_primary: Option<(Instant, Task<bool>)>,
+    /// A lease whose primary didn't answer, and when. Its commit mark is asked for through the leader for a while.
+    unreached: Option<(LeaseId, Instant)>,
     /// Since when there has been no progress, and how many failures.
     trouble: Option<(Instant, u32)>,
     /// A look-back that allows repeats has waited long enough for provisional chunks, and now goes round them.
@@ -44,7 +45,7 @@ impl Survey {
             version: Version(0),
             open: None,
             watch: None,
-            checking_primary: None,
+            unreached: None,
             trouble: None,
             skips_provisional: false,
             held_since: None,
@@ -119,39 +120,45 @@ impl Survey {
     async fn tail(&mut self, lease: &Lease, stretch: &mut Stretch, wait: bool) -> Result<(), Error> {
         let client = self.source.client.clone();
         let (tuning, primary) = (client.tuning(), lease.primary());
-        let max_bytes = if wait { MAX_FRAME_BYTES.min(tuning.read_bytes) } else { 0 };
-        let request = Tail { lease: lease.id, from: stretch.end, max_bytes, wait };
-        let connection = client.shared.probes.get(&primary.addr);
+        let request = Tail {
+            lease: lease.id,
+            from: stretch.end,
+            max_bytes: if wait { MAX_FRAME_BYTES.min(tuning.read_bytes) } else { 0 },
+            wait,
+        };
+        let is_unreached =
+            self.unreached.is_some_and(|(id, at)| id == lease.id && at.elapsed() < tuning.shun_time);
+        let asking = async {
+            if is_unreached {
+                Box::pin(tail_via_leader(&client, &request)).await
+            } else {
+                client.shared.probes.get(&primary.addr).transfer(&request, &[], tuning.ping_time).await
+            }
+        };
         let replaced = async {
             runtime::sleep(tuning.stall_time).await;
             self.changed().await;
         };
         let reply = tokio::select! {
             biased;
-            reply = connection.transfer(&request, &[], tuning.ping_time) => reply,
+            reply = asking => reply,
             () = replaced => {
                 runtime::probe("a reader leaves a primary that hasn't answered");
                 return Err(Error::Unavailable(format!("the primary, {}, was replaced", primary.addr)));
             }
         };
         let (CommitMark(commit), pushed): (_, Bytes) =
-            reply.map_err(|error| self.tail_failed(lease, error))?;
+            reply.map_err(|error| self.tail_failed(lease, is_unreached, error))?;
         stretch.add_open(lease, commit);
         stretch.pushed = Some((pushed, primary.holder())).filter(|(bytes, _)| wait && !bytes.is_empty());
         stretch.is_last = true;
         Ok(())
     }
 
-    fn tail_failed(&mut self, lease: &Lease, error: CallError) -> Error {
-        let ping_time = self.source.client.tuning().ping_time;
-        if !matches!(error, CallError::Refused(_))
-            && self.trouble.is_some_and(|(since, _)| since.elapsed() >= ping_time)
-            && self.checking_primary.as_ref().is_none_or(|(began, _)| began.elapsed() >= ping_time * 3)
-        {
-            let (client, lease) = (self.source.client.clone(), lease.clone());
-            let check = Task::spawn(async move { client.check_primary(&lease, ping_time).await });
-            self.checking_primary = Some((runtime::now(), check));
-        }
+    /// The next try goes the other way: through the leader if the primary was silent, and otherwise straight to it.
+    fn tail_failed(&mut self, lease: &Lease, was_via_leader: bool, error: CallError) -> Error {
+        let is_silent = !was_via_leader && !matches!(error, CallError::Refused(_));
+        self.unreached = is_silent.then(|| (lease.id, runtime::now()));
         Error::Unavailable(format!("the file's primary can't say where it ends: {error}"))
     }
 
@@ -196,6 +203,15 @@ impl Survey {
         }
         Ok(())
     }
+}
+
+async fn tail_via_leader(
+    client: &Client,
+    &Tail { lease, from, wait, .. }: &Tail,
+) -> Result<(CommitMark, Bytes), CallError> {
+    runtime::probe("a reader asks the leader for a commit mark");
+    let request = TailViaLeader { lease, from, wait };
+    Ok((client.shared.coordinators.call(&request, client.tuning().ping_time).await?, Bytes::new()))
 }
 
 /// Ends early, with `past`, on news that the next look at the layout will explain, such as a removal.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Cause, Suspect};
 use protocol::messages::layout::CannotReach;
-use protocol::{FileId, Incarnation, LeaseId, Refusal};
+use protocol::{Access, FileId, Incarnation, LeaseId, Refusal, Rights, TokenId};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
@@ -21,10 +21,15 @@ use crate::catalog::{Command, Grant, ServerNumber, Stage};
 const LATENESS_FORGIVEN: u32 = 2;
 const MOVES_FORGIVEN: u32 = 3;
 const MOST_SHUNNED: usize = 32;
+/// A token may move this many leases at once, as when its machines lose a rack, and then one in each interval.
+const TOKEN_MOVE_BURST: u32 = 100;
+const TOKEN_MOVE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Complaints {
     by_file: FxHashMap<FileId, History>,
+    /// A token bucket for each token that has moved leases, as the time at which it is full again.
+    moves_refilled_at: FxHashMap<TokenId, Instant>,
 }
 
 #[derive(Default)]
@@ -56,8 +61,20 @@ impl Complaints {
         lateness.has_waited(lateness.wait(LATENESS_FORGIVEN, tuning).min(at_most), now)
     }
 
-    /// Notes that a client can't reach `primary`, unless the file has moved too often lately.
-    fn heeds_client(&mut self, file: FileId, primary: ServerNumber, now: Instant, tuning: &Tuning) -> bool {
+    /// Notes that a client can't reach `primary`, unless the file or the token has moved leases too often lately.
+    fn heeds_client(
+        &mut self,
+        file: FileId,
+        primary: ServerNumber,
+        token: Option<TokenId>,
+        now: Instant,
+        tuning: &Tuning,
+    ) -> bool {
+        let refilled_at =
+            token.and_then(|token| self.moves_refilled_at.get(&token)).map_or(now, |at| now.max(*at));
+        if refilled_at - now >= TOKEN_MOVE_BURST * TOKEN_MOVE_INTERVAL {
+            return false;
+        }
         let History { moves, shunned, .. } = self.by_file.entry(file).or_default();
         // Hundreds of appenders may complain of one lease at once, and that is one complaint.
         let wait =
@@ -65,6 +82,7 @@ impl Complaints {
         if !moves.has_waited(wait, now) {
             return false;
         }
+        self.moves_refilled_at.extend(token.map(|token| (token, refilled_at + TOKEN_MOVE_INTERVAL)));
         moves.strike(now, tuning);
         shunned.retain(|server| *server != primary);
         shunned.drain(..shunned.len().saturating_sub(MOST_SHUNNED - 1));
@@ -74,6 +92,7 @@ impl Complaints {
 
     /// A shunned primary is remembered for many tenures, or each hand-over would stall the same client again.
     pub fn forget_old(&mut self, now: Instant, tuning: &Tuning) {
+        self.moves_refilled_at.retain(|_, at| *at > now);
         self.by_file.retain(|_, history| {
             history.lateness.strikes(now, tuning) > 0 || !history.moves.has_waited(10 * tuning.tenure, now)
         });
@@ -139,12 +158,20 @@ impl Leader {
         !(futile && young) && self.complaints.lock().heeds_lateness(lease.file, at_most, now, tuning)
     }
 
-    pub async fn cannot_reach(self: Arc<Self>, CannotReach { lease }: CannotReach) -> Result<(), Refusal> {
+    pub async fn cannot_reach(
+        self: Arc<Self>,
+        CannotReach { lease }: CannotReach,
+        token: Option<TokenId>,
+    ) -> Result<(), Refusal> {
+        if self.authorise(token, Access::File(Rights::APPEND, lease.file)).is_err() {
+            return Ok(());
+        }
         let primary = self.read(|catalog| {
             let grant = catalog.lease(lease).filter(|grant| grant.stage.is_open())?;
             catalog.server_run_by(grant.lease.primary().incarnation)
         });
-        let heeded = |it| self.complaints.lock().heeds_client(lease.file, it, runtime::now(), &self.tuning);
+        let heeded =
+            |it| self.complaints.lock().heeds_client(lease.file, it, token, runtime::now(), &self.tuning);
         if !primary.is_some_and(heeded) {
             return Ok(());
         }

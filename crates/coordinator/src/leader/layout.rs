@@ -3,12 +3,28 @@
 use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
-use protocol::messages::layout::{Beyond, Layout, Locate, Watch};
+use protocol::messages::data::{CommitMark, Tail};
+use protocol::messages::layout::{Beyond, Layout, Locate, TailViaLeader, Watch};
 use protocol::{Refusal, Version};
+use rpc::CallError;
 
 use super::Leader;
 
 impl Leader {
+    /// Asks a primary for its commit mark on a reader's behalf. The primary shows that it is fresh, as for anyone (S15).
+    pub async fn tail(
+        self: Arc<Self>,
+        TailViaLeader { lease, from, wait }: TailViaLeader,
+    ) -> Result<CommitMark, Refusal> {
+        let grant = self.grant_of(lease).filter(|grant| grant.stage.is_open()).ok_or(Refusal::NoLease)?;
+        let request = Tail { lease, from, max_bytes: 0, wait };
+        match self.tails.call(&grant.lease.primary().addr, &request, self.tuning.heartbeat_interval).await {
+            Ok(mark) => Ok(mark),
+            Err(CallError::Refused(Refusal::NoLease)) => Err(Refusal::NoLease),
+            Err(error) => Err(Refusal::Unavailable(format!("the leader can't reach it either: {error}"))),
+        }
+    }
+
     pub async fn locate(self: Arc<Self>, locate: Locate) -> Result<Layout, Refusal> {
         let turn = self.look_ups.acquire().await;
         self.confirm().await?;

@@ -86,6 +86,8 @@ pub(crate) struct Leader {
     /// A nudge that runs out of time closes its connection, so fences have their own.
     nudges: Pool,
     fences: Pool,
+    /// For readers that can't reach a primary.
+    tails: Pool,
 }
 
 /// What a lease's steward has found out.
@@ -139,6 +141,7 @@ impl Leader {
             elected: runtime::wall_time(),
             nudges: Pool::new(identity.clone()),
             fences: Pool::new(identity.clone()),
+            tails: Pool::new(identity.clone()),
         });
         for grant in catalog.leases() {
             // One that has committed nothing may have been granted in the last moment of the last reign.

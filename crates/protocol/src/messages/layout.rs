@@ -7,6 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
+use super::data::CommitMark;
 use crate::{Chunk, ChunkIndex, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
@@ -14,6 +15,7 @@ requests! {
     201: Locate => Layout, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     202: Watch => Version, |it| File(Rights::READ, it.file), held LONG_POLL, reads 0;
     203: CannotReach => (), |it| File(Rights::ANY, it.lease.file);
+    204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), held LONG_POLL;
 }
 
 /// Asks whom to append to, and has a lease granted if the file has none.
@@ -75,9 +77,18 @@ pub struct Watch {
     pub past: Version,
 }
 
-/// A client gets no answer from this lease's primary. The coordinator moves the lease, but not so often that
-/// one client with a bad network could starve the rest.
+/// A writer gets no answer from this lease's primary. The coordinator moves the lease, but not so often that
+/// one client with a bad network could starve the rest. It does nothing for a token that may not append.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CannotReach {
     pub lease: LeaseId,
+}
+
+/// A reader gets no answer from this lease's primary, and has the leader put its [`Tail`](super::data::Tail) for it.
+/// Only the commit mark comes back. The reader fetches the bytes from a secondary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailViaLeader {
+    pub lease: LeaseId,
+    pub from: Offset,
+    pub wait: bool,
 }

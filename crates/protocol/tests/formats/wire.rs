@@ -128,7 +128,7 @@ proptest! {
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
             namespace: Open Stat List MakeDirectory Rename Remove;
-            layout: AwaitLease Locate Watch CannotReach;
+            layout: AwaitLease Locate Watch CannotReach TailViaLeader;
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch;
             heartbeat: Register Heartbeat Suspect Release;

@@ -1,0 +1,87 @@
+//! How many leases a token can end by saying that it can't reach their primaries.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, ReadOptions};
+use protocol::messages::admin::Status;
+use protocol::messages::layout::{AwaitLease, CannotReach};
+use protocol::{FileId, Rights, Version};
+use tallyfs_sim::{Cluster, Settings};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn story(tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
+    world::run(0, move |world| async move {
+        let cluster = Cluster::start(&world, Settings { secured: true, ..Settings::plain(1 << 20) }).await;
+        runtime::sleep(3 * SECOND).await;
+        cluster.operator.clone().run(async move { tell(cluster).await }).await;
+    });
+}
+
+/// For 30 s, keeps giving the files leases as `owner`, and complaining of each as `complainer`. Gives the failovers.
+async fn complain(owner: &Client, complainer: &Client, file_count: usize) -> u64 {
+    let mut files = Vec::<FileId>::new();
+    for nth in 0..file_count {
+        files.push(owner.open(&format!("/logs/{nth}"), true).await.unwrap().file);
+    }
+    let began = runtime::now();
+    while began.elapsed() < 30 * SECOND {
+        for &file in &files {
+            if let Some(lease) = owner.call(&AwaitLease { file, past: Version(0) }).await.unwrap() {
+                let _ = complainer.call(&CannotReach { lease: lease.id }).await;
+            }
+        }
+        runtime::sleep(SECOND / 2).await;
+    }
+    owner.call(&Status).await.unwrap().failover_count
+}
+
+#[test]
+fn a_read_token_ends_no_lease() {
+    story(async |cluster| {
+        let reader = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
+        assert_eq!(complain(&cluster.patient_client(), &reader, 3).await, 0);
+    });
+}
+
+#[test]
+fn an_append_token_ends_only_so_many_leases_however_many_files_it_has() {
+    story(async |cluster| {
+        let writer = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
+        let failovers = complain(&cluster.patient_client(), &writer, 60).await;
+        assert!((100..=165).contains(&failovers), "{failovers}");
+
+        // It has used up nobody else's allowance.
+        let other = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
+        assert!(complain(&cluster.patient_client(), &other, 30).await >= failovers + 90);
+    });
+}
+
+#[test]
+fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_and_disturbs_nothing() {
+    story(async |cluster| {
+        let token = cluster.create_token(Rights::READ, "/logs").await;
+        let owner = cluster.patient_client();
+        let appender = owner.appender("/logs/web").await.unwrap();
+        appender.append("first").await.unwrap().await.unwrap();
+        let lease = cluster.lease(owner.open("/logs/web", false).await.unwrap().file).unwrap();
+        let (here, leader) = (cluster.world.machine("reader"), cluster.leader().clone());
+        let out_of_reach = [cluster.seats(&lease)[0].machine.clone(), leader.machine.clone()];
+        cluster.world.network().partition(std::slice::from_ref(&here), &out_of_reach);
+
+        let there = cluster.clone();
+        let following = here.run(async move {
+            let options = ReadOptions { follow: true, ..ReadOptions::default() };
+            let mut reader = there.client_of(token).reader("/logs/web", options).await.unwrap();
+            while reader.next().await.unwrap().unwrap().data != "last" {}
+        });
+        let appending = async {
+            runtime::sleep(15 * SECOND).await;
+            appender.append("last").await.unwrap().await.unwrap();
+        };
+        runtime::timeout(20 * SECOND, futures::future::join(following, appending)).await.unwrap();
+        assert_eq!(owner.call(&Status).await.unwrap().lease_move_count, 0);
+        assert_eq!(cluster.leader().addr, leader.addr);
+    });
+}
