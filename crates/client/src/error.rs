@@ -42,7 +42,7 @@ pub enum Error {
     #[error("{0}")]
     Forbidden(String),
 
-    #[error("the cluster is out of space; trim files, remove some and empty the trash, or add servers")]
+    #[error("the cluster is out of space; add servers, or empty the trash of what is no longer needed")]
     Full,
     /// Something that passes with time or repair, such as too few healthy servers.
     #[error("{0}")]

@@ -28,6 +28,7 @@ mod vouch;
 
 use std::sync::Arc;
 
+use protocol::messages::members;
 use protocol::{Addr, ClusterId, LogIndex, Refusal};
 use tokio::sync::{oneshot, watch};
 
@@ -100,6 +101,11 @@ impl<M: Machine> Consensus<M> {
 
     pub fn members(&self) -> Vec<Addr> {
         self.member.addrs()
+    }
+
+    /// Asks every member how it is, as `member list` does.
+    pub async fn survey_members(&self) -> Result<Vec<members::Member>, Refusal> {
+        operator::list(self.member.clone(), members::ListMembers).await
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {

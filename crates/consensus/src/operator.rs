@@ -23,7 +23,10 @@ pub fn add_routes<M: Machine>(member: &Arc<Member<M>>, router: &mut Router) {
     router.call(member, list).call(member, add).call(member, remove).call(member, forget);
 }
 
-async fn list<M: Machine>(member: Arc<Member<M>>, _: ListMembers) -> Result<Vec<members::Member>, Refusal> {
+pub async fn list<M: Machine>(
+    member: Arc<Member<M>>,
+    _: ListMembers,
+) -> Result<Vec<members::Member>, Refusal> {
     let (heard, membership) = newest_membership(&member).await?;
     let describe = |(id, addr): (&RaftId, &Addr)| {
         let standing = heard.of(*id);

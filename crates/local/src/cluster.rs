@@ -22,7 +22,7 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Returns once the cluster is formed and every server is up, having written `cluster.json`.
+    /// Returns once the cluster is formed and every node is up, having written `cluster.json`.
     pub fn start(plan: Plan) -> Result<Self, Error> {
         let mut cluster = Self { children: plan.nodes.iter().map(|_| None).collect(), plan };
         cluster.make_credentials()?;
@@ -35,6 +35,10 @@ impl LocalCluster {
         cluster.start_all(Role::Chunkserver)?;
         cluster.start_all(Role::Gateway)?;
         cluster.await_ready(START_TIME)?;
+        let coordinators = cluster.indices(Role::Coordinator).len();
+        cluster.await_status(START_TIME, |status| {
+            status["coordinators_up"].as_u64() >= Some(coordinators as u64)
+        })?;
         crate::write_json(&Manifest::path_in(&cluster.plan.dir), &cluster.manifest())?;
         Ok(cluster)
     }
@@ -134,11 +138,20 @@ impl LocalCluster {
         let running = self.indices(Role::Chunkserver).into_iter().filter_map(|index| self.pid(index)).count();
         let gateways = self.indices(Role::Gateway).into_iter().filter(|&index| self.pid(index).is_some());
         let gateways: Vec<_> = gateways.map(|index| self.plan.nodes[index].addr.clone()).collect();
+        self.await_status(limit, |status| {
+            status["servers_up"].as_u64() >= Some(running as u64)
+                && gateways.iter().all(|addr| TcpStream::connect(addr).is_ok())
+        })
+    }
+
+    fn await_status(
+        &mut self,
+        limit: Duration,
+        holds: impl Fn(&serde_json::Value) -> bool,
+    ) -> Result<(), Error> {
         let status = self.plan.tool_argv(&["status", "--json"]);
         self.run_until(&status, limit, |output| {
-            serde_json::from_slice::<serde_json::Value>(&output.stdout)
-                .is_ok_and(|status| status["servers_up"].as_u64() >= Some(running as u64))
-                && gateways.iter().all(|addr| TcpStream::connect(addr).is_ok())
+            serde_json::from_slice(&output.stdout).is_ok_and(|status| holds(&status))
         })
         .map(drop)
     }

@@ -29,20 +29,11 @@ function showHealth(tone, headline, details) {
   document.title = `${headline} · Tallyfs`;
 }
 
-function judge({ status, members }) {
-  const ailing = servers.filter((server) => ["bad", "warn"].includes(condition(server)[0]));
-  const racks = new Set(ailing.map((server) => server.rack));
-  const absent = members.filter((member) => member.condition !== "Up");
-  const notes = [
-    ...(ailing.length > 3
-      ? [`${count(ailing.length)} servers need attention, in ${racks.size === 1 ? [...racks][0] : some(racks.size, "rack")}`]
-      : ailing.map((server) => `server ${server.addr}: ${condition(server)[1]}`)),
-    ...absent.map((member) => `coordinator ${member.addr} isn't taking part`),
-  ];
-  const isOnlyShort = status.alarms.length === 1 && status.under_replicated > 0;
-  if (isOnlyShort) return showHealth("warn", "Degraded", [...notes, ...status.alarms]);
-  if (!status.healthy) return showHealth("bad", "Unhealthy", [...status.alarms, ...notes]);
-  showHealth("good", "Healthy", ["every chunk has three copies, and appends can be placed", ...notes]);
+function judge({ status }) {
+  const details = [...status.alarms, ...status.notices];
+  if (status.degraded) return showHealth("warn", "Degraded", details);
+  if (!status.healthy) return showHealth("bad", "Unhealthy", details);
+  showHealth("good", "Healthy", ["every chunk has three copies, and appends can be placed", ...details]);
 }
 
 function showFigures({ status, traffic }) {

@@ -37,7 +37,7 @@ pub enum Refusal {
     /// No node sends this, since a reader sees a trim in its layout. It keeps its position on the wire.
     #[error("that part of the file has been trimmed; it now starts at offset {start}")]
     Trimmed { start: Offset },
-    #[error("the cluster is out of space; trim files, remove some and empty the trash, or add servers")]
+    #[error("the cluster is out of space; add servers, or empty the trash of what is no longer needed")]
     Full,
 
     #[error("this server doesn't hold that lease, or no longer")]

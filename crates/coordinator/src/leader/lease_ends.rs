@@ -62,6 +62,7 @@ impl Leader {
                 tracing::info!(%lease, file, %servers, "lease ended by a fence, because the file was removed");
             }
             Stage::Ending { reason, .. } => {
+                self.failover_rate.lock().note(self.clock.uptime());
                 let accused = grant.accused().map(|seat| tracing::field::display(&seat.addr));
                 tracing::warn!(%lease, file, %servers, accused, "lease ended by a failover, because {reason}");
             }

@@ -5,10 +5,12 @@
 //!
 //! Locks are taken in this order: the catalog, then the roster, then any other.
 
+mod alarms;
 mod backups;
 mod clock;
 mod complaints;
 mod failover;
+mod failover_rate;
 mod giving_way;
 mod grants;
 mod heartbeats;
@@ -40,6 +42,7 @@ use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot};
 
 use self::clock::Clock;
 use self::complaints::Complaints;
+use self::failover_rate::FailoverRate;
 use self::lease_ends::HandOverCause;
 use self::news::News;
 use crate::Tuning;
@@ -78,6 +81,7 @@ pub(crate) struct Leader {
     /// The files for which a grant is being proposed.
     granting: Mutex<FxHashSet<FileId>>,
     complaints: Mutex<Complaints>,
+    failover_rate: Mutex<FailoverRate>,
     progress: Mutex<BTreeMap<LeaseId, Progress>>,
     progress_arrived: Notify,
     chronicle: Mutex<Chronicle>,
@@ -99,6 +103,8 @@ struct Ward {
     /// One of its disks was found overworked, so it is handed over however slow that disk then is.
     swamped: bool,
     hand_over_cause: Option<HandOverCause>,
+    /// When this leader began to fence it.
+    fenced: Option<Instant>,
     /// What its witnesses have verified, once the seal is overdue.
     verified: Vec<Chunk>,
 }
@@ -135,6 +141,7 @@ impl Leader {
             wards: Mutex::default(),
             granting: Mutex::default(),
             complaints: Mutex::default(),
+            failover_rate: Mutex::new(FailoverRate::inherited_with(&catalog, runtime::wall_time())),
             progress: Mutex::default(),
             progress_arrived: Notify::new(),
             chronicle: Mutex::default(),

@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use protocol::Refusal;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
-use protocol::messages::heartbeat::{DiskReport, FailedDisk};
+use protocol::messages::heartbeat::DiskReport;
+use protocol::messages::members::{Condition, Member};
 use protocol::messages::traffic::{AskTraffic, Traffic};
 use protocol::messages::upkeep::Census;
 
-use super::Leader;
-use crate::catalog::{Catalog, DiskState, Grant, Stage};
+use super::alarms::{Alarms, first_few};
+use super::{Leader, failover_rate};
+use crate::catalog::{Catalog, Stage};
 use crate::repair;
 use crate::roster::Roster;
 
 const BUSIEST_SHOWN: usize = 6;
-const FAILED_DISKS_SHOWN: usize = 20;
-const OVERDUE_SHOWN: usize = 10;
 
 impl Leader {
     pub async fn traffic(self: Arc<Self>, AskTraffic: AskTraffic) -> Result<Traffic, Refusal> {
@@ -33,16 +33,24 @@ impl Leader {
     /// Answers even when the leader has stopped for lost history, since this is where an operator learns of it.
     pub async fn status(self: Arc<Self>, Status: Status) -> Result<ClusterStatus, Refusal> {
         self.leadership.confirm().await?;
-        let census = repair::census(&self).await;
+        let (census, members) = tokio::join!(biased; repair::census(&self), self.consensus.survey_members());
+        let (members, hold_ups) = (members?, repair::operator::hold_ups(&self, &census));
         let catalog = self.read(Catalog::clone);
         let roster = self.roster.read();
-        let alarms = self.alarms(&catalog, &roster, &census);
+        let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
+        let Alarms { outages, mut warnings, notices } =
+            self.alarms(&catalog, &roster, &census, &members, open_leases);
+        let stuck = hold_ups
+            .iter()
+            .map(|(reason, chunks)| format!("chunks whose repair is held up: {chunks}; {reason}"));
+        warnings.extend(first_few(stuck, "reasons why repair is held up"));
+        let degraded = outages.is_empty() && !warnings.is_empty();
+        let alarms = [outages, warnings].concat();
         let racks = racks(&roster);
         let up = || catalog.disks().map(|(disk, _)| disk).filter(|disk| roster.is_up(*disk));
         let sum = |figure: fn(&DiskReport) -> u64| {
             up().filter_map(|disk| roster.report(disk)).map(figure).fold(0, u64::saturating_add)
         };
-        let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
         Ok(ClusterStatus {
             cluster: self.cluster(),
             leader: self.addr.clone(),
@@ -65,54 +73,39 @@ impl Leader {
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
             lease_move_count: catalog.lease_move_count(),
+            degraded,
+            notices,
+            coordinators: members.len(),
+            coordinators_up: members.iter().filter(|member| member.condition == Condition::Up).count(),
         })
     }
 
-    fn alarms(&self, catalog: &Catalog, roster: &Roster, census: &Census) -> Vec<String> {
+    fn alarms(
+        &self,
+        catalog: &Catalog,
+        roster: &Roster,
+        census: &Census,
+        members: &[Member],
+        open_leases: u64,
+    ) -> Alarms {
+        let (mut alarms, now) = (Alarms::default(), runtime::now());
         let refusals = [self.check_history(), roster.can_place()].into_iter().filter_map(Result::err);
-        let mut alarms: Vec<_> = refusals.map(|refusal| refusal.to_string()).collect();
-        alarms.extend(self.clone_alarm());
-        alarms.extend(failed_disk_alarms(roster));
-        alarms.extend(catalog.leases().filter_map(|grant| overdue_alarm(catalog, grant)).take(OVERDUE_SHOWN));
-        let Census { under_replicated, unavailable, .. } = *census;
-        if unavailable > 0 {
-            alarms.push(format!("chunks with no copy within reach: {unavailable}; bring their servers back"));
-        }
-        if under_replicated > 0 {
-            alarms.push(format!("chunks with fewer than three copies within reach: {under_replicated}"));
+        alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
+        alarms.add_leases(catalog, roster, |grant| {
+            let fenced = self.wards.lock().get(&grant.lease.id).and_then(|ward| ward.fenced);
+            grant.stage == Stage::Skipped || fenced.is_some_and(|at| now - at >= self.tuning.missing_time)
+        });
+        alarms.add_chunks(census);
+        alarms.add_servers(catalog, roster, now, runtime::wall_time());
+        alarms.add_failed_disks(roster);
+        alarms.add_coordinators(members);
+        alarms.warnings.extend(self.clone_alarm());
+        if let Some(count) = self.failover_rate.lock().excess(self.clock.uptime(), open_leases) {
+            let window = failover_rate::WINDOW.as_secs();
+            alarms.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
         }
         alarms
     }
-}
-
-/// What to say of a lease that can't be sealed (S10).
-fn overdue_alarm(catalog: &Catalog, grant: &Grant) -> Option<String> {
-    let [a, b, c] = grant.lease.seats.each_ref().map(|seat| &seat.addr);
-    let trouble = if grant.disks.iter().all(|disk| catalog.disk(*disk).state == DiskState::Destroyed) {
-        format!("is lost, with the disks of {a}, {b} and {c}")
-    } else if grant.stage == Stage::Skipped {
-        format!("can't be sealed until {a}, {b} and {c} are back with their data, or forgotten")
-    } else {
-        return None;
-    };
-    let (path, end) =
-        (catalog.path_of(grant.lease.id.file), catalog.chunk_size().start_of(grant.lease.limit));
-    Some(format!(
-        "part of {path} {trouble}; what follows it can be read with `--from {end}`, and \
-         `tallyfs trim {path} --before {end}` gives up on it and on all before it"
-    ))
-}
-
-fn failed_disk_alarms(roster: &Roster) -> Vec<String> {
-    let up = roster.presences().map(|(_, presence)| presence).filter(|presence| presence.is_up());
-    let mut failed = up.flat_map(|it| it.failed_disks.iter().map(|disk| (&it.server.addr, disk)));
-    let describe = |(addr, FailedDisk { dir, cause }): (_, &FailedDisk)| {
-        format!("disk {dir} of {addr} is out of use until it works again or is replaced: {cause}")
-    };
-    let mut alarms: Vec<_> = failed.by_ref().take(FAILED_DISKS_SHOWN).map(describe).collect();
-    let more = failed.count();
-    alarms.extend((more > 0).then(|| format!("more disks that are out of use: {more}")));
-    alarms
 }
 
 fn racks(roster: &Roster) -> Vec<RackStatus> {

@@ -28,6 +28,7 @@ impl Leader {
                 announced,
                 swamped: false,
                 hand_over_cause: None,
+                fenced: None,
                 verified: Vec::new(),
             },
         );
@@ -49,7 +50,10 @@ impl Leader {
                     }
                     Stage::Active => self.serve_tenure(id).await,
                     Stage::HandOver => self.press_hand_over(&grant.lease).await,
-                    Stage::Ending { .. } | Stage::Skipped => self.fail_over(&grant).await,
+                    Stage::Ending { .. } | Stage::Skipped => {
+                        self.wards.lock().entry(id).and_modify(|ward| ward.fenced = Some(runtime::now()));
+                        self.fail_over(&grant).await;
+                    }
                 }
             };
             // A failover carries on through being skipped, with the testimony that it has.

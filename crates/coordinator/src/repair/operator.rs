@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::messages::upkeep::{
-    AskRepair, AskRetention, DiskFacts, DropPreview, EmptyTrash, Forget, Keep, ListServers, ListTrash, Mode,
-    PreviewDrop, Rebalance, RepairFacts, RetentionFacts, ServerFacts, SetLimits, SetMode, SetRetention,
-    Trashed, Trim, Undelete,
+    AskRepair, AskRetention, Census, DiskFacts, DropPreview, EmptyTrash, Forget, Keep, ListServers,
+    ListTrash, Mode, PreviewDrop, Rebalance, RepairFacts, RetentionFacts, ServerFacts, SetLimits, SetMode,
+    SetRetention, Trashed, Trim, Undelete,
 };
 use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
@@ -120,14 +120,9 @@ pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<Rep
     let (catalog, fleet) = repair.glance(&leader);
     let limits = catalog.limits();
 
-    let mut stuck: BTreeMap<String, u64> = repair.work.lock().stuck().collect();
-    repair.mending.lock().hold_ups().for_each(|reason| *stuck.entry(reason.clone()).or_default() += 1);
+    let mut stuck = hold_ups(&leader, &census);
     if census.unavailable > 0 {
         stuck.insert("no good copy is within reach; bring their servers back".to_owned(), census.unavailable);
-    }
-    let waiting = census.under_replicated - census.in_grace + census.to_drain + census.to_spread;
-    if waiting > 0 && [limits.server, limits.rack, limits.cluster].contains(&Some(0)) {
-        stuck.insert("a limit is zero; raise it with `repair limit`".to_owned(), waiting);
     }
     let copies_under_way = repair.work.lock().copies_under_way() as u64;
     let disks_to_reconcile = repair.audits.lock().outstanding() as u64;
@@ -144,6 +139,18 @@ pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<Rep
         totals: *repair.totals.lock(),
         stuck: stuck.into_iter().collect(),
     })
+}
+
+/// Why chunks that could be repaired aren't being, and how many each reason holds up.
+pub fn hold_ups(leader: &Leader, census: &Census) -> BTreeMap<String, u64> {
+    let (repair, limits) = (&leader.repair, leader.read(Catalog::limits));
+    let mut stuck: BTreeMap<String, u64> = repair.work.lock().stuck().collect();
+    repair.mending.lock().hold_ups().for_each(|reason| *stuck.entry(reason.clone()).or_default() += 1);
+    let waiting = census.under_replicated - census.in_grace + census.to_drain + census.to_spread;
+    if waiting > 0 && [limits.server, limits.rack, limits.cluster].contains(&Some(0)) {
+        stuck.insert("a limit is zero; raise it with `repair limit`".to_owned(), waiting);
+    }
+    stuck
 }
 
 pub async fn set_limits(leader: Arc<Leader>, SetLimits(limits): SetLimits) -> Result<(), Refusal> {

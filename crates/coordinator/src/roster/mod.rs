@@ -53,7 +53,7 @@ pub struct Presence {
     pub leaving: bool,
     pub failed_disks: Vec<FailedDisk>,
     /// Accused, and not heard from since.
-    doubted: bool,
+    pub doubted: bool,
     /// Its rack seems to have failed, and it has not been heard from since.
     in_failed_rack: bool,
     conduct: Conduct,

@@ -12,7 +12,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, FILE, scripted};
 
 impl Cluster {
-    async fn has_alarm(&self, words: &str) -> bool {
+    pub async fn has_alarm(&self, words: &str) -> bool {
         self.status().await.alarms.iter().any(|alarm| alarm.contains(words))
     }
 }

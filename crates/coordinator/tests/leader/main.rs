@@ -2,9 +2,12 @@
 
 mod ages;
 mod cluster;
+mod elections;
 mod heartbeats;
 mod losses;
 mod partitions;
+mod power_cuts;
+mod status;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

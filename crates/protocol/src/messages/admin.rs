@@ -21,7 +21,7 @@ pub struct ClusterStatus {
     pub cluster: ClusterId,
     pub leader: Addr,
     pub chunk_size: ChunkSize,
-    /// Appends can be placed, every chunk has three copies within reach, and no seal is overdue.
+    /// The leader has heard from everyone that matters, and knows of nothing wrong.
     pub healthy: bool,
     /// What is wrong, a sentence each. Empty exactly when the cluster is healthy.
     pub alarms: Vec<String>,
@@ -50,6 +50,12 @@ pub struct ClusterStatus {
     pub failovers: Vec<Failover>,
     /// How many leases have ever ended: by a failover, by a hand-over, or with their file's removal.
     pub lease_move_count: u64,
+    /// It isn't healthy, but for all that the leader knows, appends can be placed and everything can be read.
+    pub degraded: bool,
+    /// What is worth knowing and no cause for alarm, such as a server that is down and no longer needed.
+    pub notices: Vec<String>,
+    pub coordinators: usize,
+    pub coordinators_up: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

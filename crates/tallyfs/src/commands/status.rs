@@ -40,7 +40,11 @@ impl Status {
 }
 
 fn print(status: &ClusterStatus) -> Result<()> {
-    let health = if status.healthy { "healthy" } else { "UNHEALTHY" };
+    let health = match (status.healthy, status.degraded) {
+        (true, _) => "healthy",
+        (false, true) => "DEGRADED",
+        (false, false) => "UNHEALTHY",
+    };
     let chunks = format!(
         "{} holding {}; {} under-replicated, {} unavailable",
         show_count(status.chunks),
@@ -50,7 +54,13 @@ fn print(status: &ClusterStatus) -> Result<()> {
     );
     let facts = [
         ("cluster", format!("{}, {health}", status.cluster)),
-        ("leader", status.leader.to_string()),
+        (
+            "leader",
+            format!(
+                "{}, with {} of {} coordinators up",
+                status.leader, status.coordinators_up, status.coordinators
+            ),
+        ),
         (
             "servers",
             format!("{} of {} up, in {} racks", status.servers_up, status.servers, status.racks.len()),
@@ -68,7 +78,9 @@ fn print(status: &ClusterStatus) -> Result<()> {
             ),
         ),
     ];
-    output::facts(facts.into_iter().chain(status.alarms.iter().map(|alarm| ("ALARM", alarm.clone()))))?;
+    let alarms = status.alarms.iter().map(|alarm| ("ALARM", alarm.clone()));
+    let notices = status.notices.iter().map(|notice| ("notice", notice.clone()));
+    output::facts(facts.into_iter().chain(alarms).chain(notices))?;
     if status.failovers.is_empty() {
         return Ok(());
     }

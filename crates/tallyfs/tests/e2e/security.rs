@@ -35,7 +35,7 @@ struct Secured {
 }
 
 /// A request with whatever warrant an attacker chooses to put after it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Shown<R>(R, Warrant);
 
 impl<R: Request> Request for Shown<R> {
@@ -48,7 +48,7 @@ impl<R: Request> Request for Shown<R> {
 }
 
 /// A `Stat` whose path hasn't been checked.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct RawStat(String);
 
 impl Request for RawStat {

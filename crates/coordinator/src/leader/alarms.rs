@@ -1,0 +1,159 @@
+//! What `status` says is wrong. Nothing here advises giving up data that may still be there.
+
+use std::time::{Duration, SystemTime};
+
+use protocol::ChunkIndex;
+use protocol::messages::heartbeat::FailedDisk;
+use protocol::messages::members::{Condition, Member};
+use protocol::messages::upkeep::{Census, Mode};
+use runtime::Instant;
+
+use crate::catalog::{Catalog, DiskNumber, DiskState, Grant};
+use crate::roster::{Presence, Roster};
+
+/// Of each kind of trouble. The rest are counted.
+const SHOWN_MAX: usize = 10;
+
+/// A sentence for each thing, by how bad it is.
+#[derive(Default)]
+pub struct Alarms {
+    /// Something can't be appended to or read.
+    pub outages: Vec<String>,
+    /// All works, but with less to spare than there should be, or the leader can't tell yet.
+    pub warnings: Vec<String>,
+    /// No cause for alarm.
+    pub notices: Vec<String>,
+}
+
+impl Alarms {
+    pub fn add_chunks(&mut self, &Census { under_replicated, unavailable, .. }: &Census) {
+        if unavailable > 0 {
+            self.outages
+                .push(format!("chunks with no copy within reach: {unavailable}; bring their servers back"));
+        }
+        if under_replicated > 0 {
+            self.warnings
+                .push(format!("chunks with fewer than three copies within reach: {under_replicated}"));
+        }
+    }
+
+    pub fn add_coordinators(&mut self, members: &[Member]) {
+        for Member { addr, condition, .. } in members {
+            let trouble = match condition {
+                Condition::Up => continue,
+                Condition::Waiting => "has restarted, and is waiting to hear from the others",
+                Condition::DiskGone => "has lost its data, and is rejoining",
+                Condition::Unreachable => "is down; start it, or see `tallyfs member list`",
+            };
+            self.warnings.push(format!("coordinator {addr} {trouble}"));
+        }
+    }
+
+    /// A server that is down is an alarm until the cluster no longer counts on it: its chunks have been copied, and
+    /// it was taken out of service or its grace period is over.
+    pub fn add_servers(&mut self, catalog: &Catalog, roster: &Roster, now: Instant, time_of_day: SystemTime) {
+        let (mut awaited, mut down, mut out) = (Vec::new(), Vec::new(), Vec::new());
+        for (_, presence) in roster.presences() {
+            let addr = &presence.server.addr;
+            if presence.missing {
+                let (sentence, is_out) = describe_down(catalog, presence, now, time_of_day);
+                if is_out { &mut out } else { &mut down }.push(sentence);
+            } else if presence.last_heard.is_none() {
+                awaited.push(format!("the leader is new, and doesn't know yet whether server {addr} is up"));
+            } else if presence.doubted {
+                down.push(format!("server {addr} has failed a lease, and has not been heard from since"));
+            }
+        }
+        self.warnings.extend(first_few(down, "servers that are down"));
+        self.warnings.extend(first_few(awaited, "servers that it has yet to hear from"));
+        self.notices.extend(first_few(out, "servers that are down, and hold nothing"));
+    }
+
+    pub fn add_failed_disks(&mut self, roster: &Roster) {
+        let up = roster.presences().map(|(_, presence)| presence).filter(|presence| presence.is_up());
+        let failed = up.flat_map(|it| it.failed_disks.iter().map(|disk| (&it.server.addr, disk)));
+        let describe = |(addr, FailedDisk { dir, cause }): (_, &FailedDisk)| {
+            format!("disk {dir} of {addr} is out of use until it works again or is replaced: {cause}")
+        };
+        self.warnings.extend(first_few(failed.map(describe), "disks that are out of use"));
+    }
+
+    /// `is_overdue` says whether a lease has been waiting for its seal for too long.
+    pub fn add_leases(&mut self, catalog: &Catalog, roster: &Roster, is_overdue: impl Fn(&Grant) -> bool) {
+        let unsealed = catalog.leases().filter(|grant| is_lost(catalog, grant) || is_overdue(grant));
+        let sentences = unsealed.map(|grant| describe_unsealed(catalog, roster, grant));
+        self.outages.extend(first_few(sentences, "leases that can't be sealed"));
+    }
+}
+
+pub fn first_few(sentences: impl IntoIterator<Item = String>, what: &str) -> Vec<String> {
+    let mut sentences = sentences.into_iter();
+    let mut shown: Vec<_> = sentences.by_ref().take(SHOWN_MAX).collect();
+    let more = sentences.count();
+    shown.extend((more > 0).then(|| format!("more {what}: {more}")));
+    shown
+}
+
+/// Also says whether the cluster no longer counts on the server.
+fn describe_down(
+    catalog: &Catalog,
+    presence: &Presence,
+    now: Instant,
+    time_of_day: SystemTime,
+) -> (String, bool) {
+    let (server, silence) = (&presence.server, presence.silence(now));
+    let replicas: u64 = server.disks.iter().map(|disk| catalog.table().holding(*disk).chunks).sum();
+    let grace_left = catalog.settings().repair_delay.checked_sub(silence);
+    let (outlook, is_expected_back) = match (server.mode, grace_left) {
+        (Mode::Maintenance { until }, _) if let Ok(left) = until.duration_since(time_of_day) => {
+            (format!("its maintenance has {} left", show(left)), false)
+        }
+        (Mode::Draining, _) => ("it was being drained".to_owned(), false),
+        (_, Some(left)) => (format!("its grace period has {} left", show(left)), true),
+        (_, None) => ("its grace period is over".to_owned(), false),
+    };
+    let sentence = format!(
+        "server {} is down, for {} now; {outlook}; replicas that it holds: {replicas}",
+        server.addr,
+        show(silence)
+    );
+    (sentence, replicas == 0 && !is_expected_back)
+}
+
+fn show(time: Duration) -> humantime::FormattedDuration {
+    humantime::format_duration(Duration::from_secs(time.as_secs()))
+}
+
+fn is_destroyed(catalog: &Catalog, disk: DiskNumber) -> bool {
+    catalog.disk(disk).state == DiskState::Destroyed
+}
+
+fn is_lost(catalog: &Catalog, grant: &Grant) -> bool {
+    grant.disks.iter().all(|disk| is_destroyed(catalog, *disk))
+}
+
+/// What to say of a lease that can't be sealed (S10).
+fn describe_unsealed(catalog: &Catalog, roster: &Roster, grant: &Grant) -> String {
+    let (file, limit) = (grant.lease.id.file, grant.lease.limit);
+    let (path, end) = (catalog.path_of(file), catalog.chunk_size().start_of(limit));
+    let [a, b, c] = grant.lease.seats.each_ref().map(|seat| &seat.addr);
+    let trouble = if is_lost(catalog, grant) {
+        format!("is lost, with the disks of {a}, {b} and {c}")
+    } else if grant.disks.iter().all(|disk| roster.is_up(*disk)) {
+        format!(
+            "can't be sealed until {a}, {b} and {c}, which are up, have read back all that was acknowledged"
+        )
+    } else {
+        format!("can't be sealed until {a}, {b} and {c} are back with their data")
+    };
+    // A trim drops everything before its offset too.
+    let earlier_rows = catalog.table().rows(file, ChunkIndex(0)).take_while(|row| row.index < limit);
+    let up_to_this = catalog.leases_of(file).take_while(|other| other.lease.id <= grant.lease.id);
+    let mut disks = up_to_this.flat_map(|it| it.disks).chain(earlier_rows.flat_map(|row| row.holders.iter()));
+    let advice = if disks.all(|disk| is_destroyed(catalog, disk)) {
+        format!("nothing before that is left, and `tallyfs trim {path} --before {end}` clears this alarm")
+    } else {
+        "see TallyfsLeaseUnsealed in docs/operations.md".to_owned()
+    };
+    format!("part of {path} {trouble}; what follows it can be read with `--from {end}`; {advice}")
+}
