@@ -41,6 +41,28 @@ impl Roster {
                 self.suspect_rack_of(number, now);
             }
         }
+        if self.copysets.len() < 3 {
+            self.doubt_common_factor(seats, now);
+        }
+    }
+
+    /// With no server to spare, leaving out the accused puts both of the others in the next lease, however often one
+    /// of them has falsely accused its peers. So the one that has failed the most leases in a row is left out instead.
+    fn doubt_common_factor(&mut self, seats: &[(ServerNumber, bool)], now: Instant) {
+        let streak =
+            |number| Some((self.presences.get(&number)?.conduct.failures.strikes(now, &self.tuning), number));
+        let mut streaks: Vec<_> = seats.iter().filter_map(|(number, _)| streak(*number)).collect();
+        streaks.sort_unstable();
+        let [.., (next_longest, _), (longest, culprit)] = streaks[..] else { return };
+        if longest <= FAILURES_FORGIVEN.max(next_longest) {
+            return;
+        }
+        for &(number, _) in seats.iter().filter(|(number, accused)| *accused || *number == culprit) {
+            if let Some(presence) = self.presences.get_mut(&number) {
+                presence.doubted = number == culprit;
+                self.review(number, now);
+            }
+        }
     }
 
     /// Nobody accuses a dead server that holds no lease, and being idle it would be the first choice for the next.
