@@ -15,7 +15,7 @@ requests! {
     201: Locate => Layout, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     202: Watch => Version, |it| File(Rights::READ, it.file), held LONG_POLL, reads 0;
     203: CannotReach => (), |it| File(Rights::ANY, it.lease.file);
-    204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), held LONG_POLL;
+    204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), held LONG_POLL, reads 0;
 }
 
 /// Asks whom to append to, and has a lease granted if the file has none.

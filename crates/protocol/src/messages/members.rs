@@ -12,7 +12,7 @@ requests! {
     802: RemoveMember => (), |_| Admin, held Duration::from_secs(5);
     803: ForgetMember => (), |_| Operator, held Duration::from_secs(2);
     804: WhoLeads => Addr, |_| Anyone;
-    805: CountServerCalls => u64, |_| Coordinator;
+    806: CountServerCalls => u64, |_| Coordinator;
 }
 
 /// Anyone may ask. A leader that its quorum confirms gives its own address, and other members refuse with a hint.

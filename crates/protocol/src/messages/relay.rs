@@ -33,6 +33,7 @@ impl<R: Request> Request for Relayed<R> {
     type Reply = R::Reply;
     const METHOD: u16 = 10_000 + R::METHOD;
     const HOLD: Duration = R::HOLD;
+    const IS_READ_ONLY: bool = R::IS_READ_ONLY;
 
     fn access(&self) -> Access<'_> {
         match self.hop {
