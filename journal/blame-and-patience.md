@@ -49,3 +49,11 @@ for the leader's quorum, so a slow leader accused sound servers. A test with no 
 opened 300 files at once, servers were benched, and a chunk ended up in two racks. Now a server is accused only after 300 ms with
 no heartbeat from it, and a quorum round after that; one that keeps beating has up to 3 s. With a debug build on two busy
 cores, four alternating runs of that start brought 30, 353, 40 and 172 failovers before, and none after.
+
+## With no server to spare, the accuser was in every lease
+
+Of four servers, one can't hear its peers. Whenever its accusation arrives first, the accused is left out, and the only trio that remains has the deaf
+server in it again. So the file escaped only by winning that race. An unrelated change moved the random draws of
+`a_file_finds_a_trio_without_the_server_that_accuses_everyone`, and one seed took 11 failovers, against its limit of under 10. The test stayed as it was.
+Now, when fewer than three servers are fit, and one of a failed lease's three has failed more leases in a row than the other two, and at least three, it is left
+out in place of the accused. Over 100 seeds the most failovers went from 11 (twice) to 5. With a spare trio nothing changes.

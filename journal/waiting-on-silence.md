@@ -29,6 +29,8 @@ the leader has seen, for three heartbeats running, the leader hands over to that
 A minority that can't reach the leader stays cut off. If servers and clients can reach only different members, leadership goes back
 and forth.
 
+Counting clients was a mistake, since any of them could then depose a leader. [Followers now relay for them](a-clients-word.md).
+
 ## Leases placed on a dead rack
 
 Nobody accuses a dead server that holds no lease, and being idle it is the first choice for the next. Now two accused in one rack
