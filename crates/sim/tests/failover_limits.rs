@@ -1,11 +1,12 @@
-//! How many leases a token can end by saying that it can't reach their primaries.
+//! How many leases a token can end by saying that it can't reach their primaries, and what is relayed instead.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Client, ReadOptions};
+use client::{Client, Error, ReadOptions};
 use protocol::messages::admin::Status;
 use protocol::messages::layout::{AwaitLease, CannotReach};
+use protocol::messages::relay::{Hop, Relayed};
 use protocol::{FileId, Rights, Version};
 use tallyfs_sim::{Cluster, Settings};
 
@@ -83,5 +84,17 @@ fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_a
         runtime::timeout(20 * SECOND, futures::future::join(following, appending)).await.unwrap();
         assert_eq!(owner.call(&Status).await.unwrap().lease_move_count, 0);
         assert_eq!(cluster.leader().addr, leader.addr);
+    });
+}
+
+#[test]
+fn a_token_gains_no_rights_by_being_relayed_or_by_posing_as_a_follower() {
+    story(async |cluster| {
+        let client = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
+        for hop in [Hop::ToFollower { leader: cluster.leader().addr.clone() }, Hop::ToLeader { token: None }]
+        {
+            let outcome = client.call(&Relayed { hop, request: Status }).await;
+            assert!(matches!(outcome, Err(Error::Forbidden(_))), "{outcome:?}");
+        }
     });
 }
