@@ -43,6 +43,7 @@ impl Alarms {
                 Condition::Up => continue,
                 Condition::Waiting => "has restarted, and is waiting to hear from the others",
                 Condition::DiskGone => "has lost its data, and is rejoining",
+                Condition::DiskHung => "has a disk that has stopped answering",
                 Condition::Unreachable => "is down; start it, or see `tallyfs member list`",
             };
             self.warnings.push(format!("coordinator {addr} {trouble}"));
