@@ -39,3 +39,9 @@ Bad sectors failed random seeds, with leases that were never sealed and servers 
 Four attacks were at first too weak to fail a system that was known to be open to them. The forger didn't move the lease, so the honest writer was only refused. The
 lease went idle after 3 s, which freed its queue of unfinished payloads. 2,000 silent sockets were fewer than a node allows, so that test lowers the limit. And poison was met only
 by the few readers that happened to start just before it, so `no_denial` now reads too.
+
+## A coordinator's bad sector
+
+A coordinator that couldn't read a sector of its data failed at every start, until someone emptied its directory. It now sets the data aside and rejoins blank, as it does after rot.
+Doing that for any failed read would be simpler, but a fault that fails every read for a minute on all members would then cost the whole catalog. So the read must fail five more times, a second
+apart, and before each the disk must write and read back another sector. The plants `never-start-on-a-bad-sector` and `take-any-failed-read-for-damage` show the two tests failing.

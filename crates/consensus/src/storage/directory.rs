@@ -28,6 +28,11 @@ pub(super) const LAYER: &str = "layer-";
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 const LOCK_RETRY: Duration = Duration::from_millis(20);
 
+/// A sector counts as bad once it has failed this many more reads, on a disk that served another before each.
+const BAD_SECTOR_RETRIES: usize = 5;
+const BAD_SECTOR_RETRY_DELAY: Duration = Duration::from_secs(1);
+const SCAN_PIECE_BYTES: usize = 1 << 20;
+
 /// Whose data this is. Writing it is what ends a member's being blank.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Badge {
@@ -41,7 +46,7 @@ pub struct Badge {
 /// Locked for as long as anything that could write to it holds this.
 pub struct Directory {
     path: PathBuf,
-    _lock: Arc<dyn File>,
+    lock: Arc<dyn File>,
 }
 
 impl Directory {
@@ -61,7 +66,7 @@ impl Directory {
         };
         let dir = path.to_owned();
         match locking.await {
-            Ok(lock) => Ok(Arc::new(Self { path: dir, _lock: lock })),
+            Ok(lock) => Ok(Arc::new(Self { path: dir, lock })),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StartError::Locked { dir }),
             Err(error) => Err(StartError::Disk { dir, reason: error.to_string() }),
         }
@@ -94,6 +99,36 @@ impl Directory {
             block::encode(Place::default(), &(MAGIC, FORMAT_VERSION, badge)),
         )
         .await
+    }
+
+    /// The name of a data file with a sector that stays unreadable while the rest of the disk works.
+    ///
+    /// A disk that fails every read has none. That may pass, and may have struck a majority of the members at once.
+    pub(super) async fn find_bad_sector(&self) -> io::Result<Option<String>> {
+        for name in self.data_files().await? {
+            let file = disk::open(&self.path.join(&name), Mode::Read).await?;
+            for position in (0..file.length().await?).step_by(SCAN_PIECE_BYTES) {
+                let mut retries = 0;
+                while file.read_at(position, SCAN_PIECE_BYTES).await.is_err() {
+                    if retries == BAD_SECTOR_RETRIES {
+                        return Ok(Some(name));
+                    }
+                    retries += 1;
+                    runtime::sleep(BAD_SECTOR_RETRY_DELAY).await;
+                    self.check_disk_works().await?;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes a byte to the lock file, and reads it back from the disk itself.
+    async fn check_disk_works(&self) -> io::Result<()> {
+        self.lock.write_at(0, vec![vec![0].into()]).await?;
+        self.lock.sync().await?;
+        self.lock.evict().await?;
+        self.lock.read_at(0, 1).await?;
+        self.lock.set_length(0).await
     }
 
     /// Moves the data into a new subdirectory. The badge goes first, so that a crash can't leave half a member.

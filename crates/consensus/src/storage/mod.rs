@@ -57,7 +57,14 @@ impl<M: Machine> Storage<M> {
         let dir = directory.path().to_owned();
         let (directory, tuning) = (directory.clone(), tuning.clone());
         let opening = runtime::on_disk_thread(async move {
-            match Self::load(&directory, &tuning).await {
+            let mut loaded = Self::load(&directory, &tuning).await;
+            if matches!(loaded, Err(Fault::Io(_)))
+                && let Ok(Some(name)) = directory.find_bad_sector().await
+            {
+                runtime::probe("a coordinator starts on a bad sector");
+                loaded = Err(Fault::Damaged(format!("a sector of the {name} file can't be read")));
+            }
+            match loaded {
                 Err(Fault::Damaged(damage)) => {
                     runtime::probe("a coordinator's damaged data is set aside");
                     let kept_in = directory.set_aside().await?;

@@ -1,4 +1,4 @@
-//! States that a seed once left the cluster stuck in. The calm fails if it doesn't get out of them by itself.
+//! States that the cluster was once stuck in. The calm fails if it doesn't get out of them by itself.
 
 use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::messages::upkeep::ListServers;
@@ -82,5 +82,38 @@ fn disks_that_each_have_more_than_a_page_of_surplus_do_not_wait_for_each_other()
         // A surplus goes only once its holders have been audited in full since they started.
         cluster.servers.iter().for_each(|server| server.stop(Stop::Crash));
         cluster.servers.iter().for_each(|server| server.restart());
+    });
+}
+
+#[test]
+fn a_coordinator_that_cannot_read_a_sector_of_its_log_rejoins_by_itself() {
+    set_trap(async |cluster| {
+        let leader = cluster.leader().clone();
+        let member = cluster.coordinators.iter().find(|it| it.addr != leader.addr).unwrap();
+        member.stop(Stop::Crash);
+        let disk = &member.disks[0].1;
+        let (log, length) =
+            disk.files().into_iter().find(|(path, _)| path.to_string_lossy().contains("log-")).unwrap();
+        assert!(disk.make_bad_sector(log, length / 2));
+        member.restart();
+        sleep(20 * SECOND).await;
+
+        // An append now needs that member for the quorum.
+        leader.stop(Stop::PowerCut);
+        append(cluster).await;
+        leader.restart();
+    });
+}
+
+#[test]
+fn coordinators_whose_disks_fail_every_read_for_a_while_keep_their_data() {
+    set_trap(async |cluster| {
+        for member in &cluster.coordinators {
+            member.stop(Stop::Crash);
+            member.disks[0].1.fail_reads(u64::MAX);
+            member.restart();
+        }
+        sleep(60 * SECOND).await;
+        cluster.coordinators.iter().for_each(|member| member.disks[0].1.fail_reads(0));
     });
 }
