@@ -111,10 +111,12 @@ impl Caller {
             Access::File(_, file) => Some(Account { principal, file: Some(file) }),
             _ => Some(Account { principal, file: None }),
         };
+        // A task may keep its payload, whether or not it wants one, and only a large one has a reservation of its own.
+        let kept_bytes = TASK_BYTES + envelope.payload_bytes.min(ALLOWANCE_BYTES);
         let (task_bytes, work_bytes) = match dispatch {
             Dispatch::InOrder => (0, 0),
-            Dispatch::Task if R::HOLD == LONG_POLL => (TASK_BYTES, LONG_POLL_WORK_BYTES),
-            Dispatch::Task => (TASK_BYTES, WORK_BYTES),
+            Dispatch::Task if R::HOLD == LONG_POLL => (kept_bytes, LONG_POLL_WORK_BYTES),
+            Dispatch::Task => (kept_bytes, WORK_BYTES),
         };
         let charge =
             self.charge(account, message.len() + task_bytes + request.reply_bytes(), work_bytes).await;

@@ -274,6 +274,16 @@ fn one_principal_can_queue_little_work_ahead_of_another() {
 }
 
 #[test]
+fn a_small_payload_counts_for_as_long_as_its_request_is_in_flight() {
+    with_node(Limits { reply_bytes: 8 * MIB, ..Limits::default() }, async |_, service| {
+        let request = [&encode(&watch(), 64 * KIB)[..], &vec![0; 64 * KIB]].concat();
+        let _polling = crowd(20, &request.repeat(10)).await;
+        runtime::sleep(SECOND).await;
+        assert!((1..=64).contains(&service.polls()), "{}", service.polls());
+    });
+}
+
+#[test]
 fn hanging_up_cancels_what_only_reads_and_nothing_else() {
     with_node(Limits::default(), async |_, service| {
         let connection = connect();
