@@ -1,6 +1,6 @@
 # Limiting look-backs
 
-**Chosen:** a reader treats `look_back_to` as a hint. It scans from the start of that chunk, over at most 16 GiB of stored data, and once its table of writers is full it reads no more
+**Chosen:** a reader treats `look_back_to` as a hint. It scans from the start of that chunk, over at most 128 GiB of stored data, and once its table of writers is full it reads no more
 in look-backs than going forward, plus 256 MiB. Past either limit it delivers the record, and warns. The primary checks nothing, so frames that are already stored are covered too.
 
 **The problem.** An independent check appended 500 frames that pointed into the middle of a frame. Each looked like damage, and cost every later reader 3 s: `tail -n 1` gave up after 20 s. It now
@@ -13,7 +13,8 @@ takes 0.1 s. Writing the tests showed three more ways, each of which failed firs
 
 **Why the limit is on stored bytes, and only at the reader.** We wanted the primary to refuse a resend from too far back, so that readers stayed exact. But it knows only offsets, and a skipped lease
 (S12) leaves a gap of 32 GiB. A limit above that is little protection, and one below it would fail honest appends at the worst time. So exactness has a stated limit instead, which a writer with the
-default timeout reaches only on a file that grows by 280 MB/s. A hostile writer can still cost a reader those 16 GiB: it can't be told from an honest one that was cut off.
+default timeout reaches only on a file that grows by 2.2 GB/s, more than the whole cluster is meant to take. We first chose 16 GiB, but that is 280 MB/s, and our users' hottest file takes 320:
+a slow reader is better than a wrong one. A hostile writer can still cost a reader those 128 GiB: it can't be told from an honest one that was cut off.
 
 ## The table of writers
 

@@ -78,7 +78,7 @@ impl Default for Tuning {
             locate_chunks: 1024,
             settle_time: Duration::from_secs(3),
             remembered_writers: 1 << 17,
-            look_back_bytes_max: 16 << 30,
+            look_back_bytes_max: 128 << 30,
         }
     }
 }
