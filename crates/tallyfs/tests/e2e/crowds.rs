@@ -1,17 +1,23 @@
 //! Many writers at once, with no faults.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use client::{ReadOptions, Start};
 use local::{Manifest, Role};
-use protocol::messages::admin::Status;
+use protocol::messages::admin::{ClusterStatus, Reason, Status};
+use protocol::messages::heartbeat::Cause;
 
 use crate::harness::{Cluster, PATIENCE, tallyfs};
 use crate::trial::{MB, Trial, acknowledged};
 
 async fn everything_is_kept_through_a_stop_and_a_start(chunk_mib: u32, writers: usize, files: usize) {
     let mut trial = Trial::new(chunk_mib, writers, files).await;
-    trial.rush(2, async |_, window| acknowledged(window, 100 * MB).await).await;
+    let starved = time_starved(trial.rush(2, async |_, window| acknowledged(window, 100 * MB).await)).await;
+    let status = trial.cluster.client().call(&Status).await.unwrap();
+    assert_few_false_failovers(&status, files, starved);
     trial.verify().await;
 
     if trial.cluster.client().call(&Status).await.unwrap().failovers.is_empty() {
@@ -26,6 +32,44 @@ async fn everything_is_kept_through_a_stop_and_a_start(chunk_mib: u32, writers: 
 
     trial.rush(1, async |_, window| acknowledged(window, MB).await).await;
     trial.verify().await;
+}
+
+/// Runs `work`, and gives how long this process's tasks were meanwhile kept from running, in waits of 20 ms or more.
+async fn time_starved(work: impl Future<Output = ()>) -> Duration {
+    let total_ms = Arc::new(AtomicU64::new(0));
+    let counted_ms = total_ms.clone();
+    let _probe = runtime::Task::spawn(async move {
+        loop {
+            let due = runtime::now() + Duration::from_millis(5);
+            runtime::sleep_until(due).await;
+            if due.elapsed() >= Duration::from_millis(20) {
+                counted_ms.fetch_add(due.elapsed().as_millis() as u64, Ordering::Relaxed);
+            }
+        }
+    });
+    work.await;
+    Duration::from_millis(total_ms.load(Ordering::Relaxed))
+}
+
+/// With no faults, only a timeout may end a lease, and only a machine that is short of CPU excuses many. Each half
+/// second for which it was seen to be, which is the least time between a file's moves, excuses one for each file.
+fn assert_few_false_failovers(status: &ClusterStatus, files: usize, starved: Duration) {
+    for failover in &status.failovers {
+        let is_timeout = matches!(
+            failover.reason,
+            Reason::Suspected(Cause::Silent | Cause::Slow)
+                | Reason::MissedHeartbeats
+                | Reason::NudgeUnanswered
+                | Reason::HandOverOverdue
+                | Reason::ClientCannotReach
+        );
+        assert!(is_timeout, "{failover:?}");
+    }
+    let allowed = 2 + files / 10 + files * starved.as_millis().div_ceil(500) as usize;
+    let found =
+        format!("{} failovers of {allowed} allowed, when starved for {starved:?}", status.failover_count);
+    println!("{found}");
+    assert!(status.failover_count <= allowed as u64, "{found}: {:?}", status.failovers);
 }
 
 async fn look_at_the_disks_while_stopped(cluster: &mut Cluster, files: usize, least_racks: usize) {
@@ -48,7 +92,7 @@ async fn current_chunks(cluster: &Cluster, files: usize) -> BTreeMap<String, usi
                 break located;
             }
             assert!(began.elapsed() < PATIENCE, "{located:?}");
-            runtime::sleep(std::time::Duration::from_millis(50)).await;
+            runtime::sleep(Duration::from_millis(50)).await;
         };
         let written = located.iter().filter(|chunk| chunk.length > 0);
         chunks.extend(written.map(|chunk| (chunk.handle.to_string(), chunk.length as usize)));
