@@ -38,6 +38,7 @@ pub fn scenario(seed: u64, duration_s: f64) -> String {
         mix.fault(at_s, for_s);
         at_s += mix.rng.random_range(0.1..2.5);
     }
+    mix.add_disk_and_endless_faults(seed);
     mix.text
 }
 
@@ -50,6 +51,7 @@ impl Mix {
         let (servers, coordinators, chunk_mib) =
             (self.pick(&[6, 6, 9]), self.pick(&[3, 5, 5]), self.pick(&[1, 4, 4]));
         let (repair_delay_s, duration_s) = (self.pick(&[1, 3, 60]), self.duration_s);
+        let calm_s = duration_s - 2.0;
         let files =
             self.pick(&["", "", ", reshuffle_at_s = [5]", ", rotate_every_s = 4, keep_generations = 2"]);
         let (in_flight, pick) = (self.pick(&[1, 4, 32]), self.pick(&["fixed", "per_record"]));
@@ -72,7 +74,11 @@ readers = [
     {{ name = "scans", kind = "batch", count = 2, files = "queue", loop = true, mb_s = 100 }},
     {{ name = "spots", kind = "spot", count = 2, files = "queue", per_s = 200 }},
 ]
-expect = [{{ metric = "max_stall_ms", score = true }}]
+expect = [
+    {{ metric = "max_stall_ms", score = true }},
+    # Overlapping faults may stop appends for as long as they last. Once they are over, none waits as long as a lease.
+    {{ metric = "max_stall_ms", window = [{calm_s}, {duration_s}], max = 9000 }},
+]
 
 [[producers]]
 name = "crowd"
@@ -86,6 +92,35 @@ in_flight = {in_flight}
 sizes = [{{ w = 0.9, dist = "lognormal", median_kib = 4, sigma = 1 }}, {{ w = 0.1, dist = "uniform", min_kib = 64, max_kib = 256 }}]
 "#
         );
+    }
+
+    /// Hung disks, starvation, bad sectors and faults that never end. They have a stream of their own, so that a seed
+    /// keeps the faults that it draws from the first.
+    fn add_disk_and_endless_faults(&mut self, seed: u64) {
+        self.rng = Draw::Mix.rng(seed, 1, 0);
+        for _ in 0..(self.duration_s / 5.0) as usize {
+            let (node, at_s) = (self.any_node(), self.rng.random_range(1.0..self.duration_s - 4.0));
+            let lasts =
+                format!("for_s = {:.2}", self.rng.random_range(0.2..(self.duration_s - 3.5 - at_s).min(4.0)));
+            match self.rng.random_range(0..3) {
+                0 => self.add(at_s, "hang_disk", node, &lasts),
+                1 => {
+                    let cpu_pct = self.pick(&[2, 10, 50]);
+                    self.add(at_s, "starve", node, &format!("{lasts}\ncpu_pct = {cpu_pct}"));
+                }
+                _ => {
+                    if let Some((target, _)) = self.spend_loss() {
+                        self.add(at_s, "bad_sector", target, "chunks = 2\nforever = true");
+                    }
+                }
+            }
+        }
+        // Last of all, since a fault waits for a node that is free. Only a server, as a member may have lost its disk.
+        if self.losses_left[0] > 0 && self.rng.random_bool(0.5) {
+            let harm = self.pick(&["kill", "pause", "partition", "power_loss", "hang_disk", "disk_full"]);
+            let server = self.pick(ONE_SERVER);
+            self.add(self.duration_s - 2.0, harm, server, "forever = true");
+        }
     }
 
     fn any_node(&mut self) -> &'static str {
@@ -125,14 +160,20 @@ sizes = [{{ w = 0.9, dist = "lognormal", median_kib = 4, sigma = 1 }}, {{ w = 0.
         self.add(at_s, harm, target, &(lasts + &settings));
     }
 
-    /// Any two of a chunk's three replicas may be lost, so at most two servers' disks are, and one member's.
-    fn loss(&mut self, at_s: f64, for_s: f64) {
+    /// Any two of a chunk's three replicas may be lost, so at most two servers' disks are, and one member's. Gives
+    /// a target that may still lose its disk, and whether it is a member.
+    fn spend_loss(&mut self) -> Option<(&'static str, bool)> {
         let of_member = self.rng.random_bool(0.3);
         let target = if of_member { self.pick(&["leader", "follower"]) } else { self.pick(ONE_SERVER) };
-        let Some(left) = self.losses_left[usize::from(of_member)].checked_sub(1) else {
+        let left = &mut self.losses_left[usize::from(of_member)];
+        *left = left.checked_sub(1)?;
+        Some((target, of_member))
+    }
+
+    fn loss(&mut self, at_s: f64, for_s: f64) {
+        let Some((target, of_member)) = self.spend_loss() else {
             return self.add(at_s, "drop_cache", "all_servers", "");
         };
-        self.losses_left[usize::from(of_member)] = left;
         let (lasts, half) = (format!("for_s = {for_s:.2}"), format!("for_s = {:.2}", for_s / 2.0));
         match self.rng.random_range(0..3) {
             0 if !of_member => self.add(at_s, "corrupt", target, "chunks = 2"),

@@ -30,6 +30,7 @@ const CUT_SHORT: i32 = 3;
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// How long after the end a leader is waited for, to give its counts.
 const ELECTION_TIMEOUT_S: f64 = 5.0;
+const STRANDED_LEAD_S: f64 = 1.0;
 const EDGE_LEAD_S: f64 = 0.05;
 const CENSUS_EVERY: Duration = Duration::from_millis(200);
 
@@ -154,7 +155,13 @@ impl Run<'_> {
             share: Share::WHOLE,
         };
         std::thread::scope(|scope| {
-            let faults = scope.spawn(|| director.run());
+            let faults = scope.spawn(|| {
+                let outcome = director.run();
+                // As late as can be, but before they end by themselves and pass for survivors.
+                clock.block_until(scenario.duration_s.max(scenario.end_s() - STRANDED_LEAD_S));
+                census.injuries.kill_stranded_clients();
+                outcome
+            });
             scope.spawn(|| self.tokio.block_on(retirer.run(census.sets, scenario.end_s())));
             let lacking = scope.spawn(|| self.follow_repair(clock));
             let lease_ends = scope.spawn(|| self.tokio.block_on(self.count_lease_ends(clock)));
@@ -233,7 +240,6 @@ impl Run<'_> {
 
     fn judge(&self, clock: Clock, seen: Seen, exits: Vec<String>, own_tape: Tape) -> Result<Report> {
         let (scenario, &Census { rig, injuries, scout, sets }) = (self.scenario, &self.census);
-        injuries.kill_stranded_clients();
         let (mut tapes, mut failures) = rig.crew.finish(clock, scenario.end_s())?;
         let began = runtime::now();
         let read_back = survey::read_back(scout, sets, &self.payloads, &self.space.scratch, clock.origin);

@@ -1,6 +1,7 @@
 //! Scenario files, how their clients are dealt out, and the metrics that they ask for.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use load::Label;
 use protocol::{ChunkSize, FileId, Offset, WriterId};
@@ -9,7 +10,7 @@ use tallyfs_lab::clients::{Cast, Names, Share};
 use tallyfs_lab::history::{Event, Tape};
 use tallyfs_lab::metrics::{Measures, Repairs, Samples};
 use tallyfs_lab::mix;
-use tallyfs_lab::scenario::Scenario;
+use tallyfs_lab::scenario::{Metric, Place, Scenario};
 
 const BASE: &str = r#"
 name = "test"
@@ -60,16 +61,50 @@ fn refuses_whatever_it_cannot_honour() {
     }
 }
 
+fn shipped() -> Vec<Scenario> {
+    let dirs =
+        ["", "/large", "/speed"].map(|dir| format!("{}/../../scenarios{dir}", env!("CARGO_MANIFEST_DIR")));
+    let paths = dirs.iter().flat_map(|dir| std::fs::read_dir(dir).unwrap()).map(|file| file.unwrap().path());
+    paths.filter(|path| path.is_file()).map(|path| Scenario::read(&path).unwrap()).collect()
+}
+
+/// The windows in which a scenario sets an upper limit on a metric.
+fn limited_windows(scenario: &Scenario, metric: Metric) -> Vec<Range<f64>> {
+    let limits =
+        scenario.expects.iter().filter(|it| it.metric == metric && it.max.is_some_and(f64::is_finite));
+    limits.map(|limit| limit.window_s(scenario)).collect()
+}
+
 #[test]
-fn every_shipped_scenario_and_every_mix_is_valid() {
-    for dir in ["", "/large", "/speed"] {
-        let files =
-            std::fs::read_dir(format!("{}/../../scenarios{dir}", env!("CARGO_MANIFEST_DIR"))).unwrap();
-        files
-            .map(|file| file.unwrap().path())
-            .filter(|path| path.is_file())
-            .for_each(|path| _ = Scenario::read(&path).unwrap());
+fn every_fault_and_attack_begins_under_a_limit_on_the_stall() {
+    for scenario in shipped() {
+        let windows = limited_windows(&scenario, Metric::MaxStallMs);
+        let attacks = scenario.attackers.iter().map(|group| group.start_s);
+        for at_s in scenario.firings().iter().map(|firing| firing.at_s).chain(attacks) {
+            let is_limited = windows.iter().any(|window_s| window_s.contains(&at_s));
+            assert!(is_limited, "{} has no limit on `max_stall_ms` at {at_s} s", scenario.name);
+        }
     }
+}
+
+#[test]
+fn every_scenario_without_faults_limits_its_failovers() {
+    // Those for separate machines are broken by hand.
+    for scenario in shipped().iter().filter(|it| it.faults.is_empty() && it.place == Place::Machine) {
+        assert!(!limited_windows(scenario, Metric::Failovers).is_empty(), "{}", scenario.name);
+    }
+}
+
+#[test]
+fn the_mixes_draw_every_kind_of_fault() {
+    let texts: String = (0..100).map(|seed| mix::scenario(seed, 20.0)).collect();
+    for drawn in ["hang_disk", "bad_sector", "starve", "forever"] {
+        assert!(texts.contains(drawn), "{drawn}");
+    }
+}
+
+#[test]
+fn every_mix_is_valid() {
     (0..300).for_each(|seed| _ = Scenario::parse(&mix::scenario(seed, 6.0 + seed as f64 / 5.0)).unwrap());
 }
 

@@ -1,4 +1,4 @@
-//! Runs every scenario on real processes, at a quarter of its rates and judged on safety alone.
+//! Runs every scenario on real processes, at a quarter of its rates and judged on safety and memory alone.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -15,7 +15,7 @@ use local::{LocalCluster, Plan, Shape};
 use parking_lot::{Condvar, Mutex};
 use serde_json::Value;
 use tallyfs_lab::rig::Needs;
-use tallyfs_lab::scenario::Scenario;
+use tallyfs_lab::scenario::{Metric, Scenario};
 
 const LAB: &str = env!("CARGO_BIN_EXE_tallyfs-lab");
 
@@ -89,6 +89,12 @@ fn is_safe(path: &Path) {
         let _turn = Turn::take();
         let verdict = verdict(lab().arg("run").arg(path).args(["--scale", "0.25"]));
         assert!(verdict["passed"] == true && verdict["acked_records"].as_u64() > Some(100));
+        // Of all the limits, only that on memory holds however slow the machine is.
+        let expects = Scenario::read(path).unwrap().expects;
+        for (expect, found) in expects.iter().zip(verdict["expects"].as_array().unwrap()) {
+            let is_met = found["value"].as_f64().is_some_and(|value| expect.is_met_by(value));
+            assert!(expect.metric != Metric::PeakMemoryMib || is_met, "{found}");
+        }
     }
 }
 
@@ -110,6 +116,7 @@ macro_rules! scenarios {
 scenarios! {
     paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss sick_disks stepped_clocks
     coordinator_faults rolling_restart rotation late_producers overload ballast
+    hung_disk bad_sectors starvation endless_faults restart_with_open_chunks hostile_clients
 }
 
 #[test]

@@ -124,6 +124,10 @@ impl<'a> Judge<'a> {
                 Event::Ended { pass } => judge.ended(passes.remove(&pass).expect(OPEN), at),
                 Event::Left { pass } => judge.left(&passes.remove(&pass).expect(OPEN), at),
                 Event::Spot { group, file, offset, found } => judge.spot(group, file, offset, found, at),
+                Event::Attacked { group, connections: 0, .. } => {
+                    let what = format_args!("group {} of the attackers never connected", group + 1);
+                    judge.violations.add(Breach::FaultSkipped, what);
+                }
                 Event::Failed { why } => *judge.readings.failures.entry(why).or_default() += 1,
                 _ => {}
             }

@@ -49,6 +49,8 @@ pub struct Part {
     pub teams: Vec<Team>,
     /// Each reader's group, and its place in that.
     pub readers: Vec<(usize, usize)>,
+    /// A group of attackers has a process, and so an address, to itself.
+    pub attackers: Option<usize>,
     pub threads: usize,
     /// The `producers:GROUP:N` that mean this worker: a firing, and 0 for its target or 1 for its peer.
     pub victim_of: Vec<(usize, usize)>,
@@ -86,7 +88,7 @@ impl Cast {
             let threads = (budget.threads * teams.len()).div_ceil(everyone);
             let sockets = teams.iter().map(|team| sockets_of(team, scenario)).sum();
             let part =
-                |(teams, threads)| Part { teams, threads, victim_of: victim_of.clone(), readers: Vec::new() };
+                |(teams, threads)| Part { teams, threads, victim_of: victim_of.clone(), ..Part::default() };
             parts.extend(Budget { threads, ..budget }.deal(teams, sockets).into_iter().map(part));
         }
         let groups = scenario.readers.iter().enumerate();
@@ -95,6 +97,8 @@ impl Cast {
         let sockets = readers.len() * (scenario.cluster.coordinators + 2 * scenario.cluster.servers);
         let part = |(readers, threads)| Part { readers, threads, ..Part::default() };
         parts.extend(budget.deal(readers, sockets).into_iter().map(part));
+        let attackers = (0..scenario.attackers.len()).filter(|&group| share.has(group));
+        parts.extend(attackers.map(|group| Part { attackers: Some(group), threads: 1, ..Part::default() }));
         Self { parts, share }
     }
 }

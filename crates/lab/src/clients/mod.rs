@@ -1,5 +1,6 @@
-//! The scenario's producers and readers, spread over worker processes.
+//! The scenario's producers, readers and attackers, spread over worker processes.
 
+mod attackers;
 mod board;
 mod cast;
 mod crew;
@@ -55,6 +56,7 @@ pub enum Draw {
     Spots,
     Targets,
     Mix,
+    Attacks,
 }
 
 impl Draw {

@@ -11,6 +11,7 @@ use protocol::{ChunkSize, FileId};
 use rand::RngExt;
 use tokio::task::JoinSet;
 
+use super::attackers::HOSTILE_PAYLOAD;
 use super::board::Posted;
 use super::worker::Stage;
 use super::{Draw, Names};
@@ -60,6 +61,9 @@ impl<'a> Pass<'a> {
             self.recorder.record(&Event::Ended { pass });
             return Ok(None);
         };
+        if record.data == HOSTILE_PAYLOAD {
+            return Ok(Some(record.data.len()));
+        }
         self.recorder.record(&if record.kind == RecordKind::Pad {
             let size = self.chunk_size;
             Event::Padded { pass, gap_bytes: size.bytes() - size.position_of(record.offset) }

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::board::Board;
 use super::cast::Part;
-use super::{Clock, Names, Share, producers, readers};
+use super::{Clock, Names, Share, attackers, producers, readers};
 use crate::history::{Event, Recorder};
 use crate::scenario::{Scenario, Source};
 
@@ -95,7 +95,10 @@ async fn perform(stage: Arc<Stage>, rates: &[Vec<f64>]) {
     for &(group, reader) in &stage.orders.part.readers {
         clients.spawn(readers::read(stage.clone(), group, reader));
     }
-    clients.spawn(take_pulse(stage.clone()));
+    match stage.orders.part.attackers {
+        Some(group) => clients.spawn(attackers::attack(stage.clone(), group)),
+        None => clients.spawn(take_pulse(stage.clone())),
+    };
     clients.join_all().await;
 }
 

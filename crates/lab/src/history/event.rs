@@ -90,6 +90,13 @@ pub enum Event {
         busy_pct: u8,
         late_us: u64,
     },
+    /// All that a group of attackers did, and how many of the replies that it read were refusals.
+    Attacked {
+        group: u16,
+        connections: u64,
+        requests: u64,
+        refusals: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -90,6 +90,7 @@ impl Report {
             producers(&measures),
             steps(&measures),
             readers(&measures),
+            attackers(scenario, tapes),
             faults(&around.marks),
             notes(tapes, findings, &around),
         ];
@@ -195,6 +196,19 @@ fn readers(measures: &Measures) -> String {
         group_row(measures, &group.name, &metrics[..1 + usize::from(group.kind == ReaderKind::Tail)])
     };
     table(&["readers", "MB/s", "p99 lag ms"], measures.scenario.readers.iter().map(row))
+}
+
+fn attackers(scenario: &Scenario, tapes: &[Tape]) -> String {
+    let row = |(_, event)| {
+        let Event::Attacked { group, connections, requests, refusals } = event else { return None };
+        let counts = [connections, requests, refusals].map(|count| count.to_string());
+        Some([scenario.attackers[usize::from(group)].attack.to_string()].into_iter().chain(counts).collect())
+    };
+    let tapes = tapes.iter().filter(|_| !scenario.attackers.is_empty());
+    table(
+        &["attack", "connections", "requests", "refusals read"],
+        tapes.flat_map(Tape::events).filter_map(row),
+    )
 }
 
 fn faults(marks: &[Mark]) -> String {

@@ -79,6 +79,8 @@ pub struct Needs {
     server_volumes: bool,
     coordinator_volumes: bool,
     power_loss: bool,
+    /// Every process sends from an address of its own, so that packet rules and the nodes can tell them apart.
+    own_addresses: bool,
     disk_calls: bool,
     shim: bool,
     skip_syncs: Option<SkippedSyncs>,
@@ -93,6 +95,7 @@ impl Needs {
         };
         let harms = [Harm::Partition, Harm::Lossy, Harm::PowerLoss, Harm::DiskFull];
         let namespaces = harms.into_iter().any(|harm| scenario.has(harm));
+        let own_addresses = namespaces || !scenario.attackers.is_empty();
         let cluster = &scenario.cluster;
         let disk_calls = scenario.faults.iter().any(|fault| fault.harm.is_in_disk_calls())
             || cluster.sync_ms.or(cluster.disk_mib_s).is_some();
@@ -102,7 +105,8 @@ impl Needs {
             coordinator_volumes: volumes_for(Target::is_coordinators),
             power_loss: scenario.has(Harm::PowerLoss),
             disk_calls,
-            shim: namespaces || disk_calls || skip_syncs.is_some() || scenario.has(Harm::ClockStep),
+            own_addresses,
+            shim: own_addresses || disk_calls || skip_syncs.is_some() || scenario.has(Harm::ClockStep),
             skip_syncs,
         }
     }
@@ -149,7 +153,7 @@ impl Rig {
             let path = space.scratch.join(format!("{name}.knobs"));
             let knobs = needs.shim.then(|| Knobs::create(&library, &path)).transpose()?;
             if let Some(knobs) = &knobs {
-                knobs.set(Knob::SourceIp, if needs.namespaces { ip.to_bits().into() } else { 0 });
+                knobs.set(Knob::SourceIp, if needs.own_addresses { ip.to_bits().into() } else { 0 });
             }
             Ok(Node {
                 name,

@@ -1,5 +1,6 @@
 //! Scenario files. `docs/lab.md` describes the format. Whatever can't be honoured is refused here.
 
+mod attackers;
 mod expect;
 mod fault;
 mod groups;
@@ -11,6 +12,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+pub use attackers::{Attack, AttackerGroup};
 pub use expect::{Expect, Metric};
 pub use fault::{Direction, Fault, Firing, Harm};
 pub use groups::{FileSet, Mode, Pick, ProducerGroup, ReaderGroup, ReaderKind};
@@ -42,6 +44,8 @@ pub struct Scenario {
     pub producers: Vec<ProducerGroup>,
     #[serde(default)]
     pub readers: Vec<ReaderGroup>,
+    #[serde(default)]
+    pub attackers: Vec<AttackerGroup>,
     #[serde(default)]
     pub faults: Vec<Fault>,
     #[serde(default, rename = "expect")]
@@ -192,6 +196,9 @@ impl Scenario {
         }
         for group in &self.readers {
             group.validate(self).with_context(|| format!("in readers {:?}", group.name))?;
+        }
+        for group in &self.attackers {
+            group.validate(self).with_context(|| format!("in the attackers with {}", group.attack))?;
         }
         // Labels first, so that following them can't go round in a circle.
         for check in [Fault::validate_targets, Fault::validate] {

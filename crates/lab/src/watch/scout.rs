@@ -61,8 +61,7 @@ impl Scout {
     async fn ask<R: Request>(&self, request: &R, limit: Duration) -> Result<(usize, R::Reply)> {
         let ask = |(index, member)| {
             let call = runtime::timeout(limit, self.client.call_server(member, request, limit));
-            async move { anyhow::Ok((index, call.await.ok().context("no coordinator answers")??)) }
-                .boxed_local()
+            async move { anyhow::Ok((index, call.await.ok().context("no coordinator answers")??)) }.boxed()
         };
         Ok(select_ok(self.members.iter().enumerate().map(ask)).await?.0)
     }
