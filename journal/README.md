@@ -70,6 +70,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Faults that never end, and a hostile client](standing-faults-and-hostile-clients.md), in the simulator.
 - [Planting shortcuts](planting-shortcuts.md), to see that the checkers can fail.
 - [Making faults from outside](making-faults-from-outside.md), since the binary has no switches for them.
+- [The lab's blind spots](the-labs-blind-spots.md): hung disks, bad sectors, attackers, lost directory entries, and a limit on every stall.
 - [Judging a history](judging-a-history.md) without trusting any server, and what the first runs found.
 - [Faults on separate machines](faults-on-separate-machines.md), and hours of random ones.
 - [The tail on separate machines](tail-on-separate-machines.md): the slowest VM makes it.

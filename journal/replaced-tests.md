@@ -258,3 +258,15 @@ These have yet to be checked independently.
   It now reads the disk that the table names, and also fails if that disk is missing, is out of use for good, or has a bad sector in the replica.
 - The calm's check for surplus passes over disks that are out of use for good, and over the hostile client's own files. Neither exists in a first calm.
 - The storm draws four more kinds of fault, and two of them in ambushes, so every seed runs differently. Rot picks its files as before, through code that bad sectors share.
+
+## Drafts of the lab's new scenarios and limits
+
+These failed before they were first committed, and were changed. They have yet to be checked independently.
+
+| Draft | What was wrong | Now |
+|---|---|---|
+| `overload.toml`: the quiet file stalls at most 2 s | That group can't keep up even before the fault, so it measured its own backlog (4.7 s) | The closed group stalls at most 6 s: a swamped disk's hand-over, and a failover. The load and the older limit are the same |
+| `restart-with-open-chunks.toml`: appends stall at most 14 s | It shrinks the disk to 4 MiB/s to stay small, but not the reads that queue on it, so appends waited for all the rereading (29 s) | **Looser**: the 39 s that sealing has. `large/restart-with-a-gigabyte-open.toml` keeps the 14 s, at 40 MiB/s |
+| `endless-faults.toml`: the leader is paused | The leader was still the member with the hung disk, and a fault waits for a node that is free, so it never fired | A follower is paused |
+
+The existing scenarios gained limits, and kept their loads, faults and seeds. A mix keeps its seed's faults, and draws the new kinds besides.
