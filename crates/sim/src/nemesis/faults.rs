@@ -54,7 +54,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 25] = {
+    pub const ALL: [Self; 27] = {
         use Fault::*;
         [
             Crash,
@@ -79,6 +79,8 @@ impl Fault {
             FillDisk,
             Rot,
             RotWhileDown,
+            BadSector,
+            BadSectorWhileDown,
             Wipe,
             OldImage,
             Destroy,
@@ -266,8 +268,8 @@ impl Nemesis {
         }
     }
 
-    /// Spoils a sector in each of a few files: replicas, the journal, the identity or a coordinator's. On a
-    /// chunkserver, half the time they stay so.
+    /// Spoils a sector in each of a few files: replicas, the journal, the identity or a coordinator's. Half the
+    /// time they stay so.
     async fn make_bad_sectors(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
         let random = self.random();
         let ((dir, disk), journal_too) = (random.pick(&node.disks), random.one_in(4));
@@ -291,7 +293,7 @@ impl Nemesis {
         } else {
             spoil();
         }
-        if node.role == Role::Coordinator || random.one_in(2) {
+        if random.one_in(2) {
             runtime::sleep(time).await;
             disk.clear_bad_sectors();
         }

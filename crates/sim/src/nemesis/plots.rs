@@ -31,9 +31,9 @@ const CUES: [u16; 12] = [
 ];
 
 /// The ways for a seat to be a poor witness (S10).
-const AMNESIA: [Fault; 9] = {
+const AMNESIA: [Fault; 10] = {
     use Fault::*;
-    [Crash, PowerCut, Pause, Isolate, HangDisk, RotWhileDown, Wipe, OldImage, OldImage]
+    [Crash, PowerCut, Pause, Isolate, HangDisk, RotWhileDown, BadSectorWhileDown, Wipe, OldImage, OldImage]
 };
 
 const CUE_TIME: Duration = Duration::from_secs(3);

@@ -13,9 +13,9 @@ use crate::{Cluster, Node, workload};
 
 impl Fault {
     /// Those that the cluster must get round by itself, on one server and one coordinator at once.
-    pub const STANDING: [Self; 5] = {
+    pub const STANDING: [Self; 6] = {
         use Fault::*;
-        [Crash, PowerCut, Pause, Isolate, Starve]
+        [Crash, PowerCut, Pause, Isolate, HangDisk, Starve]
     };
 }
 
