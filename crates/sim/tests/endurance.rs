@@ -98,6 +98,11 @@ fn false_reports_of_failure_stall_no_append() {
 }
 
 #[test]
+fn pestering_a_follower_causes_no_election() {
+    withstands(Attack::PesteredFollower, "a hostile client pesters a follower");
+}
+
+#[test]
 fn unfinished_payloads_stall_no_append() {
     withstands(Attack::UnfinishedPayloads, "a hostile client leaves payloads unfinished");
 }

@@ -42,13 +42,14 @@ pub enum Attack {
 }
 
 impl Attack {
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use Attack::*;
         [
             ForgedWriter,
             PoisonedLookBacks,
             DeepPaths,
             FalseReports,
+            PesteredFollower,
             UnfinishedPayloads,
             UnreadReplies,
             SilentSockets,

@@ -1,4 +1,4 @@
-//! Extreme numbers in any field of any request that a token may make.
+//! Extreme numbers in any field of the requests that a token may make about a file of its own.
 //!
 //! A sound request is encoded, and one of its varints replaced. So a field that is added later is covered too.
 
@@ -7,9 +7,9 @@ use std::time::Duration;
 use client::Error;
 use protocol::frame::{Header, Kind};
 use protocol::messages::data::{Append, Check, Read, ReportDamage, Tail};
-use protocol::messages::layout::{AwaitLease, CannotReach, Locate, Watch};
+use protocol::messages::layout::{AwaitLease, CannotReach, Locate, TailViaLeader, Watch};
 use protocol::messages::namespace::{MakeDirectory, Open};
-use protocol::messages::upkeep::{Keep, Retention, SetRetention, Trim};
+use protocol::messages::upkeep::{Keep, PreviewDrop, Retention, SetRetention, Trim};
 use protocol::wire::decode_message;
 use protocol::{ChunkIndex, FilePath, Nonce, Offset, Request, Sequence, WriterId};
 use world::Random;
@@ -27,6 +27,8 @@ impl Attacker {
         let (lease, writer) = (self.home.lease(file).await?, WriterId(extreme(random)));
         let (id, handle, disk) = (lease.id, first_chunk(&lease), lease.primary().disk);
         let retention = Retention { age: Some(Duration::from_secs(1)), bytes: Some(1) };
+        let (from, keep) = (Offset(0), Keep::Within(retention));
+        let read = Read { disk, handle, version: id.version, position: 0, length: 1 };
         let mut leader = self.to_coordinator(&self.cluster.leader().addr).await?.discarding_replies();
         let mut primary =
             self.to_chunkserver(&self.home, &lease.primary().addr, file).await?.discarding_replies();
@@ -34,26 +36,22 @@ impl Attacker {
         runtime::probe("a hostile client sends extreme numbers");
         for _ in 0..100 {
             let (path, nonce, past) = (path.clone(), Nonce(random.number()), id.version);
-            match random.below(16) {
+            match random.below(18) {
                 0 => twist(random, &mut leader, Open { path, create: Some(nonce) }).await,
                 1 => twist(random, &mut leader, MakeDirectory { nonce, path: HOME.parse()? }).await,
                 2 => twist(random, &mut leader, AwaitLease { file, past }).await,
                 3 => twist(random, &mut leader, Locate { file, from: ChunkIndex(0), limit: 1 }).await,
                 4 => twist(random, &mut leader, Watch { file, past }).await,
                 5 => twist(random, &mut leader, CannotReach { lease: id }).await,
-                6 => twist(random, &mut leader, Trim { path, keep: Keep::From(Offset(1)) }).await,
-                7 => twist(random, &mut leader, Trim { path, keep: Keep::Within(retention) }).await,
+                6 => twist(random, &mut leader, Trim { path, keep: Keep::From(from) }).await,
+                7 => twist(random, &mut leader, Trim { path, keep }).await,
                 8 => twist(random, &mut leader, SetRetention { path, retention: Some(retention) }).await,
-                9 => {
-                    twist(random, &mut primary, Read { disk, handle, version: past, position: 0, length: 1 })
-                        .await
-                }
-                10 => {
-                    twist(random, &mut primary, Tail { lease: id, from: Offset(0), max_bytes: 1, wait: true })
-                        .await
-                }
-                11 => twist(random, &mut primary, ReportDamage { disk, handle }).await,
-                12 => twist(random, &mut primary, Check { disk, handle }).await,
+                9 => twist(random, &mut leader, PreviewDrop::Trim(Trim { path, keep })).await,
+                10 => twist(random, &mut leader, TailViaLeader { lease: id, from, wait: true }).await,
+                11 => twist(random, &mut primary, read.clone()).await,
+                12 => twist(random, &mut primary, Tail { lease: id, from, max_bytes: 1, wait: true }).await,
+                13 => twist(random, &mut primary, ReportDamage { disk, handle }).await,
+                14 => twist(random, &mut primary, Check { disk, handle }).await,
                 _ => {
                     let next = Sequence(sequence.0.wrapping_add(1));
                     sequence = *random.pick(&[next, Sequence(extreme(random))]);
