@@ -305,15 +305,18 @@ fn a_cursor_repeats_and_loses_nothing_though_its_copies_drop_out() {
     }
 }
 
+/// A reader that follows the file from its start, and remembers no writer.
+async fn forgetful_follower() -> tallyfs_client::Reader {
+    let client = Client::new(["coordinator:1".into()], Tuning { remembered_writers: 0, ..Tuning::default() });
+    client.reader("/file", ReadOptions { follow: true, ..ReadOptions::default() }).await.unwrap()
+}
+
 #[test]
 fn a_reader_that_forgets_writers_repeats_nothing_though_its_copies_drop_out() {
     on_stage(async |stage| {
         stage.add_chunk(0, (0..4).map(first));
         stage.script().layout.chunks[0].provisional = true;
-        let client =
-            Client::new(["coordinator:1".into()], Tuning { remembered_writers: 0, ..Tuning::default() });
-        let mut reader =
-            client.reader("/file", ReadOptions { follow: true, ..ReadOptions::default() }).await.unwrap();
+        let mut reader = forgetful_follower().await;
         let mut next = async || reader.next().await.unwrap().unwrap().sequence.0;
         assert_eq!([next().await, next().await, next().await, next().await], [0, 1, 2, 3]);
 
@@ -328,10 +331,7 @@ fn a_reader_that_forgets_writers_repeats_nothing_though_its_copies_drop_out() {
 fn a_reader_that_forgets_writers_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional() {
     on_stage(async |stage| {
         stage.add_chunk(0, (0..4).map(first));
-        let client =
-            Client::new(["coordinator:1".into()], Tuning { remembered_writers: 0, ..Tuning::default() });
-        let mut reader =
-            client.reader("/file", ReadOptions { follow: true, ..ReadOptions::default() }).await.unwrap();
+        let mut reader = forgetful_follower().await;
         let mut next = async || reader.next().await.unwrap().unwrap().sequence.0;
         assert_eq!([next().await, next().await, next().await, next().await], [0, 1, 2, 3]);
 

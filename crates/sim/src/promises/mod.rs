@@ -33,6 +33,7 @@ use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register};
 use protocol::messages::layout::Locate;
 use protocol::messages::orders::{Adopt, Discard};
+use protocol::messages::relay::Relayed;
 use protocol::messages::replication::Replicate;
 
 use crate::Cluster;
@@ -67,6 +68,9 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
         same_bytes::on_read(cluster, exchange, &read);
     } else if let Some((locate, layout)) = exchange.granted::<Locate>() {
         same_bytes::on_layout(cluster, exchange, &locate, &layout);
+    } else if let Some((relayed, layout)) = exchange.granted::<Relayed<Locate>>() {
+        runtime::probe("a relayed layout is judged");
+        same_bytes::on_layout(cluster, exchange, &relayed.request, &layout);
     } else if let Some((adopt, true)) = exchange.granted::<Adopt>() {
         same_bytes::on_adoption(cluster, exchange, &adopt);
     } else if let Some((discard, ())) = exchange.granted::<Discard>() {
