@@ -27,7 +27,8 @@ Only the relay was built. A leader can't tell a liar from a client with a bad ne
 | **Relay when asked** | The client asks only once the leader has failed it and a follower still names that leader. It keeps probing the leader, and goes back when that answers |
 
 The follower checks the caller's credentials, and passes on the token's id. The leader checks that token's rights again, since the follower's copy may be behind, and charges its
-quotas. Relayed calls share one connection from each follower, so a token's share of memory is kept at the follower, and a flood there can slow other relayed calls.
+quotas. Relayed calls share one connection from each follower. At first a client that hung up freed its share of memory and left its calls queued there, which a review found. Now a token
+may have 4 MiB of calls and their replies out, about 2,000 long polls, until they are answered. Several tokens together can still slow other relayed calls.
 Servers aren't relayed, since the leader has to reach them too. Their calls take a certificate, and still make a leader give way.
 
 A writer's records can't go through a coordinator, so its lease has to move. That stays a fence, not a hand-over, because after a hand-over a writer waits a second for the old

@@ -31,7 +31,7 @@ impl Office {
             consensus: RwLock::new(Some(consensus)),
             leader: RwLock::default(),
             server_calls: 0.into(),
-            relay: Relay::new(identity),
+            relay: Relay::new(identity.to_coordinators()),
         }
     }
 
@@ -50,7 +50,7 @@ impl Office {
         self.route(router, Leader::locate);
         self.route(router, Leader::watch);
         self.route_as(router, Leader::cannot_reach);
-        self.route(router, Leader::tail);
+        self.route_as(router, Leader::tail);
 
         self.route(router, Leader::register);
         self.route(router, Leader::heartbeat);

@@ -2,24 +2,58 @@
 //!
 //! So no client's word is ever needed to replace a leader.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::{Addr, Refusal, Request, TokenId};
 use rpc::{CallError, Identity, Pool};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Semaphore, oneshot};
 
 /// How long the leader may take, beyond the request's hold. The client gives up sooner, and tries again.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a relayed call looks whether this member still follows that leader.
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The most that one token's calls may take of the connections that all relayed calls share.
+const TOKEN_SHARE_BYTES: usize = 4 << 20;
+/// What a call counts for beyond its reply, so that the number of long polls is bounded too.
+const CALL_BYTES: usize = 2 << 10;
 
+/// Makes calls on clients' behalf.
 pub(crate) struct Relay {
     pool: Pool,
+    shares: Mutex<FxHashMap<Option<TokenId>, Arc<Semaphore>>>,
 }
 
 impl Relay {
-    pub fn new(identity: &Identity) -> Self {
-        Self { pool: Pool::new(identity.to_coordinators()) }
+    pub fn new(identity: Identity) -> Self {
+        Self { pool: Pool::new(identity), shares: Mutex::default() }
+    }
+
+    /// Waits for room in the token's share. A call that has been sent keeps that room until it is over, even if its
+    /// client hangs up, or hanging up would let a client queue calls without end.
+    pub async fn call<R: Request>(
+        &self,
+        addr: &Addr,
+        request: R,
+        token: Option<TokenId>,
+        limit: Duration,
+    ) -> Result<R::Reply, CallError> {
+        let share = {
+            let mut shares = self.shares.lock();
+            shares.retain(|_, share| Arc::strong_count(share) > 1);
+            shares.entry(token).or_insert_with(|| Arc::new(Semaphore::new(TOKEN_SHARE_BYTES))).clone()
+        };
+        let bytes = (request.reply_bytes() + CALL_BYTES).min(TOKEN_SHARE_BYTES);
+        let permit = share.acquire_many_owned(bytes as u32).await.expect("it is never closed");
+        let (connection, (reply, outcome)) = (self.pool.get(addr), oneshot::channel());
+        runtime::spawn(async move {
+            let _ = reply.send(connection.call(&request, limit).await);
+            drop(permit);
+        });
+        outcome.await.unwrap_or(Err(Refusal::InDoubt.into()))
     }
 
     /// `not_leader` gives this member's refusal of the moment, which names the leader that it follows.
@@ -43,7 +77,7 @@ impl Relay {
         };
         tokio::select! {
             biased;
-            outcome = self.pool.call(leader, &relayed, RELAY_TIMEOUT) => outcome.map_err(|error| match error {
+            outcome = self.call(leader, relayed, token, RELAY_TIMEOUT) => outcome.map_err(|error| match error {
                 CallError::Refused(refusal) => refusal,
                 CallError::Unreachable { .. } => not_leader(),
                 CallError::Lost { .. } => Refusal::InDoubt,

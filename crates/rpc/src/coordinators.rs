@@ -89,7 +89,7 @@ impl Coordinators {
         let mut most_telling: Option<CallError> = None;
         let (mut followed_hint, mut is_in_overtime) = (false, false);
         loop {
-            let is_relayable = can_be_relayed(request.access());
+            let is_relayable = can_be_relayed(request);
             let (addr, relay_to) = match is_relayable.then(|| self.detour()).flatten() {
                 Some((follower, leader)) => (follower, Some(leader)),
                 None => (self.likely_leader(), None),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{Beyond, Layout, Locate, TailViaLeader, Watch};
-use protocol::{Refusal, Version};
+use protocol::{Refusal, TokenId, Version};
 use rpc::CallError;
 
 use super::Leader;
@@ -15,10 +15,15 @@ impl Leader {
     pub async fn tail(
         self: Arc<Self>,
         TailViaLeader { lease, from, wait }: TailViaLeader,
+        token: Option<TokenId>,
     ) -> Result<CommitMark, Refusal> {
         let grant = self.grant_of(lease).filter(|grant| grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let request = Tail { lease, from, max_bytes: 0, wait };
-        match self.tails.call(&grant.lease.primary().addr, &request, self.tuning.heartbeat_interval).await {
+        match self
+            .tails
+            .call(&grant.lease.primary().addr, request, token, self.tuning.heartbeat_interval)
+            .await
+        {
             Ok(mark) => Ok(mark),
             Err(CallError::Refused(Refusal::NoLease)) => Err(Refusal::NoLease),
             Err(error) => Err(Refusal::Unavailable(format!("the leader can't reach it either: {error}"))),

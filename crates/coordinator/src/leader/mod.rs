@@ -47,6 +47,7 @@ use self::lease_ends::HandOverCause;
 use self::news::News;
 use crate::Tuning;
 use crate::catalog::{Answer, Catalog, Change, Command};
+use crate::relay::Relay;
 use crate::repair::{self, Repair};
 use crate::roster::Roster;
 use crate::traffic::Chronicle;
@@ -91,7 +92,7 @@ pub(crate) struct Leader {
     nudges: Pool,
     fences: Pool,
     /// For readers that can't reach a primary.
-    tails: Pool,
+    tails: Relay,
 }
 
 /// What a lease's steward has found out.
@@ -148,7 +149,7 @@ impl Leader {
             elected: runtime::wall_time(),
             nudges: Pool::new(identity.clone()),
             fences: Pool::new(identity.clone()),
-            tails: Pool::new(identity.clone()),
+            tails: Relay::new(identity.clone()),
         });
         for grant in catalog.leases() {
             // One that has committed nothing may have been granted in the last moment of the last reign.

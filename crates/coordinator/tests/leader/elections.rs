@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use protocol::messages::members::ListMembers;
 use protocol::messages::namespace::Stat;
 use rpc::{Connection, Identity};
 use tallyfs_coordinator::Settings;
@@ -129,6 +130,8 @@ fn a_client_that_cannot_reach_the_leader_is_served_through_a_follower_with_no_el
             runtime::sleep(SECOND).await;
         }
         assert_eq!(cluster.leader().await.1.decision().reign, catalog.decision().reign);
+        let members = cluster.with_client(|client| async move { client.call(&ListMembers).await });
+        assert_eq!(members.await.unwrap().len(), 3);
 
         // Once it can, it goes straight to the leader again.
         cluster.world.network().heal();

@@ -22,11 +22,13 @@ pub enum Hop {
 }
 
 /// Servers aren't relayed: the leader has to reach them too, so a leader that they can't reach steps down instead.
-pub fn can_be_relayed(access: Access) -> bool {
-    matches!(
-        access,
+/// Nor are the [`members`](super::members) requests, which each member answers for itself.
+pub fn can_be_relayed<R: Request>(request: &R) -> bool {
+    let is_clients = matches!(
+        request.access(),
         Access::Path(..) | Access::Move(..) | Access::File(..) | Access::Observer | Access::Admin
-    )
+    );
+    is_clients && !(800..900).contains(&R::METHOD)
 }
 
 impl<R: Request> Request for Relayed<R> {
@@ -37,7 +39,7 @@ impl<R: Request> Request for Relayed<R> {
 
     fn access(&self) -> Access<'_> {
         match self.hop {
-            Hop::ToFollower { .. } if can_be_relayed(self.request.access()) => self.request.access(),
+            Hop::ToFollower { .. } if can_be_relayed(&self.request) => self.request.access(),
             _ => Access::Coordinator,
         }
     }
