@@ -47,6 +47,8 @@ machine couldn't carry, the eight leases of a hung disk ended after about 0.9 to
 ## Wrong guesses
 
 - The first ping of an idle disk only read. The simulator found a disk whose syncs alone hung, and that was never noticed. It now syncs too.
+- A server that went on without a slow disk registered a newly added one alone. The leader took that for a replacement, and the slow disk for destroyed.
+  An independent check found it. A new disk now waits until every directory has answered, so a hung disk does hold up a server that has only new ones besides.
 - A removal can't be abandoned like other calls. It would take effect when the disk came back, perhaps after a newer order to hold the replica (S20).
 - A leader with a hung disk was expected to stop the cluster. It doesn't, since its followers are a quorum. But it led on for ever, unnoticed and
   with no snapshots, so it now hands over.

@@ -7,6 +7,7 @@ use client::Client;
 use futures::future::join_all;
 use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::messages::members::{Condition, ListMembers};
+use protocol::messages::upkeep::{Forget, ListServers};
 use runtime::{now, sleep};
 use tallyfs_sim::{Cluster, Settings, Stop};
 use world::{Hang, Pace};
@@ -124,6 +125,38 @@ fn a_server_starts_without_a_disk_that_hangs_or_fails_and_takes_it_in_later() {
             cluster.calm_down().await;
         });
     }
+}
+
+#[test]
+fn a_disk_that_is_slow_to_open_is_not_taken_for_replaced_by_a_new_one() {
+    tell(async |cluster, client| {
+        sleep(2 * SECOND).await;
+        // Each server is brought down to one disk, so that the other is an addition.
+        for server in &cluster.servers {
+            server.stop(Stop::Crash);
+            server.disks[1].1.hang(Hang::AllCalls);
+            server.restart();
+        }
+        sleep(5 * SECOND).await;
+        for listed in client.call(&ListServers).await.unwrap() {
+            let server = cluster.node(&listed.addr).unwrap();
+            let disk = store::disk_named_in(&server.disks[1].1.read("/disk1/identity").unwrap());
+            client.change(&Forget { addr: listed.addr, disk }).await.unwrap();
+        }
+        append_for(cluster, &client, SECOND).await;
+        for server in &cluster.servers {
+            server.stop(Stop::Crash);
+            server.disks[1].1.end_hang();
+            server.disks[1].1.wipe();
+            server.disks[0].1.hang(Hang::AllCalls);
+            server.restart();
+        }
+        sleep(5 * SECOND).await;
+        let alarms = client.call(&Status).await.unwrap().alarms;
+        assert!(!alarms.iter().any(|alarm| alarm.contains("is lost")), "{alarms:?}");
+        cluster.servers.iter().for_each(|server| server.disks[0].1.end_hang());
+        cluster.calm_down().await;
+    });
 }
 
 #[test]

@@ -111,7 +111,7 @@ impl Shared {
     }
 
     /// Names begin with the time, so that they sort oldest first.
-    pub fn quarantine_path(&self, name: &str) -> PathBuf {
+    fn quarantine_path(&self, name: &str) -> PathBuf {
         let (seconds, unique) = (since_epoch().as_secs(), runtime::random() as u32);
         self.dir.join(QUARANTINE).join(format!("{seconds:012}_{unique:08x}_{name}"))
     }

@@ -4,8 +4,9 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use runtime::disk::File;
+use runtime::disk::{self, File, Mode};
 
+use crate::layout::identity_path;
 use crate::store::Shared;
 
 pub(crate) const SECTOR_BYTES: usize = 512;
@@ -52,6 +53,8 @@ impl Shared {
             };
             readable = bytes;
             runtime::sleep(RETRY_DELAY).await;
+            // Only an answer from the drive shows that it reads, and the identity was cached a moment ago.
+            disk::open(&identity_path(&self.dir), Mode::Read).await?.evict().await?;
             self.check_identity().await?;
         }
         Ok(Some(readable))

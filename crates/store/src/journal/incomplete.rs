@@ -11,7 +11,9 @@ use protocol::Handle;
 use runtime::disk::{self, Mode};
 
 use super::format::is_cut_short;
-use crate::layout::{CHUNKS, INCOMPLETE, JOURNAL, parse_replica_name, replica_name, segment_paths};
+use crate::layout::{
+    CHUNKS, INCOMPLETE, JOURNAL, QUARANTINE, parse_replica_name, replica_name, segment_paths,
+};
 use crate::receive::discard;
 use crate::store::Shared;
 
@@ -33,7 +35,10 @@ impl Shared {
             }
             let salvaged = path.with_added_extension("salvaged");
             disk::replace(&salvaged, readable).await?;
-            disk::rename(&path, &self.quarantine_path("journal")).await?;
+            // No sweep takes a file of this name. It may hold the last copy of acknowledged records.
+            let kept =
+                self.dir.join(QUARANTINE).join(format!("lost_journal_{:08x}", runtime::random() as u32));
+            disk::rename(&path, &kept).await?;
             self.sync_quarantine().await?;
         }
         // Also for an earlier start, that crashed between the two renames.
