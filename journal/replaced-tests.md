@@ -266,7 +266,10 @@ These failed before they were first committed, and were changed. They have yet t
 | Draft | What was wrong | Now |
 |---|---|---|
 | `overload.toml`: the quiet file stalls at most 2 s | That group can't keep up even before the fault, so it measured its own backlog (4.7 s) | The closed group stalls at most 6 s: a swamped disk's hand-over, and a failover. The load and the older limit are the same |
-| `restart-with-open-chunks.toml`: appends stall at most 14 s | It shrinks the disk to 4 MiB/s to stay small, but not the reads that queue on it, so appends waited for all the rereading (29 s) | **Looser**: the 39 s that sealing has. `large/restart-with-a-gigabyte-open.toml` keeps the 14 s, at 40 MiB/s |
+| `large/restart-with-open-chunks.toml`: appends stall at most 14 s | It shrinks the disk to 4 MiB/s to stay small, but not the reads that queue on it, so appends waited for all the rereading (29 s) | **Looser**: the 39 s that sealing has. `large/restart-with-a-gigabyte-open.toml` keeps the 14 s, at 40 MiB/s |
 | `endless-faults.toml`: the leader is paused | The leader was still the member with the hung disk, and a fault waits for a node that is free, so it never fired | A follower is paused |
+
+`large/restart-with-open-chunks.toml` also broke rule 5 in one run of seven: one chunk's third replica was still missing 13 s after appends had
+resumed. **That hasn't been traced or fixed.** Its disk is slower than repair's least budget of 8 MB/s, which may be why. It is unchanged, but is in `large/`, which CI doesn't run.
 
 The existing scenarios gained limits, and kept their loads, faults and seeds. A mix keeps its seed's faults, and draws the new kinds besides.

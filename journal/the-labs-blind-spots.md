@@ -19,6 +19,11 @@ Only the chosen ones were built. The rest were argued.
 | Directory entries | The shim logs names and directory syncs, and the lab undoes the unsynced names after the remount | Another file system. Common ones all make a new file's name durable with its data |
 | Attackers | A group, in a process with its own address | A fault. Its target is fixed when it fires, and an attacker has to follow the lease |
 
+## Do they bite?
+
+At 15503e8, `hung-disk`, `bad-sectors`, `hostile-clients` and `large/restart-with-open-chunks` all break the safety rules. `starvation` and `endless-faults` don't.
+A build whose store synced the data directory in place of `chunks/` lost every file in `power-loss`. `--skip-syncs-of chunks` does the same to an ordinary build, and is a test.
+
 ## What it found
 
 - A coordinator with one bad sector refused to start, and so needed an operator. It now sets its data aside and rejoins, as it does after
@@ -27,6 +32,9 @@ Only the chosen ones were built. The rest were argued.
   were a saturated client's word that it couldn't reach a primary. That is still so. The crowd tests therefore measure how long their own tasks were kept from running, and
   excuse failovers only in proportion. A fixed limit would either fail on two cores or pass anything.
 - Rereading open chunks after a restart doesn't give way to appends. On a disk of 4 MiB/s, eight reads of 1 MiB keep the queue 2 s deep, and appends stalled for 29 s, though their new leases came after 10.
+
+- Of the first twelve mixes with the new faults, seed 7 broke rule 5, on a machine at a load over 100. After a bad sector on one server and a wipe of another, one chunk still lacked a
+  replica 12 s after the load, though not after the last reader had been through it. **That hasn't been traced.** `tallyfs-lab mix 7` prints the scenario.
 
 ## Wrong guesses
 
