@@ -19,7 +19,7 @@ use protocol::messages::upkeep::Retention;
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{
     Access, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LogIndex, Nonce, Offset, Reign, Rights, Seat,
-    Secret, Summary, TokenKey,
+    Secret, Summary, TokenId, TokenKey,
 };
 use serde::Deserialize;
 
@@ -89,7 +89,8 @@ impl Log {
         for name in ["/a/a", "/a/b", "/b", "/c/a"] {
             log.apply(Command::Create(log.nonce(), name.parse().unwrap()));
             let file = log.leader.resolve(&name.parse().unwrap()).unwrap();
-            log.apply(Command::Grant { file, terms: Terms { seats: [0, 1, 2].map(seat), reach: 200 } });
+            let terms = Terms { seats: [0, 1, 2].map(seat), reach: 200 };
+            log.apply(Command::Grant { file, terms }.by(Some(TokenId(file.0 % 2))));
             let lease = log.leader.current_lease(file).unwrap().lease.id;
             let commit = chunk_size.start_of(ChunkIndex(2));
             let progress = Progress { lease, commit, first: ChunkIndex(0), chunks: vec![FULL; 2] };

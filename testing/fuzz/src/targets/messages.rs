@@ -3,7 +3,7 @@
 use bytes::BytesMut;
 use protocol::messages::Visitor;
 use protocol::wire::{self, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
-use protocol::{ChunkSize, Refusal, Request, Warrant};
+use protocol::{ChunkSize, ClusterId, Refusal, Request, Warrant};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ const EXPANSION_MAX: u64 = 512;
 enum Subject {
     Request(u8),
     Reply(u8),
-    Hello([u8; Hello::BYTES]),
+    Hello(Option<ClusterId>, Vec<Edit>),
     Envelope { call: u64, method: u16, message: String, edits: Vec<Edit> },
 }
 
@@ -73,11 +73,18 @@ pub fn run(input: &[u8]) {
     match input.any() {
         Subject::Request(nth) => choose(nth, Message { input, is_reply: false }),
         Subject::Reply(nth) => choose(nth, Message { input, is_reply: true }),
-        Subject::Hello(bytes) => match Hello::decode(&bytes) {
-            Ok(hello) => assert_eq!(hello.encode(), bytes),
-            Err(error) => drop(error.to_string()),
-        },
+        Subject::Hello(cluster, edits) => check_hello(Hello { cluster }, &edits),
         Subject::Envelope { call, method, message, edits } => check_envelope(call, method, &message, &edits),
+    }
+}
+
+fn check_hello(hello: Hello, edits: &[Edit]) {
+    let mut bytes = hello.encode().to_vec();
+    damage::edit(&mut bytes, edits);
+    let Some(bytes) = bytes.first_chunk() else { return };
+    match Hello::decode(bytes) {
+        Ok(decoded) => assert_eq!(decoded.encode(), *bytes),
+        Err(error) => assert_ne!(hello.encode(), *bytes, "{error}"),
     }
 }
 
