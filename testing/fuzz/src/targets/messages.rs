@@ -2,6 +2,7 @@
 
 use bytes::BytesMut;
 use protocol::messages::Visitor;
+use protocol::messages::relay::Relayed;
 use protocol::wire::{self, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 use protocol::{ChunkSize, ClusterId, Refusal, Request, Warrant};
 use serde::de::DeserializeOwned;
@@ -119,16 +120,26 @@ impl Choice for Message<'_> {
             }
             return;
         }
-        let bytes = if self.input.any() { self.bytes_like::<R>() } else { self.bytes_like::<(R, Warrant)>() };
+        let choice: u8 = self.input.any();
+        let (has_warrant, is_relayed) = (choice.is_multiple_of(2), choice >= 224);
+        if is_relayed {
+            self.check_request::<Relayed<R>>(has_warrant)
+        } else {
+            self.check_request::<R>(has_warrant)
+        }
+    }
+}
+
+impl Message<'_> {
+    fn check_request<R: Request>(&mut self, has_warrant: bool) {
+        let bytes = if has_warrant { self.bytes_like::<(R, Warrant)>() } else { self.bytes_like::<R>() };
         let expected = decode::<R>(&bytes).map(|request| (request, None::<Warrant>));
         let expected = expected.or_else(|| decode(&bytes).map(|(request, warrant)| (request, Some(warrant))));
         let decoded = wire::decode_request::<R>(&bytes).ok();
         assert_eq!(encode(&decoded), encode(&expected));
         decoded.inspect(|(request, _)| _ = (request.access(), request.reply_bytes()));
     }
-}
 
-impl Message<'_> {
     /// A `T` with some damage, or the rest of the input as it is.
     fn bytes_like<T: Serialize + DeserializeOwned>(&mut self) -> Vec<u8> {
         let mut known = Known::default();
