@@ -1,0 +1,56 @@
+# Fuzzing
+
+**Chosen:** libFuzzer through `libfuzzer-sys`, on stable Rust with no sanitizer, and with coverage counters in our own crates only. Values are drawn
+through serde, and bytes are valid ones with edits. [docs/fuzzing.md](../docs/fuzzing.md) describes the nine targets.
+
+## The first runs
+
+The machine was busy throughout (a load of 45 to 180 on 32 cores), and the fuzzers ran at the lowest priority. **They fell short of the 30 core-minutes each
+that were planned**, and the time is spread over several commits, of both the code and the targets. The second column is the part since the catalog got its
+limits on paths. Only the last few minutes were on code with relays. `scripts/fuzz --minutes 31` on a quiet machine would close the gap.
+
+| Target | CPU minutes | Since the limits | Executions | Lines reached, after 10 to 18 of those minutes |
+|---|---|---|---|---|
+| `messages` | 22.2 | 13.8 | 9,872,709 | `wire.rs` 68%, before it was taught the handshake's magic |
+| `frames` | 22.9 | 14.4 | 16,900,330 | `frame.rs` 100%, `duplicates.rs` 88% |
+| `text` | 22.4 | 14.0 | 1,896,548 | paths and warrants 85%, certificates 78%, cursors 73%, units 75%, lines 100% |
+| `catalog` | 22.1 | 14.2 | 226,420 | `catalog/` 89% |
+| `store` | 21.8 | 13.5 | 1,242,835 | opening, verifying and replaying 83% |
+| `raft_storage` | 26.6 | 21.1 | 4,592,532 | `storage/` 83%, the catalog's parts 97% |
+| `requests` | 29.1 | 20.1 | 82,593 | the leader 84%, the chunkserver 84%, `rpc` 79% |
+| `reader` | 23.5 | 15.0 | 83,046 | `client/src/read/` 85% |
+| `gateway` | 24.3 | 15.5 | 699,191 | its handlers 88% |
+
+Lines were counted by running each corpus under `-Cinstrument-coverage`. Executions include loading the corpus at each restart. `catalog`, `requests`
+and `reader` were still finding new coverage at the end.
+
+## What they found
+
+Both came from `raft_storage`. Nothing is open.
+
+- **A backup whose checksums are right could ask for up to 64 GiB.** The chunk table sizes an array by the disk numbers in its rows, and restoring took those on
+  trust. Now disks must be numbered in sequence, and rows may name only those. Test: `a_snapshot_that_names_a_disk_that_never_registered_is_refused`.
+- **A coordinator that had lost its log, but not its snapshot, led again in a term that it had used.** Its vote had gone with the log. openraft asserts
+  against that only in a debug build, so it was the replay under `cargo test` that failed, and not the fuzzer, whose dependencies are built for release.
+  Now the vote is raised to the snapshot's ballot. Test: `a_member_that_has_lost_its_log_knows_the_term_from_its_snapshot`.
+
+## Would it have found the deep path?
+
+In 15503e8, moves could build a path of any length, and 32 failovers then made a part too large for a snapshot. On a catalog that still had that bug, `catalog`
+broke the invariant that every file has a valid path after about 4,900 executions and 15 s of CPU, from an empty corpus. That is the cause. It can't reach
+the assertion itself, which takes more than its 100 steps.
+
+That was one run, after several that missed it, of up to 22,000 executions each, and the target was changed with this bug in mind: it came to draw paths of
+the greatest length, the first name of a known path, more renames, and shorter inputs.
+
+## What was tried
+
+- **Tracing comparisons**, as cargo-fuzz does. It took 62% of `catalog`'s time and 30% of `store`'s. It helps to guess magic numbers, which inputs that start
+  out valid don't need. Dropped.
+- **libFuzzer's entropic schedule**, its default. With 40,000 features, `requests` spent over 90% of a sample in libFuzzer's own bookkeeping, and fell to
+  11 executions a second. It is off.
+- **An empty catalog to start from.** After 20,000 executions no chunk had ever been trimmed or purged, and 80% of the lines were reached. It now starts from a
+  catalog with a lease at each stage. What is left is mostly queries that no command makes, and limits such as 10,000 tokens.
+- **A raw handshake.** The fuzzer never guessed the four bytes of magic. Only the report of lines showed that.
+- **Deriving `Arbitrary`** wasn't tried: it would put a feature and a derive on every shipped type, and know nothing of which ids exist.
+- **cargo-fuzz** wasn't needed. It would pass a few flags to every crate, where `scripts/fuzz` passes them to ours.
