@@ -22,7 +22,7 @@ pub struct Known {
 impl Known {
     pub fn add<T: Serialize>(&mut self, values: impl IntoIterator<Item = T>) {
         for value in values {
-            self.values.entry(type_name::<T>()).or_default().push(crate::encode(&value));
+            self.values.entry(type_name::<T>()).or_default().push(postcard::to_stdvec(&value).unwrap());
         }
     }
 

@@ -1,5 +1,7 @@
 //! A secured cluster, from the side of those whom it must keep out. `tests/test_security.py` has the gateway's port.
 
+mod access_matrix;
+
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -62,8 +64,11 @@ impl Request for RawStat {
 
 impl Secured {
     fn start() -> Self {
-        let shape =
-            Shape { servers: 3, coordinators: 3, chunk_bytes: 1 << 20, secure: true, ..Shape::default() };
+        Self::based_on(Shape::default())
+    }
+
+    fn based_on(shape: Shape) -> Self {
+        let shape = Shape { servers: 3, coordinators: 3, chunk_bytes: 1 << 20, secure: true, ..shape };
         let secured = Self { cluster: Cluster::new(shape), tokio: Runtime::new().unwrap() };
         secured.run(&secured.token("--rights append"), &format!("append {FILE}")).feed("first\n").ok();
         secured

@@ -1,0 +1,316 @@
+//! Every principal against every request that it must be refused, directly and through relays.
+//!
+//! What each request needs is written here a second time, so that loosening an `Access` takes two edits.
+
+#[path = "../../../../../testing/fuzz/src/draw.rs"]
+#[expect(dead_code, reason = "the fuzzers use the rest")]
+mod draw;
+
+use std::process::Command;
+
+use protocol::messages::Visitor;
+use protocol::messages::namespace::{List, Open, Rename};
+use protocol::messages::relay::{Hop, Relayed};
+use protocol::messages::upkeep::{EmptyTrash, ListTrash, PreviewDrop, SetRetention, Undelete};
+use protocol::{FilePath, Nonce, TokenId};
+use rpc::Pool;
+
+use self::draw::{Input, Known};
+use super::*;
+
+/// The file that requests name. `OTHER`'s directory is a prefix of its path as text, but not as a path.
+const TARGET: &str = "/ab/f";
+const OTHER: &str = "/a/f";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Needs {
+    Nothing,
+    AnyRightOnTarget,
+    ReadTarget,
+    AppendTarget,
+    AdminTarget,
+    ReadRoot,
+    Observer,
+    AdminRoot,
+    Operator,
+    Chunkserver,
+    Coordinator,
+}
+
+fn needs(method: u16) -> Needs {
+    match method {
+        303 | 804 => Needs::Nothing,
+        100 | 101 | 203 | 763 => Needs::AnyRightOnTarget,
+        102 | 201 | 202 | 204 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
+        103 | 200 | 300 | 770 => Needs::AppendTarget,
+        104 | 105 | 726 | 727 | 729..=732 => Needs::AdminTarget,
+        700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
+        721 | 722 | 724 | 725 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
+        702 | 703 | 705 | 803 | 900 | 901 => Needs::Operator,
+        400..=402 | 500..=503 => Needs::Chunkserver,
+        600..=608 | 806 | 902 | 903 | 910..=914 => Needs::Coordinator,
+        _ => panic!("method {method} isn't in the access matrix"),
+    }
+}
+
+struct Principal {
+    name: &'static str,
+    credentials: Option<Credentials>,
+    warrant: Option<Warrant>,
+    /// A token whose requests a follower relays, and which the leader must judge again.
+    relays_for: Option<TokenId>,
+    may: Vec<Needs>,
+}
+
+struct Sweep<'a> {
+    secured: &'a Secured,
+    known: &'a Known,
+    leader: &'a Addr,
+    root: TokenId,
+    principal: Principal,
+    coordinators: Pool,
+    chunkservers: Pool,
+}
+
+impl Visitor for Sweep<'_> {
+    fn visit<R: Request>(&mut self) {
+        let request: R = Input::new(&[]).draw(self.known).expect(std::any::type_name::<R>());
+        self.check(request, needs(R::METHOD));
+    }
+}
+
+impl Sweep<'_> {
+    fn run(&mut self) {
+        protocol::messages::visit_requests(self);
+        consensus::visit_requests(self);
+
+        // Requests whose needs depend on what is in them.
+        let path = |text: &str| text.parse::<FilePath>().unwrap();
+        let nonce = Nonce(1);
+        self.check(Open { path: path("/ab/new"), create: Some(nonce) }, Needs::AppendTarget);
+        self.check(stat("/"), Needs::ReadRoot);
+        self.check(List { path: path("/"), after: None }, Needs::ReadRoot);
+        self.check(List { path: path("/ab"), after: None }, Needs::ReadTarget);
+        for (within, needs) in [("/", Needs::AdminRoot), ("/ab", Needs::AdminTarget)] {
+            self.check(ListTrash { within: path(within) }, needs);
+            self.check(EmptyTrash { within: path(within) }, needs);
+            self.check(
+                PreviewDrop::SetRetention(SetRetention { path: path(within), retention: None }),
+                needs,
+            );
+        }
+        for (from, to, needs) in [
+            (TARGET, "/a/x", Needs::AdminRoot),
+            ("/ab/gone", "/a/x", Needs::AdminRoot),
+            (OTHER, TARGET, Needs::AdminRoot),
+            (TARGET, "/ab/x", Needs::AdminTarget),
+        ] {
+            self.check(Rename { nonce, from: path(from), to: path(to), replace: true }, needs);
+            self.check(Undelete { nonce, path: path(from), to: path(to) }, needs);
+            self.check(PreviewDrop::Rename { from: path(from), to: path(to) }, needs);
+            self.check(PreviewDrop::Undelete { from: path(from), to: path(to) }, needs);
+        }
+    }
+
+    fn check<R: Request>(&self, request: R, needs: Needs) {
+        let is_for_chunkservers = matches!(R::METHOD, 300..500 | 600..700);
+        let kind = if is_for_chunkservers { Kind::Chunkserver } else { Kind::Coordinator };
+        let is_taken_here = match self.principal.warrant {
+            Some(Warrant::Pass(_)) => is_for_chunkservers,
+            Some(Warrant::Token(_)) => !is_for_chunkservers,
+            None => true,
+        };
+        let is_allowed = needs == Needs::Nothing || is_taken_here && self.principal.may.contains(&needs);
+        // Members answer these themselves, so there is nothing to relay.
+        let has_relay = !is_for_chunkservers && !matches!(R::METHOD, 800..=803 | 806 | 900..);
+        let relayed = |hop| Relayed { hop, request: request.clone() };
+
+        if let token @ Some(_) = self.principal.relays_for {
+            if has_relay && !is_allowed {
+                self.expect_refusal(kind, relayed(Hop::ToLeader { token }));
+            }
+            return;
+        }
+        if !is_allowed {
+            self.expect_refusal(kind, request.clone());
+        }
+        if has_relay {
+            if !is_allowed || matches!(needs, Needs::Nothing | Needs::Operator | Needs::Chunkserver) {
+                self.expect_refusal(kind, relayed(Hop::ToFollower { leader: self.leader.clone() }));
+            }
+            for token in [None, Some(self.root)] {
+                self.expect_refusal(kind, relayed(Hop::ToLeader { token }));
+            }
+        }
+    }
+
+    /// Every node turns the caller down, except that a follower may leave a token for the leader to judge.
+    fn expect_refusal<R: Request>(&self, kind: Kind, request: R) {
+        let Principal { name, warrant, relays_for, .. } = &self.principal;
+        let has_token = relays_for.is_some() || matches!(warrant, Some(Warrant::Token(_)));
+        let what = format!("{name} is refused {}", std::any::type_name::<R>());
+        eventually(&what, || {
+            let (mut is_refused, mut is_answered) = (false, true);
+            for answer in self.ask_all(kind, &request) {
+                match answer {
+                    Err(CallError::Refused(
+                        Refusal::Forbidden(_) | Refusal::Unauthenticated(_) | Refusal::BadPass(_),
+                    )) => is_refused = true,
+                    Err(CallError::Refused(Refusal::NotLeader { .. })) if has_token => {}
+                    Err(CallError::Unreachable { .. } | CallError::Lost { .. }) => is_answered = false,
+                    other => panic!("it isn't so that {what}: {other:?}"),
+                }
+            }
+            (is_refused && is_answered).then_some(())
+        });
+    }
+
+    fn ask_all<R: Request>(&self, kind: Kind, request: &R) -> Vec<Result<(), CallError>> {
+        let pool = if kind == Kind::Coordinator { &self.coordinators } else { &self.chunkservers };
+        let ask = async |addr| match self.principal.warrant.clone() {
+            Some(warrant) => pool.call(&addr, &Shown(request.clone(), warrant), PATIENCE).await.map(drop),
+            None => pool.call(&addr, request, PATIENCE).await.map(drop),
+        };
+        self.secured.tokio.block_on(futures::future::join_all(self.secured.addrs(kind).into_iter().map(ask)))
+    }
+}
+
+#[test]
+fn every_principal_is_refused_every_request_beyond_its_rights() {
+    let mut secured = Secured::based_on(Shape { gateway: true, ..Shape::default() });
+    let root = secured.token("--rights admin");
+    for path in [OTHER, TARGET, "/ab/gone"] {
+        secured.run(&root, &format!("append {path}")).feed("secret\n").ok();
+    }
+    secured.run(&root, "rm /ab/gone").run().ok();
+    let observer = secured.token("--rights read");
+    let neighbour = secured.token("--rights admin --path /a");
+    let [owner, reader, writer, revoked] =
+        ["admin", "read", "append", "admin"].map(|it| secured.token(&format!("--rights {it} --path /ab")));
+    let mut forged = root;
+    forged.key.secret = Secret::draw(runtime::random);
+
+    let chunk = secured.tokio.block_on(secured.client(&root).locate(TARGET)).unwrap().remove(0);
+    let (handle, disk, file) = (chunk.handle, chunk.holders[0].disk, chunk.handle.lease.file);
+    let mut known = Known::default();
+    known.add([TARGET.parse::<FilePath>().unwrap()]);
+    known.add([file]);
+    known.add([handle]);
+    known.add([handle.lease]);
+    known.add([disk]);
+    known.add([chunk.version]);
+    known.add([root.key]);
+    let leader = secured.as_operator("status --json").json()["leader"].as_str().unwrap().into();
+
+    let showing = |name, warrant, may: &[Needs]| Principal {
+        name,
+        credentials: nobody(&root),
+        warrant,
+        relays_for: None,
+        may: may.to_vec(),
+    };
+    let bearer = |name, token: Token, may| showing(name, Some(Warrant::Token(token.key)), may);
+    let pass = |name, pass, may| showing(name, Some(Warrant::Pass(pass)), may);
+    let holder = |role: Role, may| Principal {
+        credentials: holder_of(&secured.pem(role)),
+        ..showing(role.name(), None, may)
+    };
+    let relay = |name, token: Token, may| Principal {
+        name,
+        relays_for: Some(token.key.id),
+        ..holder(Role::Coordinator, may)
+    };
+    let sweep = |principal: Principal| {
+        let identity = Identity::client().with(principal.credentials.clone());
+        let (coordinators, chunkservers) = (Pool::new(identity.to_coordinators()), Pool::new(identity));
+        let (secured, known, leader, root) = (&secured, &known, &leader, root.key.id);
+        Sweep { secured, known, leader, root, principal, coordinators, chunkservers }
+    };
+
+    // The revoked pass is tried over the connections on which it once worked.
+    let mut stale = sweep(pass("a revoked pass", secured.pass(&revoked, TARGET), &[]));
+    let read = Read { disk, handle, version: chunk.version, position: 0, length: 1 };
+    let answers = || stale.ask_all(Kind::Chunkserver, &read);
+    eventually("the pass works", || answers().iter().any(Result::is_ok).then_some(()));
+    secured.revoke(&revoked);
+    eventually("the revocation arrives", || answers().iter().all(|it| says(it, "revoked")).then_some(()));
+    stale.run();
+    drop(stale);
+
+    let (reads, appends) =
+        ([Needs::AnyRightOnTarget, Needs::ReadTarget], [Needs::AnyRightOnTarget, Needs::AppendTarget]);
+    let owns = [&reads[..], &[Needs::AppendTarget, Needs::AdminTarget]].concat();
+    let observes = [&reads[..], &[Needs::ReadRoot, Needs::Observer]].concat();
+    let administers = [&owns[..], &observes, &[Needs::AdminRoot]].concat();
+    let operates = [&administers[..], &[Needs::Operator]].concat();
+    let mut retargeted = secured.pass(&neighbour, OTHER);
+    retargeted.file = file;
+    for principal in [
+        showing("nobody", None, &[]),
+        bearer("a wrong secret", forged, &[]),
+        bearer("a revoked token", revoked, &[]),
+        bearer("admin on /a", neighbour, &[]),
+        bearer("read on /ab", reader, &reads),
+        bearer("append on /ab", writer, &appends),
+        bearer("admin on /ab", owner, &owns),
+        bearer("read on /", observer, &observes),
+        bearer("admin on /", root, &administers),
+        pass("a pass for another file", secured.pass(&neighbour, OTHER), &[]),
+        pass("an edited pass", retargeted, &[]),
+        pass("a read pass", secured.pass(&reader, TARGET), &reads),
+        pass("an append pass", secured.pass(&writer, TARGET), &appends),
+        pass("an admin pass", secured.pass(&root, TARGET), &owns),
+        holder(Role::Gateway, &[]),
+        holder(Role::Monitor, &[Needs::Observer]),
+        holder(Role::Chunkserver, &[Needs::Chunkserver]),
+        holder(Role::Operator, &operates),
+        relay("a relay for a revoked token", revoked, &[]),
+        relay("a relay for admin on /a", neighbour, &[]),
+        relay("a relay for read on /ab", reader, &reads),
+    ] {
+        sweep(principal).run();
+    }
+
+    check_http(&secured, file, &root, [None, Some(&neighbour), Some(&revoked)]);
+    let posing = format!("ls / --timeout 200ms --cluster {}", secured.addrs(Kind::Chunkserver)[0]);
+    secured.run(&neighbour, &posing).run().fails(4, "isn't a coordinator's");
+    assert_eq!(secured.run(&reader, &format!("cat {TARGET}")).run().ok(), "secret\n");
+
+    secured.cluster.stop();
+    let logs = std::fs::read_dir(secured.cluster.dir.path().join("logs")).unwrap();
+    let logs: String = logs.map(|log| std::fs::read_to_string(log.unwrap().path()).unwrap()).collect();
+    assert!(logs.contains("listening") && !logs.contains("PRIVATE KEY") && !logs.contains("panicked"));
+    for token in [root, observer, neighbour, owner, reader, writer, revoked, forged] {
+        assert!(!logs.contains(&token.reveal()[20..50]), "token {} is in a log", token.key.id);
+    }
+}
+
+fn check_http(secured: &Secured, file: protocol::FileId, root: &Token, strangers: [Option<&Token>; 3]) {
+    let status = |addr: &Addr, path: &str, token: Option<&Token>| {
+        let mut curl = Command::new("curl");
+        // The certificate isn't checked, since a chunkserver's names no host.
+        curl.args("-s -m 60 -o /dev/null -w %{http_code} --noproxy * --path-as-is -k".split(' '));
+        curl.args(token.map(|token| format!("-HAuthorization: Bearer {}", token.reveal())));
+        let output = curl.arg(format!("https://{addr}{path}")).output().expect("this test needs curl");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let leader = secured.as_operator("status --json").json()["leader"].as_str().unwrap().into();
+    let (gateway, server) = (&secured.addrs(Kind::Gateway)[0], &secured.addrs(Kind::Chunkserver)[0]);
+    // A cursor names its file, so it must not open that file under another's path.
+    let checksum = protocol::frame::crc([file.0, 0, 1].map(u64::to_le_bytes).as_flattened());
+    let cursor = format!("?cursor={file}-0-{checksum:08x}");
+    assert_eq!(status(gateway, &format!("/v1/files{TARGET}{cursor}"), Some(root)), "200");
+
+    let files = [TARGET, "/a/../ab/f", "/a/%2e%2e/ab/f", "/a%2f..%2fab/f", &format!("{OTHER}{cursor}")];
+    let files = files.map(|path| format!("/v1/files{path}"));
+    let mut cases = Vec::from_iter(files.iter().map(|path| (gateway, path.as_str())));
+    cases.extend([(gateway, "/metrics"), (server, "/metrics")]);
+    cases.extend(["/", "/metrics", "/api/overview", "/api/files?path=/"].map(|path| (&leader, path)));
+    for (addr, path) in cases {
+        for token in strangers {
+            let what = format!("{addr}{path} is refused to {:?}", token.map(|token| token.key.id));
+            let status = eventually(&what, || Some(status(addr, path, token)).filter(|it| it != "503"));
+            assert!(["400", "401", "403"].contains(&status.as_str()), "it isn't so that {what}: {status}");
+        }
+    }
+}
