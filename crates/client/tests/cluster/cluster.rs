@@ -22,9 +22,15 @@ pub struct Cluster {
 }
 
 pub fn on_cluster(test: impl AsyncFn(Cluster) + Copy + 'static) {
+    with_chunks_of(CHUNK_BYTES, test);
+}
+
+pub fn with_chunks_of(chunk_bytes: u32, test: impl AsyncFn(Cluster) + Copy + 'static) {
     for seed in 0..4 {
         world::run(seed, move |world| async move {
-            let running = world.machine("here").spawn(async move { test(Cluster::start(world).await).await });
+            let running = world
+                .machine("here")
+                .spawn(async move { test(Cluster::start(world, chunk_bytes).await).await });
             runtime::timeout(600 * SECOND, running).await.expect("the test is stuck").unwrap();
         });
     }
@@ -35,7 +41,7 @@ fn addr(machine: &Machine) -> Addr {
 }
 
 impl Cluster {
-    async fn start(world: World) -> Self {
+    async fn start(world: World, chunk_bytes: u32) -> Self {
         let machines =
             |prefix, count| Vec::from_iter((0..count).map(|n| world.machine(&format!("{prefix}{n}"))));
         let (coordinators, servers) = (machines("c", 3), machines("s", 6));
@@ -57,7 +63,7 @@ impl Cluster {
         }
         runtime::sleep(SECOND).await;
         let settings =
-            coordinator::Settings { chunk_size: CHUNK_BYTES.try_into().unwrap(), ..Default::default() };
+            coordinator::Settings { chunk_size: chunk_bytes.try_into().unwrap(), ..Default::default() };
         coordinator::init(&members, settings, None).await.unwrap();
 
         let client = Client::connect(members).await.unwrap();

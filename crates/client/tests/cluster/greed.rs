@@ -3,14 +3,14 @@
 use bytes::BytesMut;
 use futures::future::join_all;
 use protocol::WriterId;
-use protocol::messages::data::{Append, Check};
+use protocol::messages::data::{Append, Check, Tail};
 use protocol::wire::{Envelope, Hello};
 use protocol::{Request, Sequence};
 use rpc::{Connection, Identity};
 use tallyfs_client::*;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::cluster::{Cluster, FILE, SECOND, append, on_cluster};
+use crate::cluster::{Cluster, FILE, SECOND, append, on_cluster, with_chunks_of};
 
 /// A scan of one chunk takes about a tenth of a second.
 const READ_BYTES_PER_SECOND: u64 = 160_000;
@@ -34,6 +34,35 @@ fn writers_that_fall_silent_in_mid_record_hold_up_no_other() {
         let _silent = join_all(silent).await;
         runtime::sleep(SECOND / 5).await;
         runtime::timeout(SECOND, append(&appender, 1)).await.expect("it isn't held up");
+    });
+}
+
+#[test]
+fn a_primary_answers_tails_that_go_unread_without_their_bytes() {
+    const RECORD_BYTES: usize = 256 << 10;
+    with_chunks_of(1 << 20, async |cluster| {
+        let appender = cluster.appender(60 * SECOND).await;
+        append(&appender, 1).await;
+        let chunk = cluster.client.locate(FILE).await.unwrap().pop().unwrap();
+        let tail = Tail {
+            lease: chunk.handle.lease,
+            from: Offset(chunk.length.into()),
+            max_bytes: 1 << 20,
+            wait: true,
+        };
+        let mut bytes = BytesMut::from(&Hello { cluster: None }.encode()[..]);
+        (1..=400).for_each(|call| Envelope::write(&mut bytes, call, Tail::METHOD, &tail, 0));
+        let mut stream = runtime::net::connect(chunk.primary().unwrap()).await.unwrap();
+        stream.writer.write_all(&bytes).await.unwrap();
+        runtime::sleep(SECOND / 5).await;
+
+        // One record wakes them all, and would make 100 MiB of replies.
+        appender.append(vec![7; RECORD_BYTES]).await.unwrap().await.unwrap();
+        runtime::sleep(SECOND).await;
+        let mut replies = Vec::new();
+        let draining = async { while stream.reader.read_buf(&mut replies).await.unwrap() > 0 {} };
+        runtime::timeout(5 * SECOND, draining).await.expect_err("the connection stays open");
+        assert!((RECORD_BYTES..22 << 20).contains(&replies.len()), "{} bytes", replies.len());
     });
 }
 
