@@ -31,7 +31,7 @@ mod watchdog;
 
 pub use append::Syncing;
 pub use error::{OpenError, StoreError};
-pub use identity::disk_named_in;
+pub use identity::{RECORD_BYTES as IDENTITY_RECORD_BYTES, disk_named_in};
 pub use inspect::{DiskInspection, InspectError, Inspection, ReplicaInspection, inspect, inspect_frames};
 pub use journal::{JournalEntry, journal_entries};
 pub use layout::{

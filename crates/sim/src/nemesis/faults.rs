@@ -257,11 +257,8 @@ impl Nemesis {
             }
         }
         // A disk's identity is written twice over, so that it survives this.
-        if let Some(identity) =
-            disk.read(store::identity_path(dir)).filter(|_| node.role == Role::Chunkserver)
-            && random.one_in(4)
-        {
-            disk.rot(store::identity_path(dir), random.below(identity.len() / 2));
+        if node.role == Role::Chunkserver && random.one_in(4) {
+            disk.rot(store::identity_path(dir), random.below(store::IDENTITY_RECORD_BYTES));
         }
         if !random.one_in(3) {
             disk.evict();
