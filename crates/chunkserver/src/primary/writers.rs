@@ -102,3 +102,11 @@ impl Writers {
         self.records += 1;
     }
 }
+
+/// A search tree has no hash for a client's ids to collide in, and only a search tree lists them in order.
+#[test]
+fn the_table_of_writers_is_a_search_tree() {
+    let mut table = Writers::new(&Tuning::default(), Arc::new(Semaphore::new(0)));
+    table.writers.extend((0..100).rev().map(|id| (WriterId(id), Writer::default())));
+    assert!(table.writers.keys().is_sorted());
+}

@@ -238,3 +238,10 @@ impl Duplicates {
         self.writers.len()
     }
 }
+
+/// Ids that a client has chosen to collide in one reader's table are scattered in another's.
+#[test]
+fn each_table_of_writers_has_a_hash_of_its_own() {
+    let hash = || std::hash::BuildHasher::hash_one(Writers::default().hasher(), WriterId(1));
+    assert_ne!(hash(), hash());
+}

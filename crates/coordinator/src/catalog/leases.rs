@@ -338,3 +338,48 @@ impl super::Indices {
 fn beyond(index: ChunkIndex, chunks: u32) -> ChunkIndex {
     ChunkIndex(index.0.saturating_add(chunks))
 }
+
+/// Commands would take billions of entries to get a file there.
+#[cfg(test)]
+mod tests {
+    use protocol::messages::heartbeat::Register;
+    use protocol::{DiskId, LogIndex, Nonce, Reign, Version};
+
+    use super::*;
+    use crate::catalog::{Command, Proposal, Settings, Uptime};
+
+    fn grant_at(version: u32) -> Result<(), Refusal> {
+        let seat = |n| Seat { addr: format!("s{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
+        let register = |Seat { addr, disk, incarnation }| {
+            Command::Register(Register {
+                addr,
+                rack: String::new(),
+                incarnation,
+                disks: vec![disk],
+                decision: None,
+            })
+        };
+        let (seats, path) = ([0, 1, 2].map(seat), "/f".parse::<protocol::FilePath>().unwrap());
+        let first = [
+            Command::Found(Settings::default()),
+            Command::BeginReign(Reign(1)),
+            Command::Create(Nonce(1), path.clone()),
+        ];
+        let mut catalog = Catalog::default();
+        for (index, command) in (1..).zip(first.into_iter().chain(seats.clone().map(register))) {
+            let proposal = Proposal::new(std::time::UNIX_EPOCH, Uptime::default(), command);
+            catalog.apply(LogIndex(index), proposal).answer.unwrap();
+        }
+        let file = catalog.resolve(&path).unwrap();
+        catalog.file_mut(file).version = Version(version);
+        catalog.grant(file, Terms { seats, reach: 1 }, None)
+    }
+
+    #[test]
+    fn a_file_gets_no_lease_past_its_last_version() {
+        grant_at(LAST_GRANTED).unwrap();
+        for version in [LAST_GRANTED + 1, u32::MAX] {
+            assert!(grant_at(version).unwrap_err().to_string().contains("append to a new file"));
+        }
+    }
+}

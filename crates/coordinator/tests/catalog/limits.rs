@@ -2,8 +2,9 @@
 
 use proptest::prelude::*;
 use protocol::messages::quotas::{Resource, SetQuota};
+use protocol::messages::tokens::CreateToken;
 use protocol::wire::MAX_MESSAGE_BYTES;
-use protocol::{MAX_PATH_BYTES, TokenId};
+use protocol::{Fingerprint, MAX_PATH_BYTES, Rights, TokenId};
 use tallyfs_coordinator::catalog::{MAX_LEASES_PER_SERVER, MAX_PATH_DEPTH, ROOT, Upkeep};
 
 use super::*;
@@ -178,4 +179,46 @@ fn a_flood_of_long_answers_is_forgotten_before_another_tokens_answer() {
     }
     assert!(log.answer_to(first_of_hog).is_none());
     assert!(log.answer_to(other).is_some());
+}
+
+#[test]
+fn a_file_gets_no_lease_past_its_last_chunk_index() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/f");
+    for reach in [u32::MAX - (1 << 20), 1] {
+        log.apply(Command::Grant { file, terms: Terms { reach, ..terms([0, 1, 2]) } }).unwrap();
+        let lease = log.current_lease(file).unwrap().lease.id;
+        log.end(lease).unwrap();
+        log.apply(Command::Skip(lease)).unwrap();
+    }
+    refused(log.apply(Command::Grant { file, terms: terms([0, 1, 2]) }), "append to a new file");
+}
+
+#[test]
+fn no_token_is_made_while_ten_thousand_revocations_are_in_every_heartbeats_reply() {
+    // All in one instant, since `Log::apply` takes a second over each entry.
+    fn apply_at(log: &mut Log, seconds: u64, command: Command) -> Result<Answer, Refusal> {
+        let uptime = Uptime(Duration::from_secs(seconds));
+        log.entries += 1;
+        let proposal = Proposal::new(SystemTime::UNIX_EPOCH + uptime.0, uptime, command);
+        log.catalog.apply(LogIndex(log.entries), proposal).answer
+    }
+    let create = |id| {
+        let (id, secret, rights) = (TokenId(id), Fingerprint::of(b"any"), Rights::READ);
+        Command::CreateToken(CreateToken {
+            id,
+            secret,
+            name: String::new(),
+            rights,
+            scope: path("/"),
+            lasts: None,
+        })
+    };
+    let mut log = Log::new(0, 1);
+    for id in 0..10_000 {
+        apply_at(&mut log, 100, create(id)).unwrap();
+        apply_at(&mut log, 100, Command::RevokeToken(TokenId(id))).unwrap();
+    }
+    refused(apply_at(&mut log, 100 + 15 * 60 - 1, create(10_000)), "revoked in the last 15 minutes");
+    apply_at(&mut log, 100 + 15 * 60, create(10_000)).unwrap();
 }
