@@ -236,7 +236,7 @@ any chunkserver was given, and then compares as before. So it also fails if a pr
 
 ## Blank lines, and asking first
 
-These follow intended changes, and have yet to be checked independently.
+These follow intended changes.
 
 - The black-box probe `bad_records` and `a_bad_record_stops_the_append…` required `append` to stop at a blank or overlong line. The probe now requires
   exactly the other lines to be stored, with exit 0 for a blank line and 1 for an overlong one. The test checks stopping with `--format json`, and
@@ -247,11 +247,9 @@ These follow intended changes, and have yet to be checked independently.
 
 `test_children_forked_under_load…` failed once, at a load average near 100: the file began with a child's record. The test forks before the parent's first record is
 acknowledged, and no order is promised between writers. It now requires the parent's reader to give whichever record is first in the file, and the parent's own
-records to begin with its first. This has yet to be checked independently.
+records to begin with its first.
 
 ## The simulator's failed seeds, and its reading of a holder's disk
-
-These have yet to be checked independently.
 
 - `every_seed_that_ever_failed_passes` and its list are gone. Each bug of the system that they had found has [a scripted test, and a plant](simulator.md#each-bug-has-a-scripted-test) that shows it failing.
 - The calm read a holder's replica from the first of its server's disks that had the chunk at that version. With a hung disk, that can be a leftover that the table doesn't count.
@@ -261,15 +259,46 @@ These have yet to be checked independently.
 
 ## Drafts of the lab's new scenarios and limits
 
-These failed before they were first committed, and were changed. They have yet to be checked independently.
+These failed before they were first committed, and were changed.
 
 | Draft | What was wrong | Now |
 |---|---|---|
 | `overload.toml`: the quiet file stalls at most 2 s | That group can't keep up even before the fault, so it measured its own backlog (4.7 s) | The closed group stalls at most 6 s: a swamped disk's hand-over, and a failover. The load and the older limit are the same |
-| `large/restart-with-open-chunks.toml`: appends stall at most 14 s | It shrinks the disk to 4 MiB/s to stay small, but not the reads that queue on it, so appends waited for all the rereading (29 s) | **Looser**: the 39 s that sealing has. `large/restart-with-a-gigabyte-open.toml` keeps the 14 s, at 40 MiB/s |
+| `large/restart-with-open-chunks.toml`: appends stall at most 14 s | It shrinks the disk to 4 MiB/s to stay small, but not the reads that queue on it, so appends waited for all the rereading (29 s) | It was loosened to the 39 s that sealing has, and is back at 14 s (see below). `large/restart-with-a-gigabyte-open.toml` has the same 14 s, at 40 MiB/s |
 | `endless-faults.toml`: the leader is paused | The leader was still the member with the hung disk, and a fault waits for a node that is free, so it never fired | A follower is paused |
 
 `large/restart-with-open-chunks.toml` also broke rule 5 in one run of seven: one chunk's third replica was still missing 13 s after appends had
 resumed. **That hasn't been traced or fixed.** Its disk is slower than repair's least budget of 8 MB/s, which may be why. It is unchanged, but is in `large/`, which CI doesn't run.
 
 The existing scenarios gained limits, and kept their loads, faults and seeds. A mix keeps its seed's faults, and draws the new kinds besides.
+
+## An independent reading of the changes since 15503e8
+
+It read each change to an existing test, probe, checker, scenario and plant, up to "Add a restart on very slow disks, and record what the new faults found".
+It judged from the code, and reran neither the lab's scenarios nor the plants.
+
+Three were weaker, and are mended:
+
+| Change | How it was weaker | Now |
+|---|---|---|
+| The simulator's rot of a disk's identity (not listed above) | It picked a byte in the file's first half. That was the first copy, until the copies moved a page apart: then only 52 of those 2,074 bytes were | It picks a byte of the first copy |
+| `tails_that_go_unread_are_answered_without_their_bytes` (not listed above) | Dropping the bytes moved from `rpc` to the handler, and this test has a handler of its own. So nothing tested the chunkserver's | `a_primary_answers_tails_that_go_unread…` asks a real primary, and fails if that doesn't charge for its bytes |
+| `large/restart-with-open-chunks.toml`, from 14 s to 39 s | The limit was raised after it failed. Appends that wait 29 s behind rereading are the system's doing, and a disk ten times as fast is an easier test, not an equal one | 14 s again, so **this scenario is known to fail**. CI doesn't run it |
+
+The rest stand:
+
+| Change | Verdict |
+|---|---|
+| Writer ids under a token | Justified, and stricter |
+| Blank and overlong lines; `--yes` | Intended, and as strict: the stored records are still compared exactly |
+| A child that got in first | The old test was wrong. The new one is as strict on what is promised |
+| Failed seeds | Justified. Each of the system's bugs in the list has a test and a plant, and CI now runs the plants. The sixteen shortcuts must still fail in a named checker. By default they are now tried on stories, which no longer shows that random storms find them: `scripts/plant --seeds 5000` does |
+| The calm's holders and surplus | Stricter on holders. Its exemptions, and its weaker demand on `status`, apply only in a second calm, after the first has passed in full |
+| The storm's new faults | Justified. Each older fault is drawn a little less often |
+| Drafts of `overload.toml` and `endless-faults.toml` | `overload.toml` had no limit on stalls before, so it is stricter than it was, but nothing limits the quiet file's stall. A fault that never fired was a mistake in the test |
+| Existing scenarios, mixes and `e2e/crowds.rs` | Stricter: they only gained limits and faults |
+| The lab's final check: absent servers, racks required, stranded clients (not listed above) | These differ only under a `forever` fault, which no earlier scenario has. A mix may now end with one, and then a server without power is taken on trust while its grace period runs |
+| An idle disk, which was never synced, may be synced every 3 s (not listed above) | Intended, to notice a hung disk. The rate is bounded, and the test now also forbids any write |
+| The identity file's layout, in three tests of the store (not listed above) | As strict: each byte of both copies is rotted, and the old layout is still read |
+| `monitor.pem` gets 403 for the page's list of files (not listed above) | Intended, and stricter |
+| A page that is cut short is restored into a catalog with disks; the snapshot property has five more commands (not listed above) | As strict |
