@@ -277,13 +277,14 @@ The existing scenarios gained limits, and kept their loads, faults and seeds. A 
 It read each change to an existing test, probe, checker, scenario and plant, up to "Add a restart on very slow disks, and record what the new faults found".
 It judged from the code, and reran neither the lab's scenarios nor the plants.
 
-Three were weaker, and are mended:
+Three were weaker, and are mended below. One more is not: `restart-with-open-chunks.toml` landed where CI runs it, and was moved to `large/`, where CI doesn't, with a
+breach of rule 5 untraced. It belongs back in `scenarios/` once the system passes it.
 
 | Change | How it was weaker | Now |
 |---|---|---|
 | The simulator's rot of a disk's identity (not listed above) | It picked a byte in the file's first half. That was the first copy, until the copies moved a page apart: then only 52 of those 2,074 bytes were | It picks a byte of the first copy |
 | `tails_that_go_unread_are_answered_without_their_bytes` (not listed above) | Dropping the bytes moved from `rpc` to the handler, and this test has a handler of its own. So nothing tested the chunkserver's | `a_primary_answers_tails_that_go_unread…` asks a real primary, and fails if that doesn't charge for its bytes |
-| `large/restart-with-open-chunks.toml`, from 14 s to 39 s | The limit was raised after it failed. Appends that wait 29 s behind rereading are the system's doing, and a disk ten times as fast is an easier test, not an equal one | 14 s again, so **this scenario is known to fail**. CI doesn't run it |
+| `large/restart-with-open-chunks.toml`, from 14 s to 39 s | The limit was raised after it failed. Appends that wait 29 s behind rereading are the system's doing, and a disk ten times as fast is an easier test, not an equal one | 14 s again, so **this scenario is known to fail** |
 
 The rest stand:
 

@@ -74,7 +74,7 @@ struct Sweep<'a> {
 
 impl Visitor for Sweep<'_> {
     fn visit<R: Request>(&mut self) {
-        let request: R = Input::new(&[]).draw(self.known).expect(std::any::type_name::<R>());
+        let request: R = Input::new(&[]).draw(self.known).expect("zeros and known values make any request");
         self.check(request, needs(R::METHOD));
     }
 }
