@@ -11,15 +11,15 @@ limits on paths. Only the last few minutes were on code with relays. `scripts/fu
 
 | Target | CPU minutes | Since the limits | Executions | Lines reached, after 10 to 18 of those minutes |
 |---|---|---|---|---|
-| `messages` | 25.5 | 17.0 | 11,496,050 | `wire.rs` 68%, before it was taught the handshake's magic |
-| `frames` | 26.2 | 17.7 | 19,431,189 | `frame.rs` 100%, `duplicates.rs` 88% |
-| `text` | 25.7 | 17.3 | 2,112,486 | paths and warrants 85%, certificates 78%, cursors 73%, units 75%, lines 100% |
-| `catalog` | 25.4 | 17.6 | 260,460 | `catalog/` 89% |
-| `store` | 25.1 | 16.8 | 1,510,390 | opening, verifying and replaying 83% |
-| `raft_storage` | 29.9 | 24.4 | 5,202,946 | `storage/` 83%, the catalog's parts 97% |
-| `requests` | 32.4 | 23.4 | 93,433 | the leader 84%, the chunkserver 84%, `rpc` 79% |
-| `reader` | 26.8 | 18.2 | 93,618 | `client/src/read/` 85% |
-| `gateway` | 27.6 | 18.8 | 787,399 | its handlers 88% |
+| `messages` | 27.0 | 18.6 | 12,223,252 | `wire.rs` 68%, before it was taught the handshake's magic |
+| `frames` | 27.8 | 19.3 | 20,698,733 | `frame.rs` 100%, `duplicates.rs` 88% |
+| `text` | 27.3 | 18.9 | 2,225,706 | paths and warrants 85%, certificates 78%, cursors 73%, units 75%, lines 100% |
+| `catalog` | 26.9 | 19.1 | 274,816 | `catalog/` 89% |
+| `store` | 26.6 | 18.4 | 1,627,254 | opening, verifying and replaying 83% |
+| `raft_storage` | 31.5 | 26.0 | 5,484,164 | `storage/` 83%, the catalog's parts 97% |
+| `requests` | 34.0 | 25.0 | 98,170 | the leader 84%, the chunkserver 84%, `rpc` 79% |
+| `reader` | 28.3 | 19.8 | 97,999 | `client/src/read/` 85% |
+| `gateway` | 29.4 | 20.6 | 838,905 | its handlers 88% |
 
 Lines were counted by running each corpus under `-Cinstrument-coverage`. Executions include loading the corpus at each restart. `catalog`, `requests`
 and `reader` were still finding new coverage at the end.
