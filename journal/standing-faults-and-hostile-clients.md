@@ -45,3 +45,16 @@ by the few readers that happened to start just before it, so `no_denial` now rea
 A coordinator that couldn't read a sector of its data failed at every start, until someone emptied its directory. It now sets the data aside and rejoins blank, as it does after rot.
 Doing that for any failed read would be simpler, but a fault that fails every read for a minute on all members would then cost the whole catalog. So the read must fail five more times, a second
 apart, and before each the disk must write and read back another sector. The plants `never-start-on-a-bad-sector` and `take-any-failed-read-for-damage` show the two tests failing.
+
+## Fresh seeds, and one that still fails
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| dc30ebd | 2,000,000 to 2,003,999, and 1,002,000,000 to 1,002,000,999, which are secured | None |
+| 837e3bd | 2,010,000 to 2,012,999, and 2,020,000 to 2,020,999 | 2020957 |
+
+Of the first 4,000, 725 had a standing fault, 998 a hung disk, 914 a bad sector and 486 a starved process. Each attack ran in 148 to 183, but for the forged writer, which needs a secured cluster and ran in 35.
+
+**Seed 2020957 isn't fixed.** A coordinator starves for good, at 31 steps in each 100 ms. A reader that locates one chunk at a time and remembers one writer is still scanning
+after the calm's 120 s. No promise is broken. The likely cause is that a starved leader keeps its place for as long as its quorum answers, so every look-up stays slow: nothing has it hand over, as it does when its disk hangs.
+The test is as it was, so about one seed in several thousand fails in this way.
