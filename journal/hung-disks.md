@@ -48,7 +48,9 @@ machine couldn't carry, the eight leases of a hung disk ended after about 0.9 to
 
 - The first ping of an idle disk only read. The simulator found a disk whose syncs alone hung, and that was never noticed. It now syncs too.
 - A server that went on without a slow disk registered a newly added one alone. The leader took that for a replacement, and the slow disk for destroyed.
-  An independent check found it. A new disk now waits until every directory has answered, so a hung disk does hold up a server that has only new ones besides.
+  An independent check found it. At first a new disk waited until every directory had answered (db189d9). That missed an old disk that answered with an error,
+  and let a hung disk hold up a server that had only new ones besides. Now a registration says whether any directory is unopened, and while one is, nothing counts as replaced.
+  It is a request and a command of its own, since a new field in `Register` would have made existing Raft logs unreadable.
 - A removal can't be abandoned like other calls. It would take effect when the disk came back, perhaps after a newer order to hold the replica (S20).
 - A leader with a hung disk was expected to stop the cluster. It doesn't, since its followers are a quorum. But it led on for ever, unnoticed and
   with no snapshots, so it now hands over.

@@ -1,7 +1,6 @@
 //! A server's disks. It outlives a broken or hung one as long as it has another, and takes it back if it recovers.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -30,14 +29,12 @@ struct Disk {
     store: OnceLock<Store>,
     /// Why there is no store yet.
     open_failure: Mutex<String>,
-    /// Some attempt to open it has ended, well or badly.
-    has_answered: AtomicBool,
 }
 
 impl Disk {
     fn new(dir: PathBuf) -> Self {
         let open_failure = "it hasn't finished opening, and may be hung".to_owned().into();
-        Self { dir, store: OnceLock::new(), open_failure, has_answered: AtomicBool::new(false) }
+        Self { dir, store: OnceLock::new(), open_failure }
     }
 
     fn open(&self, tuning: &store::Tuning) -> Opening {
@@ -57,7 +54,6 @@ impl Disks {
         let began = runtime::now();
         let mut deadline = began + Duration::MAX;
         let mut broken = None;
-        let mut blank = Vec::new();
         let mut outcomes: FuturesUnordered<_> = (openings.iter_mut().enumerate())
             .map(async |(nth, opening)| {
                 let outcome = opening.as_mut().expect("each has begun").await;
@@ -66,9 +62,7 @@ impl Disks {
             })
             .collect();
         while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
-            disks.0[nth].has_answered.store(true, Relaxed);
             match outcome {
-                Ok(store) if store.cluster().is_none() => blank.push((nth, store)),
                 Ok(store) => {
                     disks.admit(nth, store, identity)?;
                     deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
@@ -82,23 +76,15 @@ impl Disks {
             }
         }
         drop(outcomes);
-        for (nth, store) in blank {
-            if disks.can_take_blank() {
-                disks.admit(nth, store, identity)?;
-            } else {
-                openings[nth] = Some(Task::spawn(async { Ok(store) }));
-            }
-        }
         match broken {
             Some(error) if disks.iter().next().is_none() => Err(error.into()),
             _ => Ok((disks, openings)),
         }
     }
 
-    /// The leader takes a new disk for the replacement of one that is missing, and that one for destroyed. So a new disk
-    /// waits for any that is still opening, since silence isn't loss (S10).
-    fn can_take_blank(&self) -> bool {
-        self.0.iter().all(|disk| disk.has_answered.load(Relaxed))
+    /// How many directories the server was given.
+    pub fn configured(&self) -> usize {
+        self.0.len()
     }
 
     /// Those that are open. None ever leaves.
@@ -138,13 +124,7 @@ impl Disks {
 pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<Opening>) {
     let disk = &server.disks.0[nth];
     if disk.store.get().is_none() {
-        let store = keep_opening(&server, disk, opening).await;
-        while store.cluster().is_none() && !server.disks.can_take_blank() {
-            *disk.open_failure.lock() =
-                "it is new, and waits for the server's other disks to open".to_owned();
-            runtime::sleep(OPEN_TIMEOUT_MIN).await;
-        }
-        match server.disks.admit(nth, store, &server.identity) {
+        match server.disks.admit(nth, keep_opening(&server, disk, opening).await, &server.identity) {
             Ok(store) => {
                 runtime::probe("a disk that failed to open comes back");
                 tracing::info!(dir = %disk.dir.display(), "this disk works again");
@@ -169,9 +149,7 @@ async fn keep_opening(server: &Server, disk: &Disk, mut opening: Option<Opening>
     }
     loop {
         if let Some(opening) = opening {
-            let outcome = opening.await;
-            disk.has_answered.store(true, Relaxed);
-            match outcome {
+            match opening.await {
                 Ok(store) => return store,
                 Err(error) => *disk.open_failure.lock() = error.to_string(),
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::messages::data::Ping;
-use protocol::messages::heartbeat::{Heartbeat, Register, Registered};
+use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial, Registered};
 use protocol::messages::orders::Nudge;
 use protocol::{ChunkSize, Refusal, Reign};
 use rpc::{CallError, Connection, Identity};
@@ -117,7 +117,11 @@ async fn register(server: &Server) -> Result<ChunkSize, CallError> {
         disks: server.disks.iter().map(Store::disk).collect(),
         decision: server.newest_decision(),
     };
-    let Registered { cluster, chunk_size } = server.coordinators.call(&request, PATIENCE).await?;
+    let Registered { cluster, chunk_size } = if request.disks.len() == server.disks.configured() {
+        server.coordinators.call(&request, PATIENCE).await?
+    } else {
+        server.coordinators.call(&RegisterPartial(request), PATIENCE).await?
+    };
     server.identity.join(cluster).map_err(|error| Refusal::Invalid(error.to_string()))?;
     if server.disks.iter().any(|store| store.cluster().is_none()) {
         server.save_identities().await;

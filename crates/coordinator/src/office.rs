@@ -53,6 +53,7 @@ impl Office {
         self.route_as(router, Leader::tail);
 
         self.route(router, Leader::register);
+        self.route(router, Leader::register_partial);
         self.route(router, Leader::heartbeat);
         self.route(router, Leader::suspect);
         self.route(router, Leader::release);

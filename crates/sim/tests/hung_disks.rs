@@ -10,7 +10,7 @@ use protocol::messages::members::{Condition, ListMembers};
 use protocol::messages::upkeep::{Forget, ListServers};
 use runtime::{now, sleep};
 use tallyfs_sim::{Cluster, Settings, Stop};
-use world::{Hang, Pace};
+use world::{Hang, Pace, Volume};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HANGS: [Hang; 2] = [Hang::Syncs, Hang::AllCalls];
@@ -127,9 +127,8 @@ fn a_server_starts_without_a_disk_that_hangs_or_fails_and_takes_it_in_later() {
     }
 }
 
-#[test]
-fn a_disk_that_is_slow_to_open_is_not_taken_for_replaced_by_a_new_one() {
-    tell(async |cluster, client| {
+fn add_a_disk_while_the_old_one_does_not_open(keep_closed: fn(&Volume)) {
+    tell(async move |cluster, client| {
         sleep(2 * SECOND).await;
         // Each server is brought down to one disk, so that the other is an addition.
         for server in &cluster.servers {
@@ -148,14 +147,43 @@ fn a_disk_that_is_slow_to_open_is_not_taken_for_replaced_by_a_new_one() {
             server.stop(Stop::Crash);
             server.disks[1].1.end_hang();
             server.disks[1].1.wipe();
-            server.disks[0].1.hang(Hang::AllCalls);
+            keep_closed(&server.disks[0].1);
             server.restart();
         }
         sleep(5 * SECOND).await;
         let alarms = client.call(&Status).await.unwrap().alarms;
         assert!(!alarms.iter().any(|alarm| alarm.contains("is lost")), "{alarms:?}");
-        cluster.servers.iter().for_each(|server| server.disks[0].1.end_hang());
+        for server in &cluster.servers {
+            server.disks[0].1.end_hang();
+            server.disks[0].1.fail_reads(0);
+        }
         cluster.calm_down().await;
+    });
+}
+
+#[test]
+fn a_disk_that_is_slow_to_open_is_not_taken_for_replaced_by_a_new_one() {
+    add_a_disk_while_the_old_one_does_not_open(|disk| disk.hang(Hang::AllCalls));
+}
+
+#[test]
+fn a_disk_that_fails_to_open_is_not_taken_for_replaced_by_a_new_one() {
+    add_a_disk_while_the_old_one_does_not_open(|disk| disk.fail_reads(u64::MAX));
+}
+
+#[test]
+fn a_new_disk_serves_beside_a_hung_one_and_replaces_the_old_once_both_have_opened() {
+    tell(async |cluster, client| {
+        append_for(cluster, &client, SECOND).await;
+        let (server, other) = (&cluster.servers[0], &cluster.servers[0].disks[0].1);
+        server.stop(Stop::Crash);
+        other.hang(Hang::AllCalls);
+        server.disks[1].1.wipe();
+        server.restart();
+        let appending = runtime::timeout(20 * SECOND, append_for(cluster, &client, 5 * SECOND));
+        appending.await.expect("the new disk takes appends");
+        other.end_hang();
+        status_within(&client, 30 * SECOND, |it| it.healthy).await;
     });
 }
 

@@ -97,6 +97,8 @@ pub enum Command {
     SetWriterKey(Secret),
     /// Says since when each of these servers has been silent, or with `None` that this no longer counts.
     SetDownSince(Vec<(ServerNumber, Option<Uptime>)>),
+    /// Registers a server that has a directory which hasn't opened.
+    RegisterPartial(Register),
 }
 
 impl Command {
@@ -157,7 +159,8 @@ impl Catalog {
         match command {
             Command::Found(settings) => self.found(settings)?,
             Command::BeginReign(reign) => self.begin_reign(reign, previous),
-            Command::Register(register) => self.register(register)?,
+            Command::Register(register) => self.register(register, false)?,
+            Command::RegisterPartial(register) => self.register(register, true)?,
 
             Command::Create(nonce, path) => return self.once(nonce, |it| it.create(&path).map(Answer::File)),
             Command::MakeDirectory(nonce, path) => {

@@ -44,7 +44,7 @@ pub struct Server {
     /// Those that are present or absent.
     pub disks: Vec<DiskNumber>,
     /// How many it had when none was last absent, and any that have moved here since. Those that it lacks were
-    /// replaced once it has as many again.
+    /// replaced once it has as many again, and all its directories have opened.
     pub bays: usize,
     pub mode: Mode,
 }
@@ -128,7 +128,7 @@ impl Catalog {
         self.servers[&number].addr == register.addr && register.disks.iter().all(is_here)
     }
 
-    pub(super) fn register(&mut self, register: Register) -> Result<(), Refusal> {
+    pub(super) fn register(&mut self, register: Register, has_unopened_disk: bool) -> Result<(), Refusal> {
         self.check(&register)?;
         let Register { addr, rack, incarnation, disks, .. } = register;
         let number = self.server_at(&addr).unwrap_or_else(|| {
@@ -147,6 +147,8 @@ impl Catalog {
         let missing: Vec<_> = had.iter().copied().filter(|disk| !disks.contains(disk)).collect();
         let bays = before.as_ref().map_or(0, |server| server.bays.min(had.len()) + moved).max(disks.len());
         let replaced = disks.len() == bays;
+        // Silence isn't loss: a directory that hasn't opened may hold any of them (S10).
+        let replaced = replaced && !has_unopened_disk;
         for disk in missing {
             self.disks[&disk].state = if replaced { DiskState::Destroyed } else { DiskState::Absent };
             disks.extend((!replaced).then_some(disk));

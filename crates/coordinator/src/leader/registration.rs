@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::messages::data::Ping;
-use protocol::messages::heartbeat::{Register, Registered};
+use protocol::messages::heartbeat::{Register, RegisterPartial, Registered};
 use protocol::{Addr, Refusal};
 
 use super::Leader;
@@ -11,6 +11,18 @@ use crate::catalog::{Catalog, Command};
 
 impl Leader {
     pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
+        self.register_with(Command::Register, register).await
+    }
+
+    pub async fn register_partial(self: Arc<Self>, request: RegisterPartial) -> Result<Registered, Refusal> {
+        self.register_with(Command::RegisterPartial, request.0).await
+    }
+
+    async fn register_with(
+        self: Arc<Self>,
+        command: fn(Register) -> Command,
+        register: Register,
+    ) -> Result<Registered, Refusal> {
         let known = |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
         self.leadership.confirm().await?;
         self.check_decision(known, register.decision).inspect_err(|_| {
@@ -24,7 +36,7 @@ impl Leader {
         if !self.read(|catalog| catalog.is_registered(&register)) {
             self.check_for_clones(&register).await?;
             self.reconnect(&register.addr);
-            self.propose(Command::Register(register)).await?;
+            self.propose(command(register)).await?;
         }
         self.read(|catalog| {
             if let Some(number) = catalog.server_run_by(incarnation) {

@@ -15,6 +15,7 @@ requests! {
     501: Heartbeat => View, |_| Chunkserver;
     502: Suspect => (), |_| Chunkserver;
     503: Release => (), |_| Chunkserver;
+    504: RegisterPartial => Registered, |_| Chunkserver;
 }
 
 /// A server process introduces itself: at start, and whenever it is told `NotRegistered`.
@@ -30,6 +31,11 @@ pub struct Register {
     /// The newest that these disks have acted on (S19).
     pub decision: Option<Decision>,
 }
+
+/// [`Register`], from a server with a directory that hasn't opened, for whatever reason. That may hold any disk that
+/// isn't listed, so none counts as replaced (S10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegisterPartial(pub Register);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registered {

@@ -131,7 +131,7 @@ proptest! {
             layout: AwaitLease Locate Watch CannotReach TailViaLeader;
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch;
-            heartbeat: Register Heartbeat Suspect Release;
+            heartbeat: Register Heartbeat Suspect Release RegisterPartial;
             orders: Nudge Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens AskPass;
             admin: Status;

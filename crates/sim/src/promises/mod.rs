@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 use protocol::Offset;
 use protocol::frame::Header;
 use protocol::messages::data::{Append, Read, Tail};
-use protocol::messages::heartbeat::{Heartbeat, Register};
+use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::messages::layout::Locate;
 use protocol::messages::orders::{Adopt, Discard};
 use protocol::messages::relay::Relayed;
@@ -75,7 +75,11 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
         same_bytes::on_adoption(cluster, exchange, &adopt);
     } else if let Some((discard, ())) = exchange.granted::<Discard>() {
         saved_on_three::copies_are_kept(cluster, discard.replicas.iter().map(|(handle, _)| *handle));
-    } else if let Some(refusal) = exchange.refusal::<Heartbeat>().or(exchange.refusal::<Register>()) {
+    } else if let Some(refusal) = exchange
+        .refusal::<Heartbeat>()
+        .or(exchange.refusal::<Register>())
+        .or(exchange.refusal::<RegisterPartial>())
+    {
         one_history::on_refusal(cluster, &refusal);
     }
 }
