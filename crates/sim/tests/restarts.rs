@@ -32,6 +32,14 @@ fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
     tell_on(|| Settings::plain(1 << 20), story);
 }
 
+const BAD_SECTOR_TIMEOUT: Duration = Duration::from_secs(20);
+
+fn with_short_timeout() -> Settings {
+    let mut settings = Settings::plain(1 << 20);
+    settings.chunkserver.store.bad_sector_timeout = BAD_SECTOR_TIMEOUT;
+    settings
+}
+
 /// Appends a record for each letter, one at a time.
 async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [Rc<Node>; 3]) {
     let appender = client.appender(PATH).await.unwrap();
@@ -190,14 +198,9 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
 
 #[test]
 fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on() {
-    let settings = || {
-        let mut settings = Settings::plain(1 << 20);
-        settings.chunkserver.store.bad_sector_timeout = 20 * SECOND;
-        settings
-    };
     // If it stays up, the primary is a live witness, and becomes the only holder.
     for first_down in [0, 1] {
-        tell_on(settings, async move |cluster, client| {
+        tell_on(with_short_timeout, async move |cluster, client| {
             let (lease, seats) = append(cluster, &client, "ab").await;
             rest().await;
             seats[1..].iter().for_each(|seat| seat.machine.pause());
@@ -210,6 +213,52 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on
             assert_eq!(read(&client).await, "abc");
         });
     }
+}
+
+/// Leaves "ab" on all three disks and "cdef" on the first alone, and restarts them all.
+async fn restart_with_two_old_images(
+    cluster: &Cluster,
+    client: &Client,
+    is_checkpointed: bool,
+    damage: impl FnOnce(&Node, &Lease),
+) -> (Lease, Rc<Node>) {
+    let (_, seats) = append(cluster, client, "ab").await;
+    rest().await;
+    let images = [seats[1].images(), seats[2].images()];
+    // No heartbeat gets to report these as committed.
+    let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
+    cluster.world.network().partition(&[seats[0].machine.clone()], &coordinators);
+    let (lease, _) = append(cluster, client, "cdef").await;
+    if is_checkpointed {
+        seats[1..].iter().for_each(|seat| seat.machine.pause());
+        cluster.coordinators.iter().for_each(|node| node.machine.pause());
+        rest().await;
+    }
+    while_down(&seats, || {
+        damage(&seats[0], &lease);
+        seats[1..].iter().zip(&images).for_each(|(seat, image)| seat.restore(image));
+    });
+    if is_checkpointed {
+        cluster.coordinators.iter().for_each(|node| node.machine.resume());
+    }
+    cluster.world.network().heal();
+    (lease, seats[0].clone())
+}
+
+#[test]
+fn each_unreadable_frame_has_a_timeout_of_its_own() {
+    tell_on(with_short_timeout, async |cluster, client| {
+        let spoil = |server: &Node, lease: &Lease| spoil_frame(server, lease, 2);
+        let (lease, server) = restart_with_two_old_images(cluster, &client, true, spoil).await;
+        assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT * 3 / 4).await);
+        disk(&server).clear_bad_sectors();
+        spoil_frame(&server, &lease, 4);
+        assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT * 3 / 4).await);
+        disk(&server).clear_bad_sectors();
+        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        rest().await;
+        assert_eq!(read(&client).await, "abcdef");
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -29,21 +30,15 @@ pub(crate) struct Health {
     cause: String,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
     doubted: bool,
-    /// When each replica's reads began to fail, and when they last did. A failure of the whole disk forgets them all.
-    failing_reads: BTreeMap<Handle, (Instant, Instant)>,
+    /// When reads of the frame at each position began to fail, and when they last did. A failure of the whole disk
+    /// forgets them all.
+    failing_reads: BTreeMap<(Handle, u32), (Instant, Instant)>,
     pub space: Space,
 }
 
 impl Health {
     pub fn new(space: Space) -> Self {
         Self { trouble: None, cause: String::new(), doubted: false, failing_reads: BTreeMap::new(), space }
-    }
-
-    /// Failures that are further apart than `gap` don't add up.
-    fn note_failed_read(&mut self, handle: Handle, now: Instant, gap: Duration) {
-        self.doubted = true;
-        self.failing_reads.retain(|_, (_, last)| now - *last < gap);
-        self.failing_reads.entry(handle).or_insert((now, now)).1 = now;
     }
 
     pub fn state(&self) -> DiskHealth {
@@ -60,7 +55,7 @@ pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
 }
 
 /// The process is short of memory or of file descriptors, which says nothing about the disk.
-fn is_shortage(error: &io::Error) -> bool {
+pub(crate) fn is_shortage(error: &io::Error) -> bool {
     const ENFILE: i32 = 23;
     const EMFILE: i32 = 24;
     error.kind() == io::ErrorKind::OutOfMemory || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
@@ -99,7 +94,7 @@ impl Shared {
     pub fn read_failed(&self, handle: Handle, error: &io::Error) -> StoreError {
         if !is_shortage(error) {
             runtime::probe("a replica was unreadable");
-            self.health.lock().note_failed_read(handle, runtime::now(), self.tuning.bad_sector_timeout / 2);
+            self.health.lock().doubted = true;
             if self.table.lock().note_damage(handle, Damage::Unreadable) {
                 tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read a replica");
             }
@@ -107,9 +102,25 @@ impl Shared {
         self.describe(error)
     }
 
-    /// Whether a read of this replica that has just failed is past hoping for.
-    pub fn has_lasting_bad_sector(&self, handle: Handle) -> bool {
-        let failing = self.health.lock().failing_reads.get(&handle).copied();
+    /// Runs the timer of the frame at `position`. Failures that are half a timeout apart don't add up.
+    pub fn note_unreadable_frame(&self, handle: Handle, position: u32) {
+        let (now, mut health) = (runtime::now(), self.health.lock());
+        health.doubted = true;
+        health.failing_reads.retain(|_, (_, last)| now - *last < self.tuning.bad_sector_timeout / 2);
+        health.failing_reads.entry((handle, position)).or_insert((now, now)).1 = now;
+    }
+
+    /// Stops the timers of frames that have been read after all.
+    pub fn note_readable_frames(&self, handle: Handle, read: Range<u32>) {
+        self.health
+            .lock()
+            .failing_reads
+            .retain(|(of, position), _| *of != handle || !read.contains(position));
+    }
+
+    /// Whether the frame at `position`, which has just failed to read, has done so for `bad_sector_timeout`.
+    pub fn has_lasting_bad_sector(&self, handle: Handle, position: u32) -> bool {
+        let failing = self.health.lock().failing_reads.get(&(handle, position)).copied();
         failing.is_some_and(|(first, last)| last - first >= self.tuning.bad_sector_timeout)
     }
 

@@ -86,7 +86,11 @@ impl Shared {
         let source = if self.table.lock().is_damaged(handle) { Source::Disk } else { Source::Cache };
         let scan = self.scan_replica(handle, replica, Summary::default(), sealed.length, source).await?;
         match scan.read_error {
-            Some(error) if scan.summary != sealed && !self.has_lasting_bad_sector(handle) => Err(error),
+            Some(error)
+                if scan.summary != sealed && !self.has_lasting_bad_sector(handle, scan.summary.length) =>
+            {
+                Err(error)
+            }
             _ => Ok(scan.summary == sealed),
         }
     }

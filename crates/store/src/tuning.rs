@@ -42,8 +42,8 @@ pub struct Tuning {
     pub stall_timeout: Duration,
     /// After this long it counts as failed. A hard disk may take 7 s to give up on a bad sector.
     pub hang_timeout: Duration,
-    /// A replica that keeps failing reads for this long, on a disk that otherwise works, has lost those bytes. Until
-    /// then a seal that may need them waits (S10).
+    /// A frame that can't be read for this long, from its replica or the journal, on a disk that otherwise works, is
+    /// lost. Until then a seal that may need them waits (S10).
     pub bad_sector_timeout: Duration,
     /// How long to wait for the directory's lock, which a process that was just killed may still hold.
     pub lock_patience: Duration,

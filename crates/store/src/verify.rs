@@ -9,6 +9,7 @@ use protocol::{Handle, Summary};
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
+use crate::health::is_shortage;
 use crate::sectors::read_until_error;
 use crate::store::Shared;
 use crate::table::{Damage, RecentScan, Replica};
@@ -160,7 +161,7 @@ impl Shared {
             return Ok(scan.summary);
         }
         let may_have_lost = match scan.read_error {
-            Some(error) if !self.has_lasting_bad_sector(handle) => return Err(error),
+            Some(error) if !self.has_lasting_bad_sector(handle, after.length) => return Err(error),
             Some(_) => true,
             None => replica.incomplete && after.length < at_most,
         };
@@ -236,6 +237,10 @@ impl Shared {
         let Scan { summary, fault, read_error } =
             scan(&*file, &self.watchdog, Verifier::new(handle, after), length, piece_bytes, |_, _, _| ())
                 .await;
+        self.note_readable_frames(handle, after.length..summary.length);
+        if read_error.as_ref().is_some_and(|error| !is_shortage(error)) {
+            self.note_unreadable_frame(handle, summary.length);
+        }
         if source == Source::Disk && !self.is_hot(handle) {
             // Otherwise a scrub would push everything that is wanted out of the cache.
             file.evict().await.map_err(unreadable)?;
