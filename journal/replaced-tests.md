@@ -303,3 +303,13 @@ The rest stand:
 | The identity file's layout, in three tests of the store (not listed above) | As strict: each byte of both copies is rotted, and the old layout is still read |
 | `monitor.pem` gets 403 for the page's list of files (not listed above) | Intended, and stricter |
 | A page that is cut short is restored into a catalog with disks; the snapshot property has five more commands (not listed above) | As strict |
+
+## A journal's bad sector is silence first
+
+These have yet to be checked independently. All are in `crates/sim/tests`.
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening` | It demanded a seal within 5 s, which is [the rule that could cut off acknowledged records](sealing-from-disks.md#the-journal) | The 5 s apply to an append that needs that disk. **Later**: the seal must come within 5 s of `bad_sector_timeout`, and not in its first half |
+| `a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone` | Nothing, but it would no longer have reached the point at which the sector is given up on | It watches twice as long, and runs again with a timeout that it outlasts |
+| `a_disk_that_is_slow_to_open_is_not_taken_for_replaced_by_a_new_one` | Nothing | The same story, shared with a test of a disk that fails to open |

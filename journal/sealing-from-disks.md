@@ -41,8 +41,14 @@ A replica that has given a frame up never says that the chunk ends there. If the
 
 ## The journal
 
-A lost bundle could have held the end of any open replica on the disk, so waiting for it would block every one of their files. It is given up
-after three tries, and those replicas are listed on the disk as incomplete, with the same effect as above. This is the weaker rule: an error that
-outlasts the tries and then passes is still a loss, and the segment is only kept in quarantine.
+The journal has the same rule. At first it had a weaker one: a segment was given up for good after three tries in 0.75 s, so as not to block every open
+file on the disk. An independent check showed that an error that passed a second later could then cut off acknowledged records. Now the segment is kept,
+and tried again when a seal asks what follows a replica's frames. The price is that after all three servers restart, a lasting bad sector in one journal keeps
+that disk's open leases unsealed for 10 minutes.
+
+A retry in the background wasn't built. It could lengthen a replica that a seal had cut under the same name, and would need a durable record of each cut.
+So a replica that no seal asks about stays short, and is repaired from the others like any damaged one.
+
+The timer was at first per replica, so one old bad sector made a passing error anywhere else in it a loss at once. It is now per frame.
 
 The bundles after the bad sector aren't replayed. A replay takes a gap between a replica's entries to mean that its file was synced there.

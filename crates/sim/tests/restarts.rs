@@ -262,12 +262,56 @@ fn each_unreadable_frame_has_a_timeout_of_its_own() {
 }
 
 #[test]
-fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
-    for frame in [1, 3] {
+fn a_read_error_in_the_journal_that_passes_loses_nothing() {
+    for restarts_again in [false, true] {
         tell(async move |cluster, client| {
+            let spoil = |server: &Node, _: &Lease| spoil_journal(server, 1);
+            let (_, server) = restart_with_two_old_images(cluster, &client, false, spoil).await;
+            assert!(!is_sealed_within(&client, 60 * SECOND).await);
+            if restarts_again {
+                while_down(std::slice::from_ref(&server), || {});
+                assert!(!is_sealed_within(&client, 10 * SECOND).await);
+            }
+            disk(&server).clear_bad_sectors();
+            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            rest().await;
+            assert_eq!(read(&client).await, "abcdef");
+        });
+    }
+}
+
+#[test]
+fn a_replay_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
+    tell(async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+        let (lease, seats) = append(cluster, &client, "bcde").await;
+        while_down(&seats, || {
+            assert!(disk(&seats[0]).make_bad_sector(replica(&seats[0], &lease), 0));
+            seats[1..].iter().for_each(|seat| disk(seat).wipe());
+        });
+        assert!(!is_sealed_within(&client, 10 * SECOND).await);
+        disk(&seats[0]).clear_bad_sectors();
+        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        rest().await;
+        assert_eq!(read(&client).await, "abcde");
+    });
+}
+
+#[test]
+fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
+    // Three disks, so that no append can do without the one that has the bad sector.
+    let settings = || Settings { disks_by_server: vec![1; 3], files: 2, ..with_short_timeout() };
+    for frame in [1, 3] {
+        tell_on(settings, async move |cluster, client| {
             let (_, seats) = append(cluster, &client, "abcde").await;
             while_down(&seats, || spoil_journal(&seats[0], frame));
-            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            let restarted = now();
+            let other = client.appender("/queues/1").await.unwrap();
+            cluster.append(&other, "x".into()).await.unwrap().await.unwrap();
+            assert!(restarted.elapsed() <= 5 * SECOND);
+            assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT / 2).await);
+            assert!(is_sealed_within(&client, BAD_SECTOR_TIMEOUT + 5 * SECOND - restarted.elapsed()).await);
             assert_eq!(read(&client).await, "abcde");
             cluster.calm_down().await;
         });
@@ -289,17 +333,20 @@ fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening(
 
 #[test]
 fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
-    tell(async |cluster, client| {
+    let story = async |cluster: &Rc<Cluster>, client: Client| {
         let (_, seats) = append(cluster, &client, "abcde").await;
         while_down(&seats, || {
             spoil_journal(&seats[0], 3);
             seats[1..].iter().for_each(|seat| disk(seat).wipe());
         });
-        assert!(!is_sealed_within(&client, 20 * SECOND).await);
-        // The segment has gone by now, and the doubt outlasts it.
+        assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
+        // The doubt outlasts a restart.
         while_down(&seats[..1], || {});
-        assert!(!is_sealed_within(&client, 20 * SECOND).await);
-    });
+        assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
+    };
+    // Before the sector is given up on, and after.
+    tell(story);
+    tell_on(with_short_timeout, story);
 }
 
 #[test]

@@ -140,6 +140,7 @@ impl Shared {
             runtime::sleep(interval).await;
             self.table.lock().close_idle_files(self.tuning.idle_file_time);
             self.table.lock().forget_old_scans();
+            self.journal.forget_last_retry();
             self.discard_abandoned_copies().await;
             let sweep_interval = SWEEP_INTERVAL.min(self.tuning.quarantine_time);
             if self.quarantine_grew.swap(false, Relaxed) || last_sweep.elapsed() >= sweep_interval {

@@ -23,6 +23,9 @@ pub(crate) const HOLE: &str = "hole-";
 /// A file in the journal's directory, which lists the replicas that a bad sector may have kept a replay from completing.
 pub(crate) const INCOMPLETE: &str = "incomplete";
 
+/// Begins the name of a segment in the journal's directory that a bad sector kept from being replayed whole.
+pub(crate) const UNREPLAYED: &str = "unreplayed-";
+
 pub fn identity_path(dir: &Path) -> PathBuf {
     dir.join(IDENTITY)
 }

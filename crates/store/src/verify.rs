@@ -156,16 +156,24 @@ impl Shared {
         at_most: u32,
     ) -> Result<Summary, StoreError> {
         let Some((_claim, replica)) = self.claim_replica(handle).await else { return Ok(after) };
-        let scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
-        if scan.summary != after {
-            return Ok(scan.summary);
+        let mut scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
+        let may_be_short = replica.incomplete && replica.named == handle.lease.version;
+        if may_be_short && scan.summary == after && after.length < at_most {
+            let unreplayed = self.replay_again(handle, after.length).await?;
+            let replica = self.table.lock().get(handle).expect("a replica stays while it is claimed");
+            scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
+            if scan.summary == after && unreplayed.is_some() {
+                self.note_unreadable_frame(handle, after.length);
+                scan.read_error = unreplayed;
+            }
         }
-        let may_have_lost = match scan.read_error {
-            Some(error) if !self.has_lasting_bad_sector(handle, after.length) => return Err(error),
-            Some(_) => true,
-            None => replica.incomplete && after.length < at_most,
-        };
-        if may_have_lost { Err(StoreError::Incomplete(handle)) } else { Ok(after) }
+        match scan.read_error.filter(|_| scan.summary == after) {
+            Some(_) if self.has_lasting_bad_sector(handle, after.length) => {
+                Err(StoreError::Incomplete(handle))
+            }
+            Some(error) => Err(error),
+            None => Ok(scan.summary),
+        }
     }
 
     pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<Summary, StoreError> {

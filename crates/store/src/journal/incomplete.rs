@@ -1,24 +1,25 @@
 //! A replay that a bad sector keeps from being whole.
 //!
 //! The disk opens all the same, but the replicas that may lack acknowledged records are first listed as incomplete, on
-//! the disk. Their frames are as good as any. Where they end proves nothing, and a seal is told so (S10).
+//! the disk. Their frames are as good as any. The segment is kept, and tried again whenever a seal asks what follows
+//! those frames (S10).
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use protocol::Handle;
 use runtime::disk::{self, Mode};
 
 use super::format::is_cut_short;
 use crate::layout::{
-    CHUNKS, INCOMPLETE, JOURNAL, QUARANTINE, parse_replica_name, replica_name, segment_paths,
+    CHUNKS, INCOMPLETE, JOURNAL, QUARANTINE, UNREPLAYED, parse_replica_name, replica_name, segment_paths,
 };
 use crate::receive::discard;
 use crate::store::Shared;
 
 impl Shared {
-    /// Moves each segment that has a bad sector to quarantine, and leaves its readable start in its place.
+    /// Sets aside each segment that has a bad sector, and leaves its readable start in its place.
     pub(super) async fn set_aside_unreadable_segments(&self) -> io::Result<()> {
         for path in segment_paths(&self.dir) {
             let file = match disk::open(&path, Mode::Read).await {
@@ -35,11 +36,7 @@ impl Shared {
             }
             let salvaged = path.with_added_extension("salvaged");
             disk::replace(&salvaged, readable).await?;
-            // No sweep takes a file of this name. It may hold the last copy of acknowledged records.
-            let kept =
-                self.dir.join(QUARANTINE).join(format!("lost_journal_{:08x}", runtime::random() as u32));
-            disk::rename(&path, &kept).await?;
-            self.sync_quarantine().await?;
+            self.keep_segment(&path).await?;
         }
         // Also for an earlier start, that crashed between the two renames.
         for path in segment_paths(&self.dir) {
@@ -51,18 +48,40 @@ impl Shared {
         Ok(())
     }
 
+    pub(super) async fn keep_segment(&self, path: &Path) -> io::Result<()> {
+        let dir = self.dir.join(JOURNAL);
+        disk::rename(path, &dir.join(format!("{UNREPLAYED}{:08x}", runtime::random() as u32))).await?;
+        disk::sync_dir(&dir).await
+    }
+
+    pub(super) async fn kept_segments(&self) -> io::Result<Vec<PathBuf>> {
+        let dir = self.dir.join(JOURNAL);
+        let entries = disk::list(&dir).await?;
+        Ok(entries.iter().filter(|it| it.name.starts_with(UNREPLAYED)).map(|it| dir.join(&it.name)).collect())
+    }
+
     pub(super) async fn note_incomplete(&self, mut handles: BTreeSet<Handle>) -> io::Result<()> {
         handles.extend(self.listed_incomplete().await?);
         let lines = handles.iter().map(|handle| replica_name(*handle, handle.lease.version) + "\n");
         disk::replace(&self.incomplete_path(), lines.collect::<String>().into()).await
     }
 
-    /// Marks the listed replicas in the table, and drops the list once all of them are sealed or gone.
+    /// Marks the listed replicas in the table, and drops the list and the kept segments once all of them are sealed or gone.
     pub async fn mark_incomplete(&self) -> io::Result<()> {
         let listed = self.listed_incomplete().await?;
         let marked = listed.iter().filter(|handle| self.table.lock().mark_incomplete(**handle)).count();
-        if marked == 0 && !listed.is_empty() {
+        if marked > 0 {
+            return Ok(());
+        }
+        if !listed.is_empty() {
             discard(&self.incomplete_path()).await;
+        }
+        for path in self.kept_segments().await? {
+            // No sweep takes a file of this name. It may hold the last copy of records that a seal gave up on.
+            let name = format!("lost_journal_{:08x}", runtime::random() as u32);
+            if disk::rename(&path, &self.dir.join(QUARANTINE).join(name)).await.is_ok() {
+                self.sync_quarantine().await?;
+            }
         }
         Ok(())
     }

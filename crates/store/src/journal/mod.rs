@@ -10,6 +10,7 @@ mod holes;
 mod incomplete;
 mod postponed;
 mod replay;
+mod retry;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -44,6 +45,8 @@ pub(crate) struct Journal {
     /// Held while segments are given up, or their files removed.
     retiring: tokio::sync::Mutex<()>,
     segment_begun: Notify,
+    /// Locked while the kept segments are read.
+    last_retry: tokio::sync::Mutex<Option<Arc<retry::KeptEntries>>>,
 }
 
 #[derive(Default)]

@@ -58,14 +58,15 @@ impl Shared {
                 .map(|(handle, entries)| runtime::on_disk_thread(self.clone().replay(handle, entries)));
             let incomplete: Vec<_> =
                 replays.buffer_unordered(self.tuning.concurrent_scans).try_collect().await?;
-            if incomplete.iter().any(Option::is_some) {
+            let is_whole = incomplete.iter().all(Option::is_none);
+            if !is_whole {
                 self.note_incomplete(incomplete.into_iter().flatten().collect()).await?;
             }
             if self.is_replay_postponed() {
                 // A replica that was just deleted mustn't come back without its end.
                 self.sync_directory().await.map_err(io::Error::other)?;
             }
-            disk::remove(&path).await?;
+            if is_whole { disk::remove(&path).await? } else { self.keep_segment(&path).await? }
         }
         disk::sync_dir(&self.dir.join(JOURNAL)).await
     }
