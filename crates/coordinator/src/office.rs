@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use protocol::messages::members::CountServerCalls;
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::vitals::CoordinatorVitals;
-use protocol::{Access, Addr, Refusal, Request, TokenId, Warrant};
+use protocol::{Access, Addr, Principal, Refusal, Request, TokenId, Warrant};
 use rpc::{Guard, Identity, Router};
 
 use crate::Tuning;
@@ -49,8 +49,8 @@ impl Office {
         self.route_as(router, Leader::await_lease);
         self.route(router, Leader::locate);
         self.route(router, Leader::watch);
-        self.route_as(router, Leader::cannot_reach);
-        self.route_as(router, Leader::tail);
+        self.route_for(router, Leader::cannot_reach);
+        self.route_for(router, Leader::tail);
 
         self.route(router, Leader::register);
         self.route(router, Leader::register_partial);
@@ -59,6 +59,7 @@ impl Office {
         self.route(router, Leader::release);
 
         self.route(router, Leader::status);
+        self.route(router, Leader::request_failover);
         self.route(router, Leader::traffic);
         self.route(router, Leader::begin_backup);
         self.route(router, Leader::read_backup);
@@ -104,15 +105,24 @@ impl Office {
         router: &mut Router,
         answer: impl Fn(Arc<Leader>, R, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
     ) {
-        router.call_as(self, move |office, request: R, token| office.answer(answer, request, token));
-        router.call_as(self, move |office, Relayed::<R> { hop, request }, token| async move {
+        self.route_for(router, move |leader, request, principal| answer(leader, request, principal.token()));
+    }
+
+    /// Like [`route`](Self::route), for an answer that is limited for each caller, with or without a token.
+    fn route_for<R: Request, F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        answer: impl Fn(Arc<Leader>, R, Principal) -> F + Copy + Send + Sync + 'static,
+    ) {
+        router.call_as(self, move |office, request: R, principal| office.answer(answer, request, principal));
+        router.call_as(self, move |office, Relayed::<R> { hop, request }, principal| async move {
             match hop {
                 Hop::ToFollower { leader } => {
-                    office.relay.forward(&leader, request, token, || office.not_leader()).await
+                    office.relay.forward(&leader, request, principal, || office.not_leader()).await
                 }
-                Hop::ToLeader { token } => {
-                    office.leader()?.authorise(token, request.access())?;
-                    office.answer(answer, request, token).await
+                Hop::ToLeader { principal } => {
+                    office.leader()?.authorise(principal.token(), request.access())?;
+                    office.answer(answer, request, principal).await
                 }
             }
         });
@@ -120,15 +130,15 @@ impl Office {
 
     async fn answer<R: Request, F: Future<Output = Result<R::Reply, Refusal>>>(
         self: Arc<Self>,
-        answer: impl Fn(Arc<Leader>, R, Option<TokenId>) -> F,
+        answer: impl Fn(Arc<Leader>, R, Principal) -> F,
         request: R,
-        token: Option<TokenId>,
+        principal: Principal,
     ) -> Result<R::Reply, Refusal> {
         if request.access() == Access::Chunkserver {
             self.server_calls.fetch_add(1, Ordering::Relaxed);
         }
         let leader = self.leader()?;
-        let answering = answer(leader.clone(), request, token);
+        let answering = answer(leader.clone(), request, principal);
         leader.during_reign(answering).await.unwrap_or(Err(Refusal::InDoubt))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::messages::relay::{Hop, Relayed};
-use protocol::{Addr, Refusal, Request, TokenId};
+use protocol::{Addr, Principal, Refusal, Request};
 use rpc::{CallError, Identity, Pool};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, oneshot};
@@ -16,15 +16,15 @@ use tokio::sync::{Semaphore, oneshot};
 const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a relayed call looks whether this member still follows that leader.
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// The most that one token's calls may take of the connections that all relayed calls share.
-const TOKEN_SHARE_BYTES: usize = 4 << 20;
+/// The most that one principal's calls may take of the connections that all relayed calls share.
+const SHARE_BYTES: usize = 4 << 20;
 /// What a call counts for beyond its reply, so that the number of long polls is bounded too.
 const CALL_BYTES: usize = 2 << 10;
 
 /// Makes calls on clients' behalf.
 pub(crate) struct Relay {
     pool: Pool,
-    shares: Mutex<FxHashMap<Option<TokenId>, Arc<Semaphore>>>,
+    shares: Mutex<FxHashMap<Principal, Arc<Semaphore>>>,
 }
 
 impl Relay {
@@ -32,21 +32,21 @@ impl Relay {
         Self { pool: Pool::new(identity), shares: Mutex::default() }
     }
 
-    /// Waits for room in the token's share. A call that has been sent keeps that room until it is over, even if its
+    /// Waits for room in the principal's share. A call that has been sent keeps that room until it is over, even if its
     /// client hangs up, or hanging up would let a client queue calls without end.
     pub async fn call<R: Request>(
         &self,
         addr: &Addr,
         request: R,
-        token: Option<TokenId>,
+        principal: Principal,
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
         let share = {
             let mut shares = self.shares.lock();
             shares.retain(|_, share| Arc::strong_count(share) > 1);
-            shares.entry(token).or_insert_with(|| Arc::new(Semaphore::new(TOKEN_SHARE_BYTES))).clone()
+            shares.entry(principal).or_insert_with(|| Arc::new(Semaphore::new(SHARE_BYTES))).clone()
         };
-        let bytes = (request.reply_bytes() + CALL_BYTES).min(TOKEN_SHARE_BYTES);
+        let bytes = (request.reply_bytes() + CALL_BYTES).min(SHARE_BYTES);
         let permit = share.acquire_many_owned(bytes as u32).await.expect("it is never closed");
         let (connection, (reply, outcome)) = (self.pool.get(addr), oneshot::channel());
         runtime::spawn(async move {
@@ -61,7 +61,7 @@ impl Relay {
         &self,
         leader: &Addr,
         request: R,
-        token: Option<TokenId>,
+        principal: Principal,
         not_leader: impl Fn() -> Refusal,
     ) -> Result<R::Reply, Refusal> {
         let follows = || matches!(not_leader(), Refusal::NotLeader { leader: Some(it), .. } if it == *leader);
@@ -69,7 +69,7 @@ impl Relay {
             return Err(not_leader());
         }
         runtime::probe("a follower relays a call");
-        let relayed = Relayed { hop: Hop::ToLeader { token }, request };
+        let relayed = Relayed { hop: Hop::ToLeader { principal }, request };
         let deposed = async {
             while follows() {
                 runtime::sleep(LEADER_CHECK_INTERVAL).await;
@@ -77,12 +77,53 @@ impl Relay {
         };
         tokio::select! {
             biased;
-            outcome = self.call(leader, relayed, token, RELAY_TIMEOUT) => outcome.map_err(|error| match error {
+            outcome = self.call(leader, relayed, principal, RELAY_TIMEOUT) => outcome.map_err(|error| match error {
                 CallError::Refused(refusal) => refusal,
                 CallError::Unreachable { .. } => not_leader(),
                 CallError::Lost { .. } => Refusal::InDoubt,
             }),
             () = deposed => Err(Refusal::InDoubt),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::messages::layout::Watch;
+    use protocol::{FileId, TokenId, Version};
+    use rpc::Router;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_abandoned_calls_takes_one_share_and_holds_nobody_else_up() {
+        world::run(0, |world| async move {
+            let (arrived, mut router) = (Arc::new(Mutex::new(Vec::new())), Router::default());
+            router.call(&arrived, |arrived, Watch { file, .. }| async move {
+                arrived.lock().push(file);
+                std::future::pending().await
+            });
+            world.machine("leader").spawn(async move {
+                let listener = runtime::net::listen("leader:1").await.unwrap();
+                rpc::serve(listener, Identity::default(), router).await;
+            });
+            let flooding = async move {
+                runtime::sleep(Duration::from_secs(1)).await;
+                let (relay, leader) = (Relay::new(Identity::default()), Addr::from("leader:1"));
+                for (caller, call_count) in [(1, 5000), (2, 10)] {
+                    let (file, principal) = (FileId(caller), Principal::Token(TokenId(caller)));
+                    for _ in 0..call_count {
+                        let watch = Watch { file, past: Version(0) };
+                        let call = relay.call(&leader, watch, principal, RELAY_TIMEOUT);
+                        assert!(runtime::timeout(Duration::from_micros(100), call).await.is_err());
+                    }
+                }
+                runtime::sleep(Duration::from_secs(1)).await;
+            };
+            world.machine("follower").run(flooding).await;
+            let count = |caller| arrived.lock().iter().filter(|file| file.0 == caller).count();
+            assert!((1000..=2048).contains(&count(1)), "{}", count(1));
+            assert_eq!(count(2), 10);
+        });
     }
 }

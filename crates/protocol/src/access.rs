@@ -29,7 +29,7 @@ pub enum Access<'a> {
 }
 
 /// What a certificate says that its holder is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
     Coordinator,
     Chunkserver,

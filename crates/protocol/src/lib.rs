@@ -10,6 +10,7 @@ pub mod inventory;
 mod lease;
 pub mod messages;
 mod path;
+mod principal;
 mod refusal;
 pub mod vitals;
 mod warrant;
@@ -23,6 +24,7 @@ pub use ids::{
 };
 pub use lease::{Lease, LeaseId, Seat};
 pub use path::{BadPath, FilePath, MAX_PATH_BYTES};
+pub use principal::Principal;
 pub use refusal::Refusal;
 pub use warrant::{BadToken, Fingerprint, Pass, PassRules, Secret, Token, TokenKey, Warrant};
 pub use wire::Request;

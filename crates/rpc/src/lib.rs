@@ -28,11 +28,12 @@ pub use handshake::Identity;
 pub use outbox::Payload;
 pub use passes::Passes;
 pub use pool::Pool;
+pub use protocol::Principal;
 pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
 pub use server::{serve, turn_away_during};
 pub use turns::{Turn, Turns, WeakMap};
-pub use visit::{Principal, Visit, Visitor};
+pub use visit::{Visit, Visitor};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use protocol::wire::Envelope;
-use protocol::{Refusal, Request, TokenId};
+use protocol::{Principal, Refusal, Request};
 use rustc_hash::FxHashMap;
 
 use crate::caller::{Caller, Dispatch};
@@ -53,11 +53,11 @@ impl Router {
         self.call_as(service, move |service, request, _| answer(service, request))
     }
 
-    /// Like [`call`](Self::call), for an answer that depends on the caller's [token](Responder::token).
+    /// Like [`call`](Self::call), for an answer that depends on who is calling.
     pub fn call_as<S, R, F>(
         &mut self,
         service: &Arc<S>,
-        answer: impl Fn(Arc<S>, R, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
+        answer: impl Fn(Arc<S>, R, Principal) -> F + Copy + Send + Sync + 'static,
     ) -> &mut Self
     where
         S: Send + Sync + 'static,
@@ -65,7 +65,7 @@ impl Router {
         F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static,
     {
         self.transfer_as(service, move |service, request, _, Call { principal, .. }| async move {
-            Ok((answer(service, request, principal.token()).await?, Bytes::new()))
+            Ok((answer(service, request, principal).await?, Bytes::new()))
         })
     }
 

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::messages::admin::Reason;
+use protocol::messages::admin::{FailOver, Reason};
 use protocol::messages::heartbeat::{Cause, Suspect};
 use protocol::messages::layout::CannotReach;
-use protocol::{Access, FileId, Incarnation, LeaseId, Refusal, Rights, TokenId};
+use protocol::{Access, FileId, Incarnation, LeaseId, Principal, Refusal, Rights};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
@@ -21,15 +21,15 @@ use crate::catalog::{Command, Grant, ServerNumber, Stage};
 const LATENESS_FORGIVEN: u32 = 2;
 const MOVES_FORGIVEN: u32 = 3;
 const MOST_SHUNNED: usize = 32;
-/// A token may move this many leases at once, as when its machines lose a rack, and then one in each interval.
-const TOKEN_MOVE_BURST: u32 = 100;
-const TOKEN_MOVE_INTERVAL: Duration = Duration::from_millis(500);
+/// A principal may move this many leases at once, as when its machines lose a rack, and then one in each interval.
+const MOVE_BURST: u32 = 100;
+const MOVE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Complaints {
     by_file: FxHashMap<FileId, History>,
-    /// A token bucket for each token that has moved leases, as the time at which it is full again.
-    moves_refilled_at: FxHashMap<TokenId, Instant>,
+    /// A token bucket for each principal that has moved leases, as the time at which it is full again.
+    moves_refilled_at: FxHashMap<Principal, Instant>,
 }
 
 #[derive(Default)]
@@ -61,18 +61,17 @@ impl Complaints {
         lateness.has_waited(lateness.wait(LATENESS_FORGIVEN, tuning).min(at_most), now)
     }
 
-    /// Notes that a client can't reach `primary`, unless the file or the token has moved leases too often lately.
+    /// Notes that a client can't reach `primary`, unless the file or the principal has moved leases too often lately.
     fn heeds_client(
         &mut self,
         file: FileId,
         primary: ServerNumber,
-        token: Option<TokenId>,
+        principal: Principal,
         now: Instant,
         tuning: &Tuning,
     ) -> bool {
-        let refilled_at =
-            token.and_then(|token| self.moves_refilled_at.get(&token)).map_or(now, |at| now.max(*at));
-        if refilled_at - now >= TOKEN_MOVE_BURST * TOKEN_MOVE_INTERVAL {
+        let refilled_at = self.moves_refilled_at.get(&principal).map_or(now, |at| now.max(*at));
+        if refilled_at - now >= MOVE_BURST * MOVE_INTERVAL {
             return false;
         }
         let History { moves, shunned, .. } = self.by_file.entry(file).or_default();
@@ -82,7 +81,7 @@ impl Complaints {
         if !moves.has_waited(wait, now) {
             return false;
         }
-        self.moves_refilled_at.extend(token.map(|token| (token, refilled_at + TOKEN_MOVE_INTERVAL)));
+        self.moves_refilled_at.insert(principal, refilled_at + MOVE_INTERVAL);
         moves.strike(now, tuning);
         shunned.retain(|server| *server != primary);
         shunned.drain(..shunned.len().saturating_sub(MOST_SHUNNED - 1));
@@ -161,9 +160,9 @@ impl Leader {
     pub async fn cannot_reach(
         self: Arc<Self>,
         CannotReach { lease }: CannotReach,
-        token: Option<TokenId>,
+        principal: Principal,
     ) -> Result<(), Refusal> {
-        if self.authorise(token, Access::File(Rights::APPEND, lease.file)).is_err() {
+        if self.authorise(principal.token(), Access::File(Rights::APPEND, lease.file)).is_err() {
             return Ok(());
         }
         let primary = self.read(|catalog| {
@@ -171,12 +170,16 @@ impl Leader {
             catalog.server_run_by(grant.lease.primary().incarnation)
         });
         let heeded =
-            |it| self.complaints.lock().heeds_client(lease.file, it, token, runtime::now(), &self.tuning);
+            |it| self.complaints.lock().heeds_client(lease.file, it, principal, runtime::now(), &self.tuning);
         if !primary.is_some_and(heeded) {
             return Ok(());
         }
         runtime::probe("a lease moves for a client that can't reach it");
         self.end(lease, Reason::ClientCannotReach, None).await
+    }
+
+    pub async fn request_failover(self: Arc<Self>, FailOver { lease }: FailOver) -> Result<(), Refusal> {
+        self.end(lease, Reason::Requested, None).await
     }
 
     async fn end(

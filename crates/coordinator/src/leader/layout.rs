@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{Beyond, Layout, Locate, TailViaLeader, Watch};
-use protocol::{Refusal, TokenId, Version};
+use protocol::{Principal, Refusal, Version};
 use rpc::CallError;
 
 use super::Leader;
@@ -15,13 +15,13 @@ impl Leader {
     pub async fn tail(
         self: Arc<Self>,
         TailViaLeader { lease, from, wait }: TailViaLeader,
-        token: Option<TokenId>,
+        principal: Principal,
     ) -> Result<CommitMark, Refusal> {
         let grant = self.grant_of(lease).filter(|grant| grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let request = Tail { lease, from, max_bytes: 0, wait };
         match self
             .tails
-            .call(&grant.lease.primary().addr, request, token, self.tuning.heartbeat_interval)
+            .call(&grant.lease.primary().addr, request, principal, self.tuning.heartbeat_interval)
             .await
         {
             Ok(mark) => Ok(mark),

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use client::Client;
 use futures::future::try_join_all;
+use protocol::messages::admin::FailOver;
 use protocol::messages::heartbeat::Release;
-use protocol::messages::layout::{AwaitLease, CannotReach, Locate};
+use protocol::messages::layout::{AwaitLease, Locate};
 use protocol::messages::namespace::Opened;
 use protocol::{ChunkIndex, FileId, Lease, Version};
 use tokio::task::JoinHandle;
@@ -64,7 +65,7 @@ impl Demands {
         Ok(gauge)
     }
 
-    /// Has a new file given a lease on stand-ins, and then says that it can't be reached, 100 times a second.
+    /// Has a new file given a lease on stand-ins, and then has it failed over, 100 times a second.
     /// Unlike an accusation, that benches nobody.
     ///
     /// Gives how long a client waits for the first lease, and for the one that follows the fence and the seal.
@@ -79,7 +80,7 @@ impl Demands {
                         client.open(&format!("/probes/{:x}", runtime::random()), true).await?;
                     let lease = leases.time(next_lease(&client, file, Version(0))).await?.id;
                     let failing_over = async {
-                        client.call(&CannotReach { lease }).await?;
+                        client.call(&FailOver { lease }).await?;
                         next_lease(&client, file, lease.version).await
                     };
                     let progress =

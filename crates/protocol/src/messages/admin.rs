@@ -10,11 +10,18 @@ use crate::{Addr, ChunkSize, ClusterId, LeaseId};
 
 requests! {
     700: Status => ClusterStatus, |_| Observer, reads super::REPORT_BYTES;
+    706: FailOver => (), |_| Admin;
 }
 
 /// Asks for the cluster's health at a glance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status;
+
+/// Fences a lease at once, if it is still open, and holds that against no server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailOver {
+    pub lease: LeaseId,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -92,6 +99,7 @@ pub enum Reason {
     ClientCannotReach,
     Removed,
     Forgotten,
+    Requested,
 }
 
 impl fmt::Display for Reason {
@@ -111,6 +119,7 @@ impl fmt::Display for Reason {
             Self::ClientCannotReach => "a client couldn't reach the primary",
             Self::Removed => "the file was removed",
             Self::Forgotten => "a disk was declared destroyed",
+            Self::Requested => "an operator asked for it",
         })
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Addr, Request, TokenId};
+use crate::{Access, Addr, Principal, Request};
 
 /// A request on its way to the leader through another member. Its reply is the request's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub enum Hop {
     /// Refused with `NotLeader` unless the member follows that leader.
     ToFollower { leader: Addr },
     /// The follower has checked the caller's credentials. If they were a token, the leader checks its rights again.
-    ToLeader { token: Option<TokenId> },
+    ToLeader { principal: Principal },
 }
 
 /// Servers aren't relayed: the leader has to reach them too, so a leader that they can't reach steps down instead.

@@ -134,7 +134,7 @@ proptest! {
             heartbeat: Register Heartbeat Suspect Release RegisterPartial;
             orders: Nudge Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens AskPass;
-            admin: Status;
+            admin: Status FailOver;
             upkeep: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete
                 PreviewDrop;
         } {

@@ -45,7 +45,7 @@ fn needs(method: u16) -> Needs {
         103 | 200 | 300 | 770 => Needs::AppendTarget,
         104 | 105 | 726 | 727 | 729..=732 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
-        721 | 722 | 724 | 725 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
+        706 | 721 | 722 | 724 | 725 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
         702 | 703 | 705 | 803 | 900 | 901 => Needs::Operator,
         400..=402 | 500..=504 => Needs::Chunkserver,
         600..=608 | 806 | 902 | 903 | 910..=914 => Needs::Coordinator,
@@ -125,9 +125,9 @@ impl Sweep<'_> {
         let has_relay = !is_for_chunkservers && !matches!(R::METHOD, 800..=803 | 806 | 900..);
         let relayed = |hop| Relayed { hop, request: request.clone() };
 
-        if let token @ Some(_) = self.principal.relays_for {
+        if let Some(principal) = self.principal.relays_for.map(protocol::Principal::Token) {
             if has_relay && !is_allowed {
-                self.expect_refusal(kind, relayed(Hop::ToLeader { token }));
+                self.expect_refusal(kind, relayed(Hop::ToLeader { principal }));
             }
             return;
         }
@@ -138,8 +138,10 @@ impl Sweep<'_> {
             if !is_allowed || matches!(needs, Needs::Nothing | Needs::Operator | Needs::Chunkserver) {
                 self.expect_refusal(kind, relayed(Hop::ToFollower { leader: self.leader.clone() }));
             }
-            for token in [None, Some(self.root)] {
-                self.expect_refusal(kind, relayed(Hop::ToLeader { token }));
+            for principal in
+                [protocol::Principal::Role(Role::Operator), protocol::Principal::Token(self.root)]
+            {
+                self.expect_refusal(kind, relayed(Hop::ToLeader { principal }));
             }
         }
     }
