@@ -1,20 +1,24 @@
-//! How many leases a token can end by saying that it can't reach their primaries, and what is relayed instead.
+//! How many leases a client can end by saying that it can't reach their primaries, and what is relayed instead.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Client, Error, ReadOptions};
-use protocol::messages::admin::Status;
+use protocol::messages::admin::{FailOver, Status};
 use protocol::messages::layout::{AwaitLease, CannotReach};
 use protocol::messages::relay::{Hop, Relayed};
-use protocol::{FileId, Rights, Version};
+use protocol::{FileId, Lease, Principal, Rights, Role, Version};
 use tallyfs_sim::{Cluster, Settings};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 fn story(tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
+    story_with(Settings { secured: true, ..Settings::plain(1 << 20) }, tell);
+}
+
+fn story_with(settings: Settings, tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
     world::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, Settings { secured: true, ..Settings::plain(1 << 20) }).await;
+        let cluster = Cluster::start(&world, settings).await;
         runtime::sleep(3 * SECOND).await;
         cluster.operator.clone().run(async move { tell(cluster).await }).await;
     });
@@ -91,10 +95,69 @@ fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_a
 fn a_token_gains_no_rights_by_being_relayed_or_by_posing_as_a_follower() {
     story(async |cluster| {
         let client = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
-        for hop in [Hop::ToFollower { leader: cluster.leader().addr.clone() }, Hop::ToLeader { token: None }]
-        {
+        let as_follower = Hop::ToLeader { principal: Principal::Role(Role::Operator) };
+        for hop in [Hop::ToFollower { leader: cluster.leader().addr.clone() }, as_follower] {
             let outcome = client.call(&Relayed { hop, request: Status }).await;
             assert!(matches!(outcome, Err(Error::Forbidden(_))), "{outcome:?}");
         }
+    });
+}
+
+#[test]
+fn an_address_in_an_open_cluster_ends_only_so_many_leases_and_an_operator_any_number() {
+    story_with(Settings::plain(1 << 20), async |cluster| {
+        let complain_from = async |machine, file_count| {
+            let there = cluster.clone();
+            let complaining =
+                async move { complain(&there.patient_client(), &there.client(), file_count).await };
+            cluster.world.machine(machine).run(complaining).await
+        };
+        let failovers = complain_from("complainer", 60).await;
+        assert!((100..=165).contains(&failovers), "{failovers}");
+        let failovers_by_both = complain_from("other", 30).await;
+        assert!(failovers_by_both >= failovers + 90);
+
+        let operator = cluster.patient_client();
+        let file = operator.open("/moved", true).await.unwrap().file;
+        for _ in 0..200 {
+            fail_over(&operator, file).await;
+        }
+        assert_eq!(operator.call(&Status).await.unwrap().failover_count, failovers_by_both + 200);
+    });
+}
+
+/// Ends the file's lease, and gives the next.
+async fn fail_over(operator: &Client, file: FileId) -> Lease {
+    let lease_after = async |past| loop {
+        let lease = operator.call(&AwaitLease { file, past }).await.unwrap();
+        if let Some(lease) = lease.filter(|lease| lease.id.version > past) {
+            break lease;
+        }
+    };
+    let lease = lease_after(Version(0)).await.id;
+    operator.call(&FailOver { lease }).await.unwrap();
+    lease_after(lease.version).await
+}
+
+#[test]
+fn a_lease_that_returns_to_a_server_after_a_partition_does_not_wait_for_tcps_back_off() {
+    story_with(Settings::plain(1 << 20), async |cluster| {
+        let (operator, network) = (cluster.patient_client(), cluster.world.network());
+        let appender = operator.appender("/queue").await.unwrap();
+        let append = async || appender.append("record").await.unwrap().await.unwrap();
+        append().await;
+        let file = operator.open("/queue", false).await.unwrap().file;
+        let lease = cluster.lease(file).unwrap();
+        let server = cluster.seats(&lease)[0].machine.clone();
+
+        // The successor is ready before the appender misses its answer.
+        network.cut(&cluster.operator, &server);
+        while fail_over(&operator, file).await.primary().addr == lease.primary().addr {}
+        append().await;
+        runtime::sleep(SECOND).await;
+        network.mend_with_back_off(&cluster.operator, &server, 60 * SECOND);
+
+        while fail_over(&operator, file).await.primary().addr != lease.primary().addr {}
+        assert!(runtime::timeout(SECOND / 2, append()).await.is_ok());
     });
 }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use protocol::messages::layout::AwaitLease;
+use rpc::Connection;
+use runtime::Instant;
 
 use super::outlet::{Duty, Outlet};
 
@@ -48,16 +50,22 @@ async fn seek_lease(outlet: &Outlet) {
     }
     if outlet.handle_lease(reply)
         && let Some((answered, connection)) = before
-        && connection.answered() == answered
-        && began.elapsed() >= tuning.stall_time
     {
-        // After a partition, TCP's back-off would keep it dead long after a later lease could use it.
-        runtime::probe("an appender leaves a silent primary");
-        connection.close("its server fell silent");
+        runtime::spawn(close_if_silent(connection, answered, began + tuning.stall_time));
     }
     if outlet.version() == past {
         outlet.news.notify_one();
         runtime::sleep_until(began + runtime::jitter(tuning.stall_time)).await;
+    }
+}
+
+/// Closes a former primary's connection, on which requests were left, if it has brought no further answer by `deadline`.
+/// After a partition, TCP's back-off would keep it dead long after a later lease could use it.
+async fn close_if_silent(connection: Connection, answered: u64, deadline: Instant) {
+    runtime::sleep_until(deadline).await;
+    if connection.answered() == answered {
+        runtime::probe("an appender leaves a silent primary");
+        connection.close("its server fell silent");
     }
 }
 
