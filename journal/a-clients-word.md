@@ -32,7 +32,7 @@ may have 4 MiB of calls and their replies out, about 2,000 long polls, until the
 Servers aren't relayed, since the leader has to reach them too. Their calls take a certificate, and still make a leader give way.
 
 A writer's records can't go through a coordinator, so its lease has to move. That stays a fence, not a hand-over, because after a hand-over a writer waits a second for the old
-primary's answers. A token may move 100 leases at once, for a gateway that loses a rack, and then two a second. Callers with no token, as in an open cluster, have only the limit for each file.
+primary's answers. A token may move 100 leases at once, for a gateway that loses a rack, and then two a second. Callers with no token [have the same limit](tracing-the-labs-stalls.md), by address or role.
 
 ## Other ways in
 

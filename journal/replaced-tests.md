@@ -265,7 +265,16 @@ These failed before they were first committed, and were changed.
 |---|---|---|
 | `overload.toml`: the quiet file stalls at most 2 s | That group can't keep up even before the fault, so it measured its own backlog (4.7 s) | The closed group stalls at most 6 s: a swamped disk's hand-over, and a failover. The load and the older limit are the same |
 | `large/restart-with-open-chunks.toml`: appends stall at most 14 s | It shrinks the disk to 4 MiB/s to stay small, but not the reads that queue on it, so appends waited for all the rereading (29 s) | It was loosened to the 39 s that sealing has, and is back at 14 s (see below). `large/restart-with-a-gigabyte-open.toml` has the same 14 s, at 40 MiB/s |
-| `endless-faults.toml`: the leader is paused | The leader was still the member with the hung disk, and a fault waits for a node that is free, so it never fired | A follower is paused |
+| `endless-faults.toml`: the leader is paused | The leader was still the member with the hung disk, and a fault waits for a node that is free, so it never fired | The draft again: see below |
+
+A second independent reading, of the first and last, and of two limits that were widened after they were drafted:
+
+| Change | Verdict |
+|---|---|
+| `endless-faults`: a follower paused, in place of the leader | **The draft was right, and is back.** It never fired because a leader with a hung disk never handed over, which was the system's fault and has been fixed. Pausing a follower dropped an election. With the draft restored, the pause fired at 13.9 s and the longest stall was 979 ms |
+| `overload`: `greedy` within 6 s, in place of `quiet` within 2 s | **The draft was wrong as a limit on the fault, and the new one isn't as strict.** The quiet file's p99 was 3.6 and 4.3 s for appends due before the kill, and it got 0.14 of its 0.2 MB/s. But nothing now limits that file at all, and its wait is a real weakness: a small append queues behind floods on the same disks. Nothing promises otherwise, and the scenario had no such limit before |
+| `hostile-clients`: 6 late failovers, not 5 | **Right, and exact.** The back-off allows moves at 0, 0.5, 1, 1.5, 2.5 and 4.5 s, which is six in the window's 5 s. A run showed those six. Five passed only when the attacker was slow |
+| `partitions`: 4.5 s under loss, not 2.5 s | **A sound bound, but loose.** A client whose pings are answered waits for TCP, whose last try in 2 s of losses can be followed by as long again. No run that was kept had failed 2.5 s: they gave 1.4 to 2.3 s. It catches waiting out a lease or `silence_time`, and would miss a doubling |
 
 `large/restart-with-open-chunks.toml` also broke rule 5 in one run of seven: one chunk's third replica was still missing 13 s after appends had
 resumed. **That hasn't been traced or fixed.** Its disk is slower than repair's least budget of 8 MB/s, which may be why. It is unchanged, but is in `large/`, which CI doesn't run.
@@ -313,3 +322,8 @@ These have yet to be checked independently. All are in `crates/sim/tests`.
 | `a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening` | It demanded a seal within 5 s, which is [the rule that could cut off acknowledged records](sealing-from-disks.md#the-journal) | The 5 s apply to an append that needs that disk. **Later**: the seal must come within 5 s of `bad_sector_timeout`, and not in its first half |
 | `a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone` | Nothing, but it would no longer have reached the point at which the sector is given up on | It watches twice as long, and runs again with a timeout that it outlasts |
 | `a_disk_that_is_slow_to_open_is_not_taken_for_replaced_by_a_new_one` | Nothing | The same story, shared with a test of a disk that fails to open |
+
+## The crowds' false failovers
+
+The crowd tests' allowance grew with starvation, without end. It is now the lesser of that and what one address may move: 100 leases, and two for each second. So it is nowhere looser.
+This has yet to be checked independently.

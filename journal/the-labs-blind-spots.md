@@ -29,8 +29,8 @@ A build whose store synced the data directory in place of `chunks/` lost every f
 - A coordinator with one bad sector refused to start, and so needed an operator. It now sets its data aside and rejoins, as it does after
   rot (S17).
 - The crowds of 3,000 writers, with no faults, caused 224 and 292 failovers in 6 or 7 s, and 582 and 652 on two cores, on a machine at a load near 100. Nearly all of the latest
-  were a saturated client's word that it couldn't reach a primary. That is still so. The crowd tests therefore measure how long their own tasks were kept from running, and
-  excuse failovers only in proportion. A fixed limit would either fail on two cores or pass anything.
+  were a saturated client's word that it couldn't reach a primary. An address [is now limited as a token is](tracing-the-labs-stalls.md). The crowd tests measure how long their own tasks
+  were kept from running, and excuse failovers only in proportion, and only up to that limit.
 - Rereading open chunks after a restart doesn't give way to appends. On a disk of 4 MiB/s, eight reads of 1 MiB keep the queue 2 s deep, and appends stalled for 29 s, though their new leases came after 10.
 
 - Of the first twelve mixes with the new faults, seed 7 broke rule 5, on a machine at a load over 100. After a bad sector on one server and a wipe of another, one chunk still lacked a

@@ -1,0 +1,31 @@
+# Tracing the lab's stalls
+
+**Every principal may move 100 leases and then two a second, whether it is a token, a certificate's role or an address. An appender closes a former primary's
+silent connection however soon it learns of the successor.** The machine was shared throughout, at load averages of 35 to 160 on 32 cores.
+
+## False failovers in an open cluster
+
+Only tokens had that limit, so the crowd tests' saturated clients caused 143 to 652 failovers. With it, on two cores, they caused 104 and 105. A follower now relays the whole principal,
+so relayed calls count against their caller's address, and each address has its own share of the relay. Clients behind one NAT share both.
+
+The scale probes forced seals with `CannotReach`. They now send `FailOver`, which takes the admin right. A chunkserver's accusation wouldn't do, since it benches the accused.
+Moving the lease by a hand-over, when its primary is committing for others, wasn't built: a writer waits a second for the old primary's answers after one.
+
+## A stall of 1,137 ms in `partitions`
+
+The first guess was an append caught by the next window's fault. The plot showed one due at 3.0 s and acknowledged at about 4.17 s, though its lease had been ended at 3.2 s.
+The new primary had been cut off from 1 to 2.55 s. TCP sends again after 0.2, 0.6, 1.4 and 3 s, so a request sent to it at 1.13 s would miss the heal, and hold its connection until 4.17 s.
+
+The appender did close such a connection, but only if finding the successor took `stall_time`. If the successor was ready, the dead connection stayed in the pool, and pings, which have
+their own, said that all was well. It now waits out `stall_time` in the background, and closes the connection if nothing came. No packets were captured, but a story in the simulator has the same stall without the fix.
+
+**Not fixed:** the fault at 8 s stalled one file for 1,926 ms in that run, and 2,422 ms, over the limit, in a starved one. A server that hears nothing accuses its peers, and if its accusation comes first, a sound
+server is left out and the deaf one is in the next lease. That file has had three leases end for lateness, so its back-off then holds the next failover for a second, into the election at 9 s.
+
+## Three misses of `hostile-clients`
+
+| Miss | What the run shows |
+|---|---|
+| An infinite stall | Nothing hung: every record that was sent was acknowledged, and 145 of a backlog were never sent. Appends took up to 646 ms before any attack began, and the generator's timers were late for 83% of the time |
+| 1,860 ms | The latecomers' first appends, while the generator was late for 25% of the time. No lease ended then. **The cause wasn't found** |
+| 33 failovers | One false suspicion of silence as all the attacks began, when the median append took 288 ms. That moment is the slowest of other runs too, so on a machine that is already short of CPU the attacks can cost a failover |
