@@ -29,3 +29,11 @@ server is left out and the deaf one is in the next lease. That file has had thre
 | An infinite stall | Nothing hung: every record that was sent was acknowledged, and 145 of a backlog were never sent. Appends took up to 646 ms before any attack began, and the generator's timers were late for 83% of the time |
 | 1,860 ms | The latecomers' first appends, while the generator was late for 25% of the time. No lease ended then. **The cause wasn't found** |
 | 33 failovers | One false suspicion of silence as all the attacks began, when the median append took 288 ms. That moment is the slowest of other runs too, so on a machine that is already short of CPU the attacks can cost a failover |
+
+## Every run since
+
+| | Load average | Longest stall, ms |
+|---|---|---|
+| `hostile-clients`, four runs, all passed | 94, 73, 31, 19 | 174, 44, 32, 31 |
+| `partitions`, three runs that passed | 57, 23, 14 | From 1 to 5 s: 243, 151, 146. From 5 to 9 s: 819, 1,850, 814 |
+| `partitions`, two at once, which **both failed**, with the generator late a third of the time | 158 | From 1 to 5 s: 986, 1,267. From 5 to 9 s: 2,422, 886 |
