@@ -80,7 +80,19 @@ fn a_bad_sector_fails_the_reads_that_take_it_in_until_it_is_written() {
     };
     assert!(disk.succeeds(&write(0)) && !reads(9));
     assert!(disk.succeeds(&write(1)) && reads(9));
-    assert_eq!(disk.knobs.bad_sectors_of(inode), []);
+    assert_eq!(disk.knobs.bad_sectors_of(&disk.dir.join("file").metadata().unwrap()), []);
+}
+
+#[test]
+fn a_file_counts_as_damaged_exactly_when_reading_it_fails() {
+    let disk = Disk::new();
+    let file = fs::File::options().write(true).open(disk.dir.join("file")).unwrap();
+    disk.knobs.add_bad_sector(file.metadata().unwrap().ino(), 5000).unwrap();
+    for (length, is_readable) in [(5001, false), (4609, false), (4608, true)] {
+        file.set_len(length).unwrap();
+        assert_eq!(disk.succeeds("dd"), is_readable, "at {length} bytes");
+        assert_eq!(disk.knobs.bad_sectors_of(&file.metadata().unwrap()).is_empty(), is_readable);
+    }
 }
 
 #[test]

@@ -9,7 +9,6 @@ pub mod workspace;
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -56,7 +55,7 @@ impl Node {
     /// The parts of one of its files that `bad_sector` has left unreadable.
     pub fn bad_sectors_of(&self, path: &Path) -> Vec<Range<u64>> {
         let knobs = self.knobs.as_ref().filter(|knobs| knobs.get(Knob::BadSectorCount) > 0);
-        knobs.and_then(|knobs| Some(knobs.bad_sectors_of(path.metadata().ok()?.ino()))).unwrap_or_default()
+        knobs.and_then(|knobs| Some(knobs.bad_sectors_of(&path.metadata().ok()?))).unwrap_or_default()
     }
 
     pub fn env(&self) -> Vec<(String, String)> {

@@ -1,6 +1,8 @@
 //! The lab's side of `shim.c`.
 
+use std::fs::Metadata;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -97,10 +99,12 @@ impl Knobs {
         self.slots()[slot][0].store(0, Ordering::SeqCst);
     }
 
-    /// The parts of a file that still can't be read.
-    pub fn bad_sectors_of(&self, inode: u64) -> Vec<Range<u64>> {
+    /// The parts of a file that still can't be read. A sector past its end isn't one: the file has been cut short, or
+    /// has been given the inode of a longer one that was removed.
+    pub fn bad_sectors_of(&self, file: &Metadata) -> Vec<Range<u64>> {
         let used = &self.slots()[..self.get(Knob::BadSectorCount) as usize];
-        let in_file = used.iter().filter(|slot| slot[0].load(Ordering::SeqCst) == inode);
-        in_file.map(|slot| slot[1].load(Ordering::SeqCst)).map(|start| start..start + SECTOR_BYTES).collect()
+        let of_inode = used.iter().filter(|slot| slot[0].load(Ordering::SeqCst) == file.ino());
+        let starts = of_inode.map(|slot| slot[1].load(Ordering::SeqCst));
+        starts.filter(|start| *start < file.len()).map(|start| start..start + SECTOR_BYTES).collect()
     }
 }
