@@ -79,3 +79,4 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Tracing the lab's stalls](tracing-the-labs-stalls.md): a limit on failovers for each address, and a dead connection that outlived its partition.
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
 - [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the two bugs that were found.
+- [Rereading after a restart](rereading-after-a-restart.md): one piece on the drive at a time, and no scrubbing during a seal.

@@ -277,7 +277,7 @@ A second independent reading, of the first and last, and of two limits that were
 | `partitions`: 4.5 s under loss, not 2.5 s | **A sound bound, but loose.** A client whose pings are answered waits for TCP, whose last try in 2 s of losses can be followed by as long again. No run that was kept had failed 2.5 s: they gave 1.4 to 2.3 s. It catches waiting out a lease or `silence_time`, and would miss a doubling |
 
 `large/restart-with-open-chunks.toml` also broke rule 5 in one run of seven: one chunk's third replica was still missing 13 s after appends had
-resumed. **That hasn't been traced or fixed.** Its disk is slower than repair's least budget of 8 MB/s, which may be why. It is unchanged, but is in `large/`, which CI doesn't run.
+resumed. The system has since been [mended](rereading-after-a-restart.md), and the scenario is back where CI runs it.
 
 The existing scenarios gained limits, and kept their loads, faults and seeds. A mix keeps its seed's faults, and draws the new kinds besides.
 
@@ -293,7 +293,7 @@ breach of rule 5 untraced. It belongs back in `scenarios/` once the system passe
 |---|---|---|
 | The simulator's rot of a disk's identity (not listed above) | It picked a byte in the file's first half. That was the first copy, until the copies moved a page apart: then only 52 of those 2,074 bytes were | It picks a byte of the first copy |
 | `tails_that_go_unread_are_answered_without_their_bytes` (not listed above) | Dropping the bytes moved from `rpc` to the handler, and this test has a handler of its own. So nothing tested the chunkserver's | `a_primary_answers_tails_that_go_unread…` asks a real primary, and fails if that doesn't charge for its bytes |
-| `large/restart-with-open-chunks.toml`, from 14 s to 39 s | The limit was raised after it failed. Appends that wait 29 s behind rereading are the system's doing, and a disk ten times as fast is an easier test, not an equal one | 14 s again, so **this scenario is known to fail** |
+| `large/restart-with-open-chunks.toml`, from 14 s to 39 s | The limit was raised after it failed. Appends that wait 29 s behind rereading are the system's doing, and a disk ten times as fast is an easier test, not an equal one | 14 s again, which it failed until the system was [mended](rereading-after-a-restart.md) |
 
 The rest stand:
 
@@ -327,3 +327,20 @@ These have yet to be checked independently. All are in `crates/sim/tests`.
 
 The crowd tests' allowance grew with starvation, without end. It is now the lesser of that and what one address may move: 100 leases, and two for each second. So it is nowhere looser.
 This has yet to be checked independently.
+
+## Two runs that were "repaired too late"
+
+**`restart-with-open-chunks.toml`: the first limit of 14 s was right, and the system was wrong.** This is the verdict of someone who wrote neither the scenario nor
+its looser limit. The slow disk only magnified a queue that any disk had: eight scans, each with the kernel's readahead. With [that mended](rereading-after-a-restart.md) the stall is
+12.2 to 12.4 s. The scenario is back in `scenarios/`, with its first load, faults, seed and limits, and takes about 75 s. CI runs it at a quarter of the load, and so judges its safety but not its stall.
+
+**`mix 7`: the lab's census was wrong.** This change has yet to be checked independently. The lab knows a bad sector by inode and position, and the census called a replica damaged if its
+inode had one *anywhere*. Repair replaces a damaged file, ext4 gives the inode to the next new chunk, and if that is sealed short of the sector, no read of it can fail. So the census
+counted a sound replica as lacking for ever, while the final comparison of bytes found it whole: together, "repaired too late".
+
+The failed run fits: only one of its two sectors ever failed a read, and failovers made short chunks on that server just after the damaged one was sealed. But it recorded no inodes, so **that run's cause is inferred**,
+and 15 more runs of it passed. A scenario made for the purpose (24 bad sectors on one of three servers, and then two power cuts) gave the same message in one run of three. There the replica had been
+created after the fault, was adopted without an error, and never failed a read. With the census mended, that scenario passed 12 runs of 12.
+
+Now a sector counts only if it begins within the file, which is exactly when the shim fails a read of it. `a_file_counts_as_damaged_exactly_when_reading_it_fails` checks both sides of that edge.
+No limit, load or seed changed. One more false alarm is possible, and hasn't been seen: the census reads the table and then the disks, and a move for balance could fall between the two.

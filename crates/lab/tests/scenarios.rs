@@ -116,7 +116,7 @@ macro_rules! scenarios {
 scenarios! {
     paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss sick_disks stepped_clocks
     coordinator_faults rolling_restart rotation late_producers overload ballast
-    hung_disk bad_sectors starvation endless_faults hostile_clients
+    hung_disk bad_sectors starvation endless_faults hostile_clients restart_with_open_chunks
 }
 
 #[test]

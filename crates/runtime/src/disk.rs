@@ -42,6 +42,11 @@ pub trait File: Send + Sync {
     /// Drops the file's clean pages from memory, so that the next read shows what the disk really holds.
     fn evict(&self) -> Io<()>;
 
+    /// Makes each read through this handle fetch only what it asks for. The kernel's readahead can be megabytes.
+    fn disable_readahead(&self) -> Io<()> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     /// Locks the file against other processes while it stays open. Fails with `WouldBlock` if one has it.
     fn lock(&self) -> Io<()>;
 }

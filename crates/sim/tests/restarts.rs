@@ -133,6 +133,67 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
     });
 }
 
+const PIECE_BYTES: u64 = 10_000;
+
+/// Three servers, whose disks will read five pieces a second after [`restart_slowly`].
+fn small_pieces() -> Settings {
+    let mut settings = Settings { disks_by_server: vec![1; 3], files: 30, ..Settings::plain(1 << 20) };
+    settings.chunkserver.store.scan_piece_bytes = PIECE_BYTES as usize;
+    settings
+}
+
+async fn fill(cluster: &Cluster, client: &Client, files: usize, pieces: u64) {
+    let fill_one = async |path: String| {
+        let appender = client.appender(&path).await.unwrap();
+        let record = vec![b'a'; (pieces * PIECE_BYTES) as usize];
+        cluster.append(&appender, record.into()).await.unwrap().await.unwrap();
+    };
+    join_all(cluster.files().into_iter().take(files).map(|file| fill_one(file.path))).await;
+}
+
+fn restart_slowly(cluster: &Cluster) {
+    let slow_down = || cluster.servers.iter().for_each(|it| disk(it).set_read_rate(Some(5 * PIECE_BYTES)));
+    while_down(&cluster.servers, slow_down);
+}
+
+#[test]
+fn rereading_after_a_restart_queues_one_piece_at_a_time() {
+    tell_on(small_pieces, async |cluster, client| {
+        fill(cluster, &client, 30, 10).await;
+        restart_slowly(cluster);
+        sleep(10 * SECOND).await;
+        let (server, slow) = (&cluster.servers[0], disk(&cluster.servers[0]));
+        let (before, identity) = (slow.bytes_read(), store::identity_path(&server.disks[0].0));
+        let read_a_byte = async move {
+            let file = runtime::disk::open(&identity, runtime::disk::Mode::Read).await.unwrap();
+            file.read_at(0, 1).await.unwrap();
+        };
+        server.machine.run(read_a_byte).await;
+        let pieces_ahead = (slow.bytes_read() - before).div_ceil(PIECE_BYTES);
+        assert!(pieces_ahead <= 3, "a read waited behind {pieces_ahead} pieces");
+        assert!(client.call(&Status).await.unwrap().unsealed_leases > 0);
+    });
+}
+
+#[test]
+fn the_scrubber_leaves_a_disk_to_its_seals() {
+    tell_on(small_pieces, async |cluster, client| {
+        fill(cluster, &client, 30, 2).await;
+        while_down(&cluster.servers, || {});
+        assert!(is_sealed_within(&client, 20 * SECOND).await);
+        rest().await;
+        fill(cluster, &client, 1, 20).await;
+        fill(cluster, &client, 1, 20).await;
+        rest().await;
+        restart_slowly(cluster);
+        let slow = disk(&cluster.servers[0]);
+        let before = slow.bytes_read();
+        assert!(is_sealed_within(&client, 60 * SECOND).await);
+        let pieces = (slow.bytes_read() - before) / PIECE_BYTES;
+        assert!(pieces <= 50, "it read {pieces} pieces to seal 40");
+    });
+}
+
 #[test]
 fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
     tell(async |cluster, client| {

@@ -84,7 +84,7 @@ pub async fn inspect_frames(
     let (length, piece_bytes) =
         (file_bytes.try_into().unwrap_or(u32::MAX), Tuning::default().scan_piece_bytes);
     let verifier = Verifier::new(handle, Summary::default());
-    let scan = scan(&*file, &Watchdog::default(), verifier, length, piece_bytes, visit).await;
+    let scan = scan(&*file, &Watchdog::default(), None, verifier, length, piece_bytes, visit).await;
     let Scan { summary, fault, .. } = scan.unless_unreadable().map_err(failed)?;
     Ok(ReplicaInspection { path: path.to_owned(), handle, version, file_bytes, summary, fault })
 }

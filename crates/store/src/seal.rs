@@ -20,6 +20,7 @@ impl Shared {
         version: Version,
         sealed: Summary,
     ) -> Result<bool, StoreError> {
+        let _sealing = self.sealing.read().await;
         let Some((_claim, replica)) = self.claim_drained_replica(handle).await else { return Ok(false) };
         if version < replica.named {
             return Ok(false);

@@ -48,6 +48,10 @@ pub(crate) struct Shared {
     pub directory_syncs: DirectorySyncs,
     pub read_slots: Arc<Semaphore>,
     pub scan_slots: Semaphore,
+    /// Held by the one scan that is reading a piece from the drive, so that an append waits behind one piece at most.
+    pub scan_turn: tokio::sync::Mutex<()>,
+    /// Held for reading by everything that a seal is waiting for.
+    pub sealing: tokio::sync::RwLock<()>,
     /// Held by the one copy that is writing between appends.
     pub copy_turn: tokio::sync::Mutex<()>,
     pub health: Mutex<Health>,
@@ -277,6 +281,11 @@ impl Store {
         self.shared.watchdog.is_stalled()
     }
 
+    /// Whether a replica is being examined for a seal, or is adopting one.
+    pub fn is_sealing(&self) -> bool {
+        self.shared.sealing.try_write().is_err()
+    }
+
     /// Resolves when the disk next stalls, hangs or answers again.
     pub async fn stall_changed(&self) {
         self.shared.watchdog.changed().await;
@@ -328,6 +337,8 @@ impl Shared {
             directory_syncs: DirectorySyncs::default(),
             read_slots: Arc::new(Semaphore::new(tuning.concurrent_reads)),
             scan_slots: Semaphore::new(tuning.concurrent_scans),
+            scan_turn: tokio::sync::Mutex::default(),
+            sealing: tokio::sync::RwLock::default(),
             copy_turn: tokio::sync::Mutex::default(),
             health: Mutex::new(Health::new(space)),
             watchdog: Watchdog::default(),

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use protocol::frame::{BadFrame, HEADER_BYTES, Header};
 use protocol::{Handle, Summary};
 use runtime::disk::{self, File, Mode};
@@ -88,10 +89,11 @@ impl<E> Scan<E> {
     }
 }
 
-/// Carries `verifier` on through a replica's file, to `length`.
+/// Carries `verifier` on through a replica's file, to `length`. It holds `turn`, if any, while it reads a piece.
 pub(crate) async fn scan(
     file: &dyn File,
     watchdog: &Watchdog,
+    turn: Option<&tokio::sync::Mutex<()>>,
     mut verifier: Verifier,
     length: u32,
     piece_bytes: usize,
@@ -100,7 +102,9 @@ pub(crate) async fn scan(
     let (mut position, mut fault, mut read_error) = (verifier.summary.length, None, None);
     while position < length && fault.is_none() && read_error.is_none() {
         let wanted = piece_bytes.min((length - position) as usize);
+        let our_turn = OptionFuture::from(turn.map(|turn| turn.lock())).await;
         let piece = watchdog.read(read_until_error(file, position.into(), wanted)).await;
+        drop(our_turn);
         fault = verifier.feed(&piece.bytes, &mut visit).err();
         read_error = piece.error;
         position += piece.bytes.len() as u32;
@@ -132,6 +136,7 @@ impl Shared {
         handle: Handle,
         at_most: u32,
     ) -> Result<Summary, StoreError> {
+        let _sealing = self.sealing.read().await;
         let Some((_claim, replica)) = self.claim_drained_replica(handle).await else {
             return Ok(Summary::default());
         };
@@ -237,14 +242,16 @@ impl Shared {
             // clean. It only lets all pages be evicted, so that the bytes which verify came from the disk.
             self.watchdog.write(file.sync()).await.map_err(|error| self.write_failed(&error))?;
         }
-        if !replica.trusted || source == Source::Disk {
+        let is_from_drive = !replica.trusted || source == Source::Disk;
+        if is_from_drive {
+            file.disable_readahead().await.map_err(unreadable)?;
             file.evict().await.map_err(unreadable)?;
             self.table.lock().update(handle, |replica| replica.trusted = true);
         }
         let piece_bytes = self.tuning.scan_piece_bytes;
+        let (verifier, turn) = (Verifier::new(handle, after), is_from_drive.then_some(&self.scan_turn));
         let Scan { summary, fault, read_error } =
-            scan(&*file, &self.watchdog, Verifier::new(handle, after), length, piece_bytes, |_, _, _| ())
-                .await;
+            scan(&*file, &self.watchdog, turn, verifier, length, piece_bytes, |_, _, _| ()).await;
         self.note_readable_frames(handle, after.length..summary.length);
         if read_error.as_ref().is_some_and(|error| !is_shortage(error)) {
             self.note_unreadable_frame(handle, summary.length);

@@ -165,6 +165,10 @@ impl File for OpenFile {
         self.call(|file| Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?))
     }
 
+    fn disable_readahead(&self) -> Io<()> {
+        self.call(|file| Ok(rustix::fs::fadvise(file, 0, None, Advice::Random)?))
+    }
+
     fn lock(&self) -> Io<()> {
         self.call(|file| Ok(file.try_lock()?))
     }
