@@ -42,7 +42,7 @@ the first. A longer memory alone would bench all of a small cluster that loses a
 kept for two minutes, count in placement as one more lease each, and are wiped out when a lease of that server commits
 appends. A hand-over still tries such a server again if it is alone in its rack, and that costs the file one stall.
 
-## A fixed time for a nudge was too short
+## A fixed time for a notification was too short
 
 A server first had a flat 300 ms to take up a new lease. But it does that through up to two heartbeats, and each answer waits
 for the leader's quorum, so a slow leader accused sound servers. A test with no faults found it on two cores: 3,000 writers

@@ -13,7 +13,7 @@ limits on paths. Only the last few minutes were on code with relays. `scripts/fu
 |---|---|---|---|---|
 | `messages` | 27.0 | 18.6 | 12,223,252 | `wire.rs` 68%, before it was taught the handshake's magic |
 | `frames` | 27.8 | 19.3 | 20,698,733 | `frame.rs` 100%, `duplicates.rs` 88% |
-| `text` | 27.3 | 18.9 | 2,225,706 | paths and warrants 85%, certificates 78%, cursors 73%, units 75%, lines 100% |
+| `text` | 27.3 | 18.9 | 2,225,706 | paths and authorizations 85%, certificates 78%, cursors 73%, units 75%, lines 100% |
 | `catalog` | 26.9 | 19.1 | 274,816 | `catalog/` 89% |
 | `store` | 26.6 | 18.4 | 1,627,254 | opening, verifying and replaying 83% |
 | `raft_storage` | 31.5 | 26.0 | 5,484,164 | `storage/` 83%, the catalog's parts 97% |

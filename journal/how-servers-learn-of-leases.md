@@ -1,4 +1,4 @@
-# Servers learn and forget leases only through views
+# Servers learn and forget leases only through heartbeat replies
 
 ## The problem
 
@@ -19,7 +19,7 @@ These were argued, not measured: two of them are unsafe.
 | The primary's first batch tells the secondaries of the lease | No extra round trip. But a secondary can never forget a fence: a delayed first batch would take the lease up again, and if that secondary was the seal's only witness, the old primary can acknowledge past the end |
 | The coordinator pushes grants and seals, and fences expire on a timer | Safety then rests on a bound on message delay, which a paused process breaks |
 | The coordinator pushes grants stamped with their log position | Safe, but there are two ways to learn of a lease, and the first term has to be counted from the echo of some earlier heartbeat |
-| A heartbeat's reply lists *all* the server's unsealed leases as of a log position, and nothing else adds or removes one | One path. A fence needs remembering only until a view at or past its position arrives. The primary always has asked |
+| A heartbeat's reply lists *all* the server's unsealed leases as of a log position, and nothing else adds or removes one | One path. A fence needs remembering only until a heartbeat reply at or past its position arrives. The primary always has asked |
 
 ## The choice
 
@@ -27,7 +27,7 @@ The last, in `chunkserver/src/leases.rs`. Its cost is in the failover: after the
 servers, each sends a heartbeat, and the leader confirms its quorum before it answers. That is three round trips and no
 sync.
 
-It brought something that we hadn't looked for. Clients are told of a lease only when all three have answered the nudge,
+It brought something that we hadn't looked for. Clients are told of a lease only when all three have answered the notification,
 so a lease placed on a server that has just died is ended before any record is sent to it, and no append ever has to wait
 at a primary that hasn't heard of its lease. Such a wait would have held up every other file on the same connection.
 

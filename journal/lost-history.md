@@ -4,7 +4,7 @@
 
 If all the members are restored from a backup, they know nothing of later seals, and would cut or delete replicas that
 hold acknowledged records. They also reuse log indices, so an index alone proves nothing. Each leader therefore commits a
-random *reign*, servers remember the newest (index, reign) that they acted on, and a leader that is shown one outside its
+random *leader epoch*, servers remember the newest (index, leader epoch) that they acted on, and a leader that is shown one outside its
 history stops (S19).
 
 ## What was wrong at first
@@ -12,10 +12,10 @@ history stops (S19).
 A script that restores the members just after a failover (`coordinators_restored_from_a_backup_stop_and_raise_an_alarm`)
 got no alarm on its sixth seed. Reading the code for why turned up two holes, and both were closed together.
 
-1. A reign was taken to last until the next one began. But an election puts entries of Raft's own in between, and a lost
-   decision at one of those indices passed as the old reign's. A reign now ends at its last command.
+1. A leader epoch was taken to last until the next one began. But an election puts entries of Raft's own in between, and a lost
+   decision at one of those indices passed as the old leader epoch's. A leader epoch now ends at its last command.
 2. A server remembered the decision in any order that it got. A restored leader that fenced or repaired before that
-   server's first heartbeat overwrote the evidence, once its index had caught up. Now a server believes a reign only after
+   server's first heartbeat overwrote the evidence, once its index had caught up. Now a server believes a leader epoch only after
    that leader has answered a heartbeat. Until then it remembers none of its decisions, and cuts and deletes nothing for
    it. It still obeys a fence, which is always safe, so a failover just after an election doesn't wait.
 
@@ -51,7 +51,7 @@ Reading the code for what else assumed one history found four things, all fixed 
    now remembered.
 2. Quarantine drops files after 7 days, or beyond a twentieth of the disk. Lost chunks get a name that no sweep takes.
 3. A lease that was open in the backup could never be sealed: its servers had seen it sealed and forgotten it, and a live
-   witness that reports nothing is below the commit mark. Its seats are now asked as restarted ones are, from their disks.
+   witness that reports nothing is below the commit mark. Its replicas are now asked as restarted ones are, from their disks.
    That also recovers the records that it took after the backup.
 4. If the new group's log began at term 0, an old member started by mistake would look newer, and its entries could be applied
    on top of the restored snapshot. The new group's term is the time in seconds. No test starts an old member afterwards.

@@ -9,7 +9,7 @@ with no Prometheus to ask.
 ## The choices
 
 **HTTP shares the node's port**, and is told apart by its first four bytes. A second port would be one more thing to configure,
-secure and find. The nodes don't link HTTP at all: the binary hands `monitor` their router, and a closure that gives their vitals.
+secure and find. The nodes don't link HTTP at all: the binary hands `monitor` their router, and a closure that gives their stats.
 
 **There is no registry between scrapes.** The usual way has counters that live for ever, and are updated wherever something
 happens. Here nearly every figure is already kept for another purpose, in a disk's report or the leader's census, so a scrape

@@ -18,8 +18,8 @@ disk as idle. A lease is booked as it is placed, at the rate that its file's com
 average if the file is new. A disk's load is divided by its room, so that an empty disk takes up to five times the share
 of a full one. A new file that turns out to be hot is balanced only at the next hand-overs, about a minute later.
 
-**The best of 32 sampled copysets** is taken. Seats and primaries on the busiest server after a burst of 300 grants, worst
-of five seeds (the set-up of `a_burst_of_grants_spreads_seats_and_primaries_evenly`, with `SAMPLES` changed):
+**The best of 32 sampled copysets** is taken. Replicas and primaries on the busiest server after a burst of 300 grants, worst
+of five seeds (the set-up of `a_burst_of_grants_spreads_replicas_and_primaries_evenly`, with `SAMPLES` changed):
 
 | Servers | Even would be | 1 sample | 2 | 8 | 32 |
 |---|---|---|---|---|---|

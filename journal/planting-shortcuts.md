@@ -27,7 +27,7 @@ catches it.
 first planted. The shortcut that the model breaks also starts it where that replica's data ends. Then one offset holds two records.
 
 **A second seal without a fence** needs two edits, since the order to adopt the first seal is a fence too. It also needs a batch held
-up, two seats that can be called but can't call, two copies lost, and the first fences dropped. 600 seeds missed it; a story does it.
+up, two replicas that can be called but can't call, two copies lost, and the first fences dropped. 600 seeds missed it; a story does it.
 
 **Counting a restarted coordinator once a leader has caught it up** is much narrower than counting it at once, which 5 seeds in 57
 had caught. It needs a deposed leader that still thinks it leads, and 600 seeds missed it. The story lets a leader go

@@ -122,7 +122,7 @@ class Cluster:
         """A file's records, or none if it doesn't exist."""
         return self.run("cat", path, check=False).split(b"\n")[:-1]
 
-    def seats(self, path):
+    def replicas(self, path):
         """The servers that hold a file's open chunk, the primary first."""
         chunk = [chunk for chunk in json.loads(self.run("locate", path, "--json"))["chunks"] if chunk["open"]][-1]
         return sorted(chunk["replicas"], key=lambda addr: addr != chunk["primary"])

@@ -84,7 +84,7 @@ def failed_over():
                 out.append(b"%0100d" % number)
             out.flush()
             # The other two store what follows, but can't acknowledge it, so it is sent again under the next lease.
-            secondary = cluster.seats(path)[1]
+            secondary = cluster.replicas(path)[1]
             with cluster.paused(secondary):
                 for number in range(10_000, 30_000):
                     out.append(b"%0100d" % number)

@@ -72,7 +72,7 @@ def test_a_followers_page_shows_a_killed_server_and_then_its_repair(page):
             photograph(page, "healthy")
 
             cluster.run("repair", "limit", "0")
-            victim = cluster.seats("/queues/clicks")[0]
+            victim = cluster.replicas("/queues/clicks")[0]
             cluster.signal(signal.SIGKILL, victim)
             expect(page.locator(f".server.bad[data-addr='{victim}']")).to_contain_text("down for")
             expect(page.locator("#health h2")).to_have_text("Degraded")

@@ -37,13 +37,13 @@ def test_no_line_is_lost_when_the_primary_is_killed(doomed, ship, tmp_path):
         log.write(b"\n".join(lines[:90_000]) + b"\n")
         with ship(doomed.gateway, log.name):
             tailed = [tail.readline()]
-            primary = doomed.seats("/logs/crawler")[0]
+            primary = doomed.replicas("/logs/crawler")[0]
             tailed += [tail.readline() for _ in range(10_000)]
             # It dies in the thick of a backlog. The last lines come after that, however slow this test is.
             doomed.signal(signal.SIGKILL, primary)
             log.write(b"\n".join(lines[90_000:]) + b"\n")
             eventually("the last line has arrived", lambda: lines[-1] in doomed.lines("/logs/crawler"))
-    assert primary not in doomed.seats("/logs/crawler")
+    assert primary not in doomed.replicas("/logs/crawler")
     assert doomed.lines("/logs/crawler") == [b"start", *lines]
     tailed += [tail.readline() for _ in range(LINES - len(tailed))]
     assert b"".join(tailed).splitlines() == lines

@@ -128,7 +128,7 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<O
             Ok(store) => {
                 runtime::probe("a disk that failed to open comes back");
                 tracing::info!(dir = %disk.dir.display(), "this disk works again");
-                store.decision().inspect(|decision| server.note(*decision));
+                store.log_position().inspect(|log_position| server.note(*log_position));
             }
             Err(error) => {
                 tracing::error!(dir = %disk.dir.display(), %error, "leaving this disk out");

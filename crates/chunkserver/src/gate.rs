@@ -1,8 +1,8 @@
-//! Checking clients' passes, by the rules that came with the last view.
+//! Checking clients' passes, by the rules that came with the last heartbeat reply.
 
 use parking_lot::RwLock;
 use protocol::messages::data::Append;
-use protocol::{Access, PassRules, Refusal, TokenId, Warrant, WriterId};
+use protocol::{Access, Authorization, PassRules, Refusal, TokenId, WriterId};
 use rpc::Guard;
 use runtime::Instant;
 
@@ -26,14 +26,14 @@ impl Gate {
 }
 
 impl Guard for Gate {
-    fn check(&self, warrant: &Warrant, access: Access) -> Result<(), Refusal> {
-        match (warrant, access, &*self.rules.read()) {
-            (Warrant::Pass(pass), Access::File(needed, file), Some((rules, asked))) => {
+    fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal> {
+        match (authorization, access, &*self.rules.read()) {
+            (Authorization::Pass(pass), Access::File(needed, file), Some((rules, asked))) => {
                 rules.check(pass, needed, file, asked.elapsed())
             }
-            (Warrant::Pass(_), Access::File(..), None) => Err(no_rules()),
-            (Warrant::Pass(_), ..) => Err(Refusal::Forbidden("no pass allows that".to_owned())),
-            (Warrant::Token(_), ..) => {
+            (Authorization::Pass(_), Access::File(..), None) => Err(no_rules()),
+            (Authorization::Pass(_), ..) => Err(Refusal::Forbidden("no pass allows that".to_owned())),
+            (Authorization::Token(_), ..) => {
                 Err(Refusal::Unauthenticated("a chunkserver takes passes, not tokens".to_owned()))
             }
         }

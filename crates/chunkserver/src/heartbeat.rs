@@ -1,4 +1,4 @@
-//! Keeping in touch with the coordinator: registering, reporting, and following its views.
+//! Keeping in touch with the coordinator: registering, reporting, and following its heartbeat replies.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,8 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial, Registered};
-use protocol::messages::orders::Nudge;
-use protocol::{ChunkSize, Refusal, Reign};
+use protocol::messages::orders::NotifyLease;
+use protocol::{ChunkSize, LeaderEpoch, Refusal};
 use rpc::{CallError, Connection, Identity};
 use runtime::Instant;
 use store::Store;
@@ -20,23 +20,23 @@ use crate::server::{PATIENCE, Server};
 /// The wait after a refusal, which asking again at once wouldn't change.
 const RETRY_TIME: Duration = Duration::from_millis(200);
 
-/// A server calls itself unhealthy after this long without a view, which is longer than an election.
+/// A server calls itself unhealthy after this long without a heartbeat reply, which is longer than an election.
 const OUT_OF_TOUCH_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Pulse {
     beat_now: Notify,
-    view_followed: Notify,
+    reply_applied: Notify,
     leaving: AtomicBool,
-    last_view: Mutex<Option<Instant>>,
-    /// The reign of the last view. Its leader found our newest decision in its history (S19).
-    trusted: Mutex<Option<Reign>>,
+    last_reply: Mutex<Option<Instant>>,
+    /// The leader epoch of the last heartbeat reply. Its leader found our newest decision in its history (S19).
+    trusted: Mutex<Option<LeaderEpoch>>,
 }
 
 impl Pulse {
-    /// Asks for a heartbeat, and waits for the next view. That may answer one that was already on its way.
-    async fn next_view(&self) {
-        let followed = self.view_followed.notified();
+    /// Asks for a heartbeat, and waits for the next heartbeat reply. That may answer one that was already on its way.
+    async fn next_reply(&self) {
+        let followed = self.reply_applied.notified();
         self.hurry();
         followed.await;
     }
@@ -47,7 +47,7 @@ impl Pulse {
     }
 
     pub fn health(&self) -> Result<(), &'static str> {
-        match *self.last_view.lock() {
+        match *self.last_reply.lock() {
             _ if self.leaving.load(Ordering::Relaxed) => Err("it is stopping"),
             None => Err("it has yet to join its cluster"),
             Some(at) if at.elapsed() > OUT_OF_TOUCH_TIME => Err("it is out of touch with the coordinator"),
@@ -55,21 +55,21 @@ impl Pulse {
         }
     }
 
-    pub fn trusts(&self, reign: Reign) -> bool {
-        *self.trusted.lock() == Some(reign)
+    pub fn trusts(&self, epoch: LeaderEpoch) -> bool {
+        *self.trusted.lock() == Some(epoch)
     }
 
     /// A new leader's first order can come before our first heartbeat to it.
-    pub async fn until_trusted(&self, reign: Reign) -> Result<(), Refusal> {
+    pub async fn until_trusted(&self, epoch: LeaderEpoch) -> Result<(), Refusal> {
         for _ in 0..2 {
-            if !self.trusts(reign) {
-                let _ = runtime::timeout(PATIENCE, self.next_view()).await;
+            if !self.trusts(epoch) {
+                let _ = runtime::timeout(PATIENCE, self.next_reply()).await;
             }
         }
         let untrusted = || {
             Refusal::Unavailable("this server isn't in touch with the leader that sent the order".to_owned())
         };
-        self.trusts(reign).then_some(()).ok_or_else(untrusted)
+        self.trusts(epoch).then_some(()).ok_or_else(untrusted)
     }
 }
 
@@ -115,7 +115,7 @@ async fn register(server: &Server) -> Result<ChunkSize, CallError> {
         rack: server.rack.clone(),
         incarnation: server.incarnation,
         disks: server.disks.iter().map(Store::disk).collect(),
-        decision: server.newest_decision(),
+        log_position: server.newest_log_position(),
     };
     let Registered { cluster, chunk_size } = if request.disks.len() == server.disks.configured() {
         server.coordinators.call(&request, PATIENCE).await?
@@ -134,15 +134,15 @@ async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
     while server.disks.iter().count() == disk_count {
         let asked = runtime::now();
         let wait = match server.coordinators.call(&heartbeat(server), PATIENCE).await {
-            Ok(mut view) => {
-                server.gate.follow(view.passes.take(), asked);
-                *server.pulse.trusted.lock() = Some(view.decision.reign);
-                server.keep_up_with(view.decision);
-                server.leases.follow(server, &view, asked, chunk_size);
-                *server.pulse.last_view.lock() = Some(runtime::now());
-                server.pulse.view_followed.notify_waiters();
+            Ok(mut heartbeat_reply) => {
+                server.gate.follow(heartbeat_reply.passes.take(), asked);
+                *server.pulse.trusted.lock() = Some(heartbeat_reply.log_position.epoch);
+                server.keep_up_with(heartbeat_reply.log_position);
+                server.leases.follow(server, &heartbeat_reply, asked, chunk_size);
+                *server.pulse.last_reply.lock() = Some(runtime::now());
+                server.pulse.reply_applied.notify_waiters();
                 in_touch = true;
-                view.interval
+                heartbeat_reply.interval
             }
             Err(CallError::Refused(Refusal::NotRegistered)) => return,
             Err(error) => {
@@ -160,7 +160,7 @@ fn heartbeat(server: &Server) -> Heartbeat {
     let appends = server.meter.lock().take_recent(runtime::now());
     Heartbeat {
         incarnation: server.incarnation,
-        decision: server.newest_decision(),
+        log_position: server.newest_log_position(),
         disks: server.disks.iter().map(Store::report).collect(),
         progress: server.leases.progress(),
         leaving: server.pulse.leaving.load(Ordering::Relaxed),
@@ -169,10 +169,10 @@ fn heartbeat(server: &Server) -> Heartbeat {
     }
 }
 
-pub(crate) async fn nudge(server: Arc<Server>, order: Nudge) -> Result<(), Refusal> {
-    // The second view, at the latest, answers a heartbeat that was sent after the nudge.
+pub(crate) async fn notify_lease(server: Arc<Server>, order: NotifyLease) -> Result<(), Refusal> {
+    // The second heartbeat reply, at the latest, answers a heartbeat that was sent after the notification.
     for _ in 0..2 {
-        let followed = runtime::timeout(PATIENCE, server.pulse.next_view()).await;
+        let followed = runtime::timeout(PATIENCE, server.pulse.next_reply()).await;
         if server.holds(order.lease) {
             return Ok(());
         }
@@ -183,10 +183,10 @@ pub(crate) async fn nudge(server: Arc<Server>, order: Nudge) -> Result<(), Refus
 
 pub(crate) async fn leave(server: &Server) {
     server.pulse.leaving.store(true, Ordering::Relaxed);
-    server.pulse.next_view().await;
-    server.pulse.next_view().await;
+    server.pulse.next_reply().await;
+    server.pulse.next_reply().await;
     while !server.leases.is_empty() {
         runtime::sleep(RETRY_TIME / 10).await;
-        server.pulse.next_view().await;
+        server.pulse.next_reply().await;
     }
 }

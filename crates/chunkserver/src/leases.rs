@@ -1,13 +1,13 @@
-//! The leases that this process has a seat in.
+//! The leases that this process has a replica in.
 //!
-//! A lease is taken up when a view first shows it, and forgotten only when a later view doesn't. Never when it
+//! A lease is taken up when a heartbeat reply first shows it, and forgotten only when a later heartbeat reply doesn't. Never when it
 //! merely runs out: a live witness that had forgotten would report too little (S10).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use protocol::messages::heartbeat::{Assignment, Phase, Progress, View};
+use protocol::messages::heartbeat::{Assignment, HeartbeatReply, Phase, Progress};
 use protocol::{ChunkSize, Lease, LeaseId, LogIndex, Refusal};
 use runtime::{Instant, Task};
 
@@ -23,10 +23,10 @@ pub(crate) struct Leases {
 
 #[derive(Default)]
 struct Table {
-    /// The decision of the newest view.
+    /// The decision of the newest heartbeat reply.
     as_of: LogIndex,
     held: BTreeMap<LeaseId, Arc<Held>>,
-    /// Fences that are newer than any view. One of an older view, still on its way, mustn't undo them.
+    /// Fences that are newer than any heartbeat reply. One of an older heartbeat reply, still on its way, mustn't undo them.
     fenced_early: BTreeMap<LeaseId, LogIndex>,
 }
 
@@ -38,12 +38,12 @@ pub(crate) struct Held {
 
 impl Held {
     fn take_up(server: &Arc<Server>, lease: &Lease, chunk_size: ChunkSize) -> Option<Self> {
-        let seat = lease.seats.iter().find(|seat| seat.incarnation == server.incarnation)?;
-        let replica = Arc::new(Replica::new(lease, chunk_size, server.disk(seat.disk).ok()?.clone()));
-        let vigil = if *seat == lease.seats[1] { Vigil::Always } else { Vigil::WhileInUse };
+        let slot = lease.replicas.iter().find(|slot| slot.incarnation == server.incarnation)?;
+        let replica = Arc::new(Replica::new(lease, chunk_size, server.disk(slot.disk).ok()?.clone()));
+        let vigil = if *slot == lease.replicas[1] { Vigil::Always } else { Vigil::WhileInUse };
         let watch =
-            |seat| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(seat), vigil));
-        if seat != lease.primary() {
+            |slot| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(slot), vigil));
+        if slot != lease.primary() {
             return Some(Self { _tasks: vec![watch(lease.primary())], replica, primary: None });
         }
         let (primary, pipeline) = Primary::start(server, lease, replica.clone());
@@ -87,7 +87,7 @@ impl Leases {
     }
 
     /// As primary, and as secondary.
-    pub fn count_seats(&self) -> (usize, usize) {
+    pub fn count_replicas(&self) -> (usize, usize) {
         let table = self.table.read();
         let primary = table.held.values().filter(|held| held.primary.is_some()).count();
         (primary, table.held.len() - primary)
@@ -97,30 +97,36 @@ impl Leases {
         self.table.read().held.values().filter_map(|held| Some(held.primary.as_ref()?.progress())).collect()
     }
 
-    /// Follows a view, which answers a heartbeat sent at `asked` (S3).
-    pub fn follow(&self, server: &Arc<Server>, view: &View, asked: Instant, chunk_size: ChunkSize) {
+    /// Follows a heartbeat reply, which answers a heartbeat sent at `asked` (S3).
+    pub fn follow(
+        &self,
+        server: &Arc<Server>,
+        heartbeat_reply: &HeartbeatReply,
+        asked: Instant,
+        chunk_size: ChunkSize,
+    ) {
         let mut table = self.table.write();
-        if view.decision.index < table.as_of {
+        if heartbeat_reply.log_position.index < table.as_of {
             return;
         }
-        table.as_of = view.decision.index;
+        table.as_of = heartbeat_reply.log_position.index;
         let mut before = std::mem::take(&mut table.held);
-        for assignment in &view.assignments {
+        for assignment in &heartbeat_reply.assignments {
             let id = assignment.lease.id;
             let taken_up = || {
-                server.note(view.decision);
+                server.note(heartbeat_reply.log_position);
                 Held::take_up(server, &assignment.lease, chunk_size).map(Arc::new)
             };
             let Some(held) = before.remove(&id).or_else(taken_up) else { continue };
             if table.fenced_early.contains_key(&id) {
                 held.fence();
             }
-            held.update(assignment, asked + view.lease_time);
+            held.update(assignment, asked + heartbeat_reply.lease_time);
             table.held.insert(id, held);
         }
-        table.fenced_early.retain(|_, decided| *decided > view.decision.index);
+        table.fenced_early.retain(|_, decided| *decided > heartbeat_reply.log_position.index);
         for sealed in before.values() {
-            server.note(view.decision);
+            server.note(heartbeat_reply.log_position);
             sealed.fence();
         }
     }

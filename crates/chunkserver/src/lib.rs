@@ -29,7 +29,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use protocol::messages::data::{Append, Ping};
 use protocol::messages::replication::Replicate;
-use protocol::vitals::{ChunkserverVitals, Probe};
+use protocol::stats::{ChunkserverStats, StatsSource};
 use protocol::{Addr, ClusterId};
 use rpc::{Credentials, Identity, Router};
 use runtime::Task;
@@ -74,7 +74,7 @@ pub enum StartError {
 /// Exiting resets connections, so a primary gives its last acknowledgements this long to be read.
 const LINGER_TIME: Duration = Duration::from_secs(1);
 
-pub type Watcher = fn(&mut Router, Probe<ChunkserverVitals>);
+pub type Watcher = fn(&mut Router, StatsSource<ChunkserverStats>);
 
 /// A running chunkserver.
 pub struct Chunkserver {
@@ -110,11 +110,11 @@ impl Chunkserver {
         let server = Arc::new(Server::new(config, addr, identity.clone(), disks));
 
         let (mut router, probed) = (routes(&server), server.clone());
-        watch(&mut router, Arc::new(move || probed.vitals()));
+        watch(&mut router, Arc::new(move || probed.stats()));
 
         let mut background = vec![
             Task::spawn(rpc::serve(listener, identity, router)),
-            Task::spawn(server.clone().remember_decisions()),
+            Task::spawn(server.clone().remember_log_positions()),
         ];
         let disks = openings.into_iter().enumerate();
         background
@@ -136,7 +136,7 @@ impl Chunkserver {
     ///
     /// That needs the coordinator, so callers set a deadline.
     pub async fn leave(&self) {
-        let (as_primary, _) = self.server.leases.count_seats();
+        let (as_primary, _) = self.server.leases.count_replicas();
         heartbeat::leave(&self.server).await;
         let lingered = runtime::now() + if as_primary > 0 { LINGER_TIME } else { Duration::ZERO };
         // If this fails, the next start replays the journal.
@@ -163,7 +163,7 @@ fn routes(server: &Arc<Server>) -> Router {
         .call(server, |server, Ping| async move { Ok(server.incarnation) })
         .in_order::<Replicate>(server)
         .call(server, secondary::confirm)
-        .call(server, heartbeat::nudge)
+        .call(server, heartbeat::notify_lease)
         .call(server, witness::fence);
     maintenance::add_routes(&mut router, server);
     router

@@ -7,7 +7,7 @@ use std::time::Duration;
 use protocol::FileId;
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::messages::traffic::{AppendTally, RecentAppends};
-use protocol::vitals::ChunkserverVitals;
+use protocol::stats::ChunkserverStats;
 use runtime::Instant;
 
 use crate::server::Server;
@@ -45,16 +45,16 @@ impl Meter {
 }
 
 impl Server {
-    pub fn vitals(&self) -> ChunkserverVitals {
+    pub fn stats(&self) -> ChunkserverStats {
         let disks = self.disks.reports();
         let works =
             disks.iter().filter_map(|(_, report)| report.as_ref()).any(|it| it.health != DiskHealth::Failed);
-        let (primary_seats, secondary_seats) = self.leases.count_seats();
-        ChunkserverVitals {
+        let (primary_replicas, secondary_replicas) = self.leases.count_replicas();
+        ChunkserverStats {
             health: if works { self.pulse.health() } else { Err("every disk has failed") },
             appends: self.meter.lock().total.clone(),
-            primary_seats,
-            secondary_seats,
+            primary_replicas,
+            secondary_replicas,
             primary_queue_bytes: self.tuning.primary_queue_bytes - self.primary_room.available_permits(),
             secondary_queue_bytes: self.tuning.secondary_queue_bytes
                 - self.secondary_room.available_permits(),

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 
 /// A prefix of a lease's data. Chunks that the coordinator has recorded can be forgotten.
 #[derive(Clone, Debug)]
@@ -10,7 +10,7 @@ pub(crate) struct Prefix {
     chunk_size: ChunkSize,
     first: ChunkIndex,
     /// All but the last are padded.
-    chunks: VecDeque<Summary>,
+    chunks: VecDeque<ChunkDigest>,
 }
 
 impl Prefix {
@@ -19,27 +19,27 @@ impl Prefix {
     }
 
     /// The chunk that the next frame goes in, and what it holds so far.
-    pub fn open_chunk(&self) -> (ChunkIndex, Summary) {
+    pub fn open_chunk(&self) -> (ChunkIndex, ChunkDigest) {
         let after = self.first + self.chunks.len() as u32;
         match self.chunks.back() {
             Some(last) if !last.padded => (ChunkIndex(after.0 - 1), *last),
-            _ => (after, Summary::default()),
+            _ => (after, ChunkDigest::default()),
         }
     }
 
     pub fn end(&self) -> Offset {
-        let (index, summary) = self.open_chunk();
-        self.chunk_size.end_of(index, &summary)
+        let (index, digest) = self.open_chunk();
+        self.chunk_size.end_of(index, &digest)
     }
 
-    /// The open chunk, `index`, now holds `summary`.
-    pub fn grow(&mut self, index: ChunkIndex, summary: Summary) {
+    /// The open chunk, `index`, now holds `digest`.
+    pub fn grow(&mut self, index: ChunkIndex, digest: ChunkDigest) {
         let (open, before) = self.open_chunk();
-        assert!(index == open && summary.length > before.length, "a prefix grows only at its end");
+        assert!(index == open && digest.length > before.length, "a prefix grows only at its end");
         if before.length > 0 {
             self.chunks.pop_back();
         }
-        self.chunks.push_back(summary);
+        self.chunks.push_back(digest);
     }
 
     pub fn forget_before(&mut self, index: ChunkIndex) {
@@ -53,7 +53,7 @@ impl Prefix {
     }
 
     /// The chunks from `index` on, or `None` if some of them have been forgotten.
-    pub fn chunks_from(&self, index: ChunkIndex) -> Option<Vec<Summary>> {
+    pub fn chunks_from(&self, index: ChunkIndex) -> Option<Vec<ChunkDigest>> {
         let skipped = index.0.checked_sub(self.first.0)?;
         Some(self.chunks.iter().skip(skipped as usize).copied().collect())
     }

@@ -48,15 +48,15 @@ fn check_batch(replica: &Replica, offset: Offset, frames: Bytes) -> Result<Batch
     if offset != replica.chunk_size.end_of(index, &before) {
         return Err(Refusal::OutOfOrder);
     }
-    let mut summary = before;
-    frame::verify_all(&frames, replica.lease.handle(index), &mut summary).map_err(|_| Refusal::Corrupt)?;
-    let pad_bytes = if summary.padded { 0 } else { HEADER_BYTES as u32 };
-    if frames.is_empty() || summary.length + pad_bytes > replica.chunk_size.bytes() {
+    let mut digest = before;
+    frame::verify_all(&frames, replica.lease.handle(index), &mut digest).map_err(|_| Refusal::Corrupt)?;
+    let pad_bytes = if digest.padded { 0 } else { HEADER_BYTES as u32 };
+    if frames.is_empty() || digest.length + pad_bytes > replica.chunk_size.bytes() {
         return Err(Refusal::Invalid(
             "a batch must hold a frame, and leave its chunk room for a pad".to_owned(),
         ));
     }
-    Ok(Batch { index, position: before.length, frames: vec![frames], summary })
+    Ok(Batch { index, position: before.length, frames: vec![frames], digest })
 }
 
 pub(crate) async fn confirm(server: Arc<Server>, request: Confirm) -> Result<(), Refusal> {

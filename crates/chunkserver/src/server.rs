@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
-use protocol::messages::heartbeat::{Cause, Suspect};
-use protocol::{Addr, Decision, DiskId, Handle, Incarnation, LeaseId, LogIndex, Refusal};
+use protocol::messages::heartbeat::{Cause, ReportFailure};
+use protocol::{Addr, DiskId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal};
 use rpc::{CallError, Coordinators, Identity};
 use store::Store;
 use tokio::sync::{Notify, Semaphore};
@@ -54,8 +54,8 @@ pub(crate) struct Server {
     /// The entries that its primaries' tables of writers can borrow.
     pub writer_table_pool: Arc<Semaphore>,
     pub secondary_room: Arc<Semaphore>,
-    newest_decision: Mutex<Option<Decision>>,
-    decision_unsaved: Notify,
+    newest_log_position: Mutex<Option<LogPosition>>,
+    log_position_unsaved: Notify,
 }
 
 impl Server {
@@ -75,8 +75,8 @@ impl Server {
             primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
             writer_table_pool: Arc::new(Semaphore::new(config.tuning.server_writer_table_entries)),
             secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
-            newest_decision: Mutex::new(disks.iter().filter_map(Store::decision).max()),
-            decision_unsaved: Notify::new(),
+            newest_log_position: Mutex::new(disks.iter().filter_map(Store::log_position).max()),
+            log_position_unsaved: Notify::new(),
             tuning: config.tuning,
             identity,
             disks,
@@ -95,7 +95,7 @@ impl Server {
         Ok(((), self.disk(disk)?.read(handle, version, position, length).await?))
     }
 
-    /// Whether this process has a seat in the lease, and hasn't learned of its seal.
+    /// Whether this process has a replica in the lease, and hasn't learned of its seal.
     pub fn holds(&self, lease: LeaseId) -> bool {
         self.leases.get(lease).is_some()
     }
@@ -118,39 +118,41 @@ impl Server {
     }
 
     /// Asks the coordinator to end a lease.
-    pub async fn accuse(&self, lease: LeaseId, accused: Incarnation, cause: Cause) -> Result<(), CallError> {
-        tracing::debug!(%lease, %accused, ?cause, "suspecting a replica");
-        self.coordinators.call(&Suspect { lease, accuser: self.incarnation, accused, cause }, PATIENCE).await
+    pub async fn accuse(&self, lease: LeaseId, suspect: Incarnation, cause: Cause) -> Result<(), CallError> {
+        tracing::debug!(%lease, %suspect, ?cause, "suspecting a replica");
+        self.coordinators
+            .call(&ReportFailure { lease, reporter: self.incarnation, suspect, cause }, PATIENCE)
+            .await
     }
 
     /// The newest decision that this server has acted on (S19).
-    pub fn newest_decision(&self) -> Option<Decision> {
-        *self.newest_decision.lock()
+    pub fn newest_log_position(&self) -> Option<LogPosition> {
+        *self.newest_log_position.lock()
     }
 
     /// Remembers a decision now, and on disk soon. One from a leader that has yet to check ours doesn't count,
     /// or a leader that had lost history could overwrite the evidence of that.
-    pub fn note(&self, decision: Decision) {
-        let mut newest = self.newest_decision.lock();
-        if self.pulse.trusts(decision.reign) && Some(decision) > *newest {
-            *newest = Some(decision);
-            self.decision_unsaved.notify_one();
+    pub fn note(&self, log_position: LogPosition) {
+        let mut newest = self.newest_log_position.lock();
+        if self.pulse.trusts(log_position.epoch) && Some(log_position) > *newest {
+            *newest = Some(log_position);
+            self.log_position_unsaved.notify_one();
         }
     }
 
     /// So that even an idle server can say about how far a lost history went (S19).
-    pub fn keep_up_with(&self, decision: Decision) {
-        if decision.index >= self.newest_decision().map_or(LogIndex(0), |it| it.index) + LAG_ENTRIES {
-            self.note(decision);
+    pub fn keep_up_with(&self, log_position: LogPosition) {
+        if log_position.index >= self.newest_log_position().map_or(LogIndex(0), |it| it.index) + LAG_ENTRIES {
+            self.note(log_position);
         }
     }
 
     /// Checks a decision and remembers it on a disk, before something is done to that disk that can't be undone.
-    pub async fn act_on(&self, decision: Decision, store: &Store) -> Result<(), Refusal> {
-        self.pulse.until_trusted(decision.reign).await?;
-        self.note(decision);
+    pub async fn act_on(&self, log_position: LogPosition, store: &Store) -> Result<(), Refusal> {
+        self.pulse.until_trusted(log_position.epoch).await?;
+        self.note(log_position);
         // A full disk must still be deleted from, and a broken one reports its own trouble.
-        let _ = store.remember(decision).await;
+        let _ = store.remember(log_position).await;
         Ok(())
     }
 
@@ -161,17 +163,17 @@ impl Server {
             if let Some(cluster) = self.identity.cluster().filter(|_| store.cluster().is_none()) {
                 let _ = store.join(cluster).await;
             }
-            if let Some(decision) = self.newest_decision() {
-                let _ = store.remember(decision).await;
+            if let Some(log_position) = self.newest_log_position() {
+                let _ = store.remember(log_position).await;
             }
         };
         let saves: Vec<_> = self.disks.iter().map(save).collect();
         let _ = runtime::timeout(REMEMBER_INTERVAL, join_all(saves)).await;
     }
 
-    pub async fn remember_decisions(self: Arc<Self>) {
+    pub async fn remember_log_positions(self: Arc<Self>) {
         loop {
-            self.decision_unsaved.notified().await;
+            self.log_position_unsaved.notified().await;
             self.save_identities().await;
             runtime::sleep(REMEMBER_INTERVAL).await;
         }

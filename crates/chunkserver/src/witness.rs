@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Refusal;
-use protocol::messages::orders::{Fence, Testimony};
+use protocol::messages::orders::{Fence, FenceReply};
 use store::Store;
 
 use crate::server::Server;
@@ -12,33 +12,34 @@ use crate::server::Server;
 /// A disk that takes longer than this to finish its syncs leaves the coordinator to ask again.
 const SETTLE_TIME: Duration = Duration::from_secs(5);
 
-pub(crate) async fn fence(server: Arc<Server>, order: Fence) -> Result<Testimony, Refusal> {
-    server.note(order.decision);
-    if server.disk(order.seat.disk).is_ok_and(Store::is_stalled) {
+pub(crate) async fn fence(server: Arc<Server>, order: Fence) -> Result<FenceReply, Refusal> {
+    server.note(order.log_position);
+    if server.disk(order.replica.disk).is_ok_and(Store::is_stalled) {
         // The answer will be late, and the leader gives an accused server no lease until it has heard from it.
         server.pulse.hurry();
     }
-    if order.seat.incarnation == server.incarnation {
+    if order.replica.incarnation == server.incarnation {
         from_memory(&server, &order).await
     } else {
         from_disk(&server, &order).await
     }
 }
 
-async fn from_memory(server: &Server, order: &Fence) -> Result<Testimony, Refusal> {
-    let Some(held) = server.leases.fence(order.lease, order.decision.index)? else {
+async fn from_memory(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
+    let Some(held) = server.leases.fence(order.lease, order.log_position.index)? else {
         runtime::probe("a lease is fenced before it was heard of");
-        return Ok(Testimony::Live { commit: Default::default(), chunks: Vec::new() });
+        return Ok(FenceReply::Live { commit: Default::default(), chunks: Vec::new() });
     };
-    let testimony = runtime::timeout(SETTLE_TIME, held.replica.testify(order.from)).await;
-    let testimony = testimony.map_err(|_| Refusal::Unavailable("the disk is still syncing".to_owned()))?;
-    testimony.ok_or(Refusal::NoLease)
+    let fence_reply = runtime::timeout(SETTLE_TIME, held.replica.handle_fence(order.from)).await;
+    let fence_reply =
+        fence_reply.map_err(|_| Refusal::Unavailable("the disk is still syncing".to_owned()))?;
+    fence_reply.ok_or(Refusal::NoLease)
 }
 
-async fn from_disk(server: &Server, order: &Fence) -> Result<Testimony, Refusal> {
+async fn from_disk(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
     runtime::probe("a restarted witness testifies");
-    let store = server.disk(order.seat.disk)?;
-    // After lost history, even the process that had the seat is asked in this way (S19).
+    let store = server.disk(order.replica.disk)?;
+    // After lost history, even the process that had the replica is asked in this way (S19).
     server.settle_lease(order.lease).await;
     let last = store.replicas_of(order.lease).iter().map(|replica| replica.handle.index).max();
     let (mut index, mut chunks) = (order.from, Vec::new());
@@ -46,5 +47,5 @@ async fn from_disk(server: &Server, order: &Fence) -> Result<Testimony, Refusal>
         chunks.push(store.examine_for_seal(order.lease.handle(index), u32::MAX).await?);
         index = index + 1;
     }
-    Ok(Testimony::Restarted { chunks })
+    Ok(FenceReply::Restarted { chunks })
 }

@@ -72,7 +72,7 @@ pub use client::Client;
 pub use error::{AppendError, Error, ErrorKind};
 pub use lines::{Line, LineSplitter};
 pub use locate::{ChunkState, Location};
-pub use protocol::messages::namespace::{Entry, FileFacts, Opened};
+pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, Token, WriterId};
 pub use rpc::Credentials;
 // For the model checker, which runs the real filter.

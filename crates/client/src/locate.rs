@@ -2,8 +2,10 @@
 
 use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
 use protocol::messages::data::{CommitMark, Read, Tail};
-use protocol::messages::layout::{Beyond, Locate};
-use protocol::{Addr, Chunk, ChunkIndex, ChunkSize, Handle, Holder, Lease, Seat, Summary, Version};
+use protocol::messages::layout::{LayoutTail, Locate};
+use protocol::{
+    Addr, Chunk, ChunkDigest, ChunkIndex, ChunkSize, Handle, Holder, Lease, ReplicaSlot, Version,
+};
 
 use crate::{Client, Error};
 
@@ -20,7 +22,7 @@ pub struct Location {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChunkState {
     /// In the coordinator's table. A provisional chunk's seal is yet to be confirmed by three holders (S13).
-    Recorded { summary: Summary, provisional: bool },
+    Recorded { digest: ChunkDigest, provisional: bool },
     /// Full, but not in the table yet.
     Finished,
     /// Where the next append goes.
@@ -42,8 +44,8 @@ impl Location {
         }
     }
 
-    fn new(Chunk { handle, version, summary, holders, .. }: Chunk, state: ChunkState) -> Self {
-        Self { handle, version, length: summary.length, holders, state }
+    fn new(Chunk { handle, version, digest, holders, .. }: Chunk, state: ChunkState) -> Self {
+        Self { handle, version, length: digest.length, holders, state }
     }
 }
 
@@ -58,13 +60,15 @@ impl Client {
             let layout = self.call(&request).await?;
             for chunk in layout.chunks {
                 request.from = chunk.handle.index + 1;
-                let state = ChunkState::Recorded { summary: chunk.summary, provisional: chunk.provisional };
+                let state = ChunkState::Recorded { digest: chunk.digest, provisional: chunk.provisional };
                 locations.push(Location::new(chunk, state));
             }
             match layout.beyond {
-                Beyond::More => continue,
-                Beyond::Open(lease) => locations.extend(self.locate_open(&lease, opened.chunk_size).await),
-                Beyond::Unsealed { lease, indices, verified } if request.from < indices.end => {
+                LayoutTail::More => continue,
+                LayoutTail::Open(lease) => {
+                    locations.extend(self.locate_open(&lease, opened.chunk_size).await)
+                }
+                LayoutTail::Unsealed { lease, indices, verified } if request.from < indices.end => {
                     let (handle, version) = (lease.handle(indices.start), lease.version);
                     let unknown = Location {
                         handle,
@@ -79,7 +83,7 @@ impl Client {
                     request.from = indices.end;
                     continue;
                 }
-                Beyond::End { .. } | Beyond::Unsealed { .. } => {}
+                LayoutTail::End { .. } | LayoutTail::Unsealed { .. } => {}
             }
             return Ok(locations);
         }
@@ -96,7 +100,7 @@ impl Client {
             handle: lease.id.handle(index),
             version: lease.id.version,
             length,
-            holders: lease.seats.iter().map(Seat::holder).collect(),
+            holders: lease.replicas.iter().map(ReplicaSlot::holder).collect(),
             state,
         };
         let open = chunk_size.index_of(commit);
@@ -112,16 +116,16 @@ impl Client {
     /// A chunk is padded because a record didn't fit, so it ends within one record of full (S7).
     async fn measure_finished(&self, lease: &Lease, index: ChunkIndex, chunk_size: ChunkSize) -> Option<u32> {
         let length = chunk_size.bytes().min((MAX_RECORD_BYTES + 2 * HEADER_BYTES) as u32);
-        let (seat, position) = (lease.primary(), chunk_size.bytes() - length);
+        let (replica, position) = (lease.primary(), chunk_size.bytes() - length);
         let read = Read {
-            disk: seat.disk,
+            disk: replica.disk,
             handle: lease.id.handle(index),
             version: lease.id.version,
             position,
             length,
         };
         let ((), bytes) =
-            self.shared.reads.get(&seat.addr).transfer(&read, &[], self.tuning().ping_time).await.ok()?;
+            self.shared.reads.get(&replica.addr).transfer(&read, &[], self.tuning().ping_time).await.ok()?;
         Some(position + bytes.len() as u32)
     }
 }

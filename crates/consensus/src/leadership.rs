@@ -181,7 +181,7 @@ impl<M: Machine> Term<M> {
     }
 
     /// Ends the term by backing a ballot that is nobody's.
-    async fn abdicate(&self) {
+    async fn step_down(&self) {
         let (vote, sponsor) = (self.ballot.end_of_term(), Some(Vote { ballot: self.ballot, won: true }));
         while elected(&self.raft) == Some(self.ballot) {
             let canvass = Canvass { trial: false, vote, last: self.peers.log.last(), sponsor };
@@ -254,7 +254,7 @@ impl<M: Machine> Member<M> {
         }
         drop(lost_on_drop);
         self.leadership.send_replace(None);
-        term.abdicate().await;
+        term.step_down().await;
     }
 
     /// Hands over to the voter that has the most of the log, among those that are answering.

@@ -24,7 +24,7 @@ use crate::survey::Findings;
 
 /// What the leader knows of the members.
 #[derive(Debug, Default)]
-pub struct Facts {
+pub struct Info {
     pub gone: Ids,
     /// Silent for long enough to be demoted.
     pub away: Ids,
@@ -35,7 +35,7 @@ pub struct Facts {
 }
 
 /// The next step toward a membership in which those who are present vote, and nobody else does.
-pub fn next_membership(membership: &Membership, leader: RaftId, facts: &Facts) -> Option<Membership> {
+pub fn next_membership(membership: &Membership, leader: RaftId, info: &Info) -> Option<Membership> {
     let with = |electorates| Some(Membership { electorates, ..membership.clone() });
     let voters = match &membership.electorates[..] {
         [voters] => voters,
@@ -43,16 +43,16 @@ pub fn next_membership(membership: &Membership, leader: RaftId, facts: &Facts) -
         joint => return with(vec![joint.iter().rev().find(|voters| voters.contains(&leader))?.clone()]),
     };
     let deserves_vote =
-        |id: &RaftId| (voters.contains(id) || facts.caught_up.contains(id)) && !facts.gone.contains(id);
+        |id: &RaftId| (voters.contains(id) || info.caught_up.contains(id)) && !info.gone.contains(id);
     let mut wanted: Ids = membership.members.keys().copied().filter(deserves_vote).collect();
     // A lone voter would be a single point of failure for as long as the others stayed away.
-    if wanted.difference(&facts.away).count() >= 2 {
-        wanted = &wanted - &facts.away;
+    if wanted.difference(&info.away).count() >= 2 {
+        wanted = &wanted - &info.away;
     }
     if wanted != *voters {
         return with(vec![voters.clone(), wanted]);
     }
-    let occupant = |id: &RaftId, addr| match facts.occupants.get(addr) {
+    let occupant = |id: &RaftId, addr| match info.occupants.get(addr) {
         Some(new) if !voters.contains(id) && !membership.members.contains_key(new) => *new,
         _ => *id,
     };
@@ -80,11 +80,11 @@ impl<M: Machine> Member<M> {
             self.enlist_blanks(&heard).await;
 
             let _changing = term.changing_membership.lock().await;
-            let facts = self.facts(term, &heard, began, applied);
+            let info = self.info(term, &heard, began, applied);
             while let Some(current) = self.peers.log.membership()
-                && let Some(next) = next_membership(&current.membership, self.peers.me, &facts)
+                && let Some(next) = next_membership(&current.membership, self.peers.me, &info)
             {
-                report(&current.membership, &next, &facts);
+                report(&current.membership, &next, &info);
                 changed = runtime::now();
                 if term.replace_membership(&current, next).await.is_err() {
                     break;
@@ -106,25 +106,25 @@ impl<M: Machine> Member<M> {
         .await;
     }
 
-    fn facts(&self, term: &Term<M>, heard: &Findings, began: Instant, applied: u64) -> Facts {
-        let mut facts = Facts { gone: self.peers.gone.lock().clone(), ..Facts::default() };
-        facts.caught_up.insert(self.peers.me);
+    fn info(&self, term: &Term<M>, heard: &Findings, began: Instant, applied: u64) -> Info {
+        let mut info = Info { gone: self.peers.gone.lock().clone(), ..Info::default() };
+        info.caught_up.insert(self.peers.me);
         for (id, follower) in self.followers(term) {
             let silence = follower.answered.unwrap_or(began).elapsed();
             let is_present = heard.of(id).is_some_and(|standing| standing.active);
             if silence > self.tuning().demote_after {
-                facts.away.insert(id);
+                info.away.insert(id);
             } else if is_present && silence < self.tuning().cut_off_after && follower.matched >= Some(applied)
             {
-                facts.caught_up.insert(id);
+                info.caught_up.insert(id);
             }
         }
         let ours = heard
             .0
             .iter()
             .filter(|(_, found)| found.cluster.is_none_or(|theirs| Some(&theirs) == self.cluster.get()));
-        facts.occupants = ours.map(|(addr, found)| (addr.clone(), found.id)).collect();
-        facts
+        info.occupants = ours.map(|(addr, found)| (addr.clone(), found.id)).collect();
+        info
     }
 
     pub fn followers(&self, term: &Term<M>) -> BTreeMap<RaftId, Follower> {
@@ -139,13 +139,13 @@ impl<M: Machine> Member<M> {
     }
 }
 
-fn report(old: &Membership, new: &Membership, facts: &Facts) {
+fn report(old: &Membership, new: &Membership, info: &Info) {
     if let [from, to] = &new.electorates[..] {
         for id in from.symmetric_difference(to) {
             let addr = &old.members[id];
             if to.contains(id) {
                 tracing::info!(%addr, "a coordinator has caught up, and now votes");
-            } else if facts.gone.contains(id) {
+            } else if info.gone.contains(id) {
                 runtime::probe("a coordinator whose disk is gone loses its vote");
                 tracing::warn!(%addr, "a coordinator's disk is gone; it will rejoin as a learner");
             } else {

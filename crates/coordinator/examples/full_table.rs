@@ -5,7 +5,7 @@
 use consensus::Machine;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::Locate;
-use protocol::{ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce, Summary};
+use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce};
 use tallyfs_coordinator::catalog::{Catalog, Command, Proposal, Terms};
 use tallyfs_coordinator::repair::Survey;
 use tallyfs_coordinator::repair::fleet::{Clocks, Fleet, Standing};
@@ -24,7 +24,7 @@ fn main() {
     for n in 0..SERVERS {
         let (addr, rack) = (format!("server{n}:7000").into(), format!("rack{}", n % RACKS));
         let register =
-            Register { addr, rack, incarnation: Incarnation(n), disks: vec![DiskId(n)], decision: None };
+            Register { addr, rack, incarnation: Incarnation(n), disks: vec![DiskId(n)], log_position: None };
         apply(&mut catalog, Command::Register(register));
     }
     (0..FILES).for_each(|n| apply(&mut catalog, Command::Create(Nonce(n), format!("/{n}").parse().unwrap())));
@@ -75,17 +75,17 @@ fn survey_the_loss_of_a_rack(catalog: &Catalog, roster: &Roster) {
         .filter(|site| site.place.rack == rack)
         .for_each(|site| site.standing = Standing::Lost);
     let survey = timed("surveying the loss of a rack", || Survey::of(catalog, &fleet, tuning.queued_chunks));
-    println!("which finds {} chunks to copy", survey.census.under_replicated);
+    println!("which finds {} chunks to copy", survey.replication.under_replicated);
 }
 
 fn lease_every_file(catalog: &mut Catalog, roster: &mut Roster) {
     for file in (1..=FILES).map(FileId) {
         let terms =
-            Terms { seats: roster.place(file, &[], runtime::now()).unwrap(), reach: CHUNKS_PER_LEASE };
+            Terms { replicas: roster.place(file, &[], runtime::now()).unwrap(), reach: CHUNKS_PER_LEASE };
         apply(catalog, Command::Grant { file, terms });
         let (lease, size) = (&catalog.current_lease(file).unwrap().lease, catalog.chunk_size());
         let chunk =
-            Summary { length: size.bytes() - 5000, checksum: 0xDEAD_BEEF, records: 2000, padded: true };
+            ChunkDigest { length: size.bytes() - 5000, checksum: 0xDEAD_BEEF, records: 2000, padded: true };
         let (commit, chunks) = (size.start_of(lease.limit), vec![chunk; CHUNKS_PER_LEASE as usize]);
         let progress = Progress { lease: lease.id, commit, first: lease.first, chunks };
         apply(catalog, Command::Release { progress, next: None });

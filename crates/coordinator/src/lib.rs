@@ -1,7 +1,7 @@
 //! The coordinator: a replicated [`catalog`] of files, chunks and leases, and the work of its leader.
 //!
 //! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`] of a failed lease,
-//! and the [`roster`]'s placement. The `leader` moves messages for them, for one reign at a time, and runs
+//! and the [`roster`]'s placement. The `leader` moves messages for them, for one leader epoch at a time, and runs
 //! [`repair`]. The `office` passes each request to it, or says who leads.
 
 mod backoff;
@@ -22,7 +22,7 @@ use std::sync::Arc;
 use consensus::Consensus;
 pub use consensus::InitError;
 use futures::future::BoxFuture;
-use protocol::vitals::{CoordinatorVitals, Probe};
+use protocol::stats::{CoordinatorStats, StatsSource};
 use protocol::{Addr, ClusterId};
 use rpc::{Credentials, Identity, Router};
 use runtime::Task;
@@ -56,7 +56,7 @@ pub enum StartError {
     Consensus(#[from] consensus::StartError),
 }
 
-pub type Watcher = Box<dyn FnOnce(&mut Router, Addr, Identity, Probe<CoordinatorVitals>) + Send>;
+pub type Watcher = Box<dyn FnOnce(&mut Router, Addr, Identity, StatsSource<CoordinatorStats>) + Send>;
 
 /// A running member of the coordinator.
 pub struct Coordinator {
@@ -101,7 +101,7 @@ impl Coordinator {
         office.add_routes(&mut router);
         router.guard(office.clone()).limits(tuning.connections);
         let probed = office.clone();
-        watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || probed.vitals()));
+        watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || probed.stats()));
         let background = [
             Task::spawn(office.clone().hold(addr.clone(), identity.clone(), tuning)),
             Task::spawn(rpc::serve(listener, identity, router)),

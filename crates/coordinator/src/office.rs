@@ -7,8 +7,8 @@ use consensus::Consensus;
 use parking_lot::RwLock;
 use protocol::messages::members::CountServerCalls;
 use protocol::messages::relay::{Hop, Relayed};
-use protocol::vitals::CoordinatorVitals;
-use protocol::{Access, Addr, Principal, Refusal, Request, TokenId, Warrant};
+use protocol::stats::CoordinatorStats;
+use protocol::{Access, Addr, Authorization, Principal, Refusal, Request, TokenId};
 use rpc::{Guard, Identity, Router};
 
 use crate::Tuning;
@@ -55,7 +55,7 @@ impl Office {
         self.route(router, Leader::register);
         self.route(router, Leader::register_partial);
         self.route(router, Leader::heartbeat);
-        self.route(router, Leader::suspect);
+        self.route(router, Leader::report_failure);
         self.route(router, Leader::release);
 
         self.route(router, Leader::status);
@@ -139,7 +139,7 @@ impl Office {
         }
         let leader = self.leader()?;
         let answering = answer(leader.clone(), request, principal);
-        leader.during_reign(answering).await.unwrap_or(Err(Refusal::InDoubt))
+        leader.during_epoch(answering).await.unwrap_or(Err(Refusal::InDoubt))
     }
 
     fn server_call_count(&self) -> u64 {
@@ -157,9 +157,9 @@ impl Office {
         }
     }
 
-    pub fn vitals(&self) -> CoordinatorVitals {
+    pub fn stats(&self) -> CoordinatorStats {
         let consensus = self.consensus.read().clone();
-        CoordinatorVitals {
+        CoordinatorStats {
             health: consensus.as_ref().map_or(Err("it has stopped"), Consensus::health),
             leads: self.leader.read().is_some(),
             applied: consensus.map(|consensus| *consensus.applied().borrow()).unwrap_or_default(),
@@ -176,7 +176,7 @@ impl Office {
                     *self.leader.write() = Some(leader.clone());
                     let office = self.clone();
                     leader.spawn(leader.clone().stay_within_reach(move || office.server_call_count()));
-                    leader.reign().await;
+                    leader.epoch().await;
                     *self.leader.write() = None;
                 }
                 Err(_) => runtime::sleep(tuning.progress_interval).await,
@@ -187,14 +187,14 @@ impl Office {
     pub fn close(&self) {
         self.consensus.write().take();
         if let Some(leader) = self.leader.write().take() {
-            leader.abdicate();
+            leader.step_down();
         }
     }
 }
 
 impl Guard for Office {
-    fn check(&self, warrant: &Warrant, access: Access) -> Result<(), Refusal> {
-        let Warrant::Token(key) = warrant else {
+    fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal> {
+        let Authorization::Token(key) = authorization else {
             return Err(Refusal::Unauthenticated("a coordinator takes tokens, not passes".to_owned()));
         };
         let authorise = |catalog: &Catalog| catalog.authorise(key, access, runtime::wall_time());

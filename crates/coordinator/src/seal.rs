@@ -1,37 +1,37 @@
 //! Where a failed lease's data ends, and who holds it (S10). Values in, values out.
 
-use protocol::messages::orders::Testimony;
-use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
+use protocol::messages::orders::FenceReply;
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use serde::{Deserialize, Serialize};
 
-/// What is known from one of a lease's three seats.
+/// What is known from one of a lease's three replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Witness {
     /// Nothing yet. However long that lasts, silence isn't loss.
     Silent,
     /// Its server has shown a new disk, or an operator has declared it destroyed.
     Destroyed,
-    Heard(Testimony),
+    Heard(FenceReply),
 }
 
 impl Witness {
-    fn live(&self) -> Option<(Offset, &[Summary])> {
+    fn live(&self) -> Option<(Offset, &[ChunkDigest])> {
         match self {
-            Self::Heard(Testimony::Live { commit, chunks }) => Some((*commit, chunks)),
+            Self::Heard(FenceReply::Live { commit, chunks }) => Some((*commit, chunks)),
             _ => None,
         }
     }
 
-    fn chunks(&self) -> &[Summary] {
+    fn chunks(&self) -> &[ChunkDigest] {
         match self {
-            Self::Heard(Testimony::Live { chunks, .. } | Testimony::Restarted { chunks }) => chunks,
+            Self::Heard(FenceReply::Live { chunks, .. } | FenceReply::Restarted { chunks }) => chunks,
             Self::Silent | Self::Destroyed => &[],
         }
     }
 
     /// All replicas of a chunk are prefixes of the same bytes (S2), so a longer one contains a shorter.
-    fn covers(&self, nth: usize, summary: &Summary) -> bool {
-        self.chunks().get(nth).is_some_and(|own| own == summary || own.length > summary.length)
+    fn covers(&self, nth: usize, digest: &ChunkDigest) -> bool {
+        self.chunks().get(nth).is_some_and(|own| own == digest || own.length > digest.length)
     }
 }
 
@@ -45,7 +45,7 @@ pub struct Evidence {
     pub commit: Offset,
     pub witnesses: [Witness; 3],
     /// Each chunk as far as the witnesses hold it between them, frame by frame, if that has been looked into.
-    pub pieced: Vec<Summary>,
+    pub pieced: Vec<ChunkDigest>,
 }
 
 /// The decision.
@@ -60,10 +60,10 @@ pub struct Verdict {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
-    pub summary: Summary,
+    pub digest: ChunkDigest,
     /// Wholly below a commit mark, so it keeps the lease's version. The others get the seal's (S11).
     pub finished: bool,
-    /// By seat.
+    /// By replica.
     pub held: [bool; 3],
 }
 
@@ -89,7 +89,7 @@ pub fn choose_end(evidence: &Evidence) -> Option<Verdict> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rest {
     /// They verify this far, which is the prefix itself if it has no good frame there.
-    Verified(Summary),
+    Verified(ChunkDigest),
     /// It has none, but it knows that it may have lost some. That says as little as a destroyed disk does.
     Lost,
     /// It is silent, or can't read there. Either may pass.
@@ -98,12 +98,12 @@ pub enum Rest {
 
 /// The furthest that any replica carries `prefix`. That is `prefix` itself only if the chunk ends there, and `None`
 /// while some replica might have the next frame, or none can say that there never was one.
-pub fn extend(prefix: Summary, answers: &[Rest]) -> Option<Summary> {
+pub fn extend(prefix: ChunkDigest, answers: &[Rest]) -> Option<ChunkDigest> {
     let verified = answers.iter().filter_map(|answer| match answer {
-        Rest::Verified(summary) => Some(*summary),
+        Rest::Verified(digest) => Some(*digest),
         Rest::Lost | Rest::Unknown => None,
     });
-    let longest = verified.max_by_key(|summary| summary.length)?;
+    let longest = verified.max_by_key(|digest| digest.length)?;
     if longest.length > prefix.length {
         Some(longest)
     } else {
@@ -116,13 +116,13 @@ pub fn verified(evidence: &Evidence) -> Vec<Kept> {
     evidence.keep(longest(&Evidence { pieced: Vec::new(), ..evidence.clone() }), Offset(0))
 }
 
-fn longest(evidence: &Evidence) -> Vec<Summary> {
+fn longest(evidence: &Evidence) -> Vec<ChunkDigest> {
     unbroken((0..).map_while(|nth| evidence.longest_of(nth)))
 }
 
 /// Stops at the first chunk that isn't whole. Keeping a later one would put a hole in a writer's order, and
 /// readers would then drop the resent record as a duplicate.
-fn unbroken(chunks: impl Iterator<Item = Summary>) -> Vec<Summary> {
+fn unbroken(chunks: impl Iterator<Item = ChunkDigest>) -> Vec<ChunkDigest> {
     let mut whole_so_far = true;
     chunks
         .take_while(|chunk| std::mem::replace(&mut whole_so_far, chunk.padded) && chunk.length > 0)
@@ -137,32 +137,33 @@ impl Evidence {
     }
 
     /// The most that is known to be left of the `nth` chunk.
-    pub fn longest_of(&self, nth: usize) -> Option<Summary> {
+    pub fn longest_of(&self, nth: usize) -> Option<ChunkDigest> {
         let replicas = self.witnesses.iter().filter_map(|witness| witness.chunks().get(nth));
-        replicas.chain(self.pieced.get(nth)).max_by_key(|summary| summary.length).copied()
+        replicas.chain(self.pieced.get(nth)).max_by_key(|digest| digest.length).copied()
     }
 
     pub fn index(&self, nth: usize) -> ChunkIndex {
         ChunkIndex(self.from.0.saturating_add(nth as u32))
     }
 
-    fn end_of(&self, chunks: &[Summary]) -> Offset {
+    fn end_of(&self, chunks: &[ChunkDigest]) -> Offset {
         match chunks.split_last() {
             Some((last, before)) => self.chunk_size.end_of(self.index(before.len()), last),
             None => self.chunk_size.start_of(self.from),
         }
     }
 
-    fn keep(&self, chunks: Vec<Summary>, commit: Offset) -> Vec<Kept> {
+    fn keep(&self, chunks: Vec<ChunkDigest>, commit: Offset) -> Vec<Kept> {
         // A chunk that only exists in pieces has to be mended, and provisional chunks are consecutive.
         let mut all_held = true;
-        let keep = |(nth, summary): (usize, Summary)| {
-            all_held &= self.witnesses.iter().any(|seat| seat.covers(nth, &summary));
+        let keep = |(nth, digest): (usize, ChunkDigest)| {
+            all_held &= self.witnesses.iter().any(|replica| replica.covers(nth, &digest));
             let finished =
-                all_held && summary.padded && self.chunk_size.end_of(self.index(nth), &summary) <= commit;
-            // A silent seat synced every finished chunk too, and has said nothing to the contrary.
-            let holds = |seat: &Witness| seat.covers(nth, &summary) || (finished && *seat == Witness::Silent);
-            Kept { summary, finished, held: self.witnesses.each_ref().map(holds) }
+                all_held && digest.padded && self.chunk_size.end_of(self.index(nth), &digest) <= commit;
+            // A silent replica synced every finished chunk too, and has said nothing to the contrary.
+            let holds =
+                |replica: &Witness| replica.covers(nth, &digest) || (finished && *replica == Witness::Silent);
+            Kept { digest, finished, held: self.witnesses.each_ref().map(holds) }
         };
         chunks.into_iter().enumerate().map(keep).collect()
     }

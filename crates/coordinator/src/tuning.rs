@@ -19,7 +19,7 @@ pub struct Tuning {
     /// About how long a lease that has finished a chunk stays put. One that hasn't stays ten times as long.
     pub tenure: Duration,
     /// How long a server has to take up a new lease, or more if the file's leases have been failing.
-    pub nudge_time: Duration,
+    pub notify_timeout: Duration,
     /// How long a primary has to hand over, before it is fenced.
     pub hand_over_time: Duration,
     /// A slow disk that syncs this much while its slower appends wait is taken for overworked, rather than sick.
@@ -54,7 +54,7 @@ impl Default for Tuning {
             uptime_interval: Duration::from_secs(30),
             reach_bytes: 32 << 30,
             tenure: Duration::from_secs(60),
-            nudge_time: Duration::from_millis(300),
+            notify_timeout: Duration::from_millis(300),
             hand_over_time: Duration::from_secs(5),
             swamped_bytes: 20 << 20,
             witness_time: Duration::from_millis(100),

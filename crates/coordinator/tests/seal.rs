@@ -1,28 +1,28 @@
 //! Where a failed lease ends (S10), and each tempting shortcut that would lose an acknowledged record.
 
 use proptest::prelude::*;
-use protocol::messages::orders::Testimony;
-use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
+use protocol::messages::orders::FenceReply;
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use tallyfs_coordinator::seal::Witness::{Destroyed, Silent};
 use tallyfs_coordinator::seal::{Evidence, Rest, Verdict, Witness, choose_end, extend, verified};
 
 /// So that offset 2300 reads as position 300 of chunk 2.
 const CHUNK: u64 = 1000;
 
-fn chunk(length: u64) -> Summary {
-    Summary { length: length as u32, checksum: length as u32, records: 1, padded: length == CHUNK }
+fn chunk(length: u64) -> ChunkDigest {
+    ChunkDigest { length: length as u32, checksum: length as u32, records: 1, padded: length == CHUNK }
 }
 
-fn up_to(end: u64) -> Vec<Summary> {
+fn up_to(end: u64) -> Vec<ChunkDigest> {
     (0..end.div_ceil(CHUNK)).map(|nth| chunk(CHUNK.min(end - nth * CHUNK))).collect()
 }
 
 fn live(synced: u64, commit: u64) -> Witness {
-    Witness::Heard(Testimony::Live { commit: Offset(commit), chunks: up_to(synced) })
+    Witness::Heard(FenceReply::Live { commit: Offset(commit), chunks: up_to(synced) })
 }
 
 fn restarted(lengths: &[u64]) -> Witness {
-    Witness::Heard(Testimony::Restarted { chunks: lengths.iter().copied().map(chunk).collect() })
+    Witness::Heard(FenceReply::Restarted { chunks: lengths.iter().copied().map(chunk).collect() })
 }
 
 fn evidence(commit: u64, witnesses: [Witness; 3]) -> Evidence {
@@ -91,7 +91,7 @@ fn nothing_is_kept_after_a_chunk_that_nobody_has_whole() {
 }
 
 #[test]
-fn a_silent_seat_holds_only_what_was_finished() {
+fn a_silent_replica_holds_only_what_was_finished() {
     let verdict = choose_end(&evidence(0, [Silent, live(2300, 1200), live(2800, 1000)])).unwrap();
     assert_eq!(verdict.commit, Offset(1200));
     let witnesses = [false, true, true];
@@ -107,7 +107,7 @@ fn a_lease_that_took_nothing_leaves_no_chunk() {
 #[test]
 fn readers_of_an_overdue_seal_get_what_a_witness_verified() {
     let kept = verified(&evidence(1000, [restarted(&[1000, 300]), Silent, Silent]));
-    let lengths: Vec<_> = kept.iter().map(|kept| (kept.summary.length, kept.held)).collect();
+    let lengths: Vec<_> = kept.iter().map(|kept| (kept.digest.length, kept.held)).collect();
     assert_eq!(lengths, [(1000, [true, false, false]), (300, [true, false, false])]);
 }
 
@@ -123,24 +123,24 @@ fn a_chunk_ends_only_where_no_replica_might_have_the_next_frame() {
 }
 
 proptest! {
-    /// Seat `intact` lost nothing, though it may be silent. The other two may have lost anything.
+    /// Replica `intact` lost nothing, though it may be silent. The other two may have lost anything.
     #[test]
     fn an_acknowledged_byte_is_never_cut_off(
         acknowledged in 0..4000_u64,
         intact in 0..3_usize,
-        seats in prop::array::uniform3((0..4, 0..2000_u64, prop::collection::vec(0..=CHUNK, 0..6))),
+        replicas in prop::array::uniform3((0..4, 0..2000_u64, prop::collection::vec(0..=CHUNK, 0..6))),
     ) {
-        let witnesses = std::array::from_fn(|seat| {
-            let (fate, extra, left) = &seats[seat];
+        let witnesses = std::array::from_fn(|replica| {
+            let (fate, extra, left) = &replicas[replica];
             match fate {
                 0 => Silent,
                 1 => live(acknowledged + extra, acknowledged / 2),
-                _ if seat == intact => Witness::Heard(Testimony::Restarted { chunks: up_to(acknowledged + extra) }),
+                _ if replica == intact => Witness::Heard(FenceReply::Restarted { chunks: up_to(acknowledged + extra) }),
                 2 => restarted(left),
                 _ => Destroyed,
             }
         });
-        let can_decide = !witnesses.contains(&Silent) || seats.iter().any(|seat| seat.0 == 1);
+        let can_decide = !witnesses.contains(&Silent) || replicas.iter().any(|replica| replica.0 == 1);
         let verdict = choose_end(&evidence(0, witnesses));
         prop_assert_eq!(verdict.is_some(), can_decide);
         if let Some(verdict) = verdict {

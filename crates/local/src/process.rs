@@ -98,7 +98,7 @@ pub(crate) fn by_command_line() -> BTreeMap<Vec<String>, u32> {
 /// This user's processes that were run as `program subcommand`, from whichever directory.
 pub(crate) fn named(program: &str, subcommand: &str) -> Vec<u32> {
     let user = rustix::process::getuid().as_raw();
-    let is_ours = |pid| fs::metadata(format!("/proc/{pid}")).is_ok_and(|facts| facts.uid() == user);
+    let is_ours = |pid| fs::metadata(format!("/proc/{pid}")).is_ok_and(|info| info.uid() == user);
     let is_named = |argv: &[String]| matches!(argv, [path, first, ..] if Path::new(path).ends_with(program) && first == subcommand);
     by_command_line()
         .into_iter()

@@ -130,8 +130,8 @@ fn registry() -> Option<PathBuf> {
     let user = rustix::process::getuid().as_raw();
     let path = PathBuf::from(format!("/tmp/tallyfs-dev-{user}"));
     _ = DirBuilder::new().mode(0o700).create(&path);
-    let facts = fs::symlink_metadata(&path).ok()?;
-    (facts.is_dir() && facts.uid() == user && facts.mode() & 0o022 == 0).then_some(path)
+    let info = fs::symlink_metadata(&path).ok()?;
+    (info.is_dir() && info.uid() == user && info.mode() & 0o022 == 0).then_some(path)
 }
 
 #[cfg(test)]

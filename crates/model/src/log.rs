@@ -1,6 +1,6 @@
 //! The frames that the primary writes. They are the same in every run, so a replica is just a length a chunk.
 
-use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 
 pub const MOST_CHUNKS: usize = 3;
 const FRAME_BYTES: u32 = 64;
@@ -59,19 +59,19 @@ impl Log {
     }
 
     /// The chunks from `from` on, as far as the last that isn't empty.
-    pub(crate) fn summaries(self, lengths: Lengths, from: usize) -> Vec<Summary> {
+    pub(crate) fn digests(self, lengths: Lengths, from: usize) -> Vec<ChunkDigest> {
         let until = lengths.iter().rposition(|length| *length > 0).map_or(0, |last| last + 1);
-        let summary = |frames: &u8| Summary {
+        let digest = |frames: &u8| ChunkDigest {
             length: u32::from(*frames) * FRAME_BYTES,
             checksum: 0,
             records: self.records_in(*frames).into(),
             padded: *frames == self.whole(),
         };
-        lengths[..until].iter().skip(from).map(summary).collect()
+        lengths[..until].iter().skip(from).map(digest).collect()
     }
 
-    pub(crate) fn frames_in(summary: Summary) -> u8 {
-        (summary.length / FRAME_BYTES) as u8
+    pub(crate) fn frames_in(digest: ChunkDigest) -> u8 {
+        (digest.length / FRAME_BYTES) as u8
     }
 
     /// Each record's offset and sequence number.

@@ -53,8 +53,9 @@ pub fn sights(scope: Scope) -> Vec<Property<Scope>> {
             Property::sometimes(
                 "two replicas have lost data, and the third can't be read",
                 |_, state: &State| {
-                    let is_unreadable = |seat: usize| matches!(state.heard[seat], Heard::Unreadable { .. });
-                    is_unreadable(0) && state.seats[1..].iter().all(|seat| seat.has_lost_data)
+                    let is_unreadable =
+                        |replica: usize| matches!(state.heard[replica], Heard::Unreadable { .. });
+                    is_unreadable(0) && state.replicas[1..].iter().all(|replica| replica.has_lost_data)
                 },
             ),
         ],
@@ -67,8 +68,9 @@ fn covers(longer: Lengths, shorter: Lengths) -> bool {
 }
 
 fn is_on_some_disk(scope: &Scope, state: &State) -> bool {
-    let longest =
-        std::array::from_fn(|chunk| state.seats.iter().map(|seat| seat.disk[chunk]).fold(0, u8::max));
+    let longest = std::array::from_fn(|chunk| {
+        state.replicas.iter().map(|replica| replica.disk[chunk]).fold(0, u8::max)
+    });
     covers(longest, scope.log.prefix(state.committed))
 }
 
@@ -78,7 +80,7 @@ fn is_within_the_seal(scope: &Scope, state: &State) -> bool {
 
 fn current_replicas_are_whole(_: &Scope, state: &State) -> bool {
     let is_whole = |chunk: usize| {
-        state.seats.iter().all(|it| !it.current[chunk] || it.disk[chunk] == state.table[chunk].frames)
+        state.replicas.iter().all(|it| !it.current[chunk] || it.disk[chunk] == state.table[chunk].frames)
     };
     (0..MOST_CHUNKS).all(is_whole)
 }

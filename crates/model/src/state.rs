@@ -6,7 +6,7 @@ pub const PRIMARY: usize = 0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    pub seats: [Seat; 3],
+    pub replicas: [ReplicaSlot; 3],
     /// The most frames that the primary can have acknowledged. An answer may be on its way for any length of time.
     pub committed: u8,
     /// The lease has run out, by the primary's clock and so perhaps by the coordinator's.
@@ -29,7 +29,7 @@ pub struct State {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Seat {
+pub struct ReplicaSlot {
     pub process: Process,
     pub fenced: bool,
     /// How many frames it has taken.

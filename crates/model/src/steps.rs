@@ -1,46 +1,46 @@
 //! What can happen. Each step returns `None` where it can't.
 
 use coordinator::seal::{Evidence, Rest, Witness, choose_end, extend};
-use protocol::messages::orders::Testimony;
-use protocol::{ChunkIndex, Offset, Summary};
+use protocol::messages::orders::FenceReply;
+use protocol::{ChunkDigest, ChunkIndex, Offset};
 
 use crate::Shortcut::*;
 use crate::log::{Lengths, Log, MOST_CHUNKS};
 use crate::promises::dropped_by_second_split;
-use crate::state::{Heard, PRIMARY, Process, Read, Row, Seat, Stage, State};
+use crate::state::{Heard, PRIMARY, Process, Read, ReplicaSlot, Row, Stage, State};
 use crate::{Focus, Scope};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Take {
-        seat: usize,
+        replica: usize,
     },
     Sync {
-        seat: usize,
+        replica: usize,
         chunk: usize,
     },
     /// The process dies. Of what it hadn't synced, the chunks in the bit set `kept` reach the disk anyway.
     Crash {
-        seat: usize,
+        replica: usize,
         kept: u8,
     },
     /// Rot, or an old image: the last frame of a chunk no longer verifies. The process may not notice.
     Lose {
-        seat: usize,
+        replica: usize,
         chunk: usize,
     },
     Wipe {
-        seat: usize,
+        replica: usize,
     },
 
     Heartbeat,
     End,
     Fence {
-        seat: usize,
+        replica: usize,
     },
     /// Like `Fence`, but the last frame of a chunk can't be read.
     FenceAtBadSector {
-        seat: usize,
+        replica: usize,
         chunk: usize,
     },
     Seal,
@@ -49,12 +49,12 @@ pub enum Step {
     Skip,
     SendRead,
     Confirm {
-        seat: usize,
+        replica: usize,
     },
     AnswerRead,
 
     Adopt {
-        seat: usize,
+        replica: usize,
         chunk: usize,
     },
     Copy {
@@ -73,17 +73,19 @@ impl Scope {
     pub(crate) fn all_steps(&self, steps: &mut Vec<Step>) {
         let chunks = 0..self.log.chunks();
         steps.extend([Step::Heartbeat, Step::End, Step::Seal]);
-        for seat in 0..3 {
-            steps.extend([Step::Take { seat }, Step::Wipe { seat }, Step::Fence { seat }]);
+        for replica in 0..3 {
+            steps.extend([Step::Take { replica }, Step::Wipe { replica }, Step::Fence { replica }]);
             steps.extend(
-                chunks.clone().flat_map(|chunk| [Step::Sync { seat, chunk }, Step::Lose { seat, chunk }]),
+                chunks
+                    .clone()
+                    .flat_map(|chunk| [Step::Sync { replica, chunk }, Step::Lose { replica, chunk }]),
             );
-            steps.extend((0..1 << chunks.len()).map(|kept| Step::Crash { seat, kept }));
+            steps.extend((0..1 << chunks.len()).map(|kept| Step::Crash { replica, kept }));
             match self.focus {
-                Focus::Freshness => steps.push(Step::Confirm { seat }),
-                Focus::Mending => steps.extend(chunks.clone().map(|chunk| Step::Adopt { seat, chunk })),
+                Focus::Freshness => steps.push(Step::Confirm { replica }),
+                Focus::Mending => steps.extend(chunks.clone().map(|chunk| Step::Adopt { replica, chunk })),
                 Focus::BadSectors => {
-                    steps.extend(chunks.clone().map(|chunk| Step::FenceAtBadSector { seat, chunk }))
+                    steps.extend(chunks.clone().map(|chunk| Step::FenceAtBadSector { replica, chunk }))
                 }
             }
         }
@@ -98,23 +100,25 @@ impl Scope {
 
     pub(crate) fn take(&self, step: Step, state: &mut State) -> Option<()> {
         match step {
-            Step::Take { seat } => self.take_frame(state, seat),
-            Step::Sync { seat, chunk } => self.sync(&mut state.seats[seat], chunk),
-            Step::Crash { seat, kept } => self.crash(&mut state.seats[seat], seat == PRIMARY, kept),
-            Step::Lose { seat, chunk } => self.lose(state, seat, chunk),
-            Step::Wipe { seat } => self.wipe(state, seat),
+            Step::Take { replica } => self.take_frame(state, replica),
+            Step::Sync { replica, chunk } => self.sync(&mut state.replicas[replica], chunk),
+            Step::Crash { replica, kept } => {
+                self.crash(&mut state.replicas[replica], replica == PRIMARY, kept)
+            }
+            Step::Lose { replica, chunk } => self.lose(state, replica, chunk),
+            Step::Wipe { replica } => self.wipe(state, replica),
             Step::Heartbeat => self.heartbeat(state),
             Step::End => only_if(state.stage == Stage::Active).map(|()| state.stage = Stage::Ending),
-            Step::Fence { seat } => self.fence(state, seat),
-            Step::FenceAtBadSector { seat, chunk } => self.fence_at_bad_sector(state, seat, chunk),
+            Step::Fence { replica } => self.fence(state, replica),
+            Step::FenceAtBadSector { replica, chunk } => self.fence_at_bad_sector(state, replica, chunk),
             Step::Seal => self.seal(state),
             Step::Expire => only_if(!state.expired).map(|()| state.expired = true),
             Step::Skip => self.skip(state),
             Step::SendRead => only_if(state.next_lease.is_some() && state.read == Read::NotSent)
                 .map(|()| state.read = Read::Waiting { confirmed: [false; 3] }),
-            Step::Confirm { seat } => self.confirm(state, seat),
+            Step::Confirm { replica } => self.confirm(state, replica),
             Step::AnswerRead => self.answer_read(state),
-            Step::Adopt { seat, chunk } => self.adopt(state, seat, chunk),
+            Step::Adopt { replica, chunk } => self.adopt(state, replica, chunk),
             Step::Copy { chunk } => self.copy(state, chunk),
             Step::Reseal { chunk } => self.reseal(state, chunk),
         }?;
@@ -124,75 +128,81 @@ impl Scope {
 
     /// S5.
     fn commit_mark(&self, state: &State) -> u8 {
-        let answered = |seat: Seat| {
-            if self.takes(AcknowledgeBeforeSync) { seat.taken } else { self.log.unbroken(seat.synced) }
+        let answered = |replica: ReplicaSlot| {
+            if self.takes(AcknowledgeBeforeSync) { replica.taken } else { self.log.unbroken(replica.synced) }
         };
-        let mut answers = state.seats.map(answered);
+        let mut answers = state.replicas.map(answered);
         answers.sort_unstable();
         answers[usize::from(self.takes(AcknowledgeOnTwo))]
     }
 
     /// S3 and S4. A batch that the primary sent can arrive at any later time.
-    fn take_frame(&self, state: &mut State, seat: usize) -> Option<()> {
-        let sent =
-            if seat == PRIMARY && !state.expired { self.log.frames() } else { state.seats[PRIMARY].taken };
-        let seat = &mut state.seats[seat];
-        only_if(seat.process == Process::Named && !seat.fenced && seat.taken < sent)?;
-        seat.taken += 1;
+    fn take_frame(&self, state: &mut State, replica: usize) -> Option<()> {
+        let sent = if replica == PRIMARY && !state.expired {
+            self.log.frames()
+        } else {
+            state.replicas[PRIMARY].taken
+        };
+        let replica = &mut state.replicas[replica];
+        only_if(replica.process == Process::Named && !replica.fenced && replica.taken < sent)?;
+        replica.taken += 1;
         Some(())
     }
 
-    fn sync(&self, seat: &mut Seat, chunk: usize) -> Option<()> {
-        only_if(seat.process == Process::Named && seat.synced[chunk] < self.log.prefix(seat.taken)[chunk])?;
+    fn sync(&self, replica: &mut ReplicaSlot, chunk: usize) -> Option<()> {
+        only_if(
+            replica.process == Process::Named
+                && replica.synced[chunk] < self.log.prefix(replica.taken)[chunk],
+        )?;
         // What is written after a rotten frame can't be reached.
-        seat.disk[chunk] += u8::from(seat.disk[chunk] == seat.synced[chunk]);
-        seat.synced[chunk] += 1;
+        replica.disk[chunk] += u8::from(replica.disk[chunk] == replica.synced[chunk]);
+        replica.synced[chunk] += 1;
         Some(())
     }
 
-    fn crash(&self, seat: &mut Seat, is_primary: bool, kept: u8) -> Option<()> {
-        only_if(seat.process == Process::Named)?;
-        let taken = self.log.prefix(seat.taken);
+    fn crash(&self, replica: &mut ReplicaSlot, is_primary: bool, kept: u8) -> Option<()> {
+        only_if(replica.process == Process::Named)?;
+        let taken = self.log.prefix(replica.taken);
         for chunk in (0..MOST_CHUNKS).filter(|chunk| kept & 1 << chunk != 0) {
-            only_if(seat.disk[chunk] == seat.synced[chunk] && seat.synced[chunk] < taken[chunk])?;
-            seat.disk[chunk] = taken[chunk];
+            only_if(replica.disk[chunk] == replica.synced[chunk] && replica.synced[chunk] < taken[chunk])?;
+            replica.disk[chunk] = taken[chunk];
         }
         // Its answers may still be on their way, and so may a primary's batches.
-        seat.synced = self.log.prefix(self.log.unbroken(seat.synced));
+        replica.synced = self.log.prefix(self.log.unbroken(replica.synced));
         if !is_primary {
-            seat.taken = self.log.unbroken(seat.synced);
+            replica.taken = self.log.unbroken(replica.synced);
         }
-        (seat.process, seat.fenced) = (Process::Restarted, false);
+        (replica.process, replica.fenced) = (Process::Restarted, false);
         Some(())
     }
 
     /// A loss makes no difference until something reads the disk, so it is put off until something could.
-    fn spend_a_loss(&self, state: &mut State, seat: usize) -> Option<()> {
+    fn spend_a_loss(&self, state: &mut State, replica: usize) -> Option<()> {
         only_if(match state.stage {
             Stage::Active => false,
             Stage::Ending => {
-                state.seats[seat].process != Process::Named && state.heard[seat] == Heard::Nothing
+                state.replicas[replica].process != Process::Named && state.heard[replica] == Heard::Nothing
             }
             Stage::Sealed => self.focus == Focus::Mending,
         })?;
-        state.seats[seat].has_lost_data = true;
-        only_if(state.seats.iter().filter(|seat| seat.has_lost_data).count() <= self.losses)
+        state.replicas[replica].has_lost_data = true;
+        only_if(state.replicas.iter().filter(|replica| replica.has_lost_data).count() <= self.losses)
     }
 
-    fn lose(&self, state: &mut State, seat: usize, chunk: usize) -> Option<()> {
-        self.spend_a_loss(state, seat)?;
-        let seat = &mut state.seats[seat];
-        seat.disk[chunk] = seat.disk[chunk].checked_sub(1)?;
+    fn lose(&self, state: &mut State, replica: usize, chunk: usize) -> Option<()> {
+        self.spend_a_loss(state, replica)?;
+        let replica = &mut state.replicas[replica];
+        replica.disk[chunk] = replica.disk[chunk].checked_sub(1)?;
         // Its checksum gives it away to whoever reads it.
-        seat.current[chunk] = false;
+        replica.current[chunk] = false;
         Some(())
     }
 
-    fn wipe(&self, state: &mut State, seat: usize) -> Option<()> {
-        self.spend_a_loss(state, seat)?;
-        let seat = &mut state.seats[seat];
-        only_if(seat.process == Process::Restarted)?;
-        (seat.process, seat.disk, seat.current) =
+    fn wipe(&self, state: &mut State, replica: usize) -> Option<()> {
+        self.spend_a_loss(state, replica)?;
+        let replica = &mut state.replicas[replica];
+        only_if(replica.process == Process::Restarted)?;
+        (replica.process, replica.disk, replica.current) =
             (Process::OnNewDisk, Lengths::default(), Default::default());
         Some(())
     }
@@ -204,30 +214,30 @@ impl Scope {
     }
 
     /// A replica finishes its syncs before it reports. An answer stays good however late it is used.
-    fn fence(&self, state: &mut State, seat: usize) -> Option<()> {
-        only_if(state.stage == Stage::Ending && state.heard[seat] == Heard::Nothing)?;
-        let commit = if seat == PRIMARY { state.committed } else { 0 };
-        let (heard, seat) = (&mut state.heard[seat], &mut state.seats[seat]);
-        *heard = match seat.process {
+    fn fence(&self, state: &mut State, replica: usize) -> Option<()> {
+        only_if(state.stage == Stage::Ending && state.heard[replica] == Heard::Nothing)?;
+        let commit = if replica == PRIMARY { state.committed } else { 0 };
+        let (heard, replica) = (&mut state.heard[replica], &mut state.replicas[replica]);
+        *heard = match replica.process {
             Process::Named if state.expired && self.takes(ForgetAnExpiredLease) => {
                 Heard::Live { synced: 0, commit: 0 }
             }
             Process::Named => {
-                only_if(seat.synced == self.log.prefix(seat.taken))?;
-                Heard::Live { synced: seat.taken, commit }
+                only_if(replica.synced == self.log.prefix(replica.taken))?;
+                Heard::Live { synced: replica.taken, commit }
             }
-            Process::Restarted => Heard::Restarted(seat.disk),
+            Process::Restarted => Heard::Restarted(replica.disk),
             Process::OnNewDisk => Heard::NewDisk,
         };
-        seat.fenced = seat.process == Process::Named;
+        replica.fenced = replica.process == Process::Named;
         Some(())
     }
 
-    fn fence_at_bad_sector(&self, state: &mut State, seat: usize, chunk: usize) -> Option<()> {
-        self.fence(state, seat)?;
-        let Heard::Restarted(mut verified) = state.heard[seat] else { return None };
+    fn fence_at_bad_sector(&self, state: &mut State, replica: usize, chunk: usize) -> Option<()> {
+        self.fence(state, replica)?;
+        let Heard::Restarted(mut verified) = state.heard[replica] else { return None };
         verified[chunk] = verified[chunk].checked_sub(1)?;
-        state.heard[seat] = Heard::Unreadable { verified, chunk: chunk as u8 };
+        state.heard[replica] = Heard::Unreadable { verified, chunk: chunk as u8 };
         Some(())
     }
 
@@ -235,7 +245,7 @@ impl Scope {
     fn is_end_certain(&self, state: &State) -> bool {
         let sealed = state.sealed_lengths();
         let Some(last) = sealed.iter().position(|frames| *frames < self.log.whole()) else { return true };
-        let prefix = Summary::default();
+        let prefix = ChunkDigest::default();
         let answers = state.heard.map(|heard| match heard {
             Heard::Unreadable { verified, chunk }
                 if usize::from(chunk) == last && verified[last] == sealed[last] =>
@@ -248,8 +258,8 @@ impl Scope {
     }
 
     fn witness(&self, state: &State, heard: Heard) -> Witness {
-        let chunks = |lengths| self.log.summaries(lengths, state.finished.into());
-        let live = |lengths, commit| Witness::Heard(Testimony::Live { commit, chunks: chunks(lengths) });
+        let chunks = |lengths| self.log.digests(lengths, state.finished.into());
+        let live = |lengths, commit| Witness::Heard(FenceReply::Live { commit, chunks: chunks(lengths) });
         let all_heard = !state.heard.contains(&Heard::Nothing);
         match heard {
             Heard::Nothing if self.takes(TakeSilenceForLoss) => Witness::Destroyed,
@@ -259,7 +269,7 @@ impl Scope {
             Heard::Restarted(disk) if self.takes(TrustRestartedAsLive) => live(disk, Offset(0)),
             Heard::Restarted(disk) if self.takes(TakeShortestRestarted) && all_heard => live(disk, Offset(0)),
             Heard::Restarted(disk) | Heard::Unreadable { verified: disk, .. } => {
-                Witness::Heard(Testimony::Restarted { chunks: chunks(disk) })
+                Witness::Heard(FenceReply::Restarted { chunks: chunks(disk) })
             }
         }
     }
@@ -277,7 +287,7 @@ impl Scope {
         let (finished, sealed) = state.table.split_at_mut(state.finished.into());
         finished.fill(Row { frames: self.log.whole(), holders: [true; 3], ..Row::default() });
         for (row, kept) in sealed.iter_mut().zip(&verdict.chunks) {
-            *row = Row { frames: Log::frames_in(kept.summary), holders: kept.held, ..Row::default() };
+            *row = Row { frames: Log::frames_in(kept.digest), holders: kept.held, ..Row::default() };
         }
         let has_live_witness = state.heard.iter().any(|heard| matches!(heard, Heard::Live { .. }));
         only_if(has_live_witness || self.is_end_certain(state) || self.takes(TakeUnreadableForLoss))?;
@@ -303,7 +313,7 @@ impl Scope {
         only_if(state.stage == Stage::Ending && state.next_lease.is_none())?;
         let after_restarted = state.heard.iter().find_map(|heard| match heard {
             Heard::Restarted(disk) if self.takes(MoveOnAtARestartedFence) => {
-                Some(self.log.summaries(*disk, 0).len())
+                Some(self.log.digests(*disk, 0).len())
             }
             _ => None,
         });
@@ -313,47 +323,48 @@ impl Scope {
     }
 
     /// S15.
-    fn confirm(&self, state: &mut State, seat: usize) -> Option<()> {
+    fn confirm(&self, state: &mut State, replica: usize) -> Option<()> {
         let Read::Waiting { confirmed } = &mut state.read else { return None };
-        let Seat { process, fenced, .. } = state.seats[seat];
+        let ReplicaSlot { process, fenced, .. } = state.replicas[replica];
         only_if(
-            !fenced && (process == Process::Named || seat != PRIMARY && self.takes(LetRestartedConfirm)),
+            !fenced && (process == Process::Named || replica != PRIMARY && self.takes(LetRestartedConfirm)),
         )?;
-        confirmed[seat] = true;
+        confirmed[replica] = true;
         Some(())
     }
 
     fn answer_read(&self, state: &mut State) -> Option<()> {
         only_if(state.read == Read::Waiting { confirmed: [true; 3] })?;
         only_if(
-            state.seats[PRIMARY].process == Process::Named && (!state.expired || self.takes(ReadAfterExpiry)),
+            state.replicas[PRIMARY].process == Process::Named
+                && (!state.expired || self.takes(ReadAfterExpiry)),
         )?;
         state.read = Read::Answered;
         Some(())
     }
 
     /// S11. A replica that matches is cut to length and becomes a holder. One that doesn't stops being one.
-    fn adopt(&self, state: &mut State, seat: usize, chunk: usize) -> Option<()> {
+    fn adopt(&self, state: &mut State, replica: usize, chunk: usize) -> Option<()> {
         let row = &mut state.table[chunk];
         only_if(
             state.stage == Stage::Sealed && chunk >= state.finished.into() && row.frames > 0 && !row.mended,
         )?;
-        let (holds, seat) = (&mut row.holders[seat], &mut state.seats[seat]);
-        if seat.process == Process::Named {
-            only_if(seat.synced == self.log.prefix(seat.taken))?;
-            seat.fenced = true;
+        let (holds, replica) = (&mut row.holders[replica], &mut state.replicas[replica]);
+        if replica.process == Process::Named {
+            only_if(replica.synced == self.log.prefix(replica.taken))?;
+            replica.fenced = true;
         }
-        *holds = seat.disk[chunk] >= row.frames || (*holds && self.takes(AdoptWithoutChecking));
-        seat.current[chunk] = *holds;
-        seat.disk[chunk] = seat.disk[chunk].min(row.frames);
+        *holds = replica.disk[chunk] >= row.frames || (*holds && self.takes(AdoptWithoutChecking));
+        replica.current[chunk] = *holds;
+        replica.disk[chunk] = replica.disk[chunk].min(row.frames);
         Some(())
     }
 
     /// S21, twice over.
     fn copy(&self, state: &mut State, chunk: usize) -> Option<()> {
-        only_if(state.seats.iter().any(|seat| seat.current[chunk]))?;
+        only_if(state.replicas.iter().any(|replica| replica.current[chunk]))?;
         state.table[chunk] = Row { frames: state.table[chunk].frames, mended: true, ..Row::default() };
-        state.seats.iter_mut().for_each(|seat| seat.current[chunk] = false);
+        state.replicas.iter_mut().for_each(|replica| replica.current[chunk] = false);
         Some(())
     }
 
@@ -363,17 +374,17 @@ impl Scope {
         only_if(before > 0 && chunk >= state.finished.into() && holders == [false; 3] && !mended)?;
         // A replica that missed the fence could otherwise sync more after it was examined, and so complete an
         // acknowledgement beyond the new end.
-        let is_still = |seat: &Seat| seat.process != Process::Named || seat.fenced;
-        only_if(state.seats.iter().all(is_still) || self.takes(ResealWithoutFencing))?;
+        let is_still = |replica: &ReplicaSlot| replica.process != Process::Named || replica.fenced;
+        only_if(state.replicas.iter().all(is_still) || self.takes(ResealWithoutFencing))?;
         let dropped = dropped_by_second_split(self, state);
-        let verified = state.seats.map(|seat| seat.disk[chunk].min(before));
+        let verified = state.replicas.map(|replica| replica.disk[chunk].min(before));
         let frames = verified.into_iter().fold(0, u8::max);
         state.table[chunk] =
             Row { frames, holders: verified.map(|it| it == frames), mended: false, resealed: true };
         let changed =
             if frames < before && !self.takes(KeepLaterChunksAtReseal) { MOST_CHUNKS } else { chunk + 1 };
         state.table[chunk + 1..changed].fill(Row::default());
-        state.seats.iter_mut().for_each(|seat| seat.current[chunk..changed].fill(false));
+        state.replicas.iter_mut().for_each(|replica| replica.current[chunk..changed].fill(false));
         state.dropped = dropped;
         Some(())
     }

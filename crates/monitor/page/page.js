@@ -71,7 +71,7 @@ function showRepair(repair) {
   const left = census.under_replicated + census.to_drain + census.to_spread;
   backlog = left && Math.max(backlog, left);
   const [tone, headline] =
-    census.unavailable > 0 ? ["bad", `${some(census.unavailable, "chunk")} out of reach`]
+    census.unavailable > 0 ? ["bad", `${some(replication.unavailable, "chunk")} out of reach`]
     : left === 0 ? ["good", repair.rebalancing ? "Rebalancing" : "Nothing to repair"]
     : left === census.in_grace ? ["warn", "Waiting for servers to return"]
     : ["warn", `Repairing: ${some(left, "chunk")} to go`];

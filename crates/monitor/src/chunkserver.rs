@@ -3,28 +3,28 @@
 use axum::Router;
 use axum::routing::get;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
-use protocol::vitals::{ChunkserverVitals, Probe};
+use protocol::stats::{ChunkserverStats, StatsSource};
 
 use crate::{Sheet, http};
 
-pub fn watch_chunkserver(node: &mut rpc::Router, probe: Probe<ChunkserverVitals>) {
+pub fn watch_chunkserver(node: &mut rpc::Router, probe: StatsSource<ChunkserverStats>) {
     let scraped = probe.clone();
     let metrics = get(move || std::future::ready(http::metrics(sheet(&scraped()))));
     http::host(node, move || probe().health, Router::new().route("/metrics", metrics));
 }
 
-fn sheet(vitals: &ChunkserverVitals) -> Sheet {
+fn sheet(stats: &ChunkserverStats) -> Sheet {
     let mut sheet = Sheet::new("chunkserver");
-    sheet.gauge("node_healthy", "Whether /health says ok", vitals.health.is_ok());
-    sheet.counter("append_bytes", "Bytes of records acknowledged as primary", vitals.appends.bytes);
+    sheet.gauge("node_healthy", "Whether /health says ok", stats.health.is_ok());
+    sheet.counter("append_bytes", "Bytes of records acknowledged as primary", stats.appends.bytes);
     let help = "From a record's arrival at this primary to its acknowledgement";
-    sheet.latencies("append_latency_seconds", help, &vitals.appends);
-    let seats = [("primary", vitals.primary_seats), ("secondary", vitals.secondary_seats)];
-    sheet.gauges(("leases", "seat"), "Leases that this server is part of", seats);
-    let queues = [("primary", vitals.primary_queue_bytes), ("secondary", vitals.secondary_queue_bytes)];
-    sheet.gauges(("queued_bytes", "seat"), "Appends that are waiting for a disk, under load", queues);
+    sheet.latencies("append_latency_seconds", help, &stats.appends);
+    let replicas = [("primary", stats.primary_replicas), ("secondary", stats.secondary_replicas)];
+    sheet.gauges(("leases", "replica"), "Leases that this server is part of", replicas);
+    let queues = [("primary", stats.primary_queue_bytes), ("secondary", stats.secondary_queue_bytes)];
+    sheet.gauges(("queued_bytes", "replica"), "Appends that are waiting for a disk, under load", queues);
 
-    let disks = || vitals.disks.iter().map(|(dir, report)| (dir.display(), report.as_ref()));
+    let disks = || stats.disks.iter().map(|(dir, report)| (dir.display(), report.as_ref()));
     let is =
         |health| disks().map(move |(dir, it)| (dir, it.map_or(DiskHealth::Failed, |it| it.health) == health));
     sheet.gauges(

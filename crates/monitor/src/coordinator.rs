@@ -6,9 +6,9 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use protocol::Addr;
 use protocol::messages::admin::ClusterStatus;
+use protocol::messages::housekeeping::RepairInfo;
 use protocol::messages::members::{Condition, Member};
-use protocol::messages::upkeep::RepairFacts;
-use protocol::vitals::{CoordinatorVitals, Probe};
+use protocol::stats::{CoordinatorStats, StatsSource};
 use rpc::Identity;
 
 use crate::overview::Observer;
@@ -20,7 +20,7 @@ pub fn watch_coordinator(
     node: &mut rpc::Router,
     addr: Addr,
     identity: Identity,
-    probe: Probe<CoordinatorVitals>,
+    probe: StatsSource<CoordinatorStats>,
     allowed_hosts: Option<AllowedHosts>,
 ) {
     let observer = Arc::new(Observer::new(addr, identity));
@@ -33,12 +33,12 @@ pub fn watch_coordinator(
     http::host(node, move || probe().health, page.route("/metrics", metrics));
 }
 
-async fn sheet(vitals: CoordinatorVitals, observer: &Observer) -> Sheet {
-    let overview = if vitals.leads { Some(observer.overview().await) } else { None };
+async fn sheet(stats: CoordinatorStats, observer: &Observer) -> Sheet {
+    let overview = if stats.leads { Some(observer.overview().await) } else { None };
     let mut sheet = Sheet::new("coordinator");
-    sheet.gauge("node_healthy", "Whether /health says ok", vitals.health.is_ok());
-    sheet.gauge("coordinator_leader", "Whether this coordinator leads", vitals.leads);
-    sheet.gauge("coordinator_applied_index", "How much of the log it has applied", vitals.applied.0);
+    sheet.gauge("node_healthy", "Whether /health says ok", stats.health.is_ok());
+    sheet.gauge("coordinator_leader", "Whether this coordinator leads", stats.leads);
+    sheet.gauge("coordinator_applied_index", "How much of the log it has applied", stats.applied.0);
     if let Some(overview) = overview
         && let Ok(status) = &overview.status
     {
@@ -90,11 +90,15 @@ fn describe_members(sheet: &mut Sheet, members: &[Member]) {
 
 fn describe_repair(
     sheet: &mut Sheet,
-    RepairFacts { census, totals, stuck, copies_under_way, .. }: &RepairFacts,
+    RepairInfo { replication, totals, stuck, copies_under_way, .. }: &RepairInfo,
 ) {
-    sheet.gauge("chunks_with_one_copy", "Chunks with a single copy within reach", census.one_copy);
-    sheet.gauge("chunks_in_grace", "Under-replicated chunks whose servers may yet return", census.in_grace);
-    sheet.gauge("chunks_to_drain", "Chunks on draining servers", census.to_drain);
+    sheet.gauge("chunks_with_one_copy", "Chunks with a single copy within reach", replication.one_copy);
+    sheet.gauge(
+        "chunks_in_grace",
+        "Under-replicated chunks whose servers may yet return",
+        replication.in_grace,
+    );
+    sheet.gauge("chunks_to_drain", "Chunks on draining servers", replication.to_drain);
     sheet.gauge("repair_copies_under_way", "Copies being made", *copies_under_way);
     let held_up = stuck.iter().map(|(_, chunks)| chunks).sum::<u64>();
     sheet.gauge("repair_stuck_chunks", "Chunks that need work and can't get it", held_up);

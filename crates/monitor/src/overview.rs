@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::messages::admin::{ClusterStatus, Status};
+use protocol::messages::housekeeping::{AskRepair, ListServers, RepairInfo, ServerInfo};
 use protocol::messages::members::{ListMembers, Member};
 use protocol::messages::recovery::AskLoss;
 use protocol::messages::traffic::{AskTraffic, Traffic};
-use protocol::messages::upkeep::{AskRepair, ListServers, RepairFacts, ServerFacts};
 use protocol::{Addr, Request};
 use rpc::{CallError, Coordinators, Identity};
 use runtime::Instant;
@@ -26,8 +26,8 @@ pub struct Overview {
     pub status: Result<ClusterStatus, CallError>,
     pub is_history_lost: bool,
     pub members: Vec<Member>,
-    pub servers: Vec<ServerFacts>,
-    pub repair: Option<RepairFacts>,
+    pub servers: Vec<ServerInfo>,
+    pub repair: Option<RepairInfo>,
     pub traffic: Traffic,
 }
 

@@ -9,9 +9,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use protocol::messages::admin::{ClusterStatus, Failover};
+use protocol::messages::housekeeping::{DiskInfo, Mode, ServerInfo};
 use protocol::messages::namespace::{Entry, List};
 use protocol::messages::traffic::Sample;
-use protocol::messages::upkeep::{DiskFacts, Mode, ServerFacts};
 use protocol::{FilePath, Refusal, Request};
 use rpc::{CallError, Visitor};
 use serde::Deserialize;
@@ -107,15 +107,15 @@ fn describe_status(status: &ClusterStatus) -> Value {
     described
 }
 
-fn describe_failover(Failover { path, at, reason, accused, sealed_after, .. }: &Failover) -> Value {
+fn describe_failover(Failover { path, at, reason, suspect, sealed_after, .. }: &Failover) -> Value {
     json!({
-        "at_s": seconds(*at), "path": path, "reason": reason.to_string(), "accused": accused,
+        "at_s": seconds(*at), "path": path, "reason": reason.to_string(), "accused": suspect,
         "sealed_after_s": sealed_after.as_ref().map(Duration::as_secs_f64),
     })
 }
 
-fn describe_server(ServerFacts { addr, rack, mode, silent_for, leases, disks, .. }: &ServerFacts) -> Value {
-    let sum = |figure: fn(&DiskFacts) -> u64| disks.iter().map(figure).fold(0, u64::saturating_add);
+fn describe_server(ServerInfo { addr, rack, mode, silent_for, leases, disks, .. }: &ServerInfo) -> Value {
+    let sum = |figure: fn(&DiskInfo) -> u64| disks.iter().map(figure).fold(0, u64::saturating_add);
     let mode = match mode {
         Mode::InService => "in service",
         Mode::Draining => "draining",

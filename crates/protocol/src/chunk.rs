@@ -49,9 +49,9 @@ impl ChunkSize {
         Offset(u64::from(index.0) * u64::from(self.0))
     }
 
-    /// Where a chunk that holds `summary` leaves off: after a pad, that is the start of the next.
-    pub fn end_of(self, index: ChunkIndex, summary: &Summary) -> Offset {
-        self.start_of(index) + u64::from(if summary.padded { self.0 } else { summary.length })
+    /// Where a chunk that holds `digest` leaves off: after a pad, that is the start of the next.
+    pub fn end_of(self, index: ChunkIndex, digest: &ChunkDigest) -> Offset {
+        self.start_of(index) + u64::from(if digest.padded { self.0 } else { digest.length })
     }
 }
 
@@ -71,7 +71,7 @@ impl fmt::Display for Handle {
 
 /// What a whole number of frames at the start of a chunk add up to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Summary {
+pub struct ChunkDigest {
     pub length: u32,
     /// Folded from each frame's checksum in turn, so it covers every byte without reading any twice.
     pub checksum: u32,
@@ -80,7 +80,7 @@ pub struct Summary {
     pub padded: bool,
 }
 
-impl Summary {
+impl ChunkDigest {
     pub fn add(&mut self, frame: &Header) {
         assert!(!self.padded, "a frame follows a pad");
         self.length += frame.frame_bytes() as u32;
@@ -110,7 +110,7 @@ pub struct Chunk {
     pub handle: Handle,
     /// A finished chunk keeps its lease's version. A sealed one has the seal's.
     pub version: Version,
-    pub summary: Summary,
+    pub digest: ChunkDigest,
     /// Those believed to be up come first.
     pub holders: Vec<Holder>,
     /// Its seal has yet to be confirmed by three holders, so records in it that were never acknowledged

@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut};
 
-use crate::{Handle, Offset, Sequence, Summary, WriterId};
+use crate::{ChunkDigest, Handle, Offset, Sequence, WriterId};
 
 pub const HEADER_BYTES: usize = 36;
 pub const MAX_RECORD_BYTES: usize = 256 << 10;
@@ -151,16 +151,16 @@ pub fn verify(bytes: &[u8], handle: Handle, position: u32) -> Result<Header, Bad
     Ok(header)
 }
 
-/// Checks `bytes`, which continue the chunk where `summary` leaves off, and adds each good frame to it.
+/// Checks `bytes`, which continue the chunk where `digest` leaves off, and adds each good frame to it.
 ///
-/// On an error, `summary` describes everything before the frame at fault.
-pub fn verify_all(mut bytes: &[u8], handle: Handle, summary: &mut Summary) -> Result<(), BadFrame> {
+/// On an error, `digest` describes everything before the frame at fault.
+pub fn verify_all(mut bytes: &[u8], handle: Handle, digest: &mut ChunkDigest) -> Result<(), BadFrame> {
     while !bytes.is_empty() {
-        if summary.padded {
+        if digest.padded {
             return Err(BadFrame::Header);
         }
-        let header = verify(bytes, handle, summary.length)?;
-        summary.add(&header);
+        let header = verify(bytes, handle, digest.length)?;
+        digest.add(&header);
         bytes = &bytes[header.frame_bytes()..];
     }
     Ok(())

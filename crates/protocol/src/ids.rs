@@ -93,7 +93,7 @@ random_id! {
 }
 random_id! {
     /// Drawn when a coordinator becomes leader.
-    Reign
+    LeaderEpoch
 }
 random_id! {
     /// Drawn for each change to the namespace, so that a retry gets the first try's answer.
@@ -106,11 +106,11 @@ random_id! {
 
 /// A committed point in the coordinator's history.
 ///
-/// A coordinator restored from a backup would come to use the same index again, but not in the same reign (S19).
+/// A coordinator restored from a backup would come to use the same index again, but not in the same leader epoch (S19).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Decision {
+pub struct LogPosition {
     pub index: LogIndex,
-    pub reign: Reign,
+    pub epoch: LeaderEpoch,
 }
 
 /// Where a node listens, as `host:port`.

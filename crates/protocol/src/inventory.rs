@@ -37,9 +37,9 @@ fn mix(word: u64) -> u64 {
 
 /// For each bucket, a sum of its items' hashes, which doesn't depend on their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digests([[u64; 16]; 16]);
+pub struct BucketHashes([[u64; 16]; 16]);
 
-impl Digests {
+impl BucketHashes {
     pub fn add(&mut self, item: &Item) {
         let hash = item.hash_of_handle();
         let sum = &mut self.0.as_flattened_mut()[usize::from(hash as u8)];
@@ -52,11 +52,11 @@ impl Digests {
     }
 }
 
-impl<'a> FromIterator<&'a Item> for Digests {
+impl<'a> FromIterator<&'a Item> for BucketHashes {
     fn from_iter<I: IntoIterator<Item = &'a Item>>(items: I) -> Self {
-        let mut digests = Self::default();
-        items.into_iter().for_each(|item| digests.add(item));
-        digests
+        let mut hashes = Self::default();
+        items.into_iter().for_each(|item| hashes.add(item));
+        hashes
     }
 }
 
@@ -71,8 +71,8 @@ pub struct Listing {
 
 impl Listing {
     /// What to expect in order to hear of the other buckets, and not of these again.
-    pub fn rest_of(&self, expected: &Digests) -> Digests {
-        let (mut rest, found) = (expected.clone(), self.items.iter().collect::<Digests>());
+    pub fn rest_of(&self, expected: &BucketHashes) -> BucketHashes {
+        let (mut rest, found) = (expected.clone(), self.items.iter().collect::<BucketHashes>());
         for index in self.buckets.iter().map(|bucket| usize::from(bucket.0)) {
             rest.0.as_flattened_mut()[index] = found.0.as_flattened()[index];
         }
@@ -88,8 +88,8 @@ impl Listing {
     }
 
     /// Lists the buckets in which `held` isn't as `expected`, from `first` on round, until past `room` items.
-    pub fn of_differences(held: &[Item], expected: &Digests, first: Bucket, room: usize) -> Self {
-        let actual: Digests = held.iter().collect();
+    pub fn of_differences(held: &[Item], expected: &BucketHashes, first: Bucket, room: usize) -> Self {
+        let actual: BucketHashes = held.iter().collect();
         let mut by_bucket = vec![Vec::new(); 256];
         for item in held.iter().filter(|item| actual.differ_in(expected, item.bucket())) {
             by_bucket[usize::from(item.bucket().0)].push(*item);

@@ -26,13 +26,13 @@ impl fmt::Display for LeaseId {
 
 /// One of a lease's three places: a disk, as run by one particular process (S1).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct ReplicaSlot {
     pub addr: Addr,
     pub disk: DiskId,
     pub incarnation: Incarnation,
 }
 
-impl Seat {
+impl ReplicaSlot {
     pub fn holder(&self) -> Holder {
         Holder { addr: self.addr.clone(), disk: self.disk }
     }
@@ -43,7 +43,7 @@ impl Seat {
 pub struct Lease {
     pub id: LeaseId,
     /// The primary, then the secondaries.
-    pub seats: [Seat; 3],
+    pub replicas: [ReplicaSlot; 3],
     pub first: ChunkIndex,
     /// The first chunk that isn't in the coordinator's table yet. Those before it are finished.
     pub unrecorded: ChunkIndex,
@@ -54,11 +54,11 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn primary(&self) -> &Seat {
-        &self.seats[0]
+    pub fn primary(&self) -> &ReplicaSlot {
+        &self.replicas[0]
     }
 
-    pub fn secondaries(&self) -> [&Seat; 2] {
-        [&self.seats[1], &self.seats[2]]
+    pub fn secondaries(&self) -> [&ReplicaSlot; 2] {
+        [&self.replicas[1], &self.replicas[2]]
     }
 }

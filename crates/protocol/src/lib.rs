@@ -3,6 +3,7 @@
 //! The rules cited throughout as S1, S2 and so on are in `docs/protocol.md`.
 
 mod access;
+mod authorization;
 mod chunk;
 pub mod frame;
 mod ids;
@@ -12,19 +13,18 @@ pub mod messages;
 mod path;
 mod principal;
 mod refusal;
-pub mod vitals;
-mod warrant;
+pub mod stats;
 pub mod wire;
 
 pub use access::{Access, Rights, Role};
-pub use chunk::{Chunk, ChunkSize, Handle, Holder, Summary};
+pub use authorization::{Authorization, BadToken, Fingerprint, Pass, PassRules, Secret, Token, TokenKey};
+pub use chunk::{Chunk, ChunkDigest, ChunkSize, Handle, Holder};
 pub use ids::{
-    Addr, ChunkIndex, ClusterId, Decision, DiskId, FileId, Incarnation, LogIndex, Nonce, Offset, Reign,
-    Sequence, TokenId, Version, WriterId,
+    Addr, ChunkIndex, ClusterId, DiskId, FileId, Incarnation, LeaderEpoch, LogIndex, LogPosition, Nonce,
+    Offset, Sequence, TokenId, Version, WriterId,
 };
-pub use lease::{Lease, LeaseId, Seat};
+pub use lease::{Lease, LeaseId, ReplicaSlot};
 pub use path::{BadPath, FilePath, MAX_PATH_BYTES};
 pub use principal::Principal;
 pub use refusal::Refusal;
-pub use warrant::{BadToken, Fingerprint, Pass, PassRules, Secret, Token, TokenKey, Warrant};
 pub use wire::Request;

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::frame::crc;
-use crate::{Access, ClusterId, Warrant};
+use crate::{Access, Authorization, ClusterId};
 
 pub const WIRE_VERSION: u16 = 1;
 pub const MAGIC: [u8; 4] = *b"TLFS";
@@ -151,8 +151,8 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BadWire> {
     }
 }
 
-/// A request, and the warrant that may follow it in the same message.
-pub fn decode_request<R: Request>(bytes: &[u8]) -> Result<(R, Option<Warrant>), BadWire> {
+/// A request, and the authorization that may follow it in the same message.
+pub fn decode_request<R: Request>(bytes: &[u8]) -> Result<(R, Option<Authorization>), BadWire> {
     match postcard::take_from_bytes(bytes).map_err(|_| BadWire::Malformed)? {
         (request, []) => Ok((request, None)),
         (request, rest) => Ok((request, Some(decode_message(rest)?))),

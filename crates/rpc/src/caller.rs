@@ -87,10 +87,10 @@ impl Caller {
         message: &[u8],
         dispatch: Dispatch,
     ) -> io::Result<Option<(R, Responder<R>)>> {
-        let (request, warrant) = decode_request::<R>(message).map_err(io::Error::other)?;
+        let (request, authorization) = decode_request::<R>(message).map_err(io::Error::other)?;
         let access = request.access();
-        let principal = self.visitor.principal(warrant.as_ref(), access);
-        let verdict = self.visitor.judge(warrant.as_ref(), access).and_then(|()| match access {
+        let principal = self.visitor.principal(authorization.as_ref(), access);
+        let verdict = self.visitor.judge(authorization.as_ref(), access).and_then(|()| match access {
             Access::Anyone if envelope.payload_bytes > 0 => {
                 Err(Refusal::Invalid("that request takes no payload".to_owned()))
             }

@@ -85,7 +85,7 @@ impl Connection {
     /// The reply has no deadline. This is for a stream of requests, whose owner watches its progress.
     pub fn send<R: Request>(&self, request: &R, payload: &[Bytes]) -> Pending<R> {
         let (answer, reply) = oneshot::channel();
-        let message = self.shared.identity.with_warrant(request);
+        let message = self.shared.identity.with_authorization(request);
         let mut calls = self.shared.calls.lock();
         if !self.is_closed() {
             calls.sent += 1;
@@ -112,7 +112,7 @@ impl Connection {
     ) -> Result<(), CallError> {
         let callback: Callback =
             Box::new(|message, shared| then(message.and_then(|message| shared.decode_reply::<R>(message))));
-        let message = self.shared.identity.with_warrant(request);
+        let message = self.shared.identity.with_authorization(request);
         let mut calls = self.shared.calls.lock();
         if self.is_closed() {
             let reason = "the connection was closed".to_owned();

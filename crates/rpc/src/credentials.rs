@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use futures::future::BoxFuture;
-use protocol::{Access, Refusal, Role, TokenKey, Warrant};
+use protocol::{Access, Authorization, Refusal, Role, TokenKey};
 use runtime::net::Stream;
 
 /// How a node or a client proves who it is, and knows the cluster's nodes from impostors.
@@ -32,5 +32,5 @@ pub trait Shield: Send + Sync {
 
 /// Judges what callers without a certificate show. It is asked about every request, so it must not wait.
 pub trait Guard: Send + Sync {
-    fn check(&self, warrant: &Warrant, access: Access) -> Result<(), Refusal>;
+    fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal>;
 }

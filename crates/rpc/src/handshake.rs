@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use protocol::wire::{Hello, MAGIC};
-use protocol::{Access, ClusterId, Refusal, Request, Role, Warrant};
+use protocol::{Access, Authorization, ClusterId, Refusal, Request, Role};
 use runtime::net::Stream;
 use serde::{Serialize, Serializer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -112,13 +112,13 @@ impl Identity {
     }
 
     /// A token goes only to coordinators, so a chunkserver that has been broken into can't collect any.
-    pub(crate) fn with_warrant<'a, R: Request>(&self, request: &'a R) -> Warranted<'a, R> {
-        let warrant = match (&self.credentials, &self.passes, request.access()) {
-            (Some(credentials), ..) if self.calls_coordinators => credentials.token.map(Warrant::Token),
-            (_, Some(passes), Access::File(_, file)) => passes.show(file).map(Warrant::Pass),
+    pub(crate) fn with_authorization<'a, R: Request>(&self, request: &'a R) -> Warranted<'a, R> {
+        let authorization = match (&self.credentials, &self.passes, request.access()) {
+            (Some(credentials), ..) if self.calls_coordinators => credentials.token.map(Authorization::Token),
+            (_, Some(passes), Access::File(_, file)) => passes.show(file).map(Authorization::Pass),
             _ => None,
         };
-        Warranted(request, warrant)
+        Warranted(request, authorization)
     }
 
     pub(crate) fn note(&self, refusal: &Refusal) {
@@ -134,13 +134,13 @@ impl std::fmt::Debug for Identity {
     }
 }
 
-/// A request, followed by its warrant or by nothing at all.
-pub(crate) struct Warranted<'a, R>(&'a R, Option<Warrant>);
+/// A request, followed by its authorization or by nothing at all.
+pub(crate) struct Warranted<'a, R>(&'a R, Option<Authorization>);
 
 impl<R: Serialize> Serialize for Warranted<'_, R> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.1 {
-            Some(warrant) => (self.0, warrant).serialize(serializer),
+            Some(authorization) => (self.0, authorization).serialize(serializer),
             None => self.0.serialize(serializer),
         }
     }

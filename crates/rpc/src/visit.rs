@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use protocol::{Access, BadToken, Principal, Refusal, Role, Token, Warrant};
+use protocol::{Access, Authorization, BadToken, Principal, Refusal, Role, Token};
 use runtime::net::Stream;
 
 use crate::Guard;
@@ -35,14 +35,14 @@ impl Visitor {
     /// For protocols in which a token comes as text. Only a coordinator knows tokens.
     pub fn check(&self, token: Option<&str>, access: Access) -> Result<(), Refusal> {
         match token.map(str::parse::<Token>).transpose() {
-            Ok(token) => self.judge(token.map(|token| Warrant::Token(token.key)).as_ref(), access),
+            Ok(token) => self.judge(token.map(|token| Authorization::Token(token.key)).as_ref(), access),
             Err(BadToken) => self.judge(None, access),
         }
     }
 
-    pub(crate) fn judge(&self, warrant: Option<&Warrant>, access: Access) -> Result<(), Refusal> {
+    pub(crate) fn judge(&self, authorization: Option<&Authorization>, access: Access) -> Result<(), Refusal> {
         let unknown = |reason: &str| Err(Refusal::Unauthenticated(reason.to_owned()));
-        match (self.proof, warrant, &self.guard) {
+        match (self.proof, authorization, &self.guard) {
             (Proof::NotNeeded, ..) => Ok(()),
             _ if access == Access::Anyone => Ok(()),
             (Proof::Unencrypted, ..) => unknown("the cluster is secured; use TLS"),
@@ -50,17 +50,17 @@ impl Visitor {
             (Proof::Certificate(role), ..) => {
                 Err(Refusal::Forbidden(format!("the {role}'s credentials don't allow that")))
             }
-            (Proof::NoCertificate, Some(warrant), Some(guard)) => guard.check(warrant, access),
+            (Proof::NoCertificate, Some(authorization), Some(guard)) => guard.check(authorization, access),
             (Proof::NoCertificate, ..) => unknown("the cluster is secured, and the request has no token"),
         }
     }
 
-    /// Whose request this is, if [`judge`](Self::judge) allows it. A warrant that isn't checked counts for nothing.
-    pub(crate) fn principal(&self, warrant: Option<&Warrant>, access: Access) -> Principal {
-        match (self.proof, warrant) {
+    /// Whose request this is, if [`judge`](Self::judge) allows it. A authorization that isn't checked counts for nothing.
+    pub(crate) fn principal(&self, authorization: Option<&Authorization>, access: Access) -> Principal {
+        match (self.proof, authorization) {
             (Proof::Certificate(role), _) => Principal::Role(role),
-            (Proof::NoCertificate, Some(warrant)) if access != Access::Anyone => {
-                Principal::Token(warrant.token())
+            (Proof::NoCertificate, Some(authorization)) if access != Access::Anyone => {
+                Principal::Token(authorization.token())
             }
             _ => Principal::at(self.peer),
         }

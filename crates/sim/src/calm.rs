@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use client::{AppendOptions, Client, Error, Start};
 use protocol::messages::admin::Status;
-use protocol::messages::layout::{Beyond, Locate};
-use protocol::messages::upkeep::{EmptyTrash, Forget, ListServers, Mode, SetMode};
+use protocol::messages::housekeeping::{EmptyTrash, Forget, ListServers, Mode, SetMode};
+use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::{Chunk, ChunkIndex, FileId, FilePath};
 use world::Volume;
 
@@ -150,8 +150,8 @@ impl Calm<'_> {
                 .map_err(|error| error.to_string())?;
             chunks.extend(layout.chunks);
             match layout.beyond {
-                Beyond::More => {}
-                Beyond::End { .. } => return Ok(chunks),
+                LayoutTail::More => {}
+                LayoutTail::End { .. } => return Ok(chunks),
                 open => return Err(format!("file {file} ends in {open:?}")),
             }
         }

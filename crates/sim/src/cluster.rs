@@ -148,7 +148,7 @@ impl Cluster {
 
     /// Puts every coordinator on an image of its disk, which no storm does, since no promise survives it.
     pub fn restore_coordinators(&self, images: &[Vec<Image>]) {
-        self.ledger.borrow_mut().reigns.clear();
+        self.ledger.borrow_mut().epochs.clear();
         for (node, images) in self.coordinators.iter().zip(images) {
             node.stop(Stop::PowerCut);
             node.restore(images);
@@ -206,8 +206,11 @@ impl Cluster {
     }
 
     /// The primary, then the secondaries.
-    pub fn seats(&self, lease: &Lease) -> [Rc<Node>; 3] {
-        lease.seats.each_ref().map(|seat| self.node(&seat.addr).expect("a seat is on a server").clone())
+    pub fn replicas(&self, lease: &Lease) -> [Rc<Node>; 3] {
+        lease
+            .replicas
+            .each_ref()
+            .map(|replica| self.node(&replica.addr).expect("a replica is on a server").clone())
     }
 
     pub fn coordinator_addrs(&self) -> Vec<Addr> {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use protocol::{ChunkIndex, ChunkSize, FileId, Handle, Lease, LeaseId, LogIndex, Offset, Reign, Version};
+use protocol::{
+    ChunkIndex, ChunkSize, FileId, Handle, LeaderEpoch, Lease, LeaseId, LogIndex, Offset, Version,
+};
 
 use crate::history::RecordId;
 
@@ -17,7 +19,7 @@ pub(crate) struct Ledger {
     pub leader: Arc<str>,
     /// When a coordinator first said that it had lost history (S19).
     pub alarm: Option<Duration>,
-    pub reigns: BTreeMap<LogIndex, Reign>,
+    pub epochs: BTreeMap<LogIndex, LeaderEpoch>,
     pub leases: BTreeMap<LeaseId, Lease>,
     pub chunks: BTreeMap<Handle, Written>,
     pub files: BTreeMap<FileId, FileLedger>,
@@ -92,7 +94,7 @@ impl Ledger {
             chunk_size,
             leader: Arc::default(),
             alarm: None,
-            reigns: BTreeMap::new(),
+            epochs: BTreeMap::new(),
             leases: BTreeMap::new(),
             chunks: BTreeMap::new(),
             files: BTreeMap::new(),
@@ -104,8 +106,8 @@ impl Ledger {
     }
 
     /// How many leaders have answered a heartbeat.
-    pub fn reign_count(&self) -> usize {
-        self.reigns.values().map(|reign| reign.0).collect::<BTreeSet<_>>().len()
+    pub fn epoch_count(&self) -> usize {
+        self.epochs.values().map(|epoch| epoch.0).collect::<BTreeSet<_>>().len()
     }
 
     /// Oldest first.

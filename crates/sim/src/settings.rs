@@ -120,7 +120,7 @@ impl Dice<'_> {
         self.vary_ms(&mut tuning.progress_interval, 10, 1000);
         self.vary(&mut tuning.reach_bytes, chunk_bytes, 64 * chunk_bytes);
         self.vary_ms(&mut tuning.tenure, 300, 10_000);
-        self.vary_ms(&mut tuning.nudge_time, 100, 1000);
+        self.vary_ms(&mut tuning.notify_timeout, 100, 1000);
         self.vary_ms(&mut tuning.hand_over_time, 100, 5000);
         self.vary(&mut tuning.swamped_bytes, 1, 1000);
         self.vary_ms(&mut tuning.witness_time, 1, 500);

@@ -42,7 +42,7 @@ impl Exchange {
 
     /// The token that an `R` was sent under, if any.
     pub fn token<R: Request>(&self) -> Option<TokenId> {
-        decode_request::<R>(&self.request.body).ok()?.1.map(|warrant| warrant.token())
+        decode_request::<R>(&self.request.body).ok()?.1.map(|authorization| authorization.token())
     }
 
     pub fn refusal<R: Request>(&self) -> Option<Refusal> {

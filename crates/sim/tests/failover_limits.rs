@@ -72,7 +72,7 @@ fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_a
         appender.append("first").await.unwrap().await.unwrap();
         let lease = cluster.lease(owner.open("/logs/web", false).await.unwrap().file).unwrap();
         let (here, leader) = (cluster.world.machine("reader"), cluster.leader().clone());
-        let out_of_reach = [cluster.seats(&lease)[0].machine.clone(), leader.machine.clone()];
+        let out_of_reach = [cluster.replicas(&lease)[0].machine.clone(), leader.machine.clone()];
         cluster.world.network().partition(std::slice::from_ref(&here), &out_of_reach);
 
         let there = cluster.clone();
@@ -148,7 +148,7 @@ fn a_lease_that_returns_to_a_server_after_a_partition_does_not_wait_for_tcps_bac
         append().await;
         let file = operator.open("/queue", false).await.unwrap().file;
         let lease = cluster.lease(file).unwrap();
-        let server = cluster.seats(&lease)[0].machine.clone();
+        let server = cluster.replicas(&lease)[0].machine.clone();
 
         // The successor is ready before the appender misses its answer.
         network.cut(&cluster.operator, &server);

@@ -47,8 +47,8 @@ async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [R
         cluster.append(&appender, vec![letter; RECORD_BYTES].into()).await.unwrap().await.unwrap();
     }
     let lease = cluster.lease(cluster.files()[0].id).unwrap();
-    let seats = cluster.seats(&lease);
-    (lease, seats)
+    let replicas = cluster.replicas(&lease);
+    (lease, replicas)
 }
 
 async fn read(client: &Client) -> String {
@@ -197,9 +197,9 @@ fn the_scrubber_leaves_a_disk_to_its_seals() {
 #[test]
 fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
     tell(async |cluster, client| {
-        let (lease, seats) = append(cluster, &client, "abcde").await;
+        let (lease, replicas) = append(cluster, &client, "abcde").await;
         rest().await;
-        while_down(&seats, || spoil_frame(&seats[0], &lease, 2));
+        while_down(&replicas, || spoil_frame(&replicas[0], &lease, 2));
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         assert_eq!(read(&client).await, "abcde");
         cluster.calm_down().await;
@@ -210,10 +210,10 @@ fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
 fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
     for restart_all in [true, false] {
         tell(async move |cluster, client| {
-            let (lease, seats) = append(cluster, &client, "abcde").await;
+            let (lease, replicas) = append(cluster, &client, "abcde").await;
             rest().await;
-            let down = if restart_all { &seats[..] } else { &seats[..1] };
-            while_down(down, || (0..3).for_each(|seat| spoil_frame(&seats[seat], &lease, 2 * seat)));
+            let down = if restart_all { &replicas[..] } else { &replicas[..1] };
+            while_down(down, || (0..3).for_each(|slot| spoil_frame(&replicas[slot], &lease, 2 * slot)));
             assert!(is_sealed_within(&client, 5 * SECOND).await);
             rest().await;
             assert_eq!(read(&client).await, "abcde");
@@ -226,30 +226,30 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
     // The others are old images, or rotten in that frame, or gone.
     for loss in 0..3 {
         tell(async move |cluster, client| {
-            let (_, seats) = append(cluster, &client, "ab").await;
+            let (_, replicas) = append(cluster, &client, "ab").await;
             rest().await;
-            let images = [seats[1].images(), seats[2].images()];
+            let images = [replicas[1].images(), replicas[2].images()];
             // No heartbeat gets to report these as committed.
             let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
-            cluster.world.network().partition(&[seats[0].machine.clone()], &coordinators);
+            cluster.world.network().partition(&[replicas[0].machine.clone()], &coordinators);
             let appender = client.appender(PATH).await.unwrap();
             let large = vec![b'c'; 100_000];
             cluster.append(&appender, large.into()).await.unwrap().await.unwrap();
             let lease = cluster.lease(cluster.files()[0].id).unwrap();
-            while_down(&seats, || {
-                spoil_frame(&seats[0], &lease, 2);
-                for (seat, image) in seats[1..].iter().zip(&images) {
+            while_down(&replicas, || {
+                spoil_frame(&replicas[0], &lease, 2);
+                for (slot, image) in replicas[1..].iter().zip(&images) {
                     match loss {
-                        0 => seat.restore(image),
-                        1 => assert!(disk(seat).rot(replica(seat, &lease), 3 * FRAME_BYTES)),
-                        _ => disk(seat).wipe(),
+                        0 => slot.restore(image),
+                        1 => assert!(disk(slot).rot(replica(slot, &lease), 3 * FRAME_BYTES)),
+                        _ => disk(slot).wipe(),
                     }
                 }
             });
             cluster.world.network().heal();
             assert!(!is_sealed_within(&client, 60 * SECOND).await);
 
-            disk(&seats[0]).clear_bad_sectors();
+            disk(&replicas[0]).clear_bad_sectors();
             assert!(is_sealed_within(&client, 5 * SECOND).await);
             rest().await;
             assert_eq!(read(&client).await, "abc");
@@ -262,13 +262,13 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on
     // If it stays up, the primary is a live witness, and becomes the only holder.
     for first_down in [0, 1] {
         tell_on(with_short_timeout, async move |cluster, client| {
-            let (lease, seats) = append(cluster, &client, "ab").await;
+            let (lease, replicas) = append(cluster, &client, "ab").await;
             rest().await;
-            seats[1..].iter().for_each(|seat| seat.machine.pause());
+            replicas[1..].iter().for_each(|slot| slot.machine.pause());
             let appender = client.appender(PATH).await.unwrap();
             let _unacknowledged = cluster.append(&appender, vec![b'c'; 100_000].into()).await.unwrap();
             sleep(SECOND / 20).await;
-            while_down(&seats[first_down..], || spoil_frame(&seats[0], &lease, 2));
+            while_down(&replicas[first_down..], || spoil_frame(&replicas[0], &lease, 2));
             sleep(30 * SECOND).await;
             assert!(client.call(&Status).await.unwrap().healthy);
             assert_eq!(read(&client).await, "abc");
@@ -283,27 +283,27 @@ async fn restart_with_two_old_images(
     is_checkpointed: bool,
     damage: impl FnOnce(&Node, &Lease),
 ) -> (Lease, Rc<Node>) {
-    let (_, seats) = append(cluster, client, "ab").await;
+    let (_, replicas) = append(cluster, client, "ab").await;
     rest().await;
-    let images = [seats[1].images(), seats[2].images()];
+    let images = [replicas[1].images(), replicas[2].images()];
     // No heartbeat gets to report these as committed.
     let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
-    cluster.world.network().partition(&[seats[0].machine.clone()], &coordinators);
+    cluster.world.network().partition(&[replicas[0].machine.clone()], &coordinators);
     let (lease, _) = append(cluster, client, "cdef").await;
     if is_checkpointed {
-        seats[1..].iter().for_each(|seat| seat.machine.pause());
+        replicas[1..].iter().for_each(|slot| slot.machine.pause());
         cluster.coordinators.iter().for_each(|node| node.machine.pause());
         rest().await;
     }
-    while_down(&seats, || {
-        damage(&seats[0], &lease);
-        seats[1..].iter().zip(&images).for_each(|(seat, image)| seat.restore(image));
+    while_down(&replicas, || {
+        damage(&replicas[0], &lease);
+        replicas[1..].iter().zip(&images).for_each(|(slot, image)| slot.restore(image));
     });
     if is_checkpointed {
         cluster.coordinators.iter().for_each(|node| node.machine.resume());
     }
     cluster.world.network().heal();
-    (lease, seats[0].clone())
+    (lease, replicas[0].clone())
 }
 
 #[test]
@@ -346,13 +346,13 @@ fn a_replay_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
     tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
-        let (lease, seats) = append(cluster, &client, "bcde").await;
-        while_down(&seats, || {
-            assert!(disk(&seats[0]).make_bad_sector(replica(&seats[0], &lease), 0));
-            seats[1..].iter().for_each(|seat| disk(seat).wipe());
+        let (lease, replicas) = append(cluster, &client, "bcde").await;
+        while_down(&replicas, || {
+            assert!(disk(&replicas[0]).make_bad_sector(replica(&replicas[0], &lease), 0));
+            replicas[1..].iter().for_each(|slot| disk(slot).wipe());
         });
         assert!(!is_sealed_within(&client, 10 * SECOND).await);
-        disk(&seats[0]).clear_bad_sectors();
+        disk(&replicas[0]).clear_bad_sectors();
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         rest().await;
         assert_eq!(read(&client).await, "abcde");
@@ -365,8 +365,8 @@ fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
     let settings = || Settings { disks_by_server: vec![1; 3], files: 2, ..with_short_timeout() };
     for frame in [1, 3] {
         tell_on(settings, async move |cluster, client| {
-            let (_, seats) = append(cluster, &client, "abcde").await;
-            while_down(&seats, || spoil_journal(&seats[0], frame));
+            let (_, replicas) = append(cluster, &client, "abcde").await;
+            while_down(&replicas, || spoil_journal(&replicas[0], frame));
             let restarted = now();
             let other = client.appender("/queues/1").await.unwrap();
             cluster.append(&other, "x".into()).await.unwrap().await.unwrap();
@@ -384,8 +384,10 @@ fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening(
     tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
-        let (lease, seats) = append(cluster, &client, "bcde").await;
-        while_down(&seats, || assert!(disk(&seats[0]).make_bad_sector(replica(&seats[0], &lease), 0)));
+        let (lease, replicas) = append(cluster, &client, "bcde").await;
+        while_down(&replicas, || {
+            assert!(disk(&replicas[0]).make_bad_sector(replica(&replicas[0], &lease), 0))
+        });
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         assert_eq!(read(&client).await, "abcde");
         cluster.calm_down().await;
@@ -395,14 +397,14 @@ fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening(
 #[test]
 fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
     let story = async |cluster: &Rc<Cluster>, client: Client| {
-        let (_, seats) = append(cluster, &client, "abcde").await;
-        while_down(&seats, || {
-            spoil_journal(&seats[0], 3);
-            seats[1..].iter().for_each(|seat| disk(seat).wipe());
+        let (_, replicas) = append(cluster, &client, "abcde").await;
+        while_down(&replicas, || {
+            spoil_journal(&replicas[0], 3);
+            replicas[1..].iter().for_each(|slot| disk(slot).wipe());
         });
         assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
         // The doubt outlasts a restart.
-        while_down(&seats[..1], || {});
+        while_down(&replicas[..1], || {});
         assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
     };
     // Before the sector is given up on, and after.
@@ -414,13 +416,13 @@ fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
 fn a_bad_sector_in_the_identity_file_is_mended() {
     for (position, restarts) in [(0, true), (0, false), (4096, true)] {
         tell(async move |cluster, client| {
-            let (_, seats) = append(cluster, &client, "ab").await;
+            let (_, replicas) = append(cluster, &client, "ab").await;
             rest().await;
-            let identity = store::identity_path(&seats[0].disks[0].0);
-            let down = if restarts { &seats[..] } else { &[] };
-            while_down(down, || assert!(disk(&seats[0]).make_bad_sector(&identity, position)));
+            let identity = store::identity_path(&replicas[0].disks[0].0);
+            let down = if restarts { &replicas[..] } else { &[] };
+            while_down(down, || assert!(disk(&replicas[0]).make_bad_sector(&identity, position)));
             sleep(10 * SECOND).await;
-            assert!(!disk(&seats[0]).has_bad_sector(&identity));
+            assert!(!disk(&replicas[0]).has_bad_sector(&identity));
             cluster.calm_down().await;
         });
     }

@@ -11,8 +11,8 @@ use protocol::messages::admin::Status;
 use protocol::messages::data::{Append, Tail};
 use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::{
-    ChunkIndex, Decision, FileId, Lease, LeaseId, LogIndex, Offset, Refusal, Reign, Sequence, Summary,
-    WriterId,
+    ChunkDigest, ChunkIndex, FileId, LeaderEpoch, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal,
+    Sequence, WriterId,
 };
 use rpc::{CallError, Connection, Identity};
 use runtime::{now, sleep};
@@ -87,7 +87,7 @@ fn a_primary_paused_under_500_appenders_does_not_become_a_second_writer() {
         let before = all_append("before").await;
         assert!(before.iter().all(|offset| cluster.chunk_size().index_of(*offset) == ChunkIndex(0)));
         let old = lease(cluster);
-        let [primary, ..] = cluster.seats(&old);
+        let [primary, ..] = cluster.replicas(&old);
 
         // The primary freezes, with its lease good for many seconds more. They all append again, to it.
         primary.machine.pause();
@@ -129,7 +129,7 @@ async fn overtake_an_acknowledgement(cluster: &Rc<Cluster>, client: &Client, bac
     let appender = client.appender(PATH).await.unwrap();
     cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
     let (old, network) = (lease(cluster), cluster.world.network());
-    let [primary, ..] = cluster.seats(&old);
+    let [primary, ..] = cluster.replicas(&old);
     network.cut(&primary.machine, &cluster.operator);
     let ack = cluster.append(&appender, "b".into()).await.unwrap();
     sleep(SECOND / 20).await;
@@ -171,14 +171,14 @@ fn an_append_after_a_lull_waits_no_longer_for_a_paused_server() {
         let appender = client.appender(PATH).await.unwrap();
         let append = async || cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
         append().await;
-        for seat in 0..3 {
+        for replica in 0..3 {
             // Keepalives slow down, so nobody may be about to notice that a server has frozen.
-            sleep(5 * SECOND + SECOND / 3 * seat as u32).await;
-            let frozen = cluster.seats(&lease(cluster))[seat].machine.clone();
+            sleep(5 * SECOND + SECOND / 3 * replica as u32).await;
+            let frozen = cluster.replicas(&lease(cluster))[replica].machine.clone();
             frozen.pause();
             let paused = now();
             append().await;
-            assert!(paused.elapsed() < SECOND * 6 / 10, "seat {seat} took {:?}", paused.elapsed());
+            assert!(paused.elapsed() < SECOND * 6 / 10, "replica {replica} took {:?}", paused.elapsed());
             frozen.resume();
         }
         cluster.calm_down().await;
@@ -191,19 +191,19 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
         let lease = lease(cluster);
-        let [target, source, _] = &lease.seats;
+        let [target, source, _] = &lease.replicas;
         let connection = Connection::open(target.addr.clone(), Identity::client());
         let order = |index, sources, pace| {
             let handle = LeaseId { file: FileId(999), ..lease.id }.handle(ChunkIndex(index));
-            let summary = Summary { length: 1000, ..Summary::default() };
-            let decision = Decision { index: LogIndex(0), reign: Reign(0) };
+            let digest = ChunkDigest { length: 1000, ..ChunkDigest::default() };
+            let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
             let (disk, version) = (target.disk, lease.id.version);
-            let adopt = Adopt { decision, disk, handle, version, summary };
+            let adopt = Adopt { log_position, disk, handle, version, digest };
             connection.send(&MakeCopy { adopt, sources, pace }, &[])
         };
 
         // A frozen source keeps these busy for seconds, and they are more than a server does at once.
-        let frozen = cluster.seats(&lease)[1].machine.clone();
+        let frozen = cluster.replicas(&lease)[1].machine.clone();
         frozen.pause();
         let _patient: Vec<_> =
             (1..50).map(|index| order(index, vec![source.holder()], Pace::GiveWayFor(20 * SECOND))).collect();
@@ -229,7 +229,7 @@ fn a_partial_append_leaves_padding_and_a_duplicate_that_readers_skip() {
             append(letter).await.await.unwrap();
         }
         let old = lease(cluster);
-        let [primary, near, far] = cluster.seats(&old);
+        let [primary, near, far] = cluster.replicas(&old);
 
         // One secondary drops off the network. The fourth record pads the chunk and starts the next, but only
         // on two replicas. They now differ from the third, and nothing is acknowledged.
@@ -275,7 +275,7 @@ fn coordinators_that_all_go_back_in_time_stop_and_raise_the_alarm() {
         let status = client.call(&Status).await.unwrap();
         assert!(status.alarms.iter().any(|alarm| alarm.contains("lost history")), "{status:?}");
         assert_eq!(client.make_directory("/new").await.unwrap_err().kind(), ErrorKind::Unhealthy);
-        assert!(cluster.seats(&written).iter().all(|server| on_disk(server, &written).starts_with("[k")));
+        assert!(cluster.replicas(&written).iter().all(|server| on_disk(server, &written).starts_with("[k")));
 
         // With their newest disks back, nothing has been lost.
         cluster.restore_coordinators(&newest);

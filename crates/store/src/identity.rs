@@ -5,7 +5,7 @@ use std::path::Path;
 
 use bytes::{Buf, BufMut};
 use protocol::frame::crc;
-use protocol::{ClusterId, Decision, DiskId, LogIndex, Reign};
+use protocol::{ClusterId, DiskId, LeaderEpoch, LogIndex, LogPosition};
 use runtime::disk::{self, Mode};
 
 use crate::OpenError;
@@ -21,13 +21,13 @@ pub(crate) const FILE_BYTES: u64 = (POSITIONS[1] + RECORD_BYTES) as u64;
 /// Where earlier programs put the second copy.
 const ADJACENT_POSITION: usize = RECORD_BYTES;
 const HAS_CLUSTER: u32 = 1;
-const HAS_DECISION: u32 = 2;
+const HAS_LOG_POSITION: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Identity {
     pub disk: DiskId,
     pub cluster: Option<ClusterId>,
-    pub decision: Option<Decision>,
+    pub log_position: Option<LogPosition>,
 }
 
 enum BadRecord {
@@ -79,11 +79,13 @@ impl Identity {
     fn encode(self) -> Vec<u8> {
         let mut out = MAGIC.to_vec();
         out.put_u32_le(FORMAT);
-        out.put_u32_le(self.cluster.map_or(0, |_| HAS_CLUSTER) | self.decision.map_or(0, |_| HAS_DECISION));
+        out.put_u32_le(
+            self.cluster.map_or(0, |_| HAS_CLUSTER) | self.log_position.map_or(0, |_| HAS_LOG_POSITION),
+        );
         out.put_u64_le(self.disk.0);
         out.put_u64_le(self.cluster.map_or(0, |cluster| cluster.0));
-        out.put_u64_le(self.decision.map_or(0, |decision| decision.index.0));
-        out.put_u64_le(self.decision.map_or(0, |decision| decision.reign.0));
+        out.put_u64_le(self.log_position.map_or(0, |log_position| log_position.index.0));
+        out.put_u64_le(self.log_position.map_or(0, |log_position| log_position.epoch.0));
         out.put_u32_le(crc(&out));
         out
     }
@@ -100,11 +102,12 @@ impl Identity {
         }
         let flags = fields.get_u32_le();
         let (disk, cluster) = (DiskId(fields.get_u64_le()), ClusterId(fields.get_u64_le()));
-        let decision = Decision { index: LogIndex(fields.get_u64_le()), reign: Reign(fields.get_u64_le()) };
+        let log_position =
+            LogPosition { index: LogIndex(fields.get_u64_le()), epoch: LeaderEpoch(fields.get_u64_le()) };
         Ok(Self {
             disk,
             cluster: (flags & HAS_CLUSTER != 0).then_some(cluster),
-            decision: (flags & HAS_DECISION != 0).then_some(decision),
+            log_position: (flags & HAS_LOG_POSITION != 0).then_some(log_position),
         })
     }
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use futures::TryStreamExt;
 use protocol::frame::{BadFrame, Header};
-use protocol::{ClusterId, Decision, DiskId, Handle, Summary, Version};
+use protocol::{ChunkDigest, ClusterId, DiskId, Handle, LogPosition, Version};
 use runtime::disk::{self, Mode};
 
 use crate::identity::Identity;
@@ -25,7 +25,7 @@ pub enum Inspection {
 pub struct DiskInspection {
     pub disk: DiskId,
     pub cluster: Option<ClusterId>,
-    pub decision: Option<Decision>,
+    pub log_position: Option<LogPosition>,
     /// In order of handle.
     pub replicas: Vec<ReplicaInspection>,
     /// What the journal holds, after a stop that wasn't clean. If the power was cut, the replicas' files may lack
@@ -42,7 +42,7 @@ pub struct ReplicaInspection {
     pub version: Version,
     pub file_bytes: u64,
     /// The good frames at its start.
-    pub summary: Summary,
+    pub digest: ChunkDigest,
     /// What is wrong with the bytes after those, if there are any.
     pub fault: Option<BadFrame>,
 }
@@ -83,10 +83,10 @@ pub async fn inspect_frames(
     let file_bytes = file.length().await.map_err(failed)?;
     let (length, piece_bytes) =
         (file_bytes.try_into().unwrap_or(u32::MAX), Tuning::default().scan_piece_bytes);
-    let verifier = Verifier::new(handle, Summary::default());
+    let verifier = Verifier::new(handle, ChunkDigest::default());
     let scan = scan(&*file, &Watchdog::default(), None, verifier, length, piece_bytes, visit).await;
-    let Scan { summary, fault, .. } = scan.unless_unreadable().map_err(failed)?;
-    Ok(ReplicaInspection { path: path.to_owned(), handle, version, file_bytes, summary, fault })
+    let Scan { digest, fault, .. } = scan.unless_unreadable().map_err(failed)?;
+    Ok(ReplicaInspection { path: path.to_owned(), handle, version, file_bytes, digest, fault })
 }
 
 async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
@@ -102,11 +102,11 @@ async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
     while let Some((_, segment)) = segments.try_next().await.map_err(unreadable)? {
         journaled_bytes += journal_entries(&segment).map(|entry| entry.bytes.len() as u64).sum::<u64>();
     }
-    let Identity { disk, cluster, decision } = identity;
+    let Identity { disk, cluster, log_position } = identity;
     Ok(DiskInspection {
         disk,
         cluster,
-        decision,
+        log_position,
         replicas,
         journaled_bytes,
         quarantined: paths_in(&dir.join(QUARANTINE)).await?,

@@ -93,7 +93,7 @@ async fn establish_identity(dir: &Path, has_chunks: bool) -> Result<Identity, Op
             let _ = identity.save(dir).await;
             return Ok(identity);
         }
-        None => Identity { disk: new_disk, cluster: None, decision: None },
+        None => Identity { disk: new_disk, cluster: None, log_position: None },
     };
     identity.save(dir).await.map_err(|error| OpenError::Io { dir: dir.to_owned(), error })?;
     Ok(identity)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use protocol::{Handle, Summary, Version};
+use protocol::{ChunkDigest, Handle, Version};
 use runtime::Instant;
 use runtime::disk::{self, File, Mode};
 
@@ -24,7 +24,7 @@ pub struct Incoming {
     shared: Arc<Shared>,
     handle: Handle,
     version: Version,
-    expected: Summary,
+    expected: ChunkDigest,
     verifier: Verifier,
     /// Taken by each write, and put back only by one that succeeds (S6).
     file: Option<Arc<dyn File>>,
@@ -39,7 +39,7 @@ impl Incoming {
         shared: Arc<Shared>,
         handle: Handle,
         version: Version,
-        expected: Summary,
+        expected: ChunkDigest,
     ) -> Result<Self, StoreError> {
         shared.check_writable()?;
         shared.check_not_superseded(handle, version)?;
@@ -50,7 +50,7 @@ impl Incoming {
             handle,
             version,
             expected,
-            verifier: Verifier::new(handle, Summary::default()),
+            verifier: Verifier::new(handle, ChunkDigest::default()),
             file: Some(file),
             draft_path: Some(path),
             written_bytes: 0,
@@ -115,7 +115,7 @@ impl Incoming {
 
     /// Makes the copy this disk's replica, in place of any at the same version or an older one.
     pub async fn finish(mut self) -> Result<(), StoreError> {
-        if self.verifier.summary != self.expected {
+        if self.verifier.digest != self.expected {
             return Err(StoreError::BadCopy(self.handle));
         }
         self.sync().await?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use protocol::{Handle, Summary, Version};
+use protocol::{ChunkDigest, Handle, Version};
 use runtime::disk::{self, Mode};
 
 use crate::StoreError;
@@ -18,7 +18,7 @@ impl Shared {
         self: Arc<Self>,
         handle: Handle,
         version: Version,
-        sealed: Summary,
+        sealed: ChunkDigest,
     ) -> Result<bool, StoreError> {
         let _sealing = self.sealing.read().await;
         let Some((_claim, replica)) = self.claim_drained_replica(handle).await else { return Ok(false) };
@@ -68,7 +68,7 @@ impl Shared {
         self: &Arc<Self>,
         handle: Handle,
         replica: Replica,
-        sealed: Summary,
+        sealed: ChunkDigest,
     ) -> Result<bool, StoreError> {
         replica.check_replayed(handle)?;
         if replica.length < sealed.length {
@@ -76,23 +76,23 @@ impl Shared {
         }
         let recent = self.table.lock().recent_scan(handle);
         if let Some(RecentScan { verified, .. }) = recent.filter(|it| it.verified.length >= sealed.length) {
-            // Each step of a summary can be undone. So if the frames past the seal lead from it to what the scan
+            // Each step of a digest can be undone. So if the frames past the seal lead from it to what the scan
             // found, the frames before it add up to the seal.
-            if self.scan_replica(handle, replica, sealed, verified.length, Source::Cache).await?.summary
+            if self.scan_replica(handle, replica, sealed, verified.length, Source::Cache).await?.digest
                 == verified
             {
                 return Ok(true);
             }
         }
         let source = if self.table.lock().is_damaged(handle) { Source::Disk } else { Source::Cache };
-        let scan = self.scan_replica(handle, replica, Summary::default(), sealed.length, source).await?;
+        let scan = self.scan_replica(handle, replica, ChunkDigest::default(), sealed.length, source).await?;
         match scan.read_error {
             Some(error)
-                if scan.summary != sealed && !self.has_lasting_bad_sector(handle, scan.summary.length) =>
+                if scan.digest != sealed && !self.has_lasting_bad_sector(handle, scan.digest.length) =>
             {
                 Err(error)
             }
-            _ => Ok(scan.summary == sealed),
+            _ => Ok(scan.digest == sealed),
         }
     }
 

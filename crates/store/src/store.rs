@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::messages::heartbeat::DiskReport;
-use protocol::{ClusterId, Decision, DiskId, Handle, LeaseId, Summary, Version};
+use protocol::{ChunkDigest, ClusterId, DiskId, Handle, LeaseId, LogPosition, Version};
 use runtime::Task;
 use runtime::disk::{File, Space};
 use tokio::sync::{Semaphore, oneshot};
@@ -101,18 +101,19 @@ impl Store {
     }
 
     /// The newest decision that was remembered (S19).
-    pub fn decision(&self) -> Option<Decision> {
-        self.shared.identity.lock().decision
+    pub fn log_position(&self) -> Option<LogPosition> {
+        self.shared.identity.lock().log_position
     }
 
     /// Returns once this decision or a newer one is durable. It costs two syncs if it is news, and none if not.
-    pub async fn remember(&self, decision: Decision) -> Result<(), StoreError> {
-        let is_news = move |known: Option<Decision>| known.is_none_or(|known| known.index < decision.index);
-        if !is_news(self.decision()) {
+    pub async fn remember(&self, log_position: LogPosition) -> Result<(), StoreError> {
+        let is_news =
+            move |known: Option<LogPosition>| known.is_none_or(|known| known.index < log_position.index);
+        if !is_news(self.log_position()) {
             return Ok(());
         }
         let advance = move |old: Identity| {
-            if is_news(old.decision) { Identity { decision: Some(decision), ..old } } else { old }
+            if is_news(old.log_position) { Identity { log_position: Some(log_position), ..old } } else { old }
         };
         self.run(self.shared.clone().change_identity(advance)).await
     }
@@ -179,7 +180,7 @@ impl Store {
 
     /// The longest run of good frames, within `at_most` bytes, that the disk itself holds, whatever the page cache
     /// says. It is empty if there is no such replica. Nothing is cut.
-    pub async fn examine(&self, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {
+    pub async fn examine(&self, handle: Handle, at_most: u32) -> Result<ChunkDigest, StoreError> {
         self.run(self.shared.clone().examine(handle, at_most)).await
     }
 
@@ -187,7 +188,7 @@ impl Store {
     ///
     /// It stops short at a sector that can't be read, so only [`examine_rest`](Self::examine_rest) shows that there is
     /// no more (S10).
-    pub async fn examine_for_seal(&self, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {
+    pub async fn examine_for_seal(&self, handle: Handle, at_most: u32) -> Result<ChunkDigest, StoreError> {
         self.run(self.shared.clone().examine_for_seal(handle, at_most)).await
     }
 
@@ -196,33 +197,38 @@ impl Store {
     pub async fn examine_rest(
         &self,
         handle: Handle,
-        after: Summary,
+        after: ChunkDigest,
         at_most: u32,
-    ) -> Result<Summary, StoreError> {
+    ) -> Result<ChunkDigest, StoreError> {
         self.run(self.shared.clone().examine_rest(handle, after, at_most)).await
     }
 
     /// Closes the replica, and takes `version` if that isn't older than its own and its frames begin with exactly
     /// `sealed` (S11). What lies beyond goes to quarantine. Returns whether it took it. Safe to repeat.
-    pub async fn adopt(&self, handle: Handle, version: Version, sealed: Summary) -> Result<bool, StoreError> {
+    pub async fn adopt(
+        &self,
+        handle: Handle,
+        version: Version,
+        sealed: ChunkDigest,
+    ) -> Result<bool, StoreError> {
         self.run(self.shared.clone().adopt(handle, version, sealed)).await
     }
 
-    /// Starts a copy of a chunk, which must add up to `summary` (S21).
+    /// Starts a copy of a chunk, which must add up to `digest` (S21).
     pub async fn receive(
         &self,
         handle: Handle,
         version: Version,
-        summary: Summary,
+        digest: ChunkDigest,
     ) -> Result<Incoming, StoreError> {
-        self.run(Incoming::begin(self.shared.clone(), handle, version, summary)).await
+        self.run(Incoming::begin(self.shared.clone(), handle, version, digest)).await
     }
 
     /// Reads a whole replica, and lists it as [damaged](Self::damaged) if any of it fails to verify. One in use is
     /// read through the page cache, as its readers see it. Any other is read from the disk, and not left cached.
     ///
-    /// A replica that lost whole frames from its end still verifies: compare the summary with the coordinator's.
-    pub async fn verify(&self, handle: Handle) -> Result<Summary, StoreError> {
+    /// A replica that lost whole frames from its end still verifies: compare the digest with the coordinator's.
+    pub async fn verify(&self, handle: Handle) -> Result<ChunkDigest, StoreError> {
         self.run(self.shared.clone().verify(handle)).await
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::{ChunkIndex, Handle, LeaseId, Summary, Version};
+use protocol::{ChunkDigest, ChunkIndex, Handle, LeaseId, Version};
 use runtime::Instant;
 use runtime::disk::{File, Mode};
 
@@ -64,7 +64,7 @@ pub(crate) enum Damage {
 /// What a scan found in a closed replica. The orders that follow it, and their retries, needn't read the replica again.
 #[derive(Clone, Copy)]
 pub(crate) struct RecentScan {
-    pub verified: Summary,
+    pub verified: ChunkDigest,
     /// How far it was asked to read, if it read the disk and not the page cache.
     pub disk_bytes: u32,
     pub expires: Instant,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use protocol::frame::{BadFrame, HEADER_BYTES, Header};
-use protocol::{Handle, Summary};
+use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
@@ -23,15 +23,15 @@ const SEAL_SCAN_LIFETIME: Duration = Duration::from_secs(600);
 pub(crate) struct Verifier {
     handle: Handle,
     /// The good frames so far.
-    pub summary: Summary,
+    pub digest: ChunkDigest,
     /// The start of a frame that an earlier piece ended in.
     partial: Vec<u8>,
 }
 
 impl Verifier {
-    /// The first piece is to follow the frames that `summary` describes.
-    pub fn new(handle: Handle, summary: Summary) -> Self {
-        Self { handle, summary, partial: Vec::new() }
+    /// The first piece is to follow the frames that `digest` describes.
+    pub fn new(handle: Handle, digest: ChunkDigest) -> Self {
+        Self { handle, digest, partial: Vec::new() }
     }
 
     /// Shows `visit` the position, header and payload of each good frame that `piece` completes.
@@ -41,7 +41,7 @@ impl Verifier {
         mut visit: impl FnMut(u32, &Header, &[u8]),
     ) -> Result<(), BadFrame> {
         while !piece.is_empty() {
-            if self.summary.padded {
+            if self.digest.padded {
                 return Err(BadFrame::Header);
             }
             let is_joined = !self.partial.is_empty();
@@ -52,10 +52,10 @@ impl Verifier {
                 }
             }
             let bytes = if is_joined { &self.partial[..] } else { piece };
-            match protocol::frame::verify(bytes, self.handle, self.summary.length) {
+            match protocol::frame::verify(bytes, self.handle, self.digest.length) {
                 Ok(header) => {
-                    visit(self.summary.length, &header, &bytes[HEADER_BYTES..header.frame_bytes()]);
-                    self.summary.add(&header);
+                    visit(self.digest.length, &header, &bytes[HEADER_BYTES..header.frame_bytes()]);
+                    self.digest.add(&header);
                     if is_joined { self.partial.clear() } else { piece = &piece[header.frame_bytes()..] }
                 }
                 Err(BadFrame::Incomplete) => {
@@ -77,7 +77,7 @@ fn top_up(partial: &mut Vec<u8>, wanted_bytes: usize, piece: &mut &[u8]) {
 
 /// The good frames at the start of a file, and what stopped them short, if anything did.
 pub(crate) struct Scan<E> {
-    pub summary: Summary,
+    pub digest: ChunkDigest,
     pub fault: Option<BadFrame>,
     /// A read failed. That may pass, so there may be more good frames.
     pub read_error: Option<E>,
@@ -99,7 +99,7 @@ pub(crate) async fn scan(
     piece_bytes: usize,
     mut visit: impl FnMut(u32, &Header, &[u8]),
 ) -> Scan<io::Error> {
-    let (mut position, mut fault, mut read_error) = (verifier.summary.length, None, None);
+    let (mut position, mut fault, mut read_error) = (verifier.digest.length, None, None);
     while position < length && fault.is_none() && read_error.is_none() {
         let wanted = piece_bytes.min((length - position) as usize);
         let our_turn = OptionFuture::from(turn.map(|turn| turn.lock())).await;
@@ -112,8 +112,8 @@ pub(crate) async fn scan(
             break;
         }
     }
-    let summary = verifier.summary;
-    Scan { summary, fault: fault.or((summary.length < length).then_some(BadFrame::Incomplete)), read_error }
+    let digest = verifier.digest;
+    Scan { digest, fault: fault.or((digest.length < length).then_some(BadFrame::Incomplete)), read_error }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,20 +125,22 @@ pub(crate) enum Source {
 }
 
 impl Shared {
-    pub async fn examine(self: Arc<Self>, handle: Handle, at_most: u32) -> Result<Summary, StoreError> {
-        let Some((_claim, replica)) = self.claim_replica(handle).await else { return Ok(Summary::default()) };
-        let scan = self.scan_replica(handle, replica, Summary::default(), at_most, Source::Disk).await?;
-        Ok(scan.unless_unreadable()?.summary)
+    pub async fn examine(self: Arc<Self>, handle: Handle, at_most: u32) -> Result<ChunkDigest, StoreError> {
+        let Some((_claim, replica)) = self.claim_replica(handle).await else {
+            return Ok(ChunkDigest::default());
+        };
+        let scan = self.scan_replica(handle, replica, ChunkDigest::default(), at_most, Source::Disk).await?;
+        Ok(scan.unless_unreadable()?.digest)
     }
 
     pub async fn examine_for_seal(
         self: Arc<Self>,
         handle: Handle,
         at_most: u32,
-    ) -> Result<Summary, StoreError> {
+    ) -> Result<ChunkDigest, StoreError> {
         let _sealing = self.sealing.read().await;
         let Some((_claim, replica)) = self.claim_drained_replica(handle).await else {
-            return Ok(Summary::default());
+            return Ok(ChunkDigest::default());
         };
         let disk_bytes = at_most.min(replica.length);
         let recent = self.table.lock().recent_scan(handle);
@@ -147,7 +149,7 @@ impl Shared {
             return Ok(recent.verified);
         }
         let verified =
-            self.scan_replica(handle, replica, Summary::default(), at_most, Source::Disk).await?.summary;
+            self.scan_replica(handle, replica, ChunkDigest::default(), at_most, Source::Disk).await?.digest;
         let expires = runtime::now() + SEAL_SCAN_LIFETIME;
         self.table.lock().note_scan(handle, RecentScan { verified, disk_bytes, expires });
         Ok(verified)
@@ -157,44 +159,44 @@ impl Shared {
     pub async fn examine_rest(
         self: Arc<Self>,
         handle: Handle,
-        after: Summary,
+        after: ChunkDigest,
         at_most: u32,
-    ) -> Result<Summary, StoreError> {
+    ) -> Result<ChunkDigest, StoreError> {
         let Some((_claim, replica)) = self.claim_replica(handle).await else { return Ok(after) };
         let mut scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
         let may_be_short = replica.incomplete && replica.named == handle.lease.version;
-        if may_be_short && scan.summary == after && after.length < at_most {
+        if may_be_short && scan.digest == after && after.length < at_most {
             let unreplayed = self.replay_again(handle, after.length).await?;
             let replica = self.table.lock().get(handle).expect("a replica stays while it is claimed");
             scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
-            if scan.summary == after && unreplayed.is_some() {
+            if scan.digest == after && unreplayed.is_some() {
                 self.note_unreadable_frame(handle, after.length);
                 scan.read_error = unreplayed;
             }
         }
-        match scan.read_error.filter(|_| scan.summary == after) {
+        match scan.read_error.filter(|_| scan.digest == after) {
             Some(_) if self.has_lasting_bad_sector(handle, after.length) => {
                 Err(StoreError::Incomplete(handle))
             }
             Some(error) => Err(error),
-            None => Ok(scan.summary),
+            None => Ok(scan.digest),
         }
     }
 
-    pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<Summary, StoreError> {
+    pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<ChunkDigest, StoreError> {
         let (_claim, replica) = self.claim_replica(handle).await.ok_or(StoreError::NoReplica)?;
         let is_damaged = self.table.lock().is_damaged(handle);
         let source = if self.is_hot(handle) && !is_damaged { Source::Cache } else { Source::Disk };
-        let scan = self.scan_replica(handle, replica, Summary::default(), u32::MAX, source).await?;
-        let Scan { summary, fault, .. } = scan.unless_unreadable()?;
+        let scan = self.scan_replica(handle, replica, ChunkDigest::default(), u32::MAX, source).await?;
+        let Scan { digest, fault, .. } = scan.unless_unreadable()?;
         let Some(fault) = fault else {
             if source == Source::Disk {
                 self.table.lock().clear_damage(handle, Damage::Unverifiable);
             }
-            return Ok(summary);
+            return Ok(digest);
         };
         runtime::probe("a replica failed verification");
-        let error = StoreError::Damaged { handle, position: summary.length, fault };
+        let error = StoreError::Damaged { handle, position: digest.length, fault };
         if self.table.lock().note_damage(handle, Damage::Unverifiable) {
             tracing::warn!(dir = %self.dir.display(), "{error}");
         }
@@ -211,14 +213,14 @@ impl Shared {
         self: &Arc<Self>,
         handle: Handle,
         replica: Replica,
-        after: Summary,
+        after: ChunkDigest,
         at_most: u32,
         source: Source,
     ) -> Result<Scan<StoreError>, StoreError> {
         replica.check_replayed(handle)?;
         let length = at_most.min(replica.length);
         if length <= after.length {
-            return Ok(Scan { summary: after, fault: None, read_error: None });
+            return Ok(Scan { digest: after, fault: None, read_error: None });
         }
         self.catch_up(handle, replica.length).await?;
         let _slot = self.scan_slots.acquire().await.expect("it is never closed");
@@ -231,7 +233,7 @@ impl Shared {
         &self,
         handle: Handle,
         replica: Replica,
-        after: Summary,
+        after: ChunkDigest,
         length: u32,
         source: Source,
     ) -> Result<Scan<StoreError>, StoreError> {
@@ -250,16 +252,16 @@ impl Shared {
         }
         let piece_bytes = self.tuning.scan_piece_bytes;
         let (verifier, turn) = (Verifier::new(handle, after), is_from_drive.then_some(&self.scan_turn));
-        let Scan { summary, fault, read_error } =
+        let Scan { digest, fault, read_error } =
             scan(&*file, &self.watchdog, turn, verifier, length, piece_bytes, |_, _, _| ()).await;
-        self.note_readable_frames(handle, after.length..summary.length);
+        self.note_readable_frames(handle, after.length..digest.length);
         if read_error.as_ref().is_some_and(|error| !is_shortage(error)) {
-            self.note_unreadable_frame(handle, summary.length);
+            self.note_unreadable_frame(handle, digest.length);
         }
         if source == Source::Disk && !self.is_hot(handle) {
             // Otherwise a scrub would push everything that is wanted out of the cache.
             file.evict().await.map_err(unreadable)?;
         }
-        Ok(Scan { summary, fault, read_error: read_error.map(unreadable) })
+        Ok(Scan { digest, fault, read_error: read_error.map(unreadable) })
     }
 }

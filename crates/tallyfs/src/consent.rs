@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use anyhow::Result;
 use client::Client;
 use protocol::FilePath;
-use protocol::messages::upkeep::{DropPreview, PreviewDrop, Retention};
+use protocol::messages::housekeeping::{DropPreview, PreviewDrop, Retention};
 
 use crate::exit::Exit;
 use crate::output::say;

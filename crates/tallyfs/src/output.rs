@@ -59,6 +59,6 @@ pub fn listing<const N: usize>(
 }
 
 /// A [`table`] of names and values.
-pub fn facts<'a>(facts: impl IntoIterator<Item = (&'a str, String)>) -> Result<()> {
-    table(facts.into_iter().map(|(name, value)| [name.to_owned(), value]))
+pub fn info<'a>(info: impl IntoIterator<Item = (&'a str, String)>) -> Result<()> {
+    table(info.into_iter().map(|(name, value)| [name.to_owned(), value]))
 }

@@ -50,22 +50,22 @@ pub struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    /// Notes that a leader which knew of everything up to `decision` may come to count on this replica.
-    pub fn claim(&self, decision: LogIndex) {
+    /// Notes that a leader which knew of everything up to `log_position` may come to count on this replica.
+    pub fn claim(&self, log_position: LogIndex) {
         let mut state = self.claims.state.lock();
         if state.claimed.len() >= self.claims.most_remembered {
             let newest = std::mem::take(&mut state.claimed).into_values().max();
             state.forgotten = state.forgotten.max(newest.unwrap_or_default());
         }
         let claimed = state.claimed.entry(self.replica).or_default();
-        *claimed = decision.max(*claimed);
+        *claimed = log_position.max(*claimed);
     }
 
     /// An older claim is no obstacle: the catalog turns down what comes of it.
-    pub fn may_discard(&self, decision: LogIndex) -> bool {
+    pub fn may_discard(&self, log_position: LogIndex) -> bool {
         let state = self.claims.state.lock();
-        decision > state.forgotten
-            && state.claimed.get(&self.replica).is_none_or(|claimed| decision > *claimed)
+        log_position > state.forgotten
+            && state.claimed.get(&self.replica).is_none_or(|claimed| log_position > *claimed)
     }
 }
 

@@ -8,7 +8,7 @@ use protocol::frame::{self, BadFrame};
 use protocol::messages::data::{MAX_READ_BYTES, ReportDamage};
 use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::messages::replication::Fetch;
-use protocol::{Holder, Refusal, Summary};
+use protocol::{ChunkDigest, Holder, Refusal};
 use runtime::Instant;
 use store::{Incoming, StoreError};
 
@@ -52,14 +52,14 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
     let slots = if order.pace == Pace::FLAT_OUT { urgent_copy_slots } else { paced_copy_slots };
     let _slot =
         runtime::timeout_at(deadline, slots.acquire()).await.map_err(busy)?.expect("it is never closed");
-    let mut incoming = store.receive(chunk.handle, chunk.version, chunk.summary).await?;
+    let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
     let mut gatherer = Gatherer::new(server, order);
-    while incoming.written_bytes() < chunk.summary.length as usize {
+    while incoming.written_bytes() < chunk.digest.length as usize {
         let frames = gatherer.next_frames().await?;
         // Neither pace can stand in for the other. A budget sets a rate for a long repair, from latencies that are
         // a second old. The copies after a failover are over sooner than that, so only the disk can time them.
         match order.pace {
-            Pace::SpreadOver(time) => trickle(&mut incoming, frames, chunk.summary, began, time).await?,
+            Pace::SpreadOver(time) => trickle(&mut incoming, frames, chunk.digest, began, time).await?,
             Pace::GiveWayFor(time) => incoming.write_between_appends(frames, began + time).await?,
         }
     }
@@ -70,7 +70,7 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
 async fn trickle(
     incoming: &mut Incoming,
     mut frames: Bytes,
-    whole: Summary,
+    whole: ChunkDigest,
     began: Instant,
     spread_over: Duration,
 ) -> Result<(), StoreError> {
@@ -101,14 +101,14 @@ struct Gatherer<'a> {
     chunk: &'a Adopt,
     sources: &'a [Holder],
     current: usize,
-    verified: Summary,
+    verified: ChunkDigest,
     /// What the current source has sent beyond `verified`.
     unverified: BytesMut,
 }
 
 impl<'a> Gatherer<'a> {
     fn new(server: &'a Server, order: &'a MakeCopy) -> Self {
-        let (verified, unverified) = (Summary::default(), BytesMut::new());
+        let (verified, unverified) = (ChunkDigest::default(), BytesMut::new());
         Self { server, chunk: &order.adopt, sources: &order.sources, current: 0, verified, unverified }
     }
 
@@ -134,7 +134,7 @@ impl<'a> Gatherer<'a> {
         let connection = self.server.maintenance.sources.get(&source.addr);
         loop {
             let position = start + self.unverified.len() as u32;
-            let length = (self.chunk.summary.length - position).min(self.server.tuning.copy_piece_bytes);
+            let length = (self.chunk.digest.length - position).min(self.server.tuning.copy_piece_bytes);
             let fetch = Fetch { disk, handle, position, length };
             let ((), piece) =
                 connection.transfer(&fetch, &[], FETCH_TIME).await.map_err(|it| it.to_string())?;

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::orders::{Adopt, Audit, Discard, Examine, ExamineRest, Fate};
-use protocol::{DiskId, Handle, Refusal, Summary};
+use protocol::messages::orders::{Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest};
+use protocol::{ChunkDigest, DiskId, Handle, Refusal};
 use rpc::{Call, Identity, Pool, Router};
 use tokio::sync::Semaphore;
 
@@ -80,26 +80,26 @@ async fn adopt(server: Arc<Server>, order: Adopt) -> Result<bool, Refusal> {
 
 async fn adopt_in_turn(server: &Server, order: &Adopt, turn: &Turn<'_>) -> Result<bool, Refusal> {
     let store = server.disk(order.disk)?;
-    turn.claim(order.decision.index);
+    turn.claim(order.log_position.index);
     server.settle(order.handle).await;
     if store.replica(order.handle).is_none() {
-        server.note(order.decision);
+        server.note(order.log_position);
         return Ok(false);
     }
-    server.act_on(order.decision, store).await?;
-    Ok(store.adopt(order.handle, order.version, order.summary).await?)
+    server.act_on(order.log_position, store).await?;
+    Ok(store.adopt(order.handle, order.version, order.digest).await?)
 }
 
-async fn examine(server: Arc<Server>, order: Examine) -> Result<Summary, Refusal> {
+async fn examine(server: Arc<Server>, order: Examine) -> Result<ChunkDigest, Refusal> {
     let store = server.disk(order.disk)?;
-    server.note(order.decision);
+    server.note(order.log_position);
     // The first seal may have been made without us. A batch that we took after this answer could then be
     // acknowledged, beyond the new end (S13).
-    let _ = server.leases.fence(order.handle.lease, order.decision.index);
+    let _ = server.leases.fence(order.handle.lease, order.log_position.index);
     Ok(store.examine_for_seal(order.handle, order.at_most).await?)
 }
 
-async fn examine_rest(server: Arc<Server>, order: ExamineRest) -> Result<Summary, Refusal> {
+async fn examine_rest(server: Arc<Server>, order: ExamineRest) -> Result<ChunkDigest, Refusal> {
     Ok(server.disk(order.disk)?.examine_rest(order.handle, order.after, order.at_most).await?)
 }
 
@@ -109,18 +109,18 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
         return Err(Refusal::Unavailable("the order is for another process at this address".to_owned()));
     }
     let (server, store) = (&server, server.disk(order.disk)?);
-    store.unless_hung(server.act_on(order.decision, store)).await?;
+    store.unless_hung(server.act_on(order.log_position, store)).await?;
     let discard_one = |(handle, fate)| async move {
         let turn = server.maintenance.claims.turn(order.disk, handle).await;
-        if !turn.may_discard(order.decision.index) {
+        if !turn.may_discard(order.log_position.index) {
             runtime::probe("a late discard spared a newer copy");
             return Ok(());
         }
         server.settle(handle).await;
         match fate {
-            Fate::Delete => store.delete(handle).await,
-            Fate::Quarantine => store.quarantine(handle).await,
-            Fate::Preserve => store.preserve(handle).await,
+            DiscardMode::Delete => store.delete(handle).await,
+            DiscardMode::Quarantine => store.quarantine(handle).await,
+            DiscardMode::Preserve => store.preserve(handle).await,
         }
     };
     let discarding = stream::iter(order.replicas).map(discard_one).buffer_unordered(DISCARDS_AT_ONCE);

@@ -1,4 +1,4 @@
-//! How often a peer gets a keepalive: as often as the leases that it has a seat in call for.
+//! How often a peer gets a keepalive: as often as the leases that it has a replica in call for.
 
 use std::convert::Infallible;
 use std::sync::Arc;

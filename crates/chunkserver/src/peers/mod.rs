@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Cause;
-use protocol::{Addr, Incarnation, LeaseId, Seat};
+use protocol::{Addr, Incarnation, LeaseId, ReplicaSlot};
 use rpc::{Connection, Identity, Pool};
 use runtime::{Instant, Task};
 use tokio::sync::watch;
@@ -91,14 +91,14 @@ impl Peers {
         Self { identity, keepalive_interval: tuning.keepalive_interval, tolerance, peers: Mutex::default() }
     }
 
-    pub fn get(&self, seat: &Seat) -> Arc<Peer> {
+    pub fn get(&self, slot: &ReplicaSlot) -> Arc<Peer> {
         let mut peers = self.peers.lock();
-        if let Some(peer) = peers.get(&seat.incarnation).and_then(Weak::upgrade) {
+        if let Some(peer) = peers.get(&slot.incarnation).and_then(Weak::upgrade) {
             return peer;
         }
         let link = Arc::new(Link {
-            addr: seat.addr.clone(),
-            incarnation: seat.incarnation,
+            addr: slot.addr.clone(),
+            incarnation: slot.incarnation,
             identity: self.identity.clone(),
             control: Pool::new(self.identity.clone()),
             lanes: Mutex::default(),
@@ -108,7 +108,7 @@ impl Peers {
         let keepalive = Task::spawn(link.clone().keep_alive(self.tolerance.clone()));
         let peer = Arc::new(Peer { link, _keepalive: keepalive });
         peers.retain(|_, peer| peer.strong_count() > 0);
-        peers.insert(seat.incarnation, Arc::downgrade(&peer));
+        peers.insert(slot.incarnation, Arc::downgrade(&peer));
         peer
     }
 }

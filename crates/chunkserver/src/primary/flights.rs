@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Add;
 use std::time::Duration;
 
-use protocol::{ChunkIndex, ChunkSize, Offset, Summary};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use runtime::Instant;
 
 use crate::Tuning;
@@ -33,24 +33,24 @@ impl Add<u64> for Round {
 struct Flight {
     round: Round,
     index: ChunkIndex,
-    summary: Summary,
+    digest: ChunkDigest,
     sent: Instant,
-    /// How long each seat took to sync it.
+    /// How long each replica took to sync it.
     synced_in: [Option<Duration>; 3],
 }
 
 impl Flight {
-    /// How long each seat took, or has taken so far, quickest first.
+    /// How long each replica took, or has taken so far, quickest first.
     fn ranking(&self, now: Instant) -> [(Duration, usize); 3] {
-        let mut seats = [0, 1, 2].map(|seat| (self.synced_in[seat].unwrap_or(now - self.sent), seat));
-        seats.sort_unstable();
-        seats
+        let mut replicas = [0, 1, 2].map(|slot| (self.synced_in[slot].unwrap_or(now - self.sent), slot));
+        replicas.sort_unstable();
+        replicas
     }
 
-    /// The seat that is far behind both others, and more than `excused`, if there is one.
+    /// The replica that is far behind both others, and more than `excused`, if there is one.
     fn laggard(&self, excused: Duration, now: Instant) -> Option<usize> {
-        let [_, (second, _), (slowest, seat)] = self.ranking(now);
-        (slowest > second * LAG_FACTOR + LAG_FLOOR + excused).then_some(seat)
+        let [_, (second, _), (slowest, slot)] = self.ranking(now);
+        (slowest > second * LAG_FACTOR + LAG_FLOOR + excused).then_some(slot)
     }
 }
 
@@ -101,20 +101,20 @@ impl Flights {
 
     pub fn launch(&mut self, batch: &Batch, now: Instant) -> Round {
         let round = self.begin_round();
-        let &Batch { index, summary, .. } = batch;
-        self.flights.push_back(Flight { round, index, summary, sent: now, synced_in: [None; 3] });
+        let &Batch { index, digest, .. } = batch;
+        self.flights.push_back(Flight { round, index, digest, sent: now, synced_in: [None; 3] });
         round
     }
 
-    /// A seat's sync has returned. The mark passes a batch only when all three have, and in order (S5).
-    pub fn synced(&mut self, round: Round, seat: usize, now: Instant) {
+    /// A replica's sync has returned. The mark passes a batch only when all three have, and in order (S5).
+    pub fn synced(&mut self, round: Round, slot: usize, now: Instant) {
         let flight =
-            self.flights.iter_mut().find(|flight| flight.round == round).expect("a seat answers once");
-        flight.synced_in[seat] = Some(now - flight.sent);
+            self.flights.iter_mut().find(|flight| flight.round == round).expect("a replica answers once");
+        flight.synced_in[slot] = Some(now - flight.sent);
         while let Some(flight) =
             self.flights.pop_front_if(|flight| flight.synced_in.iter().all(Option::is_some))
         {
-            self.committed.grow(flight.index, flight.summary);
+            self.committed.grow(flight.index, flight.digest);
             self.confirmed(flight.round);
             self.waited = Duration::ZERO;
             if flight.laggard(self.excused, now).is_none() {
@@ -123,7 +123,7 @@ impl Flights {
         }
     }
 
-    /// Counts one tick of waiting, and names a seat to suspect if there has been too much. Counting ticks
+    /// Counts one tick of waiting, and names a replica to suspect if there has been too much. Counting ticks
     /// rather than time keeps a primary from blaming others for a pause of its own.
     ///
     /// A flooded disk lets quiet files pass, so two replicas may sync at once what the third has in line. A lag counts
@@ -134,7 +134,7 @@ impl Flights {
         let [_, (second, _), _] = oldest.ranking(now);
         overload.note(second.min(4 * slow_time), now);
         self.excused = 2 * overload.at(now);
-        let laggard = oldest.laggard(self.excused, now).filter(|&seat| oldest.synced_in[seat].is_none());
+        let laggard = oldest.laggard(self.excused, now).filter(|&slot| oldest.synced_in[slot].is_none());
         self.waited += tick;
         self.lagged += laggard.map_or(Duration::ZERO, |_| tick);
         if (laggard.is_none() || self.lagged < slow_time) && self.waited < stuck_time {

@@ -56,7 +56,7 @@ struct State {
     unanswered: VecDeque<Unanswered>,
     /// The round that the latest read is waiting for.
     round_wanted: Round,
-    /// The first seat that failed to sync a batch, which ends the lease.
+    /// The first replica that failed to sync a batch, which ends the lease.
     failure: Option<(usize, CallError)>,
 }
 
@@ -189,18 +189,18 @@ impl Primary {
         self.work.notify_one();
     }
 
-    /// Takes one seat's answer for a batch, on whichever thread has it. Only a commit or a failure wakes the pipeline.
-    fn hear(&self, round: Round, seat: usize, outcome: Result<(), CallError>) {
+    /// Takes one replica's answer for a batch, on whichever thread has it. Only a commit or a failure wakes the pipeline.
+    fn hear(&self, round: Round, slot: usize, outcome: Result<(), CallError>) {
         let mut state = self.state.lock();
         if state.stage == Stage::Stopped || state.failure.is_some() {
             return;
         }
         let commit_before = state.flights.commit();
         match outcome {
-            Ok(()) => state.flights.synced(round, seat, runtime::now()),
+            Ok(()) => state.flights.synced(round, slot, runtime::now()),
             Err(error) => {
-                tracing::debug!(lease = %self.replica.lease, seat, %error, "a batch failed");
-                state.failure = Some((seat, error));
+                tracing::debug!(lease = %self.replica.lease, slot, %error, "a batch failed");
+                state.failure = Some((slot, error));
             }
         }
         if state.flights.commit() > commit_before || state.failure.is_some() {

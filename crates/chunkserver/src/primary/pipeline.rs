@@ -17,7 +17,7 @@ use crate::peers::{Lane, Peer};
 use crate::replica::Batch;
 use crate::server::{PATIENCE, Server};
 
-/// The primary's own seat.
+/// The primary's own replica.
 const OWN: usize = 0;
 
 const RETRY_TIME: Duration = Duration::from_millis(100);
@@ -25,7 +25,7 @@ const RETRY_TIME: Duration = Duration::from_millis(100);
 /// Why the pipeline stopped.
 enum End {
     Fenced,
-    Failed { seat: usize, cause: Cause },
+    Failed { slot: usize, cause: Cause },
     Drained { idle: bool },
 }
 
@@ -33,7 +33,7 @@ pub(super) struct Pipeline {
     server: Arc<Server>,
     primary: Arc<Primary>,
     lease: LeaseId,
-    seats: [Incarnation; 3],
+    replicas: [Incarnation; 3],
     secondaries: [Arc<Peer>; 2],
     /// These change only while no batch is out, so that batches arrive in the order sent.
     lane: Lane,
@@ -45,11 +45,11 @@ pub(super) struct Pipeline {
 
 impl Pipeline {
     pub fn new(server: Arc<Server>, primary: Arc<Primary>, lease: &Lease) -> Self {
-        let secondaries = lease.secondaries().map(|seat| server.peers.get(seat));
+        let secondaries = lease.secondaries().map(|slot| server.peers.get(slot));
         let lane = Lane::SHARED;
         Self {
             lease: lease.id,
-            seats: lease.seats.each_ref().map(|seat| seat.incarnation),
+            replicas: lease.replicas.each_ref().map(|slot| slot.incarnation),
             lane,
             connections: secondaries.each_ref().map(|peer| peer.lane(lane)),
             last_confirm: Round::default(),
@@ -99,8 +99,8 @@ impl Pipeline {
         let state = &mut *primary.state.lock();
         match state.stage {
             Stage::Stopped => return Err(End::Fenced),
-            _ if let Some((seat, error)) = &state.failure => {
-                return Err(End::Failed { seat: *seat, cause: cause_of(error) });
+            _ if let Some((slot, error)) = &state.failure => {
+                return Err(End::Failed { slot: *slot, cause: cause_of(error) });
             }
             Stage::HandingOver { idle } if state.is_drained() => return Err(End::Drained { idle }),
             Stage::Serving | Stage::HandingOver { .. } => {}
@@ -125,19 +125,19 @@ impl Pipeline {
         let Ok(taken) = replica.take(batch, commit) else { return };
         let own = self.listener(round, OWN);
         taken.write(|synced| own(synced.map_err(Into::into)));
-        for (seat, connection) in (OWN + 1..).zip(&self.connections) {
+        for (slot, connection) in (OWN + 1..).zip(&self.connections) {
             let write = |out: &mut Payload| frames.iter().for_each(|frame| out.share(frame));
-            if let Err(error) = connection.send_then(&request, bytes, write, self.listener(round, seat)) {
-                self.primary.hear(round, seat, Err(error));
+            if let Err(error) = connection.send_then(&request, bytes, write, self.listener(round, slot)) {
+                self.primary.hear(round, slot, Err(error));
             }
         }
     }
 
-    fn listener(&self, round: Round, seat: usize) -> impl FnOnce(Result<(), CallError>) + use<> {
+    fn listener(&self, round: Round, slot: usize) -> impl FnOnce(Result<(), CallError>) + use<> {
         let primary = Arc::downgrade(&self.primary);
         move |outcome| {
             if let Some(primary) = primary.upgrade() {
-                primary.hear(round, seat, outcome);
+                primary.hear(round, slot, outcome);
             }
         }
     }
@@ -180,20 +180,22 @@ impl Pipeline {
             // A flood gathers at whichever disk is a little slower than the rest, and that is no fault.
             overload.note(2 * tuning.slow_time, now);
         }
-        let suspect = state.flights.tick(tuning, &mut overload, now);
-        if let Some(seat) = suspect {
+        let report_failure = state.flights.tick(tuning, &mut overload, now);
+        if let Some(slot) = report_failure {
             runtime::probe("a slow replica is suspected");
-            let (server, lease, accused) = (self.server.clone(), self.lease, self.seats[seat]);
-            runtime::spawn(async move { drop(server.accuse(lease, accused, Cause::Slow).await) });
+            let (server, lease, suspect) = (self.server.clone(), self.lease, self.replicas[slot]);
+            runtime::spawn(async move { drop(server.accuse(lease, suspect, Cause::Slow).await) });
         }
     }
 
-    /// Tells the coordinator. This gives up only by being cancelled, when a view shows the lease sealed.
+    /// Tells the coordinator. This gives up only by being cancelled, when a heartbeat reply shows the lease sealed.
     async fn report(self, end: End) {
         loop {
             let told = match end {
                 End::Fenced => Ok(()),
-                End::Failed { seat, cause } => self.server.accuse(self.lease, self.seats[seat], cause).await,
+                End::Failed { slot, cause } => {
+                    self.server.accuse(self.lease, self.replicas[slot], cause).await
+                }
                 End::Drained { idle } => {
                     let release = Release { progress: self.primary.progress(), idle };
                     self.server.coordinators.call(&release, PATIENCE).await

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes, BytesMut};
 use protocol::frame::{BadFrame, HEADER_BYTES, Header, Kind};
 use protocol::messages::data::{Append, MAX_APPEND_BYTES};
-use protocol::{ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, Summary, WriterId};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, WriterId};
 
 use super::writers::Writers;
 use crate::Tuning;
@@ -75,7 +75,7 @@ pub(super) struct Sequencer {
     writers: Writers,
     /// The open chunk.
     index: ChunkIndex,
-    chunk: Summary,
+    chunk: ChunkDigest,
     unsent: VecDeque<Batch>,
 }
 
@@ -90,7 +90,7 @@ impl Sequencer {
             eager_bytes: tuning.eager_bytes,
             writers,
             index: lease.first,
-            chunk: Summary::default(),
+            chunk: ChunkDigest::default(),
             unsent: VecDeque::new(),
         }
     }
@@ -134,7 +134,7 @@ impl Sequencer {
     pub fn pad(&mut self) {
         if self.chunk.length > 0 {
             self.push(Header::PAD, BytesMut::zeroed(HEADER_BYTES));
-            (self.index, self.chunk) = (self.index + 1, Summary::default());
+            (self.index, self.chunk) = (self.index + 1, ChunkDigest::default());
         }
     }
 
@@ -179,18 +179,18 @@ impl Sequencer {
         match self.unsent.back_mut().filter(|batch| !is_full(batch, self.batch_bytes)) {
             Some(batch) => {
                 batch.frames.push(frame);
-                batch.summary = self.chunk;
+                batch.digest = self.chunk;
             }
             None => self.unsent.push_back(Batch {
                 index: self.index,
                 position,
                 frames: vec![frame],
-                summary: self.chunk,
+                digest: self.chunk,
             }),
         }
     }
 }
 
 fn is_full(batch: &Batch, batch_bytes: usize) -> bool {
-    batch.summary.padded || batch.bytes() >= batch_bytes
+    batch.digest.padded || batch.bytes() >= batch_bytes
 }

@@ -5,8 +5,8 @@ use bytes::BytesMut;
 use protocol::frame::{self, HEADER_BYTES, Header};
 use protocol::messages::data::Append;
 use protocol::{
-    ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, Seat, Sequence,
-    Summary, Version, WriterId,
+    ChunkDigest, ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, Refusal,
+    ReplicaSlot, Sequence, Version, WriterId,
 };
 use runtime::Instant;
 use tokio::sync::Semaphore;
@@ -31,11 +31,14 @@ fn sequencer(limit: u32, tuning: &Tuning) -> Sequencer {
 }
 
 fn sequencer_sharing(limit: u32, tuning: &Tuning, pool: &Arc<Semaphore>) -> Sequencer {
-    let seats =
-        [1, 2, 3].map(|n| Seat { addr: "server".into(), disk: DiskId(n), incarnation: Incarnation(n) });
+    let replicas = [1, 2, 3].map(|n| ReplicaSlot {
+        addr: "server".into(),
+        disk: DiskId(n),
+        incarnation: Incarnation(n),
+    });
     let lease = Lease {
         id: LEASE,
-        seats,
+        replicas,
         first: ChunkIndex(0),
         unrecorded: ChunkIndex(0),
         limit: ChunkIndex(limit),
@@ -77,9 +80,9 @@ fn a_record_that_does_not_fit_pads_the_chunk_and_starts_the_next() {
     assert_eq!(append(&mut sequencer, 1, 0, 0, &[600, 400, 100]), Ok(vec![0, 1000, 1400]));
 
     let closed = next_batch(&mut sequencer);
-    let mut verified = Summary::default();
+    let mut verified = ChunkDigest::default();
     frame::verify_all(&closed.frames.concat(), LEASE.handle(ChunkIndex(0)), &mut verified).unwrap();
-    assert_eq!(verified, closed.summary);
+    assert_eq!(verified, closed.digest);
     assert_eq!((verified.length, verified.records, verified.padded), (600 + HEADER_BYTES as u32, 1, true));
     assert_eq!(next_batch(&mut sequencer).index, ChunkIndex(1));
 }
@@ -98,7 +101,7 @@ fn a_repeat_gets_its_first_offset_and_is_not_stored_again() {
     assert_eq!(append(&mut sequencer, 1, 0, 0, &[100, 100]), Ok(vec![0, 100]));
     assert_eq!(append(&mut sequencer, 2, 0, 0, &[100]), Ok(vec![200]));
     assert_eq!(append(&mut sequencer, 1, 1, 1, &[100, 100]), Ok(vec![100, 300]));
-    assert_eq!(next_batch(&mut sequencer).summary.records, 4);
+    assert_eq!(next_batch(&mut sequencer).digest.records, 4);
 }
 
 #[test]
@@ -152,8 +155,8 @@ fn the_commit_mark_waits_for_all_three_syncs_of_every_earlier_batch() {
     append(&mut sequencer, 1, 0, 0, &[600, 600]).unwrap();
     let [first, second] = [(); 2].map(|()| flights.launch(&next_batch(&mut sequencer), at(0)));
 
-    for (round, seat) in [(second, 0), (second, 1), (second, 2), (first, 0), (first, 2)] {
-        flights.synced(round, seat, at(1));
+    for (round, slot) in [(second, 0), (second, 1), (second, 2), (first, 0), (first, 2)] {
+        flights.synced(round, slot, at(1));
         assert_eq!(flights.commit(), Offset(0));
     }
     flights.synced(first, 1, at(1));
@@ -169,13 +172,13 @@ fn no_overload_excuses_a_hung_replica_for_seven_seconds() {
     let mut stuck = Flights::new(chunk_size(), ChunkIndex(0));
     stuck.launch(&batch, at(0));
     let round = flights.launch(&batch, at(60_000));
-    [0, 2].into_iter().for_each(|seat| flights.synced(round, seat, at(60_002)));
+    [0, 2].into_iter().for_each(|slot| flights.synced(round, slot, at(60_002)));
     let mut overload = Peak::new(Duration::from_secs(1));
-    let suspect = (601..670).find_map(|tick| {
+    let report_failure = (601..670).find_map(|tick| {
         stuck.tick(&Tuning::default(), &mut overload, at(tick * 100));
         flights.tick(&Tuning::default(), &mut overload, at(tick * 100))
     });
-    assert_eq!(suspect, Some(1));
+    assert_eq!(report_failure, Some(1));
 }
 
 #[test]
@@ -187,7 +190,7 @@ fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
         let round = flights.launch(&next_batch(&mut sequencer), at(0));
         others_synced_at
             .iter()
-            .for_each(|&millis| [0, 2].into_iter().for_each(|seat| flights.synced(round, seat, at(millis))));
+            .for_each(|&millis| [0, 2].into_iter().for_each(|slot| flights.synced(round, slot, at(millis))));
         let mut overload = Peak::new(Duration::from_secs(1));
         (3..13).find_map(|tick| {
             overload.note(Duration::from_millis(other_leases_wait_ms), at(tick * 100));

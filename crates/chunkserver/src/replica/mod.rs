@@ -5,8 +5,8 @@ mod state;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use protocol::messages::orders::Testimony;
-use protocol::{ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, Summary};
+use protocol::messages::orders::FenceReply;
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal};
 use store::Store;
 use tokio::sync::Notify;
 
@@ -42,7 +42,7 @@ impl Taken<'_> {
             }
             then(outcome);
         });
-        if batch.summary.padded {
+        if batch.digest.padded {
             replica.store.close(handle);
         }
     }
@@ -54,7 +54,7 @@ impl Replica {
         Self { lease: lease.id, chunk_size, store, state, sync_returned: Notify::new() }
     }
 
-    pub fn open_chunk(&self) -> (ChunkIndex, Summary) {
+    pub fn open_chunk(&self) -> (ChunkIndex, ChunkDigest) {
         self.state.lock().open_chunk()
     }
 
@@ -116,9 +116,9 @@ impl Replica {
         }
     }
 
-    pub async fn testify(&self, from: ChunkIndex) -> Option<Testimony> {
+    pub async fn handle_fence(&self, from: ChunkIndex) -> Option<FenceReply> {
         self.settled().await;
-        self.state.lock().testimony(from)
+        self.state.lock().fence_reply(from)
     }
 
     pub fn has_synced_all_of(&self, index: ChunkIndex) -> bool {

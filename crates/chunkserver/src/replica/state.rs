@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use protocol::messages::orders::Testimony;
-use protocol::{ChunkIndex, ChunkSize, Offset, Refusal, Summary};
+use protocol::messages::orders::FenceReply;
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset, Refusal};
 
 use crate::prefix::Prefix;
 
@@ -17,17 +17,17 @@ pub(crate) struct Batch {
     pub position: u32,
     pub frames: Vec<Bytes>,
     /// The chunk up to the end of this batch.
-    pub summary: Summary,
+    pub digest: ChunkDigest,
 }
 
 impl Batch {
     pub fn bytes(&self) -> usize {
-        (self.summary.length - self.position) as usize
+        (self.digest.length - self.position) as usize
     }
 
     /// Whether the records of its chunk have been small, on average.
     pub fn follows_small_records(&self) -> bool {
-        (self.summary.length as usize) < self.summary.records as usize * SMALL_FRAME_BYTES
+        (self.digest.length as usize) < self.digest.records as usize * SMALL_FRAME_BYTES
     }
 
     /// Copies a batch of small frames into one piece, once, to spare two sockets and a disk from gathering them.
@@ -42,7 +42,7 @@ impl Batch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Ticket {
     index: ChunkIndex,
-    summary: Summary,
+    digest: ChunkDigest,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +76,7 @@ impl ReplicaState {
     }
 
     /// Where the next batch must start.
-    pub fn open_chunk(&self) -> (ChunkIndex, Summary) {
+    pub fn open_chunk(&self) -> (ChunkIndex, ChunkDigest) {
         self.taken.open_chunk()
     }
 
@@ -87,8 +87,8 @@ impl ReplicaState {
         if (batch.index, batch.position) != (index, so_far.length) {
             return Err(Refusal::OutOfOrder);
         }
-        self.taken.grow(index, batch.summary);
-        let ticket = Ticket { index, summary: batch.summary };
+        self.taken.grow(index, batch.digest);
+        let ticket = Ticket { index, digest: batch.digest };
         self.syncs.push_back((ticket, Sync::Running));
         Ok(ticket)
     }
@@ -102,7 +102,7 @@ impl ReplicaState {
         *sync = if succeeded { Sync::Returned } else { Sync::Failed };
         self.fenced |= !succeeded;
         while let Some((ticket, _)) = self.syncs.pop_front_if(|(_, sync)| *sync == Sync::Returned) {
-            self.synced.grow(ticket.index, ticket.summary);
+            self.synced.grow(ticket.index, ticket.digest);
         }
         succeeded
     }
@@ -136,9 +136,9 @@ impl ReplicaState {
     }
 
     /// Covers every batch that this replica has answered for, or ever will, so it is never short (S10).
-    pub fn testimony(&self, from: ChunkIndex) -> Option<Testimony> {
+    pub fn fence_reply(&self, from: ChunkIndex) -> Option<FenceReply> {
         assert!(self.is_settled(), "a replica testifies only once it has settled");
-        Some(Testimony::Live { commit: self.commit, chunks: self.synced.chunks_from(from)? })
+        Some(FenceReply::Live { commit: self.commit, chunks: self.synced.chunks_from(from)? })
     }
 
     pub fn forget_before(&mut self, index: ChunkIndex) {

@@ -6,7 +6,8 @@ use proptest::prelude::*;
 use protocol::frame::{Header, Kind};
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::{
-    ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, Seat, Version, WriterId,
+    ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, ReplicaSlot, Version,
+    WriterId,
 };
 use runtime::Instant;
 
@@ -150,10 +151,10 @@ fn a_writer_stays_within_what_a_primary_remembers() {
 }
 
 fn lease(version: u32, first: u32) -> Lease {
-    let seat = Seat { addr: "a:1".into(), disk: DiskId(1), incarnation: Incarnation(1) };
+    let replica = ReplicaSlot { addr: "a:1".into(), disk: DiskId(1), incarnation: Incarnation(1) };
     Lease {
         id: LeaseId { file: FileId(1), version: Version(version) },
-        seats: [seat.clone(), seat.clone(), seat],
+        replicas: [replica.clone(), replica.clone(), replica],
         first: ChunkIndex(first),
         unrecorded: ChunkIndex(first),
         limit: ChunkIndex(first + 100),

@@ -56,7 +56,7 @@ impl Doubts {
     pub fn handle_chunks(&mut self, chunks: &[Chunk], chunk_size: ChunkSize) {
         for chunk in chunks.iter().filter(|chunk| !chunk.provisional) {
             let start = chunk_size.start_of(chunk.handle.index);
-            let kept = start..start + u64::from(chunk.summary.length);
+            let kept = start..start + u64::from(chunk.digest.length);
             self.0.retain(|_, run| !kept.contains(&run.last_offset));
         }
     }

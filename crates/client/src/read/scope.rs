@@ -1,6 +1,6 @@
 //! How much of a layout a reader may use, given what it is reading for (S14, S16). Values in, values out.
 
-use protocol::messages::layout::{Beyond, Layout};
+use protocol::messages::layout::{Layout, LayoutTail};
 use protocol::{Chunk, Lease, LeaseId, Offset, Version};
 
 use super::stretch::Stretch;
@@ -68,28 +68,28 @@ impl Scope {
         None
     }
 
-    fn cover_beyond(&self, beyond: Beyond, stretch: &mut Stretch) -> Stop {
+    fn cover_beyond(&self, beyond: LayoutTail, stretch: &mut Stretch) -> Stop {
         match beyond {
             _ if stretch.end >= self.until => {}
-            Beyond::More => {}
-            Beyond::End { next } => {
+            LayoutTail::More => {}
+            LayoutTail::End { next } => {
                 stretch.skip_to(next);
                 stretch.is_last = true;
             }
-            Beyond::Open(Lease { id: lease, .. }) | Beyond::Unsealed { lease, .. }
+            LayoutTail::Open(Lease { id: lease, .. }) | LayoutTail::Unsealed { lease, .. }
                 if self.is_too_new(lease) =>
             {
                 stretch.is_last = true;
             }
-            Beyond::Open(lease) => {
+            LayoutTail::Open(lease) => {
                 stretch.skip_to(lease.unrecorded);
                 return Stop::Open(lease);
             }
-            Beyond::Unsealed { indices, .. } if self.skips_provisional => {
+            LayoutTail::Unsealed { indices, .. } if self.skips_provisional => {
                 stretch.skip_to(indices.end);
                 stretch.is_last = stretch.end == self.at;
             }
-            Beyond::Unsealed { indices, verified, .. } => {
+            LayoutTail::Unsealed { indices, verified, .. } => {
                 stretch.skip_to(indices.start);
                 if self.purpose != Purpose::LookBack && !self.holds_back && !verified.is_empty() {
                     runtime::probe("a reader reads what witnesses have verified");

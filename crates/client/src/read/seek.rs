@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use protocol::frame::Kind;
-use protocol::messages::layout::Beyond;
+use protocol::messages::layout::LayoutTail;
 use protocol::{ChunkIndex, Offset, Sequence, WriterId};
 
 use super::cutter::{Cutter, Frame};
@@ -30,12 +30,12 @@ impl Source {
         let mut survey = Survey::new(self.clone(), Purpose::Snapshot);
         loop {
             let end = match self.locate(ChunkIndex(u32::MAX), 1).await?.beyond {
-                Beyond::End { next } => Ok(self.chunk_size.start_of(next)),
-                Beyond::Open(lease) => survey.commit_mark(&lease).await,
-                Beyond::Unsealed { indices, .. } => {
+                LayoutTail::End { next } => Ok(self.chunk_size.start_of(next)),
+                LayoutTail::Open(lease) => survey.commit_mark(&lease).await,
+                LayoutTail::Unsealed { indices, .. } => {
                     Err(Error::Unsealed { offset: self.chunk_size.start_of(indices.start) })
                 }
-                Beyond::More => Err(Error::Invalid("the file has used up its chunk indices".to_owned())),
+                LayoutTail::More => Err(Error::Invalid("the file has used up its chunk indices".to_owned())),
             };
             match end {
                 Ok(end) => return Ok(end),
@@ -87,12 +87,12 @@ impl Source {
             let recorded = layout.chunks.iter().map(|chunk| chunk.handle.index);
             found = recorded.clone().rfind(|index| *index <= last).or(found);
             match (layout.beyond, recorded.max()) {
-                (Beyond::More, Some(listed)) if listed < last => from = listed + 1,
-                (Beyond::Open(lease), _) if lease.unrecorded <= last => {
+                (LayoutTail::More, Some(listed)) if listed < last => from = listed + 1,
+                (LayoutTail::Open(lease), _) if lease.unrecorded <= last => {
                     break Ok(Some(self.chunk_size.start_of(last)));
                 }
                 // Reading from there says what is wrong.
-                (Beyond::Unsealed { indices, .. }, _) if indices.start <= last => {
+                (LayoutTail::Unsealed { indices, .. }, _) if indices.start <= last => {
                     break Ok(Some(self.chunk_size.start_of(indices.start)));
                 }
                 _ if found.is_some() || self.chunk_size.start_of(from) <= layout.start => {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use protocol::messages::layout::{Beyond, Layout, Locate};
+use protocol::messages::layout::{Layout, LayoutTail, Locate};
 use protocol::{ChunkIndex, ChunkSize, FileId, Offset};
 
 use crate::{Client, Error};
@@ -36,20 +36,20 @@ impl Source {
             for chunk in &layout.chunks {
                 let start = self.chunk_size.start_of(chunk.handle.index);
                 // However short a chunk is, it takes a request to read it.
-                let bytes = chunk.summary.length.max(self.chunk_size.bytes() / 64);
+                let bytes = chunk.digest.length.max(self.chunk_size.bytes() / 64);
                 stored += bytes_from(start).min(bytes.into());
                 at = self.chunk_size.start_of(chunk.handle.index + 1);
             }
             at = match layout.beyond {
-                Beyond::More => at,
-                Beyond::Unsealed { indices, .. } if self.chunk_size.index_of(at) < indices.end => {
+                LayoutTail::More => at,
+                LayoutTail::Unsealed { indices, .. } if self.chunk_size.index_of(at) < indices.end => {
                     self.chunk_size.start_of(indices.end)
                 }
-                Beyond::Open(lease) => {
+                LayoutTail::Open(lease) => {
                     stored += bytes_from(self.chunk_size.start_of(lease.unrecorded).max(at));
                     range.end
                 }
-                Beyond::Unsealed { .. } | Beyond::End { .. } => range.end,
+                LayoutTail::Unsealed { .. } | LayoutTail::End { .. } => range.end,
             };
         }
         Ok(stored <= limit)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
-use protocol::{Chunk, ChunkIndex, ChunkSize, Handle, Holder, Lease, Offset, Seat, Version};
+use protocol::{Chunk, ChunkIndex, ChunkSize, Handle, Holder, Lease, Offset, ReplicaSlot, Version};
 
 use super::fetch::Replicas;
 
@@ -73,22 +73,22 @@ impl Stretch {
     }
 
     pub fn add_recorded(&mut self, chunk: Chunk) {
-        let Chunk { handle, version, holders, summary, provisional } = chunk;
-        self.add(handle, version, holders, summary.length, Ending::Final, provisional);
+        let Chunk { handle, version, holders, digest, provisional } = chunk;
+        self.add(handle, version, holders, digest.length, Ending::Final, provisional);
     }
 
     /// The seal may yet keep more of the first chunk that isn't whole, so nothing after that is read.
     pub fn add_verified(&mut self, chunks: Vec<Chunk>) {
-        for Chunk { handle, version, holders, summary, .. } in chunks {
-            let ending = if summary.padded { Ending::Final } else { Ending::Boundary };
-            self.add(handle, version, holders, summary.length, ending, true);
-            if !summary.padded {
+        for Chunk { handle, version, holders, digest, .. } in chunks {
+            let ending = if digest.padded { Ending::Final } else { Ending::Boundary };
+            self.add(handle, version, holders, digest.length, ending, true);
+            if !digest.padded {
                 return;
             }
         }
     }
 
-    /// All three seats have everything below the commit mark.
+    /// All three replicas have everything below the commit mark.
     pub fn add_open(&mut self, lease: &Lease, commit: Offset) {
         while self.end < commit {
             let index = self.chunk_size.index_of(self.end);
@@ -100,7 +100,7 @@ impl Stretch {
             self.add(
                 lease.id.handle(index),
                 lease.id.version,
-                lease.seats.iter().map(Seat::holder).collect(),
+                lease.replicas.iter().map(ReplicaSlot::holder).collect(),
                 to,
                 ending,
                 false,

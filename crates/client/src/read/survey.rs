@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Beyond, Layout, TailViaLeader, Watch};
+use protocol::messages::layout::{Layout, LayoutTail, TailViaLeader, Watch};
 use protocol::{Lease, LeaseId, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
@@ -103,7 +103,7 @@ impl Survey {
 
     fn holds_back(&mut self, layout: &Layout) -> bool {
         let is_unsettled = layout.chunks.iter().any(|chunk| chunk.provisional)
-            || matches!(layout.beyond, Beyond::Unsealed { .. });
+            || matches!(layout.beyond, LayoutTail::Unsealed { .. });
         let waits = is_unsettled && self.purpose == Purpose::Follow;
         self.held_since = waits.then(|| self.held_since.unwrap_or_else(runtime::now));
         self.held_since.is_some_and(|since| since.elapsed() < self.source.hold_back_for)

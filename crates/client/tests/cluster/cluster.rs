@@ -89,8 +89,8 @@ impl Cluster {
         });
     }
 
-    /// The seats of the file's lease, the primary first.
-    pub async fn seats(&self) -> Vec<Machine> {
+    /// The replicas of the file's lease, the primary first.
+    pub async fn replicas(&self) -> Vec<Machine> {
         let open = self.client.locate(FILE).await.unwrap().pop().unwrap();
         assert_eq!(open.primary(), Some(&open.holders[0].addr));
         let machine = |at: &Addr| self.servers.iter().find(|server| addr(server) == *at).unwrap().clone();

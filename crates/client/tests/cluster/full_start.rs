@@ -2,8 +2,8 @@
 
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Heartbeat;
-use protocol::messages::orders::{Discard, Fate};
-use protocol::messages::upkeep::EmptyTrash;
+use protocol::messages::housekeeping::EmptyTrash;
+use protocol::messages::orders::{Discard, DiscardMode};
 use protocol::{FilePath, Handle};
 use runtime::disk::{self, Mode};
 use tallyfs_client::*;
@@ -36,18 +36,18 @@ async fn cut_power_and_fill(cluster: &Cluster) -> Location {
     for _ in 0..10 {
         append(&appender, 1).await;
     }
-    let (seats, chunk) = (cluster.seats().await, cluster.client.locate(FILE).await.unwrap().remove(0));
-    seats.iter().for_each(Machine::cut_power);
-    for seat in &seats {
+    let (replicas, chunk) = (cluster.replicas().await, cluster.client.locate(FILE).await.unwrap().remove(0));
+    replicas.iter().for_each(Machine::cut_power);
+    for replica in &replicas {
         let path = format!("/data/chunks/{}.v{}", chunk.handle, chunk.version);
         let using_up_the_room = async move {
             let file = disk::open(path.as_ref(), Mode::Update).await.unwrap();
             file.set_length(FRAME_BYTES).await.unwrap();
             disk::remove("/data/reserve".as_ref()).await.unwrap();
         };
-        seat.run(using_up_the_room).await;
-        seat.disk().set_capacity(Some(seat.disk().used_bytes()));
-        cluster.start_server(seat);
+        replica.run(using_up_the_room).await;
+        replica.disk().set_capacity(Some(replica.disk().used_bytes()));
+        cluster.start_server(replica);
     }
     runtime::sleep(10 * SECOND).await;
     chunk
@@ -84,18 +84,18 @@ fn a_discard_that_is_refused_does_not_keep_back_the_deletions_that_would_make_ro
         let (disks, progress) = Default::default();
         let beat = Heartbeat {
             incarnation,
-            decision: None,
+            log_position: None,
             disks,
             progress,
             leaving: false,
             appends: None,
             failed_disks: Vec::new(),
         };
-        let decision = client.call(&beat).await.unwrap().decision;
+        let log_position = client.call(&beat).await.unwrap().log_position;
 
-        let mut replicas = vec![(chunk.handle, Fate::Quarantine); 100];
-        replicas.push((old[0], Fate::Delete));
-        let order = Discard { decision, incarnation, disk, replicas };
+        let mut replicas = vec![(chunk.handle, DiscardMode::Quarantine); 100];
+        replicas.push((old[0], DiscardMode::Delete));
+        let order = Discard { log_position, incarnation, disk, replicas };
         client.call_server(addr, &order, SECOND).await.unwrap_err();
         let server =
             cluster.servers.iter().find(|it| addr.to_string() == format!("{}:1", it.name())).unwrap();

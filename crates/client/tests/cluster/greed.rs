@@ -70,7 +70,7 @@ fn a_primary_answers_tails_that_go_unread_without_their_bytes() {
 async fn slow_replica(cluster: &Cluster) -> (world::Machine, Addr, Check) {
     append(&cluster.appender(20 * SECOND).await, 20).await;
     runtime::sleep(3 * SECOND).await;
-    let server = cluster.seats().await.remove(0);
+    let server = cluster.replicas().await.remove(0);
     let chunk = cluster.client.locate(FILE).await.unwrap().remove(0);
     let holder = chunk.holders.iter().find(|holder| holder.addr.starts_with(server.name())).unwrap();
     server.disk().set_read_rate(Some(READ_BYTES_PER_SECOND));

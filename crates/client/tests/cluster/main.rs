@@ -3,7 +3,7 @@
 mod cluster;
 mod full_start;
 mod greed;
-mod upkeep;
+mod housekeeping;
 
 use std::time::Duration;
 
@@ -75,7 +75,7 @@ fn a_follower_gets_each_record_once_through_a_crash_and_a_pause() {
         });
         for fail in [Machine::crash, Machine::pause] {
             append(&appender, 100).await;
-            let primary = cluster.seats().await.remove(0);
+            let primary = cluster.replicas().await.remove(0);
             for record in 0..100 {
                 queue(&appender).await;
                 runtime::sleep(Duration::from_micros(200)).await;
@@ -123,10 +123,10 @@ fn a_client_that_cannot_reach_a_healthy_primary_gets_another() {
     on_cluster(async |cluster| {
         let appender = cluster.appender(30 * SECOND).await;
         append(&appender, 5).await;
-        cluster.world.network().cut(&cluster.here, &cluster.seats().await[0]);
+        cluster.world.network().cut(&cluster.here, &cluster.replicas().await[0]);
         append(&appender, 5).await;
         cluster.world.network().heal();
-        cluster.world.network().cut(&cluster.seats().await[0], &cluster.here);
+        cluster.world.network().cut(&cluster.replicas().await[0], &cluster.here);
         assert_eq!(cluster.read(Start::Beginning).await, Vec::from_iter(0..10));
     });
 }
@@ -199,19 +199,19 @@ fn a_lease_with_no_witness_is_never_taken_for_the_end_of_the_file() {
     on_cluster(async |cluster| {
         let appender = cluster.appender(FOREVER).await;
         append(&appender, 5).await;
-        let seats = cluster.seats().await;
-        seats.iter().for_each(Machine::crash);
+        let replicas = cluster.replicas().await;
+        replicas.iter().for_each(Machine::crash);
         append(&appender, 5).await;
         assert_eq!(cluster.read(Start::Last(3)).await, [7, 8, 9]);
 
         let mut reader = cluster.reader(Start::Beginning, false).await;
         assert!(matches!(reader.next().await, Err(Error::Unsealed { .. })));
-        cluster.start_server(&seats[1]);
+        cluster.start_server(&replicas[1]);
         for sequence in 0..5 {
             assert_eq!(reader.next().await.unwrap().unwrap().sequence, Sequence(sequence));
         }
         assert!(matches!(reader.next().await, Err(Error::Unsealed { .. })));
-        [0, 2].into_iter().for_each(|seat| cluster.start_server(&seats[seat]));
+        [0, 2].into_iter().for_each(|replica| cluster.start_server(&replicas[replica]));
         assert_eq!(reader.next().await.unwrap().unwrap().sequence, Sequence(5));
     });
 }

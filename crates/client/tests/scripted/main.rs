@@ -6,7 +6,7 @@ mod stage;
 use std::time::Duration;
 
 use protocol::ChunkIndex;
-use protocol::messages::layout::Beyond;
+use protocol::messages::layout::LayoutTail;
 use stage::{CHUNK_BYTES, Stage, again, drain, first, on_stage};
 use tallyfs_client::{Client, Error, Offset, ReadOptions, RecordKind, Split, Start, Tuning};
 
@@ -92,8 +92,8 @@ fn an_unsealed_lease_gives_what_is_verified_and_then_an_error_or_a_wait() {
         stage.add_chunk(1, (9..12).map(first));
         let mut sealed = stage.script().layout.clone();
         let mut verified = std::mem::take(&mut stage.script().layout.chunks);
-        verified[0].summary.length = 2 * FRAME_BYTES as u32;
-        stage.script().layout.beyond = Beyond::Unsealed {
+        verified[0].digest.length = 2 * FRAME_BYTES as u32;
+        stage.script().layout.beyond = LayoutTail::Unsealed {
             lease: verified[0].handle.lease,
             indices: ChunkIndex(0)..ChunkIndex(9),
             verified,
@@ -167,7 +167,7 @@ fn a_reader_at_an_offset_waits_for_a_chunk_that_has_no_holder_to_be_sealed_again
         on_stage(async move |stage| {
             add_failover(&stage);
             let mut resealed = stage.script().layout.chunks[0].clone();
-            resealed.summary.length = kept * FRAME_BYTES as u32;
+            resealed.digest.length = kept * FRAME_BYTES as u32;
             stage.script().layout.chunks[0].provisional = true;
             stage.script().layout.chunks[0].holders.clear();
             stage.later(10 * SECOND, |script| script.layout.chunks[0] = resealed);
@@ -232,7 +232,7 @@ fn splits_give_each_record_once_whenever_a_chunk_is_sealed_again() {
             let mut sequences = Vec::new();
             for (nth, split) in stage.client.splits("/file", 1).await.unwrap().iter().enumerate() {
                 if nth == splits_before {
-                    stage.script().layout.chunks[0].summary.length = kept * FRAME_BYTES as u32;
+                    stage.script().layout.chunks[0].digest.length = kept * FRAME_BYTES as u32;
                     stage.script().layout.chunks[0].provisional = false;
                 }
                 let (part, end) = read_split(&stage, split).await;
@@ -292,7 +292,7 @@ fn a_cursor_repeats_and_loses_nothing_though_its_copies_drop_out() {
             add_failover(&stage);
             stage.script().layout.chunks[0].provisional = true;
             let (mut sequences, mut from) = read_some(&stage, Start::Offset(place(0, start)), taken).await;
-            stage.script().layout.chunks[0].summary.length = 2 * FRAME_BYTES as u32;
+            stage.script().layout.chunks[0].digest.length = 2 * FRAME_BYTES as u32;
             stage.script().layout.chunks[0].provisional = false;
             let expected: &[u64] = if start == 0 { &[0, 1, 2, 3, 4, 5] } else { &[3, 2, 4, 5] };
             while sequences.len() < expected.len() {
@@ -320,7 +320,7 @@ fn a_reader_that_forgets_writers_repeats_nothing_though_its_copies_drop_out() {
         let mut next = async || reader.next().await.unwrap().unwrap().sequence.0;
         assert_eq!([next().await, next().await, next().await, next().await], [0, 1, 2, 3]);
 
-        stage.script().layout.chunks[0].summary.length = 2 * FRAME_BYTES as u32;
+        stage.script().layout.chunks[0].digest.length = 2 * FRAME_BYTES as u32;
         stage.script().layout.chunks[0].provisional = false;
         stage.add_chunk(1, (2..5).map(again));
         assert_eq!(next().await, 4);
@@ -429,7 +429,7 @@ fn the_last_records_are_found_across_gaps_without_reading_the_rest() {
     on_stage(async |stage| {
         (0..50).for_each(|chunk| stage.add_chunk(chunk, (0..4).map(|n| first(u64::from(chunk) * 4 + n))));
         stage.add_chunk(9000, (200..202).map(first));
-        stage.script().layout.beyond = Beyond::End { next: ChunkIndex(20_000) };
+        stage.script().layout.beyond = LayoutTail::End { next: ChunkIndex(20_000) };
         assert_eq!(stage.read(Start::Last(7)).await, Vec::from_iter(195..202));
         assert!(stage.script().bytes_served as u64 <= 20 * FRAME_BYTES);
         assert_eq!(stage.read(Start::Last(u64::MAX)).await, Vec::from_iter(0..202));

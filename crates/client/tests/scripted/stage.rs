@@ -7,9 +7,9 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use protocol::frame::{Header, Kind};
 use protocol::messages::data::{Read, ReportDamage};
-use protocol::messages::layout::{Beyond, Layout, Locate, Watch};
+use protocol::messages::layout::{Layout, LayoutTail, Locate, Watch};
 use protocol::messages::namespace::Open;
-use protocol::{Chunk, ChunkIndex, DiskId, Handle, Holder, LeaseId, Refusal, Summary, Version};
+use protocol::{Chunk, ChunkDigest, ChunkIndex, DiskId, Handle, Holder, LeaseId, Refusal, Version};
 use rpc::{Identity, Router};
 use tallyfs_client::*;
 use world::{Machine, World};
@@ -50,7 +50,7 @@ pub fn again(sequence: u64) -> (u64, Kind) {
 
 impl Stage {
     fn new(world: &World) -> Self {
-        let beyond = Beyond::End { next: ChunkIndex(0) };
+        let beyond = LayoutTail::End { next: ChunkIndex(0) };
         let layout = Layout {
             version: Version(1),
             start: Offset(0),
@@ -95,11 +95,11 @@ impl Stage {
         script.layout.version.0 += 1;
         let version = script.layout.version;
         let handle = LeaseId { file: FILE, version }.handle(ChunkIndex(index));
-        let (mut bytes, mut summary) = (Vec::new(), Summary::default());
+        let (mut bytes, mut digest) = (Vec::new(), ChunkDigest::default());
         for (writer, sequence, kind, payload) in frames(handle) {
             let header = Header { kind, ..Header::record(writer, Sequence(sequence), &payload) };
-            let header = header.stamp(handle, summary.length);
-            summary.add(&header);
+            let header = header.stamp(handle, digest.length);
+            digest.add(&header);
             bytes.extend(header.encode().into_iter().chain(payload));
         }
         script.replicas.extend((0..3).map(|server| ((server, index), (version, bytes.clone()))));
@@ -108,11 +108,11 @@ impl Stage {
         script.layout.chunks.push(Chunk {
             handle,
             version,
-            summary,
+            digest,
             holders: holders.collect(),
             provisional: false,
         });
-        script.layout.beyond = Beyond::End { next: handle.index + 1 };
+        script.layout.beyond = LayoutTail::End { next: handle.index + 1 };
     }
 
     pub fn spoil(&self, server: u64, chunk: u32, spoil: impl FnOnce(&mut Version, &mut Vec<u8>)) {
@@ -166,7 +166,7 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
             layout.chunks.retain(|chunk| chunk.handle.index >= from);
             if layout.chunks.len() > limit as usize {
                 layout.chunks.truncate(limit as usize);
-                layout.beyond = Beyond::More;
+                layout.beyond = LayoutTail::More;
             }
             Ok(layout)
         })

@@ -12,8 +12,8 @@ fn membership(electorates: &[&[u64]]) -> Membership {
     Membership { electorates: electorates.iter().map(|voters| ids(voters)).collect(), members }
 }
 
-fn steps(from: Membership, facts: &Facts) -> Vec<Membership> {
-    std::iter::successors(Some(from), |membership| next_membership(membership, LEADER, facts))
+fn steps(from: Membership, info: &Info) -> Vec<Membership> {
+    std::iter::successors(Some(from), |membership| next_membership(membership, LEADER, info))
         .skip(1)
         .take(10)
         .collect()
@@ -21,36 +21,36 @@ fn steps(from: Membership, facts: &Facts) -> Vec<Membership> {
 
 #[test]
 fn a_wiped_voter_loses_its_vote_and_then_its_place() {
-    let facts =
-        Facts { gone: ids(&[3]), occupants: BTreeMap::from([("3".into(), RaftId(9))]), ..Facts::default() };
+    let info =
+        Info { gone: ids(&[3]), occupants: BTreeMap::from([("3".into(), RaftId(9))]), ..Info::default() };
     let mut replaced = membership(&[&[1, 2]]);
     replaced.members.remove(&RaftId(3));
     replaced.members.insert(RaftId(9), "3".into());
     assert_eq!(
-        steps(membership(&[&[1, 2, 3]]), &facts),
+        steps(membership(&[&[1, 2, 3]]), &info),
         [membership(&[&[1, 2, 3], &[1, 2]]), membership(&[&[1, 2]]), replaced]
     );
 }
 
 #[test]
 fn a_learner_votes_once_it_has_caught_up() {
-    assert_eq!(steps(membership(&[&[1, 2]]), &Facts::default()), []);
-    let facts = Facts { caught_up: ids(&[3]), ..Facts::default() };
+    assert_eq!(steps(membership(&[&[1, 2]]), &Info::default()), []);
+    let info = Info { caught_up: ids(&[3]), ..Info::default() };
     assert_eq!(
-        steps(membership(&[&[1, 2]]), &facts),
+        steps(membership(&[&[1, 2]]), &info),
         [membership(&[&[1, 2], &[1, 2, 3]]), membership(&[&[1, 2, 3]])]
     );
 }
 
 #[test]
 fn absence_never_leaves_a_lone_voter() {
-    let facts = Facts { away: ids(&[2, 3]), ..Facts::default() };
-    assert_eq!(steps(membership(&[&[1, 2, 3]]), &facts), []);
+    let info = Info { away: ids(&[2, 3]), ..Info::default() };
+    assert_eq!(steps(membership(&[&[1, 2, 3]]), &info), []);
 }
 
 #[test]
 fn a_leader_takes_back_its_own_half_finished_demotion() {
-    assert_eq!(steps(membership(&[&[1, 2, 3], &[2, 3]]), &Facts::default()), [membership(&[&[1, 2, 3]])]);
+    assert_eq!(steps(membership(&[&[1, 2, 3], &[2, 3]]), &Info::default()), [membership(&[&[1, 2, 3]])]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A file's chunks: putting them in the table, and describing them to readers.
 
-use protocol::messages::layout::{Beyond, Layout, Locate};
+use protocol::messages::layout::{Layout, LayoutTail, Locate};
 use protocol::{Chunk, ChunkIndex, FileId, Holder, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +9,7 @@ use super::{Catalog, DiskNumber, Holders, Row, Stage};
 /// A seal that three holders have yet to confirm, with what it would take to seal it again (S13).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provisional {
-    /// The lease's seats. Each had every acknowledged record, whether or not it is a holder.
+    /// The lease's replicas. Each had every acknowledged record, whether or not it is a holder.
     pub disks: [DiskNumber; 3],
     /// The lease's chunks from this one on have the seal's version.
     pub first: ChunkIndex,
@@ -58,7 +58,7 @@ impl Catalog {
         Chunk {
             handle,
             version: row.version,
-            summary: row.summary(),
+            digest: row.digest(),
             holders,
             provisional: self.provisional(handle.lease).is_some_and(|seal| row.index >= seal.first),
         }
@@ -75,10 +75,10 @@ impl Catalog {
         let mut rows = self.table.rows(locate.file, from).take_while(|row| row.index < until);
         let chunks = self.chunks(locate.file, rows.by_ref().take(locate.limit as usize), is_up);
         let beyond = match unsealed {
-            _ if rows.next().is_some() => Beyond::More,
-            None => Beyond::End { next: file.next },
-            Some(grant) if grant.stage.is_open() => Beyond::Open(grant.lease.clone()),
-            Some(grant) => Beyond::Unsealed {
+            _ if rows.next().is_some() => LayoutTail::More,
+            None => LayoutTail::End { next: file.next },
+            Some(grant) if grant.stage.is_open() => LayoutTail::Open(grant.lease.clone()),
+            Some(grant) => LayoutTail::Unsealed {
                 lease: grant.lease.id,
                 indices: until..grant.lease.limit,
                 verified: Vec::new(),
@@ -93,11 +93,11 @@ impl Catalog {
             Some(row) => self.table.put(file, row),
             None => self.table.remove(file, index),
         };
-        let (before, after) = (before.map(|row| row.summary()), row.map(|row| row.summary()));
+        let (before, after) = (before.map(|row| row.digest()), row.map(|row| row.digest()));
         if before != after {
             let totals = &mut self.file_mut(file).totals;
-            before.inspect(|summary| totals.subtract(summary));
-            after.inspect(|summary| totals.add(summary));
+            before.inspect(|digest| totals.subtract(digest));
+            after.inspect(|digest| totals.add(digest));
         }
     }
 }

@@ -13,11 +13,12 @@ use protocol::messages::orders::Discard;
 use protocol::messages::quotas::SetQuota;
 use protocol::messages::tokens::CreateToken;
 use protocol::{
-    Addr, FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Seat, Secret, TokenId,
+    Addr, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal, ReplicaSlot, Secret,
+    TokenId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Grant, ServerNumber, Settings, Upkeep, Uptime};
+use super::{Catalog, Grant, Housekeeping, ServerNumber, Settings, Uptime};
 use crate::seal::Verdict;
 
 /// A command, and when it was proposed: the time of day for people, and the uptime for ages.
@@ -40,7 +41,7 @@ pub enum Command {
     /// A cluster's first.
     Found(Settings),
     /// A leader's first (S19).
-    BeginReign(Reign),
+    BeginEpoch(LeaderEpoch),
     Register(Register),
 
     Create(Nonce, FilePath),
@@ -69,7 +70,7 @@ pub enum Command {
     End {
         lease: LeaseId,
         reason: Reason,
-        accused: Option<Incarnation>,
+        suspect: Option<Incarnation>,
     },
     /// The last step, with the next lease in the same entry (S11, S12).
     Seal {
@@ -80,7 +81,7 @@ pub enum Command {
     /// Lets the file go on past the limit of an ending lease that has run out (S12).
     Skip(LeaseId),
 
-    Upkeep(Upkeep),
+    Housekeeping(Housekeeping),
 
     /// Sets or replaces the key that signs passes.
     SetPassKey(Secret),
@@ -113,7 +114,7 @@ impl Command {
 /// Where a new lease is to be, and how many chunks it covers at first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
-    pub seats: [Seat; 3],
+    pub replicas: [ReplicaSlot; 3],
     pub reach: u32,
 }
 
@@ -158,7 +159,7 @@ impl Catalog {
     fn obey(&mut self, command: Command, previous: LogIndex) -> Result<Answer, Refusal> {
         match command {
             Command::Found(settings) => self.found(settings)?,
-            Command::BeginReign(reign) => self.begin_reign(reign, previous),
+            Command::BeginEpoch(epoch) => self.begin_epoch(epoch, previous),
             Command::Register(register) => self.register(register, false)?,
             Command::RegisterPartial(register) => self.register(register, true)?,
 
@@ -176,11 +177,11 @@ impl Catalog {
             Command::Progress { reports, reach } => reports.iter().for_each(|it| self.advance(it, reach)),
             Command::HandOver(lease) => self.hand_over(lease)?,
             Command::Release { progress, next } => self.release(&progress, next)?,
-            Command::End { lease, reason, accused } => self.end(lease, reason, accused)?,
+            Command::End { lease, reason, suspect } => self.end(lease, reason, suspect)?,
             Command::Seal { lease, verdict, next } => self.seal(lease, &verdict, next)?,
             Command::Skip(lease) => self.skip(lease)?,
 
-            Command::Upkeep(command) => return self.keep_up(command),
+            Command::Housekeeping(command) => return self.keep_up(command),
 
             Command::SetPassKey(key) => self.set_pass_key(key),
             Command::CreateToken(request) => self.create_token(request)?,

@@ -1,7 +1,7 @@
-//! What the catalog remembers of its own past: reigns, answers and failovers.
+//! What the catalog remembers of its own past: leader epochs, answers and failovers.
 
 use protocol::messages::admin::{Failover, Reason};
-use protocol::{Addr, Decision, LeaseId, LogIndex, Nonce, Refusal, Reign};
+use protocol::{Addr, LeaderEpoch, LeaseId, LogIndex, LogPosition, Nonce, Refusal};
 
 use super::quotas::units_for;
 use super::{Answer, Catalog, Change, Stage};
@@ -12,16 +12,17 @@ const FAILOVERS_KEPT: usize = 32;
 
 impl Catalog {
     /// The newest, for a leader to cite.
-    pub fn decision(&self) -> Decision {
-        let reign = self.head.reign.expect("a leader begins its reign before it decides anything");
-        Decision { index: self.head.applied, reign }
+    pub fn log_position(&self) -> LogPosition {
+        let epoch = self.head.epoch.expect("a leader begins its leader epoch before it decides anything");
+        LogPosition { index: self.head.applied, epoch }
     }
 
-    /// Whether `decision` is in this history, or in one that was given up (S19).
-    pub fn has_made(&self, decision: Decision) -> bool {
-        let past = self.reigns.get_next(&decision.index).map(|(_, reign)| *reign);
-        let is_ours = decision.index <= self.head.applied && past.or(self.head.reign) == Some(decision.reign);
-        is_ours || decision.index < self.head.losses.written_off
+    /// Whether `log_position` is in this history, or in one that was given up (S19).
+    pub fn has_made(&self, log_position: LogPosition) -> bool {
+        let past = self.epochs.get_next(&log_position.index).map(|(_, epoch)| *epoch);
+        let is_ours =
+            log_position.index <= self.head.applied && past.or(self.head.epoch) == Some(log_position.epoch);
+        is_ours || log_position.index < self.head.losses.written_off
     }
 
     pub fn failover_count(&self) -> u64 {
@@ -42,11 +43,11 @@ impl Catalog {
         Some(&self.answers[self.indices.nonces.get(&nonce)?].1)
     }
 
-    /// The last reign ends at its last command. Raft's own entries follow that, at indices where a history
+    /// The last leader epoch ends at its last command. Raft's own entries follow that, at indices where a history
     /// that was lost may have had more commands.
-    pub(super) fn begin_reign(&mut self, reign: Reign, last_command: LogIndex) {
-        if let Some(last) = self.head.reign.replace(reign) {
-            self.reigns.insert(last_command, last);
+    pub(super) fn begin_epoch(&mut self, epoch: LeaderEpoch, last_command: LogIndex) {
+        if let Some(last) = self.head.epoch.replace(epoch) {
+            self.epochs.insert(last_command, last);
         }
     }
 
@@ -87,18 +88,18 @@ impl Catalog {
         let grant = self.leases[&lease].clone();
         match grant.stage {
             Stage::Ending { reason, .. } if reason != Reason::Removed => {
-                self.note_failover(lease, reason, grant.accused().map(|seat| seat.addr.clone()));
+                self.note_failover(lease, reason, grant.suspect().map(|replica| replica.addr.clone()));
             }
             _ => self.planned_move_count += 1,
         }
         self.changes.push(Change::LeaseEnded(grant));
     }
 
-    fn note_failover(&mut self, lease: LeaseId, reason: Reason, accused: Option<Addr>) {
+    fn note_failover(&mut self, lease: LeaseId, reason: Reason, suspect: Option<Addr>) {
         let (path, at) = (self.path_of(lease.file), self.now());
         self.head.failover_count += 1;
         self.head.failovers.truncate(FAILOVERS_KEPT - 1);
-        self.head.failovers.push_front(Failover { lease, path, at, reason, accused, sealed_after: None });
+        self.head.failovers.push_front(Failover { lease, path, at, reason, suspect, sealed_after: None });
     }
 
     pub(super) fn note_seal(&mut self, lease: LeaseId) {

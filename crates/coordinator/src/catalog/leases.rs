@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Assignment, Phase, Progress};
-use protocol::{ChunkIndex, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, Seat, Summary, Version};
+use protocol::{
+    ChunkDigest, ChunkIndex, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, ReplicaSlot, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
@@ -27,20 +29,20 @@ pub const MAX_LEASES_PER_SERVER: usize = 50_000;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub lease: Lease,
-    /// By seat.
+    /// By replica.
     pub disks: [DiskNumber; 3],
     pub stage: Stage,
     /// The highest commit mark that the primary has reported.
     pub commit: Offset,
     /// What the chunk `unrecorded` holds below that mark.
-    pub open_chunk: Summary,
+    pub open_chunk: ChunkDigest,
 }
 
 impl Grant {
     /// The replica that the lease is ending because of, if any was named.
-    pub fn accused(&self) -> Option<&Seat> {
-        let Stage::Ending { accused, .. } = self.stage else { return None };
-        self.lease.seats.iter().find(|seat| Some(seat.incarnation) == accused)
+    pub fn suspect(&self) -> Option<&ReplicaSlot> {
+        let Stage::Ending { suspect, .. } = self.stage else { return None };
+        self.lease.replicas.iter().find(|replica| Some(replica.incarnation) == suspect)
     }
 }
 
@@ -50,7 +52,7 @@ pub enum Stage {
     HandOver,
     Ending {
         reason: Reason,
-        accused: Option<Incarnation>,
+        suspect: Option<Incarnation>,
     },
     /// It has run out with its end still unknown, and the file has gone on past its limit (S12).
     Skipped,
@@ -89,8 +91,9 @@ impl Catalog {
 
     fn lease_ids_naming(&self, incarnation: Incarnation) -> impl Iterator<Item = &LeaseId> {
         let first = (incarnation, LeaseId { file: FileId(0), version: Version(0) });
-        let seats = self.indices.seats.range(first..).take_while(move |(named, _)| *named == incarnation);
-        seats.map(|(_, lease)| lease)
+        let replicas =
+            self.indices.replicas.range(first..).take_while(move |(named, _)| *named == incarnation);
+        replicas.map(|(_, lease)| lease)
     }
 
     /// How many racks a lease is in. If that is fewer than it could be, the chunks that it finishes will need spreading.
@@ -115,7 +118,7 @@ impl Catalog {
 
 impl Catalog {
     pub(super) fn grant(&mut self, file: FileId, terms: Terms, owner: Owner) -> Result<(), Refusal> {
-        let Terms { seats, reach } = terms;
+        let Terms { replicas, reach } = terms;
         let &File { next: first, version, .. } = self.live_file(file)?;
         if first.0.max(version.0) > LAST_GRANTED {
             return Err(Refusal::Invalid(format!(
@@ -125,26 +128,26 @@ impl Catalog {
         if self.current_lease(file).is_some() {
             return Err(Refusal::Unavailable("the file has a lease already".to_owned()));
         }
-        let [Some(a), Some(b), Some(c)] = seats.each_ref().map(|seat| self.disk_in(seat)) else {
+        let [Some(a), Some(b), Some(c)] = replicas.each_ref().map(|replica| self.disk_in(replica)) else {
             return Err(Refusal::Unavailable("a server restarted as it was given a lease".to_owned()));
         };
-        let [x, y, z] = seats.each_ref().map(|seat| seat.incarnation);
+        let [x, y, z] = replicas.each_ref().map(|replica| replica.incarnation);
         if x == y || y == z || x == z {
             return Err(Refusal::Unavailable(
                 "a disk moved to another server as it was given a lease".to_owned(),
             ));
         }
-        if let Some(seat) = seats.iter().find(|seat| self.is_at_lease_limit(seat.incarnation)) {
+        if let Some(replica) = replicas.iter().find(|replica| self.is_at_lease_limit(replica.incarnation)) {
             return Err(Refusal::Unavailable(format!(
                 "{} has its limit of {MAX_LEASES_PER_SERVER} leases; append to fewer files at once, or add servers",
-                seat.addr
+                replica.addr
             )));
         }
 
         let id = LeaseId { file, version: self.raise_version(file) };
         let lease = Lease {
             id,
-            seats,
+            replicas,
             first,
             unrecorded: first,
             limit: beyond(first, reach),
@@ -152,7 +155,7 @@ impl Catalog {
         };
         self.indices.enter_lease(&lease);
         self.ledgers.leases.charge(id, owner, 1);
-        let (commit, open_chunk) = (self.chunk_size().start_of(first), Summary::default());
+        let (commit, open_chunk) = (self.chunk_size().start_of(first), ChunkDigest::default());
         self.leases.insert(
             id,
             Arc::new(Grant { lease, disks: [a, b, c], stage: Stage::Active, commit, open_chunk }),
@@ -165,11 +168,11 @@ impl Catalog {
             && self.lease_ids_naming(incarnation).nth(MAX_LEASES_PER_SERVER - 1).is_some()
     }
 
-    /// The seat's disk, if the seat's process still runs it (S1).
-    fn disk_in(&self, seat: &Seat) -> Option<DiskNumber> {
-        let number = self.disk_number(seat.disk)?;
+    /// The replica's disk, if the replica's process still runs it (S1).
+    fn disk_in(&self, replica: &ReplicaSlot) -> Option<DiskNumber> {
+        let number = self.disk_number(replica.disk)?;
         let disk = self.disk(number);
-        let runs_it = self.server_run_by(seat.incarnation) == Some(disk.server);
+        let runs_it = self.server_run_by(replica.incarnation) == Some(disk.server);
         (runs_it && disk.state == DiskState::Present).then_some(number)
     }
 
@@ -190,7 +193,7 @@ impl Catalog {
     }
 
     /// The part of a report that isn't in the table, if it follows on from what is, and makes sense.
-    fn unrecorded_in<'a>(&self, progress: &'a Progress) -> Option<(&Grant, &'a [Summary])> {
+    fn unrecorded_in<'a>(&self, progress: &'a Progress) -> Option<(&Grant, &'a [ChunkDigest])> {
         let (grant, size) = (self.lease(progress.lease)?, self.chunk_size());
         let recorded = grant.lease.unrecorded.0.checked_sub(progress.first.0)?;
         let chunks = progress.chunks.get(recorded as usize..)?;
@@ -202,12 +205,12 @@ impl Catalog {
         (sensible && committed).then_some((grant, chunks))
     }
 
-    fn record_finished(&mut self, id: LeaseId, chunks: &[Summary]) {
+    fn record_finished(&mut self, id: LeaseId, chunks: &[ChunkDigest]) {
         let grant = self.grant_mut(id);
         let (first, holders) = (grant.lease.unrecorded, grant.disks.into_iter().collect());
         grant.lease.unrecorded = first + chunks.len() as u32;
-        for (index, summary) in (first.0..).map(ChunkIndex).zip(chunks) {
-            let row = Row::new(id.handle(index), id.version, *summary, holders, self.uptime());
+        for (index, digest) in (first.0..).map(ChunkIndex).zip(chunks) {
+            let row = Row::new(id.handle(index), id.version, *digest, holders, self.uptime());
             self.set_row(id.file, index, Some(row));
         }
     }
@@ -219,7 +222,7 @@ impl Catalog {
     /// Good at any stage: a primary that has stopped with everything committed knows better than any witness.
     pub(super) fn release(&mut self, progress: &Progress, next: Option<Terms>) -> Result<(), Refusal> {
         let known = self.lease(progress.lease).ok_or(Refusal::NoLease)?.commit;
-        let is_whole = |(grant, chunks): &(&Grant, &[Summary])| {
+        let is_whole = |(grant, chunks): &(&Grant, &[ChunkDigest])| {
             let end = self.chunk_size().start_of(beyond(grant.lease.unrecorded, chunks.len() as u32));
             chunks.iter().all(|chunk| chunk.padded) && end == progress.commit && end >= known
         };
@@ -245,9 +248,9 @@ impl Catalog {
         &mut self,
         id: LeaseId,
         reason: Reason,
-        accused: Option<Incarnation>,
+        suspect: Option<Incarnation>,
     ) -> Result<(), Refusal> {
-        self.move_lease(id, Stage::is_open, Stage::Ending { reason, accused })?;
+        self.move_lease(id, Stage::is_open, Stage::Ending { reason, suspect })?;
         self.note_lease_end(id);
         Ok(())
     }
@@ -276,7 +279,7 @@ impl Catalog {
         for (index, kept) in (from.0..).map(ChunkIndex).zip(&verdict.chunks) {
             let version = if kept.finished { id.version } else { sealed };
             let holders = disks.into_iter().zip(kept.held).filter(|(_, held)| *held).map(|(disk, _)| disk);
-            let row = Row::new(id.handle(index), version, kept.summary, holders.collect(), self.uptime());
+            let row = Row::new(id.handle(index), version, kept.digest, holders.collect(), self.uptime());
             self.set_row(id.file, index, Some(row));
         }
         if let Some(nth) = verdict.chunks.iter().position(|kept| !kept.finished) {
@@ -304,8 +307,8 @@ impl Catalog {
     /// Forgets a sealed lease whose chunks stop short of `until`, and grants the next.
     fn close(&mut self, id: LeaseId, until: ChunkIndex, next: Option<Terms>) {
         let grant = self.leases.remove(&id).expect("it was just sealed");
-        for seat in &grant.lease.seats {
-            self.indices.seats.remove(&(seat.incarnation, id));
+        for replica in &grant.lease.replicas {
+            self.indices.replicas.remove(&(replica.incarnation, id));
         }
         let owner = self.ledgers.leases.refund(&id, 1);
         let file = self.file_mut(id.file);
@@ -331,7 +334,7 @@ impl Catalog {
 
 impl super::Indices {
     pub(super) fn enter_lease(&mut self, lease: &Lease) {
-        self.seats.extend(lease.seats.iter().map(|seat| (seat.incarnation, lease.id)));
+        self.replicas.extend(lease.replicas.iter().map(|replica| (replica.incarnation, lease.id)));
     }
 }
 
@@ -343,36 +346,37 @@ fn beyond(index: ChunkIndex, chunks: u32) -> ChunkIndex {
 #[cfg(test)]
 mod tests {
     use protocol::messages::heartbeat::Register;
-    use protocol::{DiskId, LogIndex, Nonce, Reign, Version};
+    use protocol::{DiskId, LeaderEpoch, LogIndex, Nonce, Version};
 
     use super::*;
     use crate::catalog::{Command, Proposal, Settings, Uptime};
 
     fn grant_at(version: u32) -> Result<(), Refusal> {
-        let seat = |n| Seat { addr: format!("s{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
-        let register = |Seat { addr, disk, incarnation }| {
+        let replica =
+            |n| ReplicaSlot { addr: format!("s{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
+        let register = |ReplicaSlot { addr, disk, incarnation }| {
             Command::Register(Register {
                 addr,
                 rack: String::new(),
                 incarnation,
                 disks: vec![disk],
-                decision: None,
+                log_position: None,
             })
         };
-        let (seats, path) = ([0, 1, 2].map(seat), "/f".parse::<protocol::FilePath>().unwrap());
+        let (replicas, path) = ([0, 1, 2].map(replica), "/f".parse::<protocol::FilePath>().unwrap());
         let first = [
             Command::Found(Settings::default()),
-            Command::BeginReign(Reign(1)),
+            Command::BeginEpoch(LeaderEpoch(1)),
             Command::Create(Nonce(1), path.clone()),
         ];
         let mut catalog = Catalog::default();
-        for (index, command) in (1..).zip(first.into_iter().chain(seats.clone().map(register))) {
+        for (index, command) in (1..).zip(first.into_iter().chain(replicas.clone().map(register))) {
             let proposal = Proposal::new(std::time::UNIX_EPOCH, Uptime::default(), command);
             catalog.apply(LogIndex(index), proposal).answer.unwrap();
         }
         let file = catalog.resolve(&path).unwrap();
         catalog.file_mut(file).version = Version(version);
-        catalog.grant(file, Terms { seats, reach: 1 }, None)
+        catalog.grant(file, Terms { replicas, reach: 1 }, None)
     }
 
     #[test]

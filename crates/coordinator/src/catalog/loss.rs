@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use protocol::messages::recovery::CatalogFacts;
-use protocol::{ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, Refusal, Summary, Version};
+use protocol::messages::recovery::CatalogInfo;
+use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Stage};
@@ -32,9 +32,9 @@ pub(super) struct Losses {
 }
 
 impl Catalog {
-    pub fn facts(&self) -> CatalogFacts {
+    pub fn info(&self) -> CatalogInfo {
         let (files, chunks) = (self.file_count(), self.table.total().chunks);
-        CatalogFacts { index: self.head.applied, as_of: self.now(), files, chunks }
+        CatalogInfo { index: self.head.applied, as_of: self.now(), files, chunks }
     }
 
     /// Readies it for a new Raft log, whose leader will change nothing until the loss is accepted.
@@ -104,13 +104,14 @@ impl Catalog {
     fn abandon(&mut self, id: LeaseId, limit: Option<ChunkIndex>) {
         let chunk_size = self.chunk_size();
         let grant = Arc::make_mut(&mut self.leases[&id]);
-        for (nobody, seat) in (0..).map(Incarnation).zip(&mut grant.lease.seats) {
-            self.indices.seats.remove(&(seat.incarnation, id));
-            seat.incarnation = nobody;
+        for (nobody, replica) in (0..).map(Incarnation).zip(&mut grant.lease.replicas) {
+            self.indices.replicas.remove(&(replica.incarnation, id));
+            replica.incarnation = nobody;
         }
         grant.lease.limit = limit.unwrap_or(grant.lease.limit);
         grant.stage = Stage::Skipped;
-        (grant.commit, grant.open_chunk) = (chunk_size.start_of(grant.lease.unrecorded), Summary::default());
+        (grant.commit, grant.open_chunk) =
+            (chunk_size.start_of(grant.lease.unrecorded), ChunkDigest::default());
         self.indices.enter_lease(&grant.lease);
     }
 }

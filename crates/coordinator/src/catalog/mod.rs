@@ -5,6 +5,7 @@
 mod chunks;
 mod command;
 mod history;
+mod housekeeping;
 mod leases;
 mod loss;
 mod namespace;
@@ -15,7 +16,6 @@ mod servers;
 mod snapshot;
 mod table;
 mod tokens;
-mod upkeep;
 mod uptime;
 
 use std::collections::VecDeque;
@@ -24,21 +24,21 @@ use std::time::{Duration, SystemTime};
 
 use imbl::{OrdMap, OrdSet};
 use protocol::messages::admin::Failover;
-use protocol::messages::upkeep::{Limits, Retention};
+use protocol::messages::housekeeping::{Limits, Retention};
 use protocol::{
-    ChunkSize, DiskId, FileId, Incarnation, LeaseId, LogIndex, Nonce, Refusal, Reign, Secret, TokenId,
+    ChunkSize, DiskId, FileId, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal, Secret, TokenId,
 };
 use serde::{Deserialize, Serialize};
 
 pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, Outcome, Proposal, Terms};
+pub use housekeeping::{Housekeeping, Proof, Replica, Reseal, Revision};
 pub use leases::{Grant, MAX_LEASES_PER_SERVER, Stage};
 pub use namespace::{File, Node, Place, ROOT, Totals};
 pub use path_limits::MAX_PATH_DEPTH;
-pub use protocol::messages::upkeep::Mode;
+pub use protocol::messages::housekeeping::Mode;
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use table::{Holders, Holding, Row, Table};
-pub use upkeep::{Proof, Replica, Reseal, Revision, Upkeep};
 pub use uptime::Uptime;
 
 /// What all members must agree on. Given to `init`.
@@ -75,7 +75,7 @@ impl Default for Settings {
 pub struct Catalog {
     head: Head,
     /// Those that are over, by the index of each one's last command.
-    reigns: OrdMap<LogIndex, Reign>,
+    epochs: OrdMap<LogIndex, LeaderEpoch>,
     servers: OrdMap<ServerNumber, Arc<Server>>,
     /// The servers that a leader has found silent, so that the next leader carries on their grace periods.
     down_since: OrdMap<ServerNumber, Uptime>,
@@ -109,7 +109,7 @@ pub struct Catalog {
 struct Head {
     settings: Settings,
     applied: LogIndex,
-    reign: Option<Reign>,
+    epoch: Option<LeaderEpoch>,
     /// The proposer's time of day at the last command, since the Unix epoch.
     clock: Duration,
     uptime: Uptime,
@@ -139,7 +139,7 @@ struct Indices {
     addrs: OrdMap<protocol::Addr, ServerNumber>,
     incarnations: OrdMap<Incarnation, ServerNumber>,
     disk_ids: OrdMap<DiskId, DiskNumber>,
-    seats: OrdSet<(Incarnation, LeaseId)>,
+    replicas: OrdSet<(Incarnation, LeaseId)>,
 }
 
 impl Catalog {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use protocol::messages::admin::Reason;
-use protocol::messages::namespace::{Entry, FileFacts, List, Page, Remove, Rename};
-use protocol::{ChunkIndex, FileId, FilePath, LeaseId, Offset, Refusal, Summary, Version};
+use protocol::messages::namespace::{Entry, FileInfo, List, Page, Remove, Rename};
+use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::path_limits::PathSize;
@@ -73,13 +73,13 @@ pub struct Totals {
 }
 
 impl Totals {
-    pub(super) fn add(&mut self, chunk: &Summary) {
+    pub(super) fn add(&mut self, chunk: &ChunkDigest) {
         self.chunks += 1;
         self.records += u64::from(chunk.records);
         self.payload_bytes += chunk.payload_bytes();
     }
 
-    pub(super) fn subtract(&mut self, chunk: &Summary) {
+    pub(super) fn subtract(&mut self, chunk: &ChunkDigest) {
         self.chunks -= 1;
         self.records -= u64::from(chunk.records);
         self.payload_bytes -= chunk.payload_bytes();
@@ -173,12 +173,12 @@ impl Catalog {
             Place::In { name, .. } => name.to_string(),
             Place::Root | Place::Trash { .. } => self.path_of(id),
         };
-        Entry { name, created: node.created, file: node.file.as_ref().map(|file| self.file_facts(id, file)) }
+        Entry { name, created: node.created, file: node.file.as_ref().map(|file| self.file_info(id, file)) }
     }
 
-    fn file_facts(&self, id: FileId, file: &File) -> FileFacts {
+    fn file_info(&self, id: FileId, file: &File) -> FileInfo {
         let last = self.table.rows(id, ChunkIndex(0)).next_back();
-        let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.summary()));
+        let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.digest()));
         let mut totals = file.totals;
         for grant in self.leases_of(id).filter(|grant| grant.open_chunk.length > 0) {
             totals.add(&grant.open_chunk);
@@ -186,7 +186,7 @@ impl Catalog {
         }
         let Totals { chunks, records, payload_bytes } = totals;
         let open = self.current_lease(id).is_some();
-        FileFacts { id, start: file.start, end, chunks, records, payload_bytes, open }
+        FileInfo { id, start: file.start, end, chunks, records, payload_bytes, open }
     }
 
     pub(super) fn child(&self, directory: FileId, name: &str) -> Option<FileId> {

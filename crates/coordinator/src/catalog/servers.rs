@@ -6,7 +6,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Register;
-use protocol::messages::upkeep::Mode;
+use protocol::messages::housekeeping::Mode;
 use protocol::{Addr, DiskId, Holder, Incarnation, Refusal};
 use serde::{Deserialize, Serialize};
 

@@ -13,7 +13,7 @@ use super::table::PageId;
 use super::{Catalog, Disk, DiskNumber, Indices, Outcome, Proposal, Row, ServerNumber, page};
 
 const HEAD: u8 = 0;
-const REIGN: u8 = 1;
+const EPOCH: u8 = 1;
 const SERVER: u8 = 2;
 const DISK: u8 = 3;
 const NODE: u8 = 4;
@@ -46,7 +46,7 @@ impl Machine for Catalog {
     ) -> impl Iterator<Item = (PartId, Option<Vec<u8>>)> + Send + 'a {
         let of_lease = |kind| move |id: &LeaseId| PartId(kind, id.file.0, id.version.0.into());
         std::iter::once((PartId(HEAD, 0, 0), Some(encode(&self.head))))
-            .chain(changed(self, earlier, |it| &it.reigns, |index| PartId(REIGN, index.0, 0)))
+            .chain(changed(self, earlier, |it| &it.epochs, |index| PartId(EPOCH, index.0, 0)))
             .chain(changed(self, earlier, |it| &it.servers, |number| PartId(SERVER, number.0.into(), 0)))
             .chain(changed(self, earlier, |it| &it.disks, |number| PartId(DISK, number.slot() as u64, 0)))
             .chain(changed(self, earlier, |it| &it.nodes, |id| PartId(NODE, id.0, 0)))
@@ -80,7 +80,7 @@ impl Machine for Catalog {
         };
         match kind {
             HEAD => self.head = decode(bytes)?,
-            REIGN => _ = self.reigns.insert(LogIndex(major), decode(bytes)?),
+            EPOCH => _ = self.epochs.insert(LogIndex(major), decode(bytes)?),
             SERVER => _ = self.servers.insert(ServerNumber(major as u32), decode(bytes)?),
             DISK => self.restore_disk(disk()?, decode(bytes)?)?,
             NODE => _ = self.nodes.insert(FileId(major), decode(bytes)?),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
-use protocol::{ChunkIndex, FileId, Handle, LeaseId, Summary, Version};
+use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{DiskNumber, Uptime};
@@ -66,15 +66,15 @@ pub struct Row {
 const _: () = assert!(size_of::<Row>() == 40);
 
 impl Row {
-    pub fn new(handle: Handle, version: Version, summary: Summary, holders: Holders, at: Uptime) -> Self {
+    pub fn new(handle: Handle, version: Version, digest: ChunkDigest, holders: Holders, at: Uptime) -> Self {
         Self {
             index: handle.index,
             lease: handle.lease.version,
             version,
             holders,
-            length_and_padded: summary.length & !PADDED | if summary.padded { PADDED } else { 0 },
-            checksum: summary.checksum,
-            records: summary.records,
+            length_and_padded: digest.length & !PADDED | if digest.padded { PADDED } else { 0 },
+            checksum: digest.checksum,
+            records: digest.records,
             finished_uptime_seconds: at.0.as_secs().try_into().unwrap_or(u32::MAX),
         }
     }
@@ -83,8 +83,8 @@ impl Row {
         LeaseId { file, version: self.lease }.handle(self.index)
     }
 
-    pub fn summary(&self) -> Summary {
-        Summary {
+    pub fn digest(&self) -> ChunkDigest {
+        ChunkDigest {
             length: self.length_and_padded & !PADDED,
             checksum: self.checksum,
             records: self.records,
@@ -133,7 +133,7 @@ impl Ledger {
         let by_disk = Arc::make_mut(&mut self.by_disk);
         for rows in rows.chunk_by(|a, b| a.holders == b.holders) {
             let (holders, chunks) = (rows[0].holders, sign * rows.len() as i64);
-            let bytes = sign * rows.iter().map(|row| i64::from(row.summary().length)).sum::<i64>();
+            let bytes = sign * rows.iter().map(|row| i64::from(row.digest().length)).sum::<i64>();
             self.total.count(chunks, bytes);
             for disk in holders.iter() {
                 if by_disk.len() <= disk.slot() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use protocol::messages::tokens::{CreateToken, TokenFacts};
+use protocol::messages::tokens::{CreateToken, TokenInfo};
 use protocol::{
     Access, FileId, FilePath, Fingerprint, Pass, PassRules, Refusal, Rights, Secret, TokenId, TokenKey,
 };
@@ -23,11 +23,11 @@ const REVOCATION_TIME: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Issued {
-    facts: TokenFacts,
+    info: TokenInfo,
     secret: Fingerprint,
 }
 
-/// What goes into every view.
+/// What goes into every heartbeat reply.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Passes {
     key: Option<Secret>,
@@ -36,8 +36,8 @@ pub(super) struct Passes {
 }
 
 impl Catalog {
-    pub fn tokens(&self) -> impl Iterator<Item = &TokenFacts> {
-        self.tokens.values().map(|issued| &issued.facts)
+    pub fn tokens(&self) -> impl Iterator<Item = &TokenInfo> {
+        self.tokens.values().map(|issued| &issued.info)
     }
 
     pub fn authorise(&self, key: &TokenKey, access: Access, now: SystemTime) -> Result<(), Refusal> {
@@ -49,11 +49,7 @@ impl Catalog {
         self.allows(in_force(id, self.tokens.get(&id), now)?, access)
     }
 
-    fn allows(
-        &self,
-        TokenFacts { id, rights, scope, .. }: &TokenFacts,
-        access: Access,
-    ) -> Result<(), Refusal> {
+    fn allows(&self, TokenInfo { id, rights, scope, .. }: &TokenInfo, access: Access) -> Result<(), Refusal> {
         let covers = |needed, path: &FilePath| rights.cover_one_of(needed) && path.is_within(scope);
         let is_allowed = match access {
             Access::Anyone => true,
@@ -101,7 +97,7 @@ impl Catalog {
     }
 
     /// Only someone who knows a token's secret is told what became of it.
-    fn authenticate(&self, key: &TokenKey, now: SystemTime) -> Result<&TokenFacts, Refusal> {
+    fn authenticate(&self, key: &TokenKey, now: SystemTime) -> Result<&TokenInfo, Refusal> {
         let issued = self.tokens.get(&key.id).filter(|issued| issued.secret == key.secret.fingerprint());
         in_force(key.id, issued, now)
     }
@@ -141,17 +137,17 @@ impl Catalog {
             );
         }
         let (created, expires) = (self.now(), lasts.map(|lasts| self.now() + lasts));
-        let facts = TokenFacts { id, name, rights, scope, created, expires, revoked: None };
-        self.tokens.insert(id, Arc::new(Issued { facts, secret }));
+        let info = TokenInfo { id, name, rights, scope, created, expires, revoked: None };
+        self.tokens.insert(id, Arc::new(Issued { info, secret }));
         Ok(())
     }
 
     pub(super) fn revoke_token(&mut self, id: TokenId) -> Result<(), Refusal> {
         let now = self.now();
         let unknown = || Refusal::Invalid(format!("there is no token {id}; see `tallyfs token list`"));
-        let facts = &mut Arc::make_mut(self.tokens.get_mut(&id).ok_or_else(unknown)?).facts;
-        if facts.revoked.is_none() {
-            facts.revoked = Some(now);
+        let info = &mut Arc::make_mut(self.tokens.get_mut(&id).ok_or_else(unknown)?).info;
+        if info.revoked.is_none() {
+            info.revoked = Some(now);
             let revocations = &mut self.head.passes.revocations;
             revocations.retain(|(_, at)| now < *at + REVOCATION_TIME);
             revocations.insert(revocations.partition_point(|(other, _)| *other < id), (id, now));
@@ -162,8 +158,8 @@ impl Catalog {
     fn forget_dead_tokens(&mut self) {
         let listed_time = if self.tokens.len() >= MAX_TOKENS { Duration::ZERO } else { LISTED_TIME };
         let is_due =
-            |it: &&TokenFacts| it.revoked.or(it.expires).is_some_and(|end| end + listed_time <= self.now());
-        for id in self.tokens().filter(is_due).map(|facts| facts.id).collect::<Vec<_>>() {
+            |it: &&TokenInfo| it.revoked.or(it.expires).is_some_and(|end| end + listed_time <= self.now());
+        for id in self.tokens().filter(is_due).map(|info| info.id).collect::<Vec<_>>() {
             self.tokens.remove(&id);
         }
     }
@@ -173,12 +169,12 @@ fn since_epoch(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
-fn in_force(id: TokenId, issued: Option<&Arc<Issued>>, now: SystemTime) -> Result<&TokenFacts, Refusal> {
-    let trouble = match issued.map(|issued| &issued.facts) {
+fn in_force(id: TokenId, issued: Option<&Arc<Issued>>, now: SystemTime) -> Result<&TokenInfo, Refusal> {
+    let trouble = match issued.map(|issued| &issued.info) {
         None => "is not one of this cluster's",
-        Some(TokenFacts { revoked: Some(_), .. }) => "has been revoked",
-        Some(TokenFacts { expires: Some(expires), .. }) if *expires <= now => "has expired",
-        Some(facts) => return Ok(facts),
+        Some(TokenInfo { revoked: Some(_), .. }) => "has been revoked",
+        Some(TokenInfo { expires: Some(expires), .. }) if *expires <= now => "has expired",
+        Some(info) => return Ok(info),
     };
     Err(Refusal::Unauthenticated(format!("token {id} {trouble}; ask for a new one")))
 }

@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use protocol::ChunkIndex;
 use protocol::messages::heartbeat::FailedDisk;
+use protocol::messages::housekeeping::{Mode, ReplicationStats};
 use protocol::messages::members::{Condition, Member};
-use protocol::messages::upkeep::{Census, Mode};
 use runtime::Instant;
 
 use crate::catalog::{Catalog, DiskNumber, DiskState, Grant};
@@ -26,7 +26,7 @@ pub struct Alarms {
 }
 
 impl Alarms {
-    pub fn add_chunks(&mut self, &Census { under_replicated, unavailable, .. }: &Census) {
+    pub fn add_chunks(&mut self, &ReplicationStats { under_replicated, unavailable, .. }: &ReplicationStats) {
         if unavailable > 0 {
             self.outages
                 .push(format!("chunks with no copy within reach: {unavailable}; bring their servers back"));
@@ -137,7 +137,7 @@ fn is_lost(catalog: &Catalog, grant: &Grant) -> bool {
 fn describe_unsealed(catalog: &Catalog, roster: &Roster, grant: &Grant) -> String {
     let (file, limit) = (grant.lease.id.file, grant.lease.limit);
     let (path, end) = (catalog.path_of(file), catalog.chunk_size().start_of(limit));
-    let [a, b, c] = grant.lease.seats.each_ref().map(|seat| &seat.addr);
+    let [a, b, c] = grant.lease.replicas.each_ref().map(|replica| &replica.addr);
     let trouble = if is_lost(catalog, grant) {
         format!("is lost, with the disks of {a}, {b} and {c}")
     } else if grant.disks.iter().all(|disk| roster.is_up(*disk)) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use consensus::Backup;
-use protocol::messages::recovery::{BeginBackup, CatalogFacts, ReadBackup};
+use protocol::messages::recovery::{BeginBackup, CatalogInfo, ReadBackup};
 use protocol::{Nonce, Refusal};
 use tokio::sync::mpsc;
 
@@ -25,10 +25,10 @@ pub(super) struct Outgoing {
 }
 
 impl Leader {
-    pub async fn begin_backup(self: Arc<Self>, begin: BeginBackup) -> Result<CatalogFacts, Refusal> {
+    pub async fn begin_backup(self: Arc<Self>, begin: BeginBackup) -> Result<CatalogInfo, Refusal> {
         self.confirm().await?;
         let backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
-        let (facts, (sender, blocks)) = (backup.machine.facts(), mpsc::channel(1));
+        let (info, (sender, blocks)) = (backup.machine.info(), mpsc::channel(1));
         *self.backup.lock().await = Some(Outgoing { nonce: begin.nonce, blocks, given: 0, last: None });
         self.spawn(async move {
             for block in backup.blocks().map(Some).chain([None]) {
@@ -37,7 +37,7 @@ impl Leader {
                 }
             }
         });
-        Ok(facts)
+        Ok(info)
     }
 
     pub async fn read_backup(self: Arc<Self>, read: ReadBackup) -> Result<Option<Bytes>, Refusal> {

@@ -1,4 +1,4 @@
-//! Carrying the cluster's [`Uptime`] on through a reign.
+//! Carrying the cluster's [`Uptime`] on through a leader epoch.
 
 use std::sync::Arc;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::messages::admin::{FailOver, Reason};
-use protocol::messages::heartbeat::{Cause, Suspect};
+use protocol::messages::heartbeat::{Cause, ReportFailure};
 use protocol::messages::layout::CannotReach;
 use protocol::{Access, FileId, Incarnation, LeaseId, Principal, Refusal, Rights};
 use runtime::Instant;
@@ -50,9 +50,9 @@ impl Complaints {
         self.by_file.entry(file).or_default().lateness.strike(now, tuning);
     }
 
-    pub fn nudge_time(&self, file: FileId, now: Instant, tuning: &Tuning) -> Duration {
+    pub fn notify_timeout(&self, file: FileId, now: Instant, tuning: &Tuning) -> Duration {
         let strikes = self.by_file.get(&file).map_or(0, |history| history.lateness.strikes(now, tuning));
-        tuning.nudge_time * (1 << strikes.saturating_sub(1).min(3))
+        tuning.notify_timeout * (1 << strikes.saturating_sub(1).min(3))
     }
 
     /// Whether the file's back-off is over, or has lasted for `at_most`.
@@ -99,50 +99,60 @@ impl Complaints {
 }
 
 impl Leader {
-    pub async fn suspect(self: Arc<Self>, suspect: Suspect) -> Result<(), Refusal> {
-        let Some(grant) = self.grant_of(suspect.lease).filter(|grant| grant.stage.is_open()) else {
+    pub async fn report_failure(self: Arc<Self>, report_failure: ReportFailure) -> Result<(), Refusal> {
+        let Some(grant) = self.grant_of(report_failure.lease).filter(|grant| grant.stage.is_open()) else {
             return self.confirm().await;
         };
-        let has_seat = |incarnation| grant.lease.seats.iter().any(|seat| seat.incarnation == incarnation);
-        if !has_seat(suspect.accuser) || !has_seat(suspect.accused) {
-            return Err(Refusal::Invalid(format!("lease {} doesn't name that server", suspect.lease)));
+        let has_replica =
+            |incarnation| grant.lease.replicas.iter().any(|replica| replica.incarnation == incarnation);
+        if !has_replica(report_failure.reporter) || !has_replica(report_failure.suspect) {
+            return Err(Refusal::Invalid(format!("lease {} doesn't name that server", report_failure.lease)));
         }
-        let is_slow = suspect.cause == Cause::Slow;
-        let accused = grant.lease.seats.iter().position(|seat| seat.incarnation == suspect.accused);
-        if is_slow && accused.is_some_and(|seat| self.roster.read().is_stalled_with_spare(grant.disks[seat]))
+        let is_slow = report_failure.cause == Cause::Slow;
+        let suspect =
+            grant.lease.replicas.iter().position(|replica| replica.incarnation == report_failure.suspect);
+        if is_slow
+            && suspect.is_some_and(|replica| self.roster.read().is_stalled_with_spare(grant.disks[replica]))
         {
             // Waiting is for a load that the whole cluster shares, and this is one disk's trouble.
-            return self.end(suspect.lease, Reason::Suspected(suspect.cause), Some(suspect.accused)).await;
+            return self
+                .end(
+                    report_failure.lease,
+                    Reason::Reported(report_failure.cause),
+                    Some(report_failure.suspect),
+                )
+                .await;
         }
-        if is_slow && self.wards.lock().get(&suspect.lease).is_some_and(|ward| ward.swamped) {
-            return self.move_on(self.hand_over(suspect.lease, HandOverCause::Overloaded)).await;
+        if is_slow && self.wards.lock().get(&report_failure.lease).is_some_and(|ward| ward.swamped) {
+            return self.move_on(self.hand_over(report_failure.lease, HandOverCause::Overloaded)).await;
         }
-        if !self.heeds(&suspect) {
+        if !self.heeds(&report_failure) {
             runtime::probe("a suspicion is met with patience");
             return Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()));
         }
-        if is_slow && self.is_swamped(&grant, suspect.accused) {
+        if is_slow && self.is_swamped(&grant, report_failure.suspect) {
             runtime::probe("a lease is handed over from a swamped disk");
-            self.wards.lock().entry(suspect.lease).and_modify(|ward| ward.swamped = true);
-            self.complaints.lock().note_lateness(suspect.lease.file, runtime::now(), &self.tuning);
-            self.blame(&grant, Some(suspect.accused));
-            return self.move_on(self.hand_over(suspect.lease, HandOverCause::Overloaded)).await;
+            self.wards.lock().entry(report_failure.lease).and_modify(|ward| ward.swamped = true);
+            self.complaints.lock().note_lateness(report_failure.lease.file, runtime::now(), &self.tuning);
+            self.blame(&grant, Some(report_failure.suspect));
+            return self.move_on(self.hand_over(report_failure.lease, HandOverCause::Overloaded)).await;
         }
-        self.end(suspect.lease, Reason::Suspected(suspect.cause), Some(suspect.accused)).await
+        self.end(report_failure.lease, Reason::Reported(report_failure.cause), Some(report_failure.suspect))
+            .await
     }
 
-    /// Whether a seat is behind because of all that it is syncing. It will then get through what it has been sent,
+    /// Whether a replica is behind because of all that it is syncing. It will then get through what it has been sent,
     /// which a failover would only have the writers send again.
-    fn is_swamped(&self, grant: &Grant, accused: Incarnation) -> bool {
-        let seat = grant.lease.seats.iter().position(|seat| seat.incarnation == accused);
+    fn is_swamped(&self, grant: &Grant, suspect: Incarnation) -> bool {
+        let replica = grant.lease.replicas.iter().position(|replica| replica.incarnation == suspect);
         let roster = self.roster.read();
-        seat.and_then(|seat| roster.report(grant.disks[seat])).is_some_and(|report| {
+        replica.and_then(|replica| roster.report(grant.disks[replica])).is_some_and(|report| {
             let backlog_bytes = report.append_bytes_per_second as f64 * report.append_latency.as_secs_f64();
             backlog_bytes >= self.tuning.swamped_bytes as f64
         })
     }
 
-    fn heeds(&self, Suspect { lease, accused, cause, .. }: &Suspect) -> bool {
+    fn heeds(&self, ReportFailure { lease, suspect, cause, .. }: &ReportFailure) -> bool {
         let (tuning, now) = (&self.tuning, runtime::now());
         let at_most = match cause {
             // The lease can't go on after any of these.
@@ -151,7 +161,7 @@ impl Leader {
             Cause::Slow => tuning.longest_backoff / 2,
         };
         // When most servers are called slow it is the load, and a lease is as well off where it is.
-        let server = self.read(|catalog| catalog.server_run_by(*accused));
+        let server = self.read(|catalog| catalog.server_run_by(*suspect));
         let futile = *cause == Cause::Slow && server.is_some_and(|it| self.roster.read().cannot_spare(it));
         let young = self.wards.lock().get(lease).is_none_or(|ward| now - ward.since < at_most);
         !(futile && young) && self.complaints.lock().heeds_lateness(lease.file, at_most, now, tuning)
@@ -186,9 +196,9 @@ impl Leader {
         self: &Arc<Self>,
         lease: LeaseId,
         reason: Reason,
-        accused: Option<Incarnation>,
+        suspect: Option<Incarnation>,
     ) -> Result<(), Refusal> {
-        self.move_on(Command::End { lease, reason, accused }).await
+        self.move_on(Command::End { lease, reason, suspect }).await
     }
 
     /// It is just as well if somebody else has moved the lease on first.
@@ -201,26 +211,27 @@ impl Leader {
 
     /// Keeps the next lease away from what ended this one. Gives the accused.
     pub(super) fn apportion_blame(&self, grant: &Grant) -> Option<Incarnation> {
-        let Stage::Ending { reason, accused } = grant.stage else { return None };
+        let Stage::Ending { reason, suspect } = grant.stage else { return None };
         let (id, now) = (grant.lease.id, runtime::now());
-        if matches!(reason, Reason::Suspected(Cause::Silent | Cause::Slow) | Reason::NudgeUnanswered) {
+        if matches!(reason, Reason::Reported(Cause::Silent | Cause::Slow) | Reason::LeaseUnacknowledged) {
             self.complaints.lock().note_lateness(id.file, now, &self.tuning);
         }
         if matches!(
             reason,
-            Reason::Suspected(_) | Reason::NudgeUnanswered | Reason::HandOverOverdue | Reason::Damaged
+            Reason::Reported(_) | Reason::LeaseUnacknowledged | Reason::HandOverOverdue | Reason::Damaged
         ) {
-            self.blame(grant, accused);
+            self.blame(grant, suspect);
         }
-        accused
+        suspect
     }
 
-    fn blame(&self, grant: &Grant, accused: Option<Incarnation>) {
+    fn blame(&self, grant: &Grant, suspect: Option<Incarnation>) {
         let Some(granted) = self.wards.lock().get(&grant.lease.id).map(|ward| ward.since) else { return };
         self.read(|catalog| {
-            let incarnations = grant.lease.seats.iter().map(|seat| seat.incarnation);
-            let seats = incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == accused)));
-            self.roster.write().blame(&seats.collect::<Vec<_>>(), granted, runtime::now());
+            let incarnations = grant.lease.replicas.iter().map(|replica| replica.incarnation);
+            let replicas =
+                incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == suspect)));
+            self.roster.write().blame(&replicas.collect::<Vec<_>>(), granted, runtime::now());
         });
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use protocol::messages::orders::{Fence, Testimony};
+use protocol::messages::orders::{Fence, FenceReply};
 use protocol::{Chunk, ChunkIndex, Incarnation};
 use runtime::Instant;
 
@@ -20,9 +20,9 @@ const FENCE_TIME: Duration = Duration::from_secs(10);
 const FIRST_RETRY_TIME: Duration = Duration::from_millis(5);
 const LONGEST_RETRY_TIME: Duration = Duration::from_millis(250);
 
-/// The answers so far, by seat.
+/// The answers so far, by replica.
 struct Hearing {
-    testimony: [Option<Testimony>; 3],
+    fence_reply: [Option<FenceReply>; 3],
     /// Who ran each disk when its testimony came.
     given_by: [Option<Incarnation>; 3],
     /// Worth a brief wait: not accused, not known to be down, and not yet answered or failed to.
@@ -43,21 +43,21 @@ impl Hearing {
 
     /// Withdraws what a restarted witness said if it has restarted again, since its disk may now hold more, or
     /// less. Says whether it did.
-    fn withdraw_if_outdated(&mut self, seat: usize, run_by: Option<Incarnation>) -> bool {
-        let has_restarted = run_by.is_some() && run_by != self.given_by[seat];
-        self.testimony[seat]
-            .take_if(|it| has_restarted && matches!(it, Testimony::Restarted { .. }))
+    fn withdraw_if_outdated(&mut self, replica: usize, run_by: Option<Incarnation>) -> bool {
+        let has_restarted = run_by.is_some() && run_by != self.given_by[replica];
+        self.fence_reply[replica]
+            .take_if(|it| has_restarted && matches!(it, FenceReply::Restarted { .. }))
             .is_some()
     }
 
     /// `None` if the lease has been sealed meanwhile, by its primary's release.
     fn evidence(&self, catalog: &Catalog, grant: &Grant) -> Option<(Stage, Evidence)> {
         let latest = catalog.lease(grant.lease.id)?;
-        let witnesses = std::array::from_fn(|seat| {
-            let destroyed = catalog.disk(grant.disks[seat]).state == DiskState::Destroyed;
-            match &self.testimony[seat] {
-                None | Some(Testimony::Restarted { .. }) if destroyed => Witness::Destroyed,
-                Some(testimony) => Witness::Heard(testimony.clone()),
+        let witnesses = std::array::from_fn(|replica| {
+            let destroyed = catalog.disk(grant.disks[replica]).state == DiskState::Destroyed;
+            match &self.fence_reply[replica] {
+                None | Some(FenceReply::Restarted { .. }) if destroyed => Witness::Destroyed,
+                Some(fence_reply) => Witness::Heard(fence_reply.clone()),
                 None => Witness::Silent,
             }
         });
@@ -73,34 +73,34 @@ impl Leader {
     /// Returns once the lease is sealed.
     pub(super) async fn fail_over(self: &Arc<Self>, grant: &Grant) {
         let runs_out = self.when_it_runs_out(grant);
-        let accused = self.apportion_blame(grant);
-        let expected = std::array::from_fn(|seat| {
-            accused != Some(grant.lease.seats[seat].incarnation)
-                && self.roster.read().is_answering(grant.disks[seat])
+        let suspect = self.apportion_blame(grant);
+        let expected = std::array::from_fn(|replica| {
+            suspect != Some(grant.lease.replicas[replica].incarnation)
+                && self.roster.read().is_answering(grant.disks[replica])
         });
-        let (testimony, given_by) = Default::default();
-        let mut hearing = Hearing { testimony, given_by, expected, wait_ends: None };
-        let run_by = |seat: usize| self.read(|catalog| catalog.incarnation_of(grant.disks[seat]));
+        let (fence_reply, given_by) = Default::default();
+        let mut hearing = Hearing { fence_reply, given_by, expected, wait_ends: None };
+        let run_by = |replica: usize| self.read(|catalog| catalog.incarnation_of(grant.disks[replica]));
         let mut fences: FuturesUnordered<_> =
-            (0..3).map(|seat| self.fence(grant, seat, Duration::ZERO)).collect();
+            (0..3).map(|replica| self.fence(grant, replica, Duration::ZERO)).collect();
         loop {
             tokio::select! {
                 biased;
-                Some((seat, delay, answer)) = fences.next() => {
-                    hearing.expected[seat] = false;
+                Some((replica, delay, answer)) = fences.next() => {
+                    hearing.expected[replica] = false;
                     if answer.is_some() {
-                        (hearing.testimony[seat], hearing.given_by[seat]) = (answer, run_by(seat));
+                        (hearing.fence_reply[replica], hearing.given_by[replica]) = (answer, run_by(replica));
                         hearing.wait_ends.get_or_insert(runtime::now() + self.tuning.witness_time);
                     } else {
                         let delay = (2 * delay).clamp(FIRST_RETRY_TIME, LONGEST_RETRY_TIME);
-                        fences.push(self.fence(grant, seat, delay));
+                        fences.push(self.fence(grant, replica, delay));
                     }
                 }
                 () = runtime::sleep_until(hearing.next_look(runtime::now())) => {}
             }
-            for seat in (0..3).filter(|seat| hearing.withdraw_if_outdated(*seat, run_by(*seat))) {
+            for replica in (0..3).filter(|replica| hearing.withdraw_if_outdated(*replica, run_by(*replica))) {
                 runtime::probe("a witness that restarts again is asked again");
-                fences.push(self.fence(grant, seat, Duration::ZERO));
+                fences.push(self.fence(grant, replica, Duration::ZERO));
             }
             if self.try_to_seal(grant, &hearing, runs_out).await {
                 return;
@@ -134,8 +134,8 @@ impl Leader {
 
     /// A seal that rests on disks alone mustn't stop at a bad frame which another of them has whole.
     async fn add_pieces(&self, grant: &Grant, evidence: &mut Evidence) -> Option<()> {
-        let heard = (0..3).filter(|seat| matches!(evidence.witnesses[*seat], Witness::Heard(_)));
-        let disks: Vec<_> = heard.map(|seat| grant.disks[seat]).collect();
+        let heard = (0..3).filter(|replica| matches!(evidence.witnesses[*replica], Witness::Heard(_)));
+        let disks: Vec<_> = heard.map(|replica| grant.disks[replica]).collect();
         while evidence.rests_on_disks()
             && evidence.pieced.last().is_none_or(|chunk| chunk.padded)
             && let Some(prefix) = evidence.longest_of(evidence.pieced.len())
@@ -146,26 +146,27 @@ impl Leader {
         Some(())
     }
 
-    /// Asks one seat for its testimony, after a delay that is handed back for the next try to double.
+    /// Asks one replica for its testimony, after a delay that is handed back for the next try to double.
     async fn fence(
         &self,
         grant: &Grant,
-        seat: usize,
+        replica: usize,
         delay: Duration,
-    ) -> (usize, Duration, Option<Testimony>) {
+    ) -> (usize, Duration, Option<FenceReply>) {
         if !delay.is_zero() {
             runtime::sleep(delay).await;
         }
-        let (lease, named) = (&grant.lease, &grant.lease.seats[seat]);
-        let (decision, holder) = self.read(|catalog| (catalog.decision(), catalog.holder(grant.disks[seat])));
-        let order = Fence { decision, lease: lease.id, seat: named.clone(), from: lease.unrecorded };
+        let (lease, named) = (&grant.lease, &grant.lease.replicas[replica]);
+        let (log_position, holder) =
+            self.read(|catalog| (catalog.log_position(), catalog.holder(grant.disks[replica])));
+        let order = Fence { log_position, lease: lease.id, replica: named.clone(), from: lease.unrecorded };
         // The disk may have moved to another address since.
         let addr = holder.map_or_else(|| named.addr.clone(), |holder| holder.addr);
-        (seat, delay, self.fences.call(&addr, &order, FENCE_TIME).await.ok())
+        (replica, delay, self.fences.call(&addr, &order, FENCE_TIME).await.ok())
     }
 
-    /// A renewal counts from when the primary asked, which is before we last heard from it, and no view renews
-    /// a lease that is ending. An earlier leader's renewals were all asked for before this reign began (S3).
+    /// A renewal counts from when the primary asked, which is before we last heard from it, and no heartbeat reply renews
+    /// a lease that is ending. An earlier leader's renewals were all asked for before this leader epoch began (S3).
     fn when_it_runs_out(&self, grant: &Grant) -> Instant {
         self.read(|catalog| {
             let (roster, primary) =
@@ -185,9 +186,9 @@ impl Leader {
             let describe = |(index, kept): (u32, seal::Kept)| Chunk {
                 handle: lease.id.handle(ChunkIndex(index)),
                 version: lease.id.version,
-                summary: kept.summary,
+                digest: kept.digest,
                 holders: (0..3)
-                    .filter(|seat| kept.held[*seat])
+                    .filter(|replica| kept.held[*replica])
                     .filter_map(|it| catalog.holder(grant.disks[it]))
                     .collect(),
                 provisional: true,

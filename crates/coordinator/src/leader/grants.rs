@@ -108,7 +108,7 @@ impl Leader {
         let shunned = self.complaints.lock().shunned(file).to_vec();
         let reach =
             self.read(|catalog| catalog.live_file(file).map(|_| self.tuning.reach(catalog.chunk_size())))?;
-        Ok(Terms { seats: self.roster.write().place(file, &shunned, runtime::now())?, reach })
+        Ok(Terms { replicas: self.roster.write().place(file, &shunned, runtime::now())?, reach })
     }
 
     /// Proposes a command that may start or finish one of a file's leases, and books the load that results.

@@ -1,9 +1,9 @@
-//! Answering chunkservers' heartbeats with views, and noticing when they stop.
+//! Answering chunkservers' heartbeats with heartbeat replies, and noticing when they stop.
 
 use std::sync::Arc;
 
 use protocol::messages::admin::Reason;
-use protocol::messages::heartbeat::{DiskHealth, Heartbeat, View};
+use protocol::messages::heartbeat::{DiskHealth, Heartbeat, HeartbeatReply};
 use protocol::{Handle, Refusal};
 
 use super::{HandOverCause, Leader};
@@ -14,8 +14,8 @@ const ROUTINE_ROUNDS: u32 = 50;
 
 impl Leader {
     /// Answers after one quorum round. What the heartbeat calls for is committed in the background.
-    pub async fn heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> Result<View, Refusal> {
-        // The time is noted before the view is made, since a lease is taken to run out from then (S3).
+    pub async fn heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
+        // The time is noted before the heartbeat reply is made, since a lease is taken to run out from then (S3).
         let is_known = self.read(|catalog| {
             let number = catalog.server_run_by(heartbeat.incarnation);
             number.is_some_and(|number| {
@@ -35,7 +35,7 @@ impl Leader {
         } else {
             self.leadership.confirm().await
         };
-        let checked = confirmed.and_then(|()| self.check_decision(known, heartbeat.decision));
+        let checked = confirmed.and_then(|()| self.check_log_position(known, heartbeat.log_position));
         if is_known || self.check_history().is_ok() {
             // A stranger to a leader that has stopped is told to register, and so says who it is.
             checked?;
@@ -49,8 +49,8 @@ impl Leader {
                 .filter_map(|grant| self.remedy(catalog, grant, &heartbeat))
                 .for_each(|command| self.suggest(command));
             self.gather_progress(catalog, &heartbeat);
-            Ok(View {
-                decision: catalog.decision(),
+            Ok(HeartbeatReply {
+                log_position: catalog.log_position(),
                 assignments: catalog.assignments(heartbeat.incarnation),
                 lease_time: catalog.settings().lease_time,
                 interval: self.tuning.heartbeat_interval,
@@ -69,8 +69,9 @@ impl Leader {
     /// What to do about a lease, given what one of its servers says of itself.
     fn remedy(&self, catalog: &Catalog, grant: &Grant, heartbeat: &Heartbeat) -> Option<Command> {
         let lease = Some(&grant.lease).filter(|_| grant.stage.is_open())?;
-        let seat = lease.seats.iter().position(|seat| seat.incarnation == heartbeat.incarnation)?;
-        let report = heartbeat.disks.iter().find(|report| report.disk == lease.seats[seat].disk)?;
+        let replica =
+            lease.replicas.iter().position(|replica| replica.incarnation == heartbeat.incarnation)?;
+        let report = heartbeat.disks.iter().find(|report| report.disk == lease.replicas[replica].disk)?;
         let is_open = |handle: &Handle| handle.lease == lease.id && handle.index >= lease.unrecorded;
         let reason = match report.health {
             DiskHealth::Failed => Reason::DiskFailed,
@@ -78,7 +79,7 @@ impl Leader {
             DiskHealth::Healthy if report.damaged.iter().any(is_open) => Reason::Damaged,
             DiskHealth::Healthy => {
                 let roster = self.roster.read();
-                let cause = if roster.should_vacate(grant.disks[seat]) {
+                let cause = if roster.should_vacate(grant.disks[replica]) {
                     HandOverCause::Vacating
                 } else if roster.can_spread() && catalog.racks_of(grant) == 1 {
                     HandOverCause::OneRack
@@ -88,7 +89,7 @@ impl Leader {
                 return (grant.stage == Stage::Active).then(|| self.hand_over(lease.id, cause));
             }
         };
-        Some(Command::End { lease: lease.id, reason, accused: Some(heartbeat.incarnation) })
+        Some(Command::End { lease: lease.id, reason, suspect: Some(heartbeat.incarnation) })
     }
 
     /// Ends the leases of servers that go missing. Replicas usually accuse one long before this, unless it is
@@ -109,8 +110,8 @@ impl Leader {
         let Some(server) = catalog.server(number) else { return };
         tracing::warn!(server = %server.addr, "a server has missed its heartbeats");
         for grant in catalog.leases_naming(server.incarnation).filter(|grant| grant.stage.is_open()) {
-            let (lease, accused) = (grant.lease.id, Some(server.incarnation));
-            self.suggest(Command::End { lease, reason: Reason::MissedHeartbeats, accused });
+            let (lease, suspect) = (grant.lease.id, Some(server.incarnation));
+            self.suggest(Command::End { lease, reason: Reason::MissedHeartbeats, suspect });
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Beyond, Layout, Locate, TailViaLeader, Watch};
+use protocol::messages::layout::{Layout, LayoutTail, Locate, TailViaLeader, Watch};
 use protocol::{Principal, Refusal, Version};
 use rpc::CallError;
 
@@ -36,17 +36,17 @@ impl Leader {
         let locate = Locate { limit: locate.limit.min(self.tuning.chunks_per_layout), ..locate };
         let mut layout = self.layout(&locate)?;
         drop(turn);
-        // A reader would find that the primary hasn't heard of the lease. Its steward settles that within a nudge.
-        while let Beyond::Open(lease) = &layout.beyond
+        // A reader would find that the primary hasn't heard of the lease. Its steward settles that within a notification.
+        while let LayoutTail::Open(lease) = &layout.beyond
             && !self.is_announced(lease.id)
         {
             let news = self.news.next(locate.file);
             layout = self.layout(&locate)?;
-            if matches!(&layout.beyond, Beyond::Open(lease) if !self.is_announced(lease.id)) {
+            if matches!(&layout.beyond, LayoutTail::Open(lease) if !self.is_announced(lease.id)) {
                 runtime::timeout(LONG_POLL, news).await.map_err(|_| Refusal::InDoubt)?;
             }
         }
-        if let Beyond::Unsealed { lease, verified, .. } = &mut layout.beyond
+        if let LayoutTail::Unsealed { lease, verified, .. } = &mut layout.beyond
             && let Some(ward) = self.wards.lock().get(lease)
         {
             verified.extend(ward.verified.iter().filter(|chunk| chunk.handle.index >= locate.from).cloned());

@@ -56,15 +56,15 @@ impl Leader {
     pub(super) fn log_lease_end(&self, grant: &Grant, hand_over_cause: Option<HandOverCause>) {
         let lease = grant.lease.id;
         let file = self.read(|catalog| catalog.path_of(lease.file));
-        let servers = grant.lease.seats.each_ref().map(|seat| seat.addr.to_string()).join(",");
+        let servers = grant.lease.replicas.each_ref().map(|replica| replica.addr.to_string()).join(",");
         match grant.stage {
             Stage::Ending { reason: Reason::Removed, .. } => {
                 tracing::info!(%lease, file, %servers, "lease ended by a fence, because the file was removed");
             }
             Stage::Ending { reason, .. } => {
                 self.failover_rate.lock().note(self.clock.uptime());
-                let accused = grant.accused().map(|seat| tracing::field::display(&seat.addr));
-                tracing::warn!(%lease, file, %servers, accused, "lease ended by a failover, because {reason}");
+                let suspect = grant.suspect().map(|replica| tracing::field::display(&replica.addr));
+                tracing::warn!(%lease, file, %servers, suspect, "lease ended by a failover, because {reason}");
             }
             _ => {
                 let cause = hand_over_cause.map_or("an earlier leader asked for it", HandOverCause::describe);

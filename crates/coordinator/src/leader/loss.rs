@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use protocol::messages::recovery::{AcceptLoss, AskLoss, Loss};
-use protocol::{Addr, Decision, Refusal};
+use protocol::{Addr, LogPosition, Refusal};
 use runtime::Instant;
 
 use super::Leader;
@@ -17,8 +17,8 @@ pub(super) struct Alarm {
     /// No lease has been renewed since.
     raised: Instant,
     /// The newest decision that isn't in our history, and when a server last showed one.
-    shown: Option<(Decision, Instant)>,
-    /// The catalog came from a backup, or this reign is about to end. Either way the alarm doesn't lapse.
+    shown: Option<(LogPosition, Instant)>,
+    /// The catalog came from a backup, or this leader epoch is about to end. Either way the alarm doesn't lapse.
     is_latched: bool,
     /// The catalog's servers that have shown their newest decision since.
     heard: BTreeSet<Addr>,
@@ -35,8 +35,8 @@ impl Alarm {
 
     fn refusal(&self) -> Refusal {
         Refusal::Unavailable(match self.shown {
-            Some((Decision { index, reign }, _)) if !self.is_latched => format!(
-                "the coordinators have lost history: a server has acted on log entry {index} of reign {reign}, \
+            Some((LogPosition { index, epoch }, _)) if !self.is_latched => format!(
+                "the coordinators have lost history: a server has acted on log entry {index} of leader epoch {epoch}, \
                  which they don't have, so they have stopped; bring back their newest data directories, or see \
                  `tallyfs accept-loss`"
             ),
@@ -49,17 +49,17 @@ impl Alarm {
 
 impl Leader {
     /// Checks that what a server has acted on is in our history. The caller has confirmed since it heard of that.
-    pub(super) fn check_decision(
+    pub(super) fn check_log_position(
         &self,
         server: impl FnOnce(&Catalog) -> Option<Addr>,
-        has_seen: Option<Decision>,
+        has_seen: Option<LogPosition>,
     ) -> Result<(), Refusal> {
-        if let Some(decision) = has_seen.filter(|it| !self.read(|catalog| catalog.has_made(*it))) {
+        if let Some(log_position) = has_seen.filter(|it| !self.read(|catalog| catalog.has_made(*it))) {
             runtime::probe("a server shows a decision that the leader never made");
             let mut alarm = self.alarm.lock();
             let is_news = alarm.is_none();
             let alarm = alarm.get_or_insert_with(|| Alarm::new(false));
-            let newest = alarm.shown.map_or(decision, |(earlier, _)| earlier.max(decision));
+            let newest = alarm.shown.map_or(log_position, |(earlier, _)| earlier.max(log_position));
             alarm.shown = Some((newest, runtime::now()));
             if is_news {
                 tracing::error!("{}", alarm.refusal());
@@ -93,7 +93,7 @@ impl Leader {
             let Alarm { shown, heard, .. } = alarm.as_ref()?;
             let addrs = catalog.servers().map(|(_, server)| &server.addr);
             let silent = addrs.filter(|addr| !heard.contains(*addr)).cloned().collect();
-            Some(Loss { newest_shown: shown.map(|(decision, _)| decision.index), silent })
+            Some(Loss { newest_shown: shown.map(|(log_position, _)| log_position.index), silent })
         })
     }
 
@@ -115,13 +115,13 @@ impl Leader {
         self.alarm.lock().get_or_insert_with(|| Alarm::new(true)).is_latched = true;
         let command = Command::AcceptLoss(newest_shown.unwrap_or_default());
         let outcome = self.leadership.propose(self.clock.stamp(command)).await;
-        // All that this reign has in memory is about the catalog as it was. The next begins at once, and the
+        // All that this leader epoch has in memory is about the catalog as it was. The next begins at once, and the
         // caller hears from that one that there is nothing left to accept.
         if outcome.as_ref().is_ok_and(|outcome| outcome.answer.is_err()) {
             return outcome?.answer.map(drop);
         }
         outcome.inspect(|_| tracing::warn!("an operator has accepted the loss of history")).ok();
-        self.abdicate();
+        self.step_down();
         std::future::pending().await
     }
 }

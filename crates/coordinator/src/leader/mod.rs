@@ -1,4 +1,4 @@
-//! The leader's work, for one reign. All that it keeps in memory can be rebuilt from the catalog and heartbeats.
+//! The leader's work, for one leader epoch. All that it keeps in memory can be rebuilt from the catalog and heartbeats.
 //!
 //! Each lease has a [`steward`], a task that sees it from grant to seal. Everything else proposes a command,
 //! and [`Leader::notice`] wakes whoever is waiting on what that changed.
@@ -34,7 +34,7 @@ use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
 use protocol::messages::heartbeat::Progress;
 use protocol::messages::members::WhoLeads;
-use protocol::{Addr, Chunk, ClusterId, FileId, LeaseId, Refusal, Reign, Secret};
+use protocol::{Addr, Chunk, ClusterId, FileId, LeaderEpoch, LeaseId, Refusal, Secret};
 use rpc::{Identity, Pool};
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -88,8 +88,8 @@ pub(crate) struct Leader {
     chronicle: Mutex<Chronicle>,
     /// By the time of day.
     elected: SystemTime,
-    /// A nudge that runs out of time closes its connection, so fences have their own.
-    nudges: Pool,
+    /// A notification that runs out of time closes its connection, so fences have their own.
+    notifications: Pool,
     fences: Pool,
     /// For readers that can't reach a primary.
     tails: Relay,
@@ -119,7 +119,7 @@ impl Leader {
         tuning: &Tuning,
     ) -> Result<Arc<Self>, Refusal> {
         let clock = consensus.read(Clock::carry_on);
-        open_reign(&consensus, &leadership, &clock, identity).await?;
+        open_epoch(&consensus, &leadership, &clock, identity).await?;
         let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
         let leader = Arc::new(Self {
             tuning: tuning.clone(),
@@ -147,27 +147,27 @@ impl Leader {
             progress_arrived: Notify::new(),
             chronicle: Mutex::default(),
             elected: runtime::wall_time(),
-            nudges: Pool::new(identity.clone()),
+            notifications: Pool::new(identity.clone()),
             fences: Pool::new(identity.clone()),
             tails: Relay::new(identity.clone()),
         });
         for grant in catalog.leases() {
-            // One that has committed nothing may have been granted in the last moment of the last reign.
+            // One that has committed nothing may have been granted in the last moment of the last leader epoch.
             let is_taken_up = grant.commit > catalog.chunk_size().start_of(grant.lease.first);
             leader.appoint_steward(grant.lease.id, is_taken_up);
         }
         Ok(leader)
     }
 
-    /// Starts the leader's standing tasks, and returns when its reign is over.
-    pub async fn reign(self: &Arc<Self>) {
+    /// Starts the leader's standing tasks, and returns when its leader epoch is over.
+    pub async fn epoch(self: &Arc<Self>) {
         tracing::info!("leading the cluster");
         self.spawn(self.clone().keep_watch());
         self.spawn(self.clone().record_progress());
         self.spawn(self.clone().mark_time());
         repair::start(self);
-        self.during_reign(self.leadership.lost()).await;
-        self.abdicate();
+        self.during_epoch(self.leadership.lost()).await;
+        self.step_down();
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -178,12 +178,12 @@ impl Leader {
         self.leadership.confirm().await.map(|()| self.addr.clone())
     }
 
-    pub fn abdicate(&self) {
+    pub fn step_down(&self) {
         let _ = self.over.set(());
     }
 
-    /// `None` if the reign ends first.
-    pub async fn during_reign<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+    /// `None` if the leader epoch ends first.
+    pub async fn during_epoch<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
             _ = self.over.wait() => None,
@@ -191,10 +191,10 @@ impl Leader {
         }
     }
 
-    /// Runs `work` until it ends, or the reign does.
+    /// Runs `work` until it ends, or the leader epoch does.
     pub fn spawn(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
         let leader = self.clone();
-        runtime::spawn(async move { _ = leader.during_reign(work).await });
+        runtime::spawn(async move { _ = leader.during_epoch(work).await });
     }
 
     /// Reads this member's catalog. To know that no other leader has a newer one, [`confirm`](Self::confirm) first.
@@ -221,7 +221,7 @@ impl Leader {
                     outcome.changes.iter().for_each(|change| leader.notice(change, hand_over_cause))
                 }
                 // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
-                Err(Refusal::InDoubt) => leader.abdicate(),
+                Err(Refusal::InDoubt) => leader.step_down(),
                 Err(_) => {}
             }
             let _ = reply.send(outcome.and_then(|outcome| outcome.answer));
@@ -254,13 +254,13 @@ impl Leader {
 }
 
 /// Commits what has to be in the catalog before this leader decides anything.
-async fn open_reign(
+async fn open_epoch(
     consensus: &Consensus<Catalog>,
     leadership: &Leadership<Catalog>,
     clock: &Clock,
     identity: &Identity,
 ) -> Result<(), Refusal> {
-    leadership.propose(clock.stamp(Command::BeginReign(Reign(runtime::random())))).await?;
+    leadership.propose(clock.stamp(Command::BeginEpoch(LeaderEpoch(runtime::random())))).await?;
     if identity.credentials().is_some() && consensus.read(Catalog::writer_key).is_none() {
         leadership.propose(clock.stamp(Command::SetWriterKey(Secret::draw(runtime::random)))).await?;
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::orders::ExamineRest;
-use protocol::{Handle, Refusal, Summary};
+use protocol::{ChunkDigest, Handle, Refusal};
 use rpc::CallError;
 
 use super::Leader;
@@ -20,9 +20,9 @@ impl Leader {
         &self,
         handle: Handle,
         disks: &[DiskNumber],
-        mut prefix: Summary,
+        mut prefix: ChunkDigest,
         at_most: u32,
-    ) -> Option<Summary> {
+    ) -> Option<ChunkDigest> {
         while !disks.is_empty() && !prefix.padded {
             let ask = async |disk: &DiskNumber| {
                 let Some(holder) = self.read(|catalog| catalog.holder(*disk)) else { return Rest::Unknown };

@@ -25,7 +25,7 @@ impl Leader {
     ) -> Result<Registered, Refusal> {
         let known = |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
         self.leadership.confirm().await?;
-        self.check_decision(known, register.decision).inspect_err(|_| {
+        self.check_log_position(known, register.log_position).inspect_err(|_| {
             // A leader that has stopped can't register it, but shouldn't tell the operator that it is down.
             if let Some(number) = self.check_history().err().and(self.read(|it| it.server_at(&register.addr)))
             {
@@ -51,7 +51,7 @@ impl Leader {
     /// A power cut closes no connection, and TCP backs off during a partition. A call that is waiting on an old
     /// connection could use up its whole timeout, and a fence's is as long as a lease.
     pub(super) fn reconnect(&self, server: &Addr) {
-        for pool in [&self.fences, &self.nudges, &self.repair.orders] {
+        for pool in [&self.fences, &self.notifications, &self.repair.orders] {
             pool.disconnect(server, "the server has been away");
         }
     }
@@ -67,7 +67,8 @@ impl Leader {
             let Some(rival) = rival.filter(|rival| rival.incarnation != register.incarnation) else {
                 continue;
             };
-            if self.fences.call(&rival.addr, &Ping, self.tuning.nudge_time).await == Ok(rival.incarnation) {
+            if self.fences.call(&rival.addr, &Ping, self.tuning.notify_timeout).await == Ok(rival.incarnation)
+            {
                 let complaint = format!(
                     "{} can't join: its disk {id} is a copy of one that {} is running; empty its directory",
                     register.addr, rival.addr

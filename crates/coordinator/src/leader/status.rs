@@ -6,9 +6,9 @@ use std::sync::Arc;
 use protocol::Refusal;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
 use protocol::messages::heartbeat::DiskReport;
+use protocol::messages::housekeeping::ReplicationStats;
 use protocol::messages::members::{Condition, Member};
 use protocol::messages::traffic::{AskTraffic, Traffic};
-use protocol::messages::upkeep::Census;
 
 use super::alarms::{Alarms, first_few};
 use super::{Leader, failover_rate};
@@ -33,13 +33,14 @@ impl Leader {
     /// Answers even when the leader has stopped for lost history, since this is where an operator learns of it.
     pub async fn status(self: Arc<Self>, Status: Status) -> Result<ClusterStatus, Refusal> {
         self.leadership.confirm().await?;
-        let (census, members) = tokio::join!(biased; repair::census(&self), self.consensus.survey_members());
-        let (members, hold_ups) = (members?, repair::operator::hold_ups(&self, &census));
+        let (replication, members) =
+            tokio::join!(biased; repair::replication(&self), self.consensus.survey_members());
+        let (members, hold_ups) = (members?, repair::operator::hold_ups(&self, &replication));
         let catalog = self.read(Catalog::clone);
         let roster = self.roster.read();
         let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
         let Alarms { outages, mut warnings, notices } =
-            self.alarms(&catalog, &roster, &census, &members, open_leases);
+            self.alarms(&catalog, &roster, &replication, &members, open_leases);
         let stuck = hold_ups
             .iter()
             .map(|(reason, chunks)| format!("chunks whose repair is held up: {chunks}; {reason}"));
@@ -66,8 +67,8 @@ impl Leader {
             files: catalog.file_count(),
             chunks: catalog.table().total().chunks,
             chunk_bytes: catalog.table().total().bytes,
-            under_replicated: census.under_replicated,
-            unavailable: census.unavailable,
+            under_replicated: replication.under_replicated,
+            unavailable: replication.unavailable,
             open_leases,
             unsealed_leases: catalog.leases().count() as u64 - open_leases,
             failover_count: catalog.failover_count(),
@@ -84,7 +85,7 @@ impl Leader {
         &self,
         catalog: &Catalog,
         roster: &Roster,
-        census: &Census,
+        replication: &ReplicationStats,
         members: &[Member],
         open_leases: u64,
     ) -> Alarms {
@@ -95,7 +96,7 @@ impl Leader {
             let fenced = self.wards.lock().get(&grant.lease.id).and_then(|ward| ward.fenced);
             grant.stage == Stage::Skipped || fenced.is_some_and(|at| now - at >= self.tuning.missing_time)
         });
-        alarms.add_chunks(census);
+        alarms.add_chunks(replication);
         alarms.add_servers(catalog, roster, now, runtime::wall_time());
         alarms.add_failed_disks(roster);
         alarms.add_coordinators(members);

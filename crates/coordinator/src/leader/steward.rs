@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use protocol::messages::admin::Reason;
-use protocol::messages::orders::Nudge;
-use protocol::{Incarnation, Lease, LeaseId, Seat};
+use protocol::messages::orders::NotifyLease;
+use protocol::{Incarnation, Lease, LeaseId, ReplicaSlot};
 
 use super::{HandOverCause, Leader, Ward};
 use crate::catalog::{Command, Grant, Stage};
@@ -81,38 +81,48 @@ impl Leader {
     }
 
     async fn announce(self: &Arc<Self>, lease: &Lease) {
-        let time = self.complaints.lock().nudge_time(lease.id.file, runtime::now(), &self.tuning);
-        match try_join_all(lease.seats.iter().map(|seat| self.nudge(lease.id, seat, time))).await {
+        let time = self.complaints.lock().notify_timeout(lease.id.file, runtime::now(), &self.tuning);
+        match try_join_all(lease.replicas.iter().map(|replica| self.notify_lease(lease.id, replica, time)))
+            .await
+        {
             Ok(_) => {
                 self.wards.lock().get_mut(&lease.id).expect("this is its steward").announced = true;
                 self.news.tell(lease.id.file);
             }
-            Err(accused) => {
+            Err(suspect) => {
                 runtime::probe("a server doesn't take up a new lease");
-                let end =
-                    Command::End { lease: lease.id, reason: Reason::NudgeUnanswered, accused: Some(accused) };
+                let end = Command::End {
+                    lease: lease.id,
+                    reason: Reason::LeaseUnacknowledged,
+                    suspect: Some(suspect),
+                };
                 self.insist(end).await;
             }
         }
     }
 
-    async fn nudge(&self, lease: LeaseId, seat: &Seat, time: Duration) -> Result<(), Incarnation> {
-        let (order, at_most) = (Nudge { lease }, time.max(self.tuning.missing_time));
+    async fn notify_lease(
+        &self,
+        lease: LeaseId,
+        replica: &ReplicaSlot,
+        time: Duration,
+    ) -> Result<(), Incarnation> {
+        let (order, at_most) = (NotifyLease { lease }, time.max(self.tuning.missing_time));
         tokio::select! {
             biased;
-            nudged = self.nudges.call(&seat.addr, &order, at_most) => nudged
-                .inspect_err(|error| tracing::debug!(%lease, %error, "a nudge failed"))
-                .map_err(|_| seat.incarnation),
-            () = self.until_silent(seat, time) => Err(seat.incarnation),
+            notified = self.notifications.call(&replica.addr, &order, at_most) => notified
+                .inspect_err(|error| tracing::debug!(%lease, %error, "a notification failed"))
+                .map_err(|_| replica.incarnation),
+            () = self.until_silent(replica, time) => Err(replica.incarnation),
         }
     }
 
-    /// Waits until a whole `time` passes with no heartbeat from the seat's server.
+    /// Waits until a whole `time` passes with no heartbeat from the replica's server.
     ///
     /// A server takes up a lease through heartbeats, whose answers wait for this leader's quorum. One that is still
     /// sending them, or still waiting for us, is only busy, and accusing it would bench a sound server.
-    async fn until_silent(&self, seat: &Seat, time: Duration) {
-        let server = self.read(|catalog| catalog.server_run_by(seat.incarnation));
+    async fn until_silent(&self, replica: &ReplicaSlot, time: Duration) {
+        let server = self.read(|catalog| catalog.server_run_by(replica.incarnation));
         let last_heard = || self.roster.read().presence(server?)?.last_heard;
         loop {
             let before = last_heard();
@@ -143,11 +153,11 @@ impl Leader {
 
     async fn press_hand_over(self: &Arc<Self>, lease: &Lease) {
         let deadline = runtime::now() + self.tuning.hand_over_time;
-        // Without the nudge, it hears at its next heartbeat.
-        let _ = self.nudge(lease.id, lease.primary(), self.tuning.hand_over_time).await;
+        // Without the notification, it hears at its next heartbeat.
+        let _ = self.notify_lease(lease.id, lease.primary(), self.tuning.hand_over_time).await;
         runtime::sleep_until(deadline).await;
         runtime::probe("a hand-over is overdue");
-        self.insist(Command::End { lease: lease.id, reason: Reason::HandOverOverdue, accused: None }).await;
+        self.insist(Command::End { lease: lease.id, reason: Reason::HandOverOverdue, suspect: None }).await;
     }
 
     /// Proposes a command that moves the lease to another stage. That the steward sees it move is what ends this.

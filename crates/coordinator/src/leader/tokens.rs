@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
-    AskPass, CreateToken, GetWriterId, GrantedPass, ListTokens, RevokeToken, RotatePassKey, TokenFacts,
+    AskPass, CreateToken, GetWriterId, GrantedPass, ListTokens, RevokeToken, RotatePassKey, TokenInfo,
 };
 use protocol::{Access, Refusal, Secret, TokenId, WriterId};
 
@@ -31,7 +31,7 @@ impl Leader {
         self.propose(Command::SetPassKey(Secret::draw(runtime::random))).await.map(drop)
     }
 
-    pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenFacts>, Refusal> {
+    pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, Refusal> {
         self.confirm().await?;
         Ok(self.read(Catalog::clone).tokens().cloned().collect())
     }

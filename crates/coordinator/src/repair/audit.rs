@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::inventory::{Bucket, Digests, Item, Listing};
+use protocol::inventory::{Bucket, BucketHashes, Item, Listing};
 use protocol::messages::orders::Audit;
 use protocol::{FileId, Handle, Incarnation};
 use runtime::Instant;
@@ -124,7 +124,7 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
     // The clone is older than the listings, so whatever it counts on had been written before they were made.
     let (catalog, began) = (Arc::new(leader.read(Catalog::clone)), runtime::now());
     let (scanned, chosen) = (catalog.clone(), disks.clone());
-    let expected = runtime::on_disk_thread(async move { digests(&scanned, &chosen) }).await;
+    let expected = runtime::on_disk_thread(async move { hashes(&scanned, &chosen) }).await;
     let mut scan_time = began.elapsed();
 
     let asking = disks.iter().zip(expected).map(|(disk, expected)| ask(leader, &catalog, *disk, expected));
@@ -174,7 +174,7 @@ async fn ask(
     leader: &Leader,
     catalog: &Arc<Catalog>,
     disk: DiskNumber,
-    expected: Digests,
+    expected: BucketHashes,
 ) -> Option<Finding> {
     let holder = catalog.holder(disk)?;
     // Surplus replicas wait for their holders to be audited in full, so two disks that each had more than a page
@@ -202,8 +202,8 @@ struct Finding {
 }
 
 impl Finding {
-    fn new(catalog: &Catalog, disk: DiskNumber, expected: &Digests, listing: Listing) -> Self {
-        let (mut found, mut differences) = (Digests::default(), Differences::default());
+    fn new(catalog: &Catalog, disk: DiskNumber, expected: &BucketHashes, listing: Listing) -> Self {
+        let (mut found, mut differences) = (BucketHashes::default(), Differences::default());
         for held in &listing.items {
             match catalog.judge(disk, held.handle) {
                 Replica::Counted(row) if item(held.handle.lease.file, &row) == *held => found.add(held),
@@ -221,7 +221,7 @@ impl Finding {
 }
 
 fn item(file: FileId, row: &Row) -> Item {
-    Item { handle: row.handle(file), version: row.version, length: row.summary().length }
+    Item { handle: row.handle(file), version: row.version, length: row.digest().length }
 }
 
 /// Shows `visit` each replica that the table counts on one of `disks` for, and which of them that is.
@@ -237,10 +237,10 @@ fn for_each_replica(catalog: &Catalog, disks: &[DiskNumber], mut visit: impl FnM
     }
 }
 
-fn digests(catalog: &Catalog, disks: &[DiskNumber]) -> Vec<Digests> {
-    let mut digests = vec![Digests::default(); disks.len()];
-    for_each_replica(catalog, disks, |nth, item| digests[nth].add(&item));
-    digests
+fn hashes(catalog: &Catalog, disks: &[DiskNumber]) -> Vec<BucketHashes> {
+    let mut hashes = vec![BucketHashes::default(); disks.len()];
+    for_each_replica(catalog, disks, |nth, item| hashes[nth].add(&item));
+    hashes
 }
 
 fn find_missing(catalog: &Catalog, findings: &mut [Option<Finding>]) {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::messages::upkeep::Limits;
+use protocol::messages::housekeeping::Limits;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 

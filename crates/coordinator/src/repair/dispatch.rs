@@ -166,7 +166,7 @@ impl Work {
         if !has_slot(sources[0]) || !has_slot(to.target) || !cycle.budget.allows(&flow, now) {
             return Step::Wait;
         }
-        let bytes = row.summary().length.into();
+        let bytes = row.digest().length.into();
         cycle.budget.spend(&flow, bytes, now);
         let pace = Pace::SpreadOver(cycle.budget.time_for(&flow, bytes).min(LONGEST_SPREAD));
         Step::Start(Job { handle, row: *row, to, sources, pace })

@@ -10,7 +10,7 @@ use rpc::CallError;
 
 use super::plan::Move;
 use super::propose;
-use crate::catalog::{Answer, Catalog, DiskNumber, Proof, Revision, Upkeep};
+use crate::catalog::{Answer, Catalog, DiskNumber, Housekeeping, Proof, Revision};
 use crate::leader::Leader;
 
 const DISCARDS_AT_ONCE: usize = 64;
@@ -41,12 +41,12 @@ pub struct Plea {
 impl Plea {
     /// All of it comes from one state of the catalog.
     pub fn new(catalog: &Catalog, handle: Handle, version: Version, disk: DiskNumber) -> Option<Self> {
-        let summary = catalog.row_of(handle).filter(|row| row.version == version)?.summary();
-        let (holder, decision) = (catalog.holder(disk)?, catalog.decision());
+        let digest = catalog.row_of(handle).filter(|row| row.version == version)?.digest();
+        let (holder, log_position) = (catalog.holder(disk)?, catalog.log_position());
         Some(Self {
             addr: holder.addr,
-            adopt: Adopt { decision, disk: holder.disk, handle, version, summary },
-            proof: Proof { disk, incarnation: catalog.incarnation_of(disk)?, asked_at: decision.index },
+            adopt: Adopt { log_position, disk: holder.disk, handle, version, digest },
+            proof: Proof { disk, incarnation: catalog.incarnation_of(disk)?, asked_at: log_position.index },
         })
     }
 
@@ -115,9 +115,9 @@ pub async fn copy(
         if attempt == 0 {
             let mut totals = leader.repair.totals.lock();
             totals.copies += 1;
-            totals.copied_bytes += u64::from(order.adopt.summary.length);
+            totals.copied_bytes += u64::from(order.adopt.digest.length);
         }
-        outcome = propose(leader, Upkeep::Revise(vec![plea.enlisting(to.instead_of)])).await.map(drop);
+        outcome = propose(leader, Housekeeping::Revise(vec![plea.enlisting(to.instead_of)])).await.map(drop);
         if outcome.is_ok() {
             return Ok(());
         }
@@ -128,7 +128,7 @@ pub async fn copy(
 }
 
 /// Commits a command that lets replicas go, and sends the orders that the catalog makes for it (S20).
-pub async fn discard(leader: &Arc<Leader>, command: Upkeep) -> Result<(), Refusal> {
+pub async fn discard(leader: &Arc<Leader>, command: Housekeeping) -> Result<(), Refusal> {
     let Answer::Discard(orders) = propose(leader, command).await? else {
         unreachable!("every such command is answered with orders")
     };

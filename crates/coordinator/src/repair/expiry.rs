@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use protocol::messages::upkeep::Mode;
+use protocol::messages::housekeeping::Mode;
 use protocol::{FileId, Refusal};
 
 use super::{REST_FACTOR, errands, propose};
-use crate::catalog::{Catalog, Upkeep, Uptime};
+use crate::catalog::{Catalog, Housekeeping, Uptime};
 use crate::leader::Leader;
 
 const TICKS_PER_CYCLE: u32 = 4;
@@ -28,7 +28,7 @@ pub async fn keep_expiring(leader: Arc<Leader>) {
 
         // Whatever is refused now is found again in the next cycle.
         for addr in back {
-            let _ = propose(&leader, Upkeep::SetMode { addr, mode: Mode::InService }).await;
+            let _ = propose(&leader, Housekeeping::SetMode { addr, mode: Mode::InService }).await;
         }
         let _ = tokio::join!(trim(&leader, overgrown), purge(&leader, expired));
         runtime::sleep(rest.max(leader.tuning.repair.tick * TICKS_PER_CYCLE)).await;
@@ -41,7 +41,7 @@ async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusa
     for batch in overgrown.chunks(at_most as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_CYCLE {
-            errands::discard(leader, Upkeep::Expire { files: files.clone(), at_most }).await?;
+            errands::discard(leader, Housekeeping::Expire { files: files.clone(), at_most }).await?;
             leader.read(|catalog| files.retain(|file| catalog.is_overgrown(*file, now)));
             if files.is_empty() {
                 break;
@@ -55,13 +55,13 @@ async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusa
 pub async fn purge(leader: &Arc<Leader>, trash: Vec<(Uptime, FileId)>) -> Result<(), Refusal> {
     let at_most = leader.tuning.repair.chunks_per_entry;
     for batch in trash.chunks(at_most as usize) {
-        errands::discard(leader, Upkeep::Purge { trash: batch.to_vec(), at_most }).await?;
+        errands::discard(leader, Housekeeping::Purge { trash: batch.to_vec(), at_most }).await?;
     }
     for _ in 0..ENTRIES_PER_CYCLE {
         if !leader.read(Catalog::can_purge) {
             break;
         }
-        errands::discard(leader, Upkeep::Purge { trash: Vec::new(), at_most }).await?;
+        errands::discard(leader, Housekeeping::Purge { trash: Vec::new(), at_most }).await?;
     }
     Ok(())
 }

@@ -11,14 +11,14 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use protocol::messages::orders::{Examine, Pace};
-use protocol::{ChunkIndex, Handle, Incarnation, LeaseId, Summary, Version};
+use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
 
 use super::errands::{self, CopyError, Plea};
 use super::fleet::Standing;
 use super::need::Condition;
 use super::plan::Move;
 use super::propose;
-use crate::catalog::{Catalog, DiskNumber, Reseal, Revision, Row, Upkeep};
+use crate::catalog::{Catalog, DiskNumber, Housekeeping, Reseal, Revision, Row};
 use crate::leader::Leader;
 
 const COPIES_PER_LEASE: usize = 4;
@@ -75,7 +75,9 @@ async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
         let replenishing: Vec<_> = chunks.values_mut().map(|chunk| chunk.replenish(&leader)).collect();
         let outcomes: Vec<_> = stream::iter(replenishing).buffer_unordered(COPIES_PER_LEASE).collect().await;
         let hold_up = match outcomes.into_iter().collect() {
-            Ok(rows) => propose(&leader, Upkeep::Settle { lease, rows }).await.err().map(|it| it.to_string()),
+            Ok(rows) => {
+                propose(&leader, Housekeeping::Settle { lease, rows }).await.err().map(|it| it.to_string())
+            }
             Err(hold_up) => Some(hold_up),
         };
         if hold_up.is_none() {
@@ -94,7 +96,7 @@ async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
 struct Case {
     handle: Handle,
     version: Version,
-    /// The lease's seats.
+    /// The lease's replicas.
     originals: [DiskNumber; 3],
     /// Holders that have the chunk at this version.
     confirmed: Vec<DiskNumber>,
@@ -177,7 +179,7 @@ impl Case {
                 (false, false) => None,
             };
             if let Some(revision) = revision
-                && propose(leader, Upkeep::Revise(vec![revision])).await.is_err()
+                && propose(leader, Housekeeping::Revise(vec![revision])).await.is_err()
             {
                 continue;
             }
@@ -245,13 +247,14 @@ impl Case {
         }
         let [a, b, c] = self.originals.map(|disk| self.examine(leader, disk, row));
         let verified: [_; 3] = tokio::join!(a, b, c).into();
-        let disks: Vec<_> = (0..3).filter_map(|seat| verified[seat].map(|_| self.originals[seat])).collect();
+        let disks: Vec<_> =
+            (0..3).filter_map(|replica| verified[replica].map(|_| self.originals[replica])).collect();
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
-        let Some(pieced) = leader.piece_together(self.handle, &disks, longest, row.summary().length).await
+        let Some(pieced) = leader.piece_together(self.handle, &disks, longest, row.digest().length).await
         else {
             return "a disk that has part of a sealed chunk doesn't answer".to_owned();
         };
-        if pieced != longest && pieced == row.summary() {
+        if pieced != longest && pieced == row.digest() {
             self.may_be_salvaged = true;
             return "a sealed chunk has yet to be copied from its pieces".to_owned();
         }
@@ -261,15 +264,16 @@ impl Case {
         }
         runtime::probe("a chunk is sealed again");
         tracing::warn!(handle = %self.handle, "a chunk lost all its holders, and is sealed again");
-        let outcome = propose(leader, Upkeep::Reseal(reseal)).await;
+        let outcome = propose(leader, Housekeeping::Reseal(reseal)).await;
         outcome
             .map_or_else(|refusal| refusal.to_string(), |_| "a chunk has just been sealed again".to_owned())
     }
 
-    async fn examine(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<Summary> {
-        let (holder, decision) = leader.read(|catalog| Some((catalog.holder(disk)?, catalog.decision())))?;
+    async fn examine(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<ChunkDigest> {
+        let (holder, log_position) =
+            leader.read(|catalog| Some((catalog.holder(disk)?, catalog.log_position())))?;
         let order =
-            Examine { decision, disk: holder.disk, handle: self.handle, at_most: row.summary().length };
+            Examine { log_position, disk: holder.disk, handle: self.handle, at_most: row.digest().length };
         errands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await.ok()
     }
 }

@@ -9,7 +9,7 @@
 //! | [`scrub`] | Has every replica read now and then |
 //! | [`expiry`] | Applies retention, and empties the trash |
 //!
-//! None of this is trusted with a promise. It only proposes, and the catalog's `upkeep` checks the rules.
+//! None of this is trusted with a promise. It only proposes, and the catalog's `housekeeping` checks the rules.
 //!
 //! Locks are taken in this order: the catalog, `work`, `budget`, the roster, then any other.
 
@@ -34,7 +34,7 @@ mod yielding;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::messages::upkeep::{Census, Limits, Totals};
+use protocol::messages::housekeeping::{Limits, ReplicationStats, Totals};
 use protocol::{Refusal, TokenId};
 use rpc::{Identity, Pool, Turns};
 use runtime::Instant;
@@ -46,15 +46,15 @@ use self::dispatch::Work;
 use self::fleet::{Clocks, Fleet};
 use self::mend::Mending;
 pub use self::survey::Survey;
-pub(crate) use self::survey::census;
+pub(crate) use self::survey::replication;
 pub use self::tuning::Tuning;
-use crate::catalog::{Answer, Catalog, Command, Upkeep};
+use crate::catalog::{Answer, Catalog, Command, Housekeeping};
 use crate::leader::Leader;
 
 /// A task that scans the table rests this many times as long afterwards.
 const REST_FACTOR: u32 = 4;
 
-/// What repair keeps in memory for one reign.
+/// What repair keeps in memory for one leader epoch.
 pub(crate) struct Repair {
     pub orders: Pool,
     fleet: Mutex<Option<(Instant, Arc<Fleet>)>>,
@@ -68,7 +68,7 @@ pub(crate) struct Repair {
     scan_turns: Turns<Option<TokenId>>,
     censuses_asked: watch::Sender<u64>,
     /// The latest, and how many had been asked for when it began.
-    census: watch::Sender<Option<(u64, Census)>>,
+    replication: watch::Sender<Option<(u64, ReplicationStats)>>,
 }
 
 impl Repair {
@@ -84,7 +84,7 @@ impl Repair {
             totals: Mutex::default(),
             scan_turns: Turns::default(),
             censuses_asked: watch::Sender::new(0),
-            census: watch::Sender::new(None),
+            replication: watch::Sender::new(None),
         }
     }
 
@@ -128,7 +128,7 @@ impl Repair {
     }
 }
 
-/// Starts the tasks, which end with the leader's reign.
+/// Starts the tasks, which end with the leader's leader epoch.
 pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(mend::keep_mending(leader.clone()));
     leader.spawn(survey::keep_surveying(leader.clone()));
@@ -139,6 +139,6 @@ pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(expiry::keep_expiring(leader.clone()));
 }
 
-async fn propose(leader: &Arc<Leader>, command: Upkeep) -> Result<Answer, Refusal> {
-    leader.propose(Command::Upkeep(command)).await
+async fn propose(leader: &Arc<Leader>, command: Housekeeping) -> Result<Answer, Refusal> {
+    leader.propose(Command::Housekeeping(command)).await
 }

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::messages::upkeep::{
-    AskRepair, AskRetention, Census, DiskFacts, DropPreview, EmptyTrash, Forget, Keep, ListServers,
-    ListTrash, Mode, PreviewDrop, Rebalance, RepairFacts, RetentionFacts, ServerFacts, SetLimits, SetMode,
+use protocol::messages::housekeeping::{
+    AskRepair, AskRetention, DiskInfo, DropPreview, EmptyTrash, Forget, Keep, ListServers, ListTrash, Mode,
+    PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits, SetMode,
     SetRetention, Trashed, Trim, Undelete,
 };
 use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
-use super::{census, errands, expiry, propose};
-use crate::catalog::{Catalog, Command, DiskNumber, Upkeep};
+use super::{errands, expiry, propose, replication};
+use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping};
 use crate::leader::Leader;
 
 /// A request that has waited this long for its turn to scan the catalog is refused.
@@ -43,15 +43,12 @@ async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
     Ok(leader.read(Catalog::clone))
 }
 
-pub async fn list_servers(
-    leader: Arc<Leader>,
-    ListServers: ListServers,
-) -> Result<Vec<ServerFacts>, Refusal> {
+pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Result<Vec<ServerInfo>, Refusal> {
     let catalog = current_catalog(&leader).await?;
     let roster = leader.roster.read();
-    let disk_facts = |disk: &DiskNumber| {
+    let disk_info = |disk: &DiskNumber| {
         let (report, holding) = (roster.report(*disk), catalog.table().holding(*disk));
-        DiskFacts {
+        DiskInfo {
             disk: catalog.disk(*disk).id,
             health: report.map(|report| report.health),
             total_bytes: report.map_or(0, |report| report.total_bytes),
@@ -60,18 +57,18 @@ pub async fn list_servers(
             replica_bytes: holding.bytes,
         }
     };
-    let facts = catalog.servers().map(|(number, server)| {
+    let info = catalog.servers().map(|(number, server)| {
         let down = roster.presence(number).filter(|presence| !presence.is_up());
-        ServerFacts {
+        ServerInfo {
             addr: server.addr.clone(),
             rack: server.rack.to_string(),
             mode: server.mode,
             silent_for: down.map(|presence| presence.silence(runtime::now())),
             leases: catalog.leases_naming(server.incarnation).count() as u64,
-            disks: server.disks.iter().map(disk_facts).collect(),
+            disks: server.disks.iter().map(disk_info).collect(),
         }
     });
-    Ok(facts.collect())
+    Ok(info.collect())
 }
 
 pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> Result<(), Refusal> {
@@ -85,7 +82,7 @@ pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> R
             "without {addr}, only {working} servers would be up and in service, and three are needed; add one first"
         )));
     }
-    propose(&leader, Upkeep::SetMode { addr, mode }).await.map(drop)
+    propose(&leader, Housekeeping::SetMode { addr, mode }).await.map(drop)
 }
 
 pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Result<(), Refusal> {
@@ -109,26 +106,29 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
         }
         runtime::sleep(tuning.repair.tick).await;
     }
-    propose(&leader, Upkeep::Forget(disks.iter().map(|disk| catalog.disk(*disk).id).collect()))
+    propose(&leader, Housekeeping::Forget(disks.iter().map(|disk| catalog.disk(*disk).id).collect()))
         .await
         .map(drop)
 }
 
-pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<RepairFacts, Refusal> {
+pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<RepairInfo, Refusal> {
     leader.confirm().await?;
-    let (repair, census) = (&leader.repair, census(&leader).await);
+    let (repair, replication) = (&leader.repair, replication(&leader).await);
     let (catalog, fleet) = repair.glance(&leader);
     let limits = catalog.limits();
 
-    let mut stuck = hold_ups(&leader, &census);
-    if census.unavailable > 0 {
-        stuck.insert("no good copy is within reach; bring their servers back".to_owned(), census.unavailable);
+    let mut stuck = hold_ups(&leader, &replication);
+    if replication.unavailable > 0 {
+        stuck.insert(
+            "no good copy is within reach; bring their servers back".to_owned(),
+            replication.unavailable,
+        );
     }
     let copies_under_way = repair.work.lock().copies_under_way() as u64;
     let disks_to_reconcile = repair.audits.lock().outstanding() as u64;
     let yielded_to = repair.budget.lock().yielded_to();
-    Ok(RepairFacts {
-        census,
+    Ok(RepairInfo {
+        replication,
         provisional_seals: catalog.provisional_seals().count() as u64,
         copies_under_way,
         disks_to_reconcile,
@@ -142,11 +142,12 @@ pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<Rep
 }
 
 /// Why chunks that could be repaired aren't being, and how many each reason holds up.
-pub fn hold_ups(leader: &Leader, census: &Census) -> BTreeMap<String, u64> {
+pub fn hold_ups(leader: &Leader, replication: &ReplicationStats) -> BTreeMap<String, u64> {
     let (repair, limits) = (&leader.repair, leader.read(Catalog::limits));
     let mut stuck: BTreeMap<String, u64> = repair.work.lock().stuck().collect();
     repair.mending.lock().hold_ups().for_each(|reason| *stuck.entry(reason.clone()).or_default() += 1);
-    let waiting = census.under_replicated - census.in_grace + census.to_drain + census.to_spread;
+    let waiting =
+        replication.under_replicated - replication.in_grace + replication.to_drain + replication.to_spread;
     if waiting > 0 && [limits.server, limits.rack, limits.cluster].contains(&Some(0)) {
         stuck.insert("a limit is zero; raise it with `repair limit`".to_owned(), waiting);
     }
@@ -154,11 +155,11 @@ pub fn hold_ups(leader: &Leader, census: &Census) -> BTreeMap<String, u64> {
 }
 
 pub async fn set_limits(leader: Arc<Leader>, SetLimits(limits): SetLimits) -> Result<(), Refusal> {
-    propose(&leader, Upkeep::SetLimits(limits)).await.map(drop)
+    propose(&leader, Housekeeping::SetLimits(limits)).await.map(drop)
 }
 
 pub async fn rebalance(leader: Arc<Leader>, Rebalance: Rebalance) -> Result<(), Refusal> {
-    propose(&leader, Upkeep::BalancedTo(None)).await.map(drop)
+    propose(&leader, Housekeeping::BalancedTo(None)).await.map(drop)
 }
 
 /// Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
@@ -198,7 +199,7 @@ pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offs
         |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
     for _ in 0..leader.read(count)?.div_ceil(at_most.into()) {
         if leader.read(|catalog| catalog.can_trim(file, keep, leader.clock.uptime())) {
-            errands::discard(&leader, Upkeep::Trim { file, keep, at_most }).await?;
+            errands::discard(&leader, Housekeeping::Trim { file, keep, at_most }).await?;
         }
     }
     leader.read(|catalog| Ok(catalog.live_file(file)?.start))
@@ -208,15 +209,12 @@ pub async fn set_retention(
     leader: Arc<Leader>,
     SetRetention { path, retention }: SetRetention,
 ) -> Result<(), Refusal> {
-    propose(&leader, Upkeep::SetRetention { path, retention }).await.map(drop)
+    propose(&leader, Housekeeping::SetRetention { path, retention }).await.map(drop)
 }
 
-pub async fn ask_retention(
-    leader: Arc<Leader>,
-    ask: AskRetention,
-) -> Result<Option<RetentionFacts>, Refusal> {
+pub async fn ask_retention(leader: Arc<Leader>, ask: AskRetention) -> Result<Option<RetentionInfo>, Refusal> {
     let catalog = current_catalog(&leader).await?;
-    Ok(catalog.retention_of(catalog.resolve(&ask.path)?).map(|(node, retention)| RetentionFacts {
+    Ok(catalog.retention_of(catalog.resolve(&ask.path)?).map(|(node, retention)| RetentionInfo {
         retention,
         set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
     }))
@@ -247,7 +245,10 @@ pub async fn undelete(
     }
     let missing = Refusal::Invalid(format!("{path} isn't in the trash; see `trash list`"));
     let node = scan(&leader, token, move || catalog.find_in_trash(&path)).await?.ok_or(missing)?;
-    leader.propose(Command::Upkeep(Upkeep::Undelete { nonce, node, to }).by(token)).await.map(drop)
+    leader
+        .propose(Command::Housekeeping(Housekeeping::Undelete { nonce, node, to }).by(token))
+        .await
+        .map(drop)
 }
 
 pub async fn empty_trash(

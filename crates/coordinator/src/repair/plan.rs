@@ -54,7 +54,7 @@ pub fn find_move(
     let (before, after) = takers.split_at(runtime::random_below(takers.len() as u64) as usize);
     after.iter().chain(before).take(TAKERS_TRIED).filter(|taker| is_free(**taker)).find_map(|&target| {
         let giver =
-            condition.giver_to(target, row.summary().length, |it| catalog.table().holding(it).bytes)?;
+            condition.giver_to(target, row.digest().length, |it| catalog.table().holding(it).bytes)?;
         Some(Move { target, instead_of: Some(giver) })
     })
 }

@@ -14,7 +14,7 @@ use super::errands::{self, Plea};
 use super::fleet::{Fleet, Standing};
 use super::need::Condition;
 use super::propose;
-use crate::catalog::{Catalog, DiskNumber, Replica, Revision, Row, Upkeep};
+use crate::catalog::{Catalog, DiskNumber, Housekeeping, Replica, Revision, Row};
 use crate::leader::Leader;
 
 /// A disk is told to delete at most this much at once.
@@ -47,7 +47,7 @@ pub async fn strike_missing(leader: &Arc<Leader>, disk: DiskNumber, missing: &[I
         if !strikes.is_empty() {
             runtime::probe("a disk lacks replicas that it was counted on for");
             is_clean = false;
-            propose(leader, Upkeep::Revise(strikes)).await.map_err(drop)?;
+            propose(leader, Housekeeping::Revise(strikes)).await.map_err(drop)?;
         }
     }
     Ok(is_clean)
@@ -82,7 +82,7 @@ pub async fn settle_strays(leader: &Arc<Leader>, disk: DiskNumber, strays: &[Ite
 async fn yield_to_appends(leader: &Leader, disk: DiskNumber, unwanted: &[Handle]) {
     let (catalog, fleet) = leader.repair.glance(leader);
     let surplus_bytes = |handle: &Handle| match catalog.judge(disk, *handle) {
-        Replica::Spare(row) if can_go(leader, &catalog, &fleet, disk, *handle) => row.summary().length.into(),
+        Replica::Spare(row) if can_go(leader, &catalog, &fleet, disk, *handle) => row.digest().length.into(),
         _ => 0,
     };
     let bytes: u64 = unwanted.iter().map(surplus_bytes).sum();
@@ -108,12 +108,12 @@ async fn consider(leader: &Arc<Leader>, disk: DiskNumber, stray: &Item) -> Stray
         _ if is_provisional => Stray::Settled,
         Replica::Undecided => Stray::Settled,
         Replica::Dead | Replica::Unknown => Stray::Unwanted,
-        Replica::Counted(row) if (row.version, row.summary().length) == (stray.version, stray.length) => {
+        Replica::Counted(row) if (row.version, row.digest().length) == (stray.version, stray.length) => {
             Stray::Settled
         }
         _ if leader.repair.work.lock().is_copying(handle) => Stray::Unsettled,
         Replica::Counted(row) => question_holder(leader, disk, handle, &row).await,
-        Replica::Spare(row) if stray.length < row.summary().length => Stray::Unwanted,
+        Replica::Spare(row) if stray.length < row.digest().length => Stray::Unwanted,
         Replica::Spare(row) => offer_spare(leader, disk, handle, &row).await,
     }
 }
@@ -128,7 +128,8 @@ async fn question_holder(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle,
         Some(true) => return Stray::Settled,
         Some(false) => {
             runtime::probe("a holder came back with an old replica");
-            let _ = propose(leader, Upkeep::Revise(vec![Revision::Strike { handle, version, disk }])).await;
+            let _ =
+                propose(leader, Housekeeping::Revise(vec![Revision::Strike { handle, version, disk }])).await;
         }
         None => {}
     }
@@ -148,14 +149,16 @@ async fn offer_spare(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, row
     if condition.standings()[1].is_up() {
         // It stands in for a copy, so it may grow into the slack as one would.
         let flow = Flow { from: fleet.site(disk).place, to: Some(fleet.site(disk).place), vital: false };
-        if !leader.repair.wait_for_budget(leader, &flow, row.summary().length.into()).await {
+        if !leader.repair.wait_for_budget(leader, &flow, row.digest().length.into()).await {
             return Stray::Unsettled;
         }
     }
     let plea = leader.read(|catalog| Plea::new(catalog, handle, row.version, disk));
     let Some(plea) = plea else { return Stray::Unsettled };
     match plea.adopt(leader).await {
-        Some(true) if propose(leader, Upkeep::Revise(vec![plea.enlisting(instead_of)])).await.is_ok() => {
+        Some(true)
+            if propose(leader, Housekeeping::Revise(vec![plea.enlisting(instead_of)])).await.is_ok() =>
+        {
             runtime::probe("a spare replica was put to use");
             leader.repair.totals.lock().adopted += 1;
             instead_of.inspect(|replaced| leader.repair.audits.lock().recheck(*replaced));
@@ -178,8 +181,8 @@ pub async fn collect(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[Handle]
     let handles: Vec<_> = unwanted.iter().copied().filter(can_go).collect();
     drop(catalog);
     let is_all = handles.len() == unwanted.len();
-    let is_done =
-        !handles.is_empty() && errands::discard(leader, Upkeep::Condemn { disk, handles }).await.is_ok();
+    let is_done = !handles.is_empty()
+        && errands::discard(leader, Housekeeping::Condemn { disk, handles }).await.is_ok();
     if !(is_all && is_done) {
         leader.repair.audits.lock().recheck(disk);
     }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Handle;
-use protocol::messages::upkeep::Census;
+use protocol::messages::housekeeping::ReplicationStats;
 
 use super::fleet::{Fleet, Site, Standing};
 use super::need::{Condition, Need};
 use super::{REST_FACTOR, plan, propose};
-use crate::catalog::{Catalog, Row, Upkeep};
+use crate::catalog::{Catalog, Housekeeping, Row};
 use crate::leader::Leader;
 
 /// With nothing known to be wrong, the table is scanned only once in this many cycles.
@@ -19,14 +19,14 @@ const TICKS_PER_CYCLE: u32 = 2;
 /// About this many chunks are considered for a move to a newcomer, however many there are.
 const BALANCE_SAMPLE: u64 = 1 << 14;
 /// An operator gets the last census if a new one takes longer than this.
-const CENSUS_PATIENCE: Duration = Duration::from_millis(500);
+const REPLICATION_SCAN_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// By [`Need`].
 pub type Queues = [VecDeque<Handle>; Need::ALL.len()];
 
 #[derive(Default)]
 pub struct Survey {
-    pub census: Census,
+    pub replication: ReplicationStats,
     pub queues: Queues,
 }
 
@@ -41,8 +41,8 @@ impl Survey {
         let sound_racks: Vec<_> = fleet.sites.iter().map(sound_rack).collect();
         for (file, rows) in catalog.table().pages() {
             for row in rows {
-                survey.census.chunks += 1;
-                let is_sampled = !fleet.takers.is_empty() && survey.census.chunks % stride == phase;
+                survey.replication.chunks += 1;
+                let is_sampled = !fleet.takers.is_empty() && survey.replication.chunks % stride == phase;
                 if !is_sampled && is_plainly_well(&sound_racks, row) {
                     continue;
                 }
@@ -67,14 +67,14 @@ impl Survey {
     }
 
     fn count(&mut self, condition: &Condition, need: Option<Need>) {
-        let (census, standings) = (&mut self.census, condition.standings());
+        let (replication, standings) = (&mut self.replication, condition.standings());
         let up = standings.iter().filter(|standing| standing.is_up()).count();
-        census.under_replicated += u64::from(up < 3);
-        census.one_copy += u64::from(up == 1);
-        census.unavailable += u64::from(up == 0);
-        census.in_grace += u64::from(up < 3 && up > 0 && need.is_none());
-        census.to_drain += u64::from(standings.contains(&Standing::Draining));
-        census.to_spread += u64::from(need == Some(Need::Spread));
+        replication.under_replicated += u64::from(up < 3);
+        replication.one_copy += u64::from(up == 1);
+        replication.unavailable += u64::from(up == 0);
+        replication.in_grace += u64::from(up < 3 && up > 0 && need.is_none());
+        replication.to_drain += u64::from(standings.contains(&Standing::Draining));
+        replication.to_spread += u64::from(need == Some(Need::Spread));
     }
 }
 
@@ -105,23 +105,30 @@ pub async fn keep_surveying(leader: Arc<Leader>) {
         let (catalog, fleet) = repair.look(&leader);
         let is_calm = is_calm(&catalog, &fleet);
         let survey = if is_calm && calm_with_racks == Some(fleet.racks) && cycle % CALM_CYCLES != 0 {
-            let census = Census { chunks: catalog.table().total().chunks, ..Census::default() };
-            Survey { census, ..Survey::default() }
+            let replication =
+                ReplicationStats { chunks: catalog.table().total().chunks, ..ReplicationStats::default() };
+            Survey { replication, ..Survey::default() }
         } else {
             if is_calm {
                 // That is all that most who ask want to know, and they needn't wait for a scan to hear it.
-                let census = Census { chunks: catalog.table().total().chunks, ..Census::default() };
-                repair.census.send_if_modified(|last| last.is_none() && last.replace((0, census)).is_none());
+                let replication = ReplicationStats {
+                    chunks: catalog.table().total().chunks,
+                    ..ReplicationStats::default()
+                };
+                repair
+                    .replication
+                    .send_if_modified(|last| last.is_none() && last.replace((0, replication)).is_none());
             }
             let (catalog, fleet, most_queued) = (catalog.clone(), fleet.clone(), tuning.queued_chunks);
             runtime::on_disk_thread(async move { Survey::of(&catalog, &fleet, most_queued) }).await
         };
         let rest = began.elapsed() * REST_FACTOR;
-        calm_with_racks = (is_calm && survey.census.to_spread == 0).then_some(fleet.racks);
-        let is_balanced = survey.census.under_replicated == 0 && survey.queues.iter().all(VecDeque::is_empty);
+        calm_with_racks = (is_calm && survey.replication.to_spread == 0).then_some(fleet.racks);
+        let is_balanced =
+            survey.replication.under_replicated == 0 && survey.queues.iter().all(VecDeque::is_empty);
         repair.work.lock().begin_again(survey.queues);
         repair.work_changed.notify_one();
-        repair.census.send_replace(Some((asked, survey.census)));
+        repair.replication.send_replace(Some((asked, survey.replication)));
         if is_balanced {
             finish_balancing(&leader, &catalog, &fleet).await;
         }
@@ -153,20 +160,20 @@ async fn finish_balancing(leader: &Arc<Leader>, catalog: &Catalog, fleet: &Fleet
         site.total_bytes > 0 || site.standing >= Standing::Away
     };
     if let Some(last) = newcomers.last().filter(|_| newcomers.iter().all(was_considered)) {
-        let _ = propose(leader, Upkeep::BalancedTo(Some(*last))).await;
+        let _ = propose(leader, Housekeeping::BalancedTo(Some(*last))).await;
     }
 }
 
 /// A census begun after this call, or the last one if the table is so large that a new one takes long.
-pub async fn census(leader: &Leader) -> Census {
+pub async fn replication(leader: &Leader) -> ReplicationStats {
     let mut ours = 0;
     leader.repair.censuses_asked.send_modify(|asked| {
         *asked += 1;
         ours = *asked;
     });
-    let mut latest = leader.repair.census.subscribe();
-    let is_fresh = |latest: &Option<(u64, Census)>| latest.is_some_and(|(asked, _)| asked >= ours);
-    let _ = runtime::timeout(CENSUS_PATIENCE, latest.wait_for(is_fresh)).await;
+    let mut latest = leader.repair.replication.subscribe();
+    let is_fresh = |latest: &Option<(u64, ReplicationStats)>| latest.is_some_and(|(asked, _)| asked >= ours);
+    let _ = runtime::timeout(REPLICATION_SCAN_TIMEOUT, latest.wait_for(is_fresh)).await;
     let latest = *latest.wait_for(Option::is_some).await.expect("the leader keeps the sender");
     latest.expect("it was waited for").1
 }

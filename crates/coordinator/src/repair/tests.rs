@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::messages::upkeep::Limits;
+use protocol::messages::housekeeping::Limits;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::Instant;
 

@@ -20,8 +20,8 @@ pub struct Conduct {
 impl Roster {
     /// Counts a failed lease against all three of its servers, since the fault may be the accuser's, or lie
     /// between them. Leases that fail together count once.
-    pub fn blame(&mut self, seats: &[(ServerNumber, bool)], granted: Instant, now: Instant) {
-        for &(number, accused) in seats {
+    pub fn blame(&mut self, replicas: &[(ServerNumber, bool)], granted: Instant, now: Instant) {
+        for &(number, suspect) in replicas {
             let Some(presence) = self.presences.get_mut(&number) else { continue };
             let mut bench = |strikes: &mut Backoff, forgiven| {
                 if strikes.last().is_none_or(|last| last <= granted) {
@@ -31,33 +31,33 @@ impl Roster {
                 }
             };
             bench(&mut presence.conduct.failures, FAILURES_FORGIVEN);
-            if accused {
+            if suspect {
                 bench(&mut presence.conduct.accusations, 0);
             }
-            let is_news = accused && !presence.doubted && !presence.in_failed_rack;
-            presence.doubted |= accused;
+            let is_news = suspect && !presence.doubted && !presence.in_failed_rack;
+            presence.doubted |= suspect;
             self.review(number, now);
             if is_news {
                 self.suspect_rack_of(number, now);
             }
         }
         if self.copysets.len() < 3 {
-            self.doubt_common_factor(seats, now);
+            self.doubt_common_factor(replicas, now);
         }
     }
 
     /// With no server to spare, leaving out the accused puts both of the others in the next lease, however often one
     /// of them has falsely accused its peers. So the one that has failed the most leases in a row is left out instead.
-    fn doubt_common_factor(&mut self, seats: &[(ServerNumber, bool)], now: Instant) {
+    fn doubt_common_factor(&mut self, replicas: &[(ServerNumber, bool)], now: Instant) {
         let streak =
             |number| Some((self.presences.get(&number)?.conduct.failures.strikes(now, &self.tuning), number));
-        let mut streaks: Vec<_> = seats.iter().filter_map(|(number, _)| streak(*number)).collect();
+        let mut streaks: Vec<_> = replicas.iter().filter_map(|(number, _)| streak(*number)).collect();
         streaks.sort_unstable();
         let [.., (next_longest, _), (longest, culprit)] = streaks[..] else { return };
         if longest <= FAILURES_FORGIVEN.max(next_longest) {
             return;
         }
-        for &(number, _) in seats.iter().filter(|(number, accused)| *accused || *number == culprit) {
+        for &(number, _) in replicas.iter().filter(|(number, suspect)| *suspect || *number == culprit) {
             if let Some(presence) = self.presences.get_mut(&number) {
                 presence.doubted = number == culprit;
                 self.review(number, now);
@@ -67,8 +67,8 @@ impl Roster {
 
     /// Nobody accuses a dead server that holds no lease, and being idle it would be the first choice for the next.
     /// So when two of a rack are in doubt at once, the rest sit out until their next heartbeats.
-    fn suspect_rack_of(&mut self, accused: ServerNumber, now: Instant) {
-        let rack = self.presences[&accused].server.rack.clone();
+    fn suspect_rack_of(&mut self, suspect: ServerNumber, now: Instant) {
+        let rack = self.presences[&suspect].server.rack.clone();
         let mates: Vec<_> =
             self.presences.iter().filter(|(_, presence)| presence.server.rack == rack).collect();
         let in_doubt = mates.iter().filter(|(_, presence)| presence.doubted && !presence.missing).count();

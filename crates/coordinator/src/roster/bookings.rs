@@ -27,7 +27,7 @@ pub struct Bookings {
 
 #[derive(Clone, Copy)]
 struct Booking {
-    /// By seat.
+    /// By replica.
     disks: [DiskNumber; 3],
     weight: u64,
     last_mark: Option<(LeaseId, Offset, Instant)>,

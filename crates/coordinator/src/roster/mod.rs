@@ -215,7 +215,7 @@ impl Roster {
         self.tuning.missing_time / 12
     }
 
-    /// Whether a lease's seat should be handed over while that can still be done in peace.
+    /// Whether a lease's replica should be handed over while that can still be done in peace.
     pub fn should_vacate(&self, disk: DiskNumber) -> bool {
         self.shelves.get(&disk).is_some_and(|shelf| {
             let nearly_full = shelf.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve(it) / 2);
@@ -232,7 +232,7 @@ impl Roster {
         (report.total_bytes / 20).min(self.tuning.reserve_bytes).max(2 * self.chunk_bytes)
     }
 
-    /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a nudge soon shows that.
+    /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a notification soon shows that.
     pub fn has_room(&self, disk: DiskNumber) -> bool {
         let roomy = |it: &DiskReport| it.health == DiskHealth::Healthy && it.free_bytes >= self.reserve(it);
         self.shelves.get(&disk).is_some_and(|shelf| shelf.report.as_ref().is_none_or(roomy))

@@ -1,6 +1,6 @@
 //! Choosing disks: three for a new lease, or one for a further copy of a chunk.
 
-use protocol::{FileId, Refusal, Seat};
+use protocol::{FileId, Refusal, ReplicaSlot};
 use runtime::Instant;
 
 use super::Roster;
@@ -29,14 +29,14 @@ impl Roster {
         }
     }
 
-    /// Picks and books the seats of a file's next lease. `shunned` are servers that the file's clients couldn't
+    /// Picks and books the replicas of a file's next lease. `shunned` are servers that the file's clients couldn't
     /// reach, oldest complaint first. One of them is the primary only if nobody else can be.
     pub fn place(
         &mut self,
         file: FileId,
         shunned: &[ServerNumber],
         now: Instant,
-    ) -> Result<[Seat; 3], Refusal> {
+    ) -> Result<[ReplicaSlot; 3], Refusal> {
         self.can_place()?;
         let weight = self.bookings.cancel(file);
         let complaint = |disk: &DiskNumber| shunned.iter().position(|it| *it == self.shelves[disk].server);
@@ -58,7 +58,7 @@ impl Roster {
             trio
         };
         self.bookings.book(file, trio, weight);
-        Ok(trio.map(|disk| self.seat(disk)))
+        Ok(trio.map(|disk| self.replica(disk)))
     }
 
     /// Brings a file's booking into line with the lease that it turned out to get.
@@ -147,12 +147,12 @@ impl Roster {
     /// A primary has its clients to serve, and sends every byte twice, so its share of that counts as well.
     /// A failure counts as one more lease: enough to decide in a quiet cluster, and nothing in a busy one.
     fn cost_of(&self, trio: &Trio, weight: u64, now: Instant) -> u64 {
-        let seat_cost = |disk: &DiskNumber| {
+        let replica_cost = |disk: &DiskNumber| {
             let failures =
                 self.presences[&self.shelves[disk].server].conduct.failures.strikes(now, &self.tuning);
             self.cost(*disk, weight * (1 + u64::from(failures.min(8))))
         };
-        trio.iter().map(seat_cost).sum::<u64>() + self.led_by(self.shelves[&trio[0]].server)
+        trio.iter().map(replica_cost).sum::<u64>() + self.led_by(self.shelves[&trio[0]].server)
     }
 
     /// The load that a disk would have, scaled so that an empty disk takes up to five times a full one's share.
@@ -167,9 +167,9 @@ impl Roster {
             / (free.unwrap_or(STEPS / 2).min(STEPS) + STEPS / 4)
     }
 
-    fn seat(&self, disk: DiskNumber) -> Seat {
+    fn replica(&self, disk: DiskNumber) -> ReplicaSlot {
         let shelf = &self.shelves[&disk];
         let server = &self.presences[&shelf.server].server;
-        Seat { addr: server.addr.clone(), disk: shelf.id, incarnation: server.incarnation }
+        ReplicaSlot { addr: server.addr.clone(), disk: shelf.id, incarnation: server.incarnation }
     }
 }

@@ -1,15 +1,15 @@
 //! Who counts as a holder, when a replica may go, and sealing again (S13, S20, S21).
 
-use protocol::messages::orders::{Discard, Fate};
+use protocol::messages::orders::{Discard, DiscardMode};
 use protocol::{Handle, Version};
-use tallyfs_coordinator::catalog::{DiskNumber, Proof, Replica, Reseal, Revision, Upkeep};
+use tallyfs_coordinator::catalog::{DiskNumber, Housekeeping, Proof, Replica, Reseal, Revision};
 
 use super::leases::seal;
 use super::*;
 
 impl Log {
-    pub fn keep_up(&mut self, command: Upkeep) -> Result<Answer, Refusal> {
-        self.apply(Command::Upkeep(command))
+    pub fn keep_up(&mut self, command: Housekeeping) -> Result<Answer, Refusal> {
+        self.apply(Command::Housekeeping(command))
     }
 
     pub fn number(&self, disk: u64) -> DiskNumber {
@@ -23,38 +23,38 @@ impl Log {
     /// What a disk's answer would prove, if it were asked now.
     fn ask(&self, disk: u64) -> Proof {
         let disk = self.number(disk);
-        Proof { disk, incarnation: self.incarnation_of(disk).unwrap(), asked_at: self.decision().index }
+        Proof { disk, incarnation: self.incarnation_of(disk).unwrap(), asked_at: self.log_position().index }
     }
 
     fn enlist(&mut self, handle: Handle, proof: Proof, instead_of: u64) -> Result<Answer, Refusal> {
         let (version, instead_of) = (self.row_of(handle).unwrap().version, Some(self.number(instead_of)));
-        self.keep_up(Upkeep::Revise(vec![Revision::Enlist { handle, version, proof, instead_of }]))
+        self.keep_up(Housekeeping::Revise(vec![Revision::Enlist { handle, version, proof, instead_of }]))
     }
 
     fn strike(&mut self, handle: Handle, disk: u64) {
         let (version, disk) = (self.row_of(handle).unwrap().version, self.number(disk));
-        self.keep_up(Upkeep::Revise(vec![Revision::Strike { handle, version, disk }])).unwrap();
+        self.keep_up(Housekeeping::Revise(vec![Revision::Strike { handle, version, disk }])).unwrap();
     }
 
     fn condemn(&mut self, handle: Handle, disk: u64) -> Option<Discard> {
-        let answer = self.keep_up(Upkeep::Condemn { disk: self.number(disk), handles: vec![handle] });
+        let answer = self.keep_up(Housekeeping::Condemn { disk: self.number(disk), handles: vec![handle] });
         let Ok(Answer::Discard(mut orders)) = answer else { panic!("{answer:?}") };
         orders.pop().map(|(_, order)| order)
     }
 
     fn forget(&mut self, disk: u64) {
-        self.keep_up(Upkeep::Forget(vec![DiskId(disk)])).unwrap();
+        self.keep_up(Housekeeping::Forget(vec![DiskId(disk)])).unwrap();
     }
 
     /// `ends` are the offsets up to which each of the three disks verifies.
     fn reseal(&mut self, handle: Handle, ends: [Option<u64>; 3]) -> Result<Answer, Refusal> {
         let verified =
             ends.map(|end| Some(chunks(handle.index.0, end?).first().copied().unwrap_or_default()));
-        self.keep_up(Upkeep::Reseal(Reseal {
+        self.keep_up(Housekeeping::Reseal(Reseal {
             handle,
             version: self.row_of(handle).unwrap().version,
             verified,
-            pieced: Summary::default(),
+            pieced: ChunkDigest::default(),
         }))
     }
 }
@@ -88,8 +88,8 @@ fn a_replica_goes_only_after_its_replacement_is_committed() {
     log.enlist(chunk, log.ask(3), 0).unwrap();
     assert_eq!(log.holders(chunk), [1, 2, 3]);
     let order = log.condemn(chunk, 0).unwrap();
-    assert_eq!((order.decision, order.incarnation), (log.decision(), Incarnation(0)));
-    assert_eq!(order.replicas, [(chunk, Fate::Delete)]);
+    assert_eq!((order.log_position, order.incarnation), (log.log_position(), Incarnation(0)));
+    assert_eq!(order.replicas, [(chunk, DiscardMode::Delete)]);
 }
 
 #[test]
@@ -136,7 +136,7 @@ fn an_open_chunk_is_left_alone_and_an_unknown_one_is_quarantined() {
     for lease in [LeaseId { version: Version(9), ..chunk.lease }, LeaseId { file: FileId(99), ..chunk.lease }]
     {
         let unknown = lease.handle(ChunkIndex(0));
-        assert_eq!(log.condemn(unknown, 0).unwrap().replicas, [(unknown, Fate::Quarantine)]);
+        assert_eq!(log.condemn(unknown, 0).unwrap().replicas, [(unknown, DiscardMode::Quarantine)]);
     }
 }
 
@@ -148,8 +148,8 @@ fn stale_replicas_are_kept_until_three_holders_confirm_the_seal() {
     assert_eq!(log.judge(log.number(0), chunk), Replica::Undecided);
     assert_eq!(log.condemn(chunk, 0), None);
 
-    assert!(log.keep_up(Upkeep::Settle { lease, rows: confirmed_before }).is_err());
-    log.keep_up(Upkeep::Settle { lease, rows: log.provisional_rows(lease) }).unwrap();
+    assert!(log.keep_up(Housekeeping::Settle { lease, rows: confirmed_before }).is_err());
+    log.keep_up(Housekeeping::Settle { lease, rows: log.provisional_rows(lease) }).unwrap();
     assert!(log.condemn(chunk, 0).is_some());
 }
 
@@ -158,7 +158,8 @@ fn a_seal_with_two_holders_stays_provisional() {
     let (mut log, [_, chunk]) = provisional_chunks();
     log.strike(chunk, 2);
     assert!(
-        log.keep_up(Upkeep::Settle { lease: chunk.lease, rows: log.provisional_rows(chunk.lease) }).is_err()
+        log.keep_up(Housekeeping::Settle { lease: chunk.lease, rows: log.provisional_rows(chunk.lease) })
+            .is_err()
     );
 }
 
@@ -181,7 +182,7 @@ fn sealing_again_takes_the_longest_raises_the_version_and_drops_what_follows() {
     log.reseal(chunk, [Some(0), Some(600), Some(400)]).unwrap();
     let row = log.row_of(chunk).unwrap();
     assert!(row.version > before);
-    assert_eq!((row.summary().length, log.holders(chunk), log.row_of(later)), (600, vec![1], None));
+    assert_eq!((row.digest().length, log.holders(chunk), log.row_of(later)), (600, vec![1], None));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::tokens::CreateToken;
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{Fingerprint, MAX_PATH_BYTES, Rights, TokenId};
-use tallyfs_coordinator::catalog::{MAX_LEASES_PER_SERVER, MAX_PATH_DEPTH, ROOT, Upkeep};
+use tallyfs_coordinator::catalog::{Housekeeping, MAX_LEASES_PER_SERVER, MAX_PATH_DEPTH, ROOT};
 
 use super::*;
 
@@ -56,7 +56,7 @@ fn neither_a_move_nor_an_undelete_makes_a_path_too_long() {
 
     log.remove("/b", true).unwrap();
     let node = log.find_in_trash(&path("/b")).unwrap();
-    let undelete = Upkeep::Undelete { nonce: Nonce(log.entries), node, to: path("/new/b") };
+    let undelete = Housekeeping::Undelete { nonce: Nonce(log.entries), node, to: path("/new/b") };
     refused(log.keep_up(undelete), "at most 4096 bytes");
     assert_eq!(log.walk(ROOT), [ROOT]);
     log.undelete("/b").unwrap();
@@ -156,7 +156,7 @@ fn a_token_gets_only_its_share_of_leases_and_keeps_them_through_hand_overs() {
 fn a_server_gets_no_more_leases_than_fit_in_a_heartbeats_reply() {
     let mut log = Log::new(6, 3);
     let mut terms_at_length = terms([0, 1, 2]);
-    terms_at_length.seats.iter_mut().for_each(|seat| seat.addr = "h".repeat(80).into());
+    terms_at_length.replicas.iter_mut().for_each(|replica| replica.addr = "h".repeat(80).into());
     for nth in 0..MAX_LEASES_PER_SERVER {
         let file = log.create(&format!("/{nth}"));
         log.apply(Command::Grant { file, terms: terms_at_length.clone() }).unwrap();

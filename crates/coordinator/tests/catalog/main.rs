@@ -17,8 +17,8 @@ use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::{Layout, Locate};
 use protocol::messages::namespace::{Remove, Rename};
 use protocol::{
-    ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaseId, LogIndex, Nonce, Offset, Refusal, Reign,
-    Seat, Summary,
+    ChunkDigest, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce,
+    Offset, Refusal, ReplicaSlot,
 };
 use tallyfs_coordinator::Settings;
 use tallyfs_coordinator::catalog::{Answer, Catalog, Command, Proposal, Terms, Uptime};
@@ -47,7 +47,7 @@ impl Log {
         let mut log = Self { catalog: Catalog::default(), entries: 0 };
         let settings = Settings { chunk_size: (CHUNK as u32).try_into().unwrap(), ..Settings::default() };
         log.apply(Command::Found(settings)).unwrap();
-        log.apply(Command::BeginReign(Reign(1))).unwrap();
+        log.apply(Command::BeginEpoch(LeaderEpoch(1))).unwrap();
         for server in 0..servers {
             let register = Register {
                 rack: format!("rack{}", server % racks),
@@ -98,7 +98,7 @@ impl Log {
     }
 
     fn end(&mut self, lease: LeaseId) -> Result<Answer, Refusal> {
-        self.apply(Command::End { lease, reason: Reason::MissedHeartbeats, accused: Some(Incarnation(0)) })
+        self.apply(Command::End { lease, reason: Reason::MissedHeartbeats, suspect: Some(Incarnation(0)) })
     }
 
     fn locate(&self, file: FileId, from: u32) -> Layout {
@@ -112,19 +112,26 @@ fn path(text: &str) -> FilePath {
 
 fn registration(server: u64, incarnation: u64, disks: &[u64]) -> Register {
     let (addr, disks) = (format!("server{server}:1").into(), disks.iter().copied().map(DiskId).collect());
-    Register { addr, rack: "rack".to_owned(), incarnation: Incarnation(incarnation), disks, decision: None }
+    Register {
+        addr,
+        rack: "rack".to_owned(),
+        incarnation: Incarnation(incarnation),
+        disks,
+        log_position: None,
+    }
 }
 
 fn terms(servers: [u64; 3]) -> Terms {
-    let seat = |n| Seat { addr: format!("server{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
-    Terms { seats: servers.map(seat), reach: REACH }
+    let replica =
+        |n| ReplicaSlot { addr: format!("server{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
+    Terms { replicas: servers.map(replica), reach: REACH }
 }
 
 /// The chunks from `first` up to the offset `end`, with a record in each.
-fn chunks(first: u32, end: u64) -> Vec<Summary> {
+fn chunks(first: u32, end: u64) -> Vec<ChunkDigest> {
     let chunk = |index| {
         let length = CHUNK.min(end - index * CHUNK);
-        Summary { length: length as u32, checksum: index as u32, records: 1, padded: length == CHUNK }
+        ChunkDigest { length: length as u32, checksum: index as u32, records: 1, padded: length == CHUNK }
     };
     (u64::from(first)..end.div_ceil(CHUNK)).map(chunk).collect()
 }

@@ -47,7 +47,7 @@ impl Fleet {
         let (incarnation, disks) = (Incarnation(server), vec![report]);
         let heartbeat = Heartbeat {
             incarnation,
-            decision: None,
+            log_position: None,
             disks,
             progress,
             leaving: false,
@@ -69,11 +69,11 @@ impl Fleet {
     }
 
     fn place(&mut self, file: u64) -> [u64; 3] {
-        self.roster.place(FileId(file), &[], self.now).unwrap().map(|seat| seat.incarnation.0)
+        self.roster.place(FileId(file), &[], self.now).unwrap().map(|replica| replica.incarnation.0)
     }
 
-    fn fail(&mut self, trio: [u64; 3], accused: u64) {
-        self.roster.blame(&trio.map(|server| (self.number(server), server == accused)), self.now, self.now);
+    fn fail(&mut self, trio: [u64; 3], suspect: u64) {
+        self.roster.blame(&trio.map(|server| (self.number(server), server == suspect)), self.now, self.now);
     }
 }
 
@@ -96,12 +96,12 @@ fn a_lease_is_on_three_servers_in_as_many_racks_as_there_are() {
 }
 
 #[test]
-fn a_burst_of_grants_spreads_seats_and_primaries_evenly() {
+fn a_burst_of_grants_spreads_replicas_and_primaries_evenly() {
     for servers in [6, 12, 30] {
         with_fleet(servers, 3, move |fleet| {
             let trios: Vec<_> = (0..300).map(|file| fleet.place(file)).collect();
             let busiest =
-                |seats: BTreeMap<u64, usize>| *seats.values().max().unwrap() as f64 * servers as f64;
+                |replicas: BTreeMap<u64, usize>| *replicas.values().max().unwrap() as f64 * servers as f64;
             assert!(busiest(tally(trios.iter().flatten().copied())) <= 900.0 * 1.2);
             assert!(busiest(tally(trios.iter().map(|trio| trio[0]))) <= 300.0 * 1.3);
         });
@@ -138,8 +138,8 @@ fn an_empty_server_gets_more_than_a_full_one_but_not_everything() {
         (0..12).for_each(|server| {
             fleet.beat(server, if server == 0 { TERABYTE } else { TERABYTE / 4 }, Vec::new())
         });
-        let seats = tally((0..300).flat_map(|file| fleet.place(file)));
-        assert!((seats[&3] * 3 / 2..seats[&3] * 4).contains(&seats[&0]), "{seats:?}");
+        let replicas = tally((0..300).flat_map(|file| fleet.place(file)));
+        assert!((replicas[&3] * 3 / 2..replicas[&3] * 4).contains(&replicas[&0]), "{replicas:?}");
     });
 }
 
@@ -192,8 +192,8 @@ fn many_leases_failing_with_one_server_do_not_bench_the_rest() {
     with_fleet(4, 4, |fleet| {
         let granted = fleet.now;
         fleet.pass(1, &[0, 1, 2, 3]);
-        let seats = [0, 1, 2].map(|server| (fleet.number(server), server == 0));
-        (0..100).for_each(|_| fleet.roster.blame(&seats, granted, fleet.now));
+        let replicas = [0, 1, 2].map(|server| (fleet.number(server), server == 0));
+        (0..100).for_each(|_| fleet.roster.blame(&replicas, granted, fleet.now));
         fleet.pass(2, &[0, 1, 2, 3]);
         assert_eq!(tally((0..100).flat_map(|file| fleet.place(file))).len(), 4);
     });

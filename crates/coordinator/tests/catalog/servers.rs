@@ -1,4 +1,4 @@
-use protocol::Decision;
+use protocol::LogPosition;
 use tallyfs_coordinator::catalog::DiskState::{self, Absent, Destroyed, Present};
 
 use super::*;
@@ -69,7 +69,7 @@ fn servers_that_swap_addresses_do_not_have_each_others_disks_taken_for_destroyed
     let file = log.create("/file");
     register(&mut log, 3, 3, &[3]);
     let mut terms = terms([0, 2, 3]);
-    (terms.seats[0].disk, terms.seats[0].incarnation) = (DiskId(1), Incarnation(201));
+    (terms.replicas[0].disk, terms.replicas[0].incarnation) = (DiskId(1), Incarnation(201));
     log.apply(Command::Grant { file, terms }).unwrap();
     register(&mut log, 1, 100, &[0]);
     assert_eq!(states(&log, [0, 1]), [Present, Present]);
@@ -80,28 +80,28 @@ fn servers_that_swap_addresses_do_not_have_each_others_disks_taken_for_destroyed
 }
 
 #[test]
-fn a_lease_that_was_placed_while_a_disk_moved_is_refused_if_two_seats_share_a_server() {
+fn a_lease_that_was_placed_while_a_disk_moved_is_refused_if_two_replicas_share_a_server() {
     let mut log = Log::new(3, 3);
     let file = log.create("/file");
     register(&mut log, 1, 1, &[1, 0]);
     let mut terms = terms([0, 1, 2]);
-    terms.seats[0] = Seat { disk: DiskId(0), ..terms.seats[1].clone() };
+    terms.replicas[0] = ReplicaSlot { disk: DiskId(0), ..terms.replicas[1].clone() };
     assert!(log.apply(Command::Grant { file, terms }).is_err());
     assert_eq!(log.leases().count(), 0);
 }
 
 #[test]
-fn a_catalog_restored_from_a_backup_does_not_own_the_decisions_that_it_lost() {
+fn a_catalog_restored_from_a_backup_does_not_own_the_log_positions_that_it_lost() {
     let mut log = Log::new(0, 1);
-    let (mut restored, kept) = (log.clone(), log.decision());
+    let (mut restored, kept) = (log.clone(), log.log_position());
     log.create("/lost");
-    let lost = log.decision();
+    let lost = log.log_position();
 
     // An election takes an entry of Raft's own, at the very index of the lost decision.
     restored.entries += 1;
-    restored.apply(Command::BeginReign(Reign(2))).unwrap();
+    restored.apply(Command::BeginEpoch(LeaderEpoch(2))).unwrap();
     restored.create("/new");
-    assert!(restored.has_made(kept) && restored.has_made(restored.decision()));
+    assert!(restored.has_made(kept) && restored.has_made(restored.log_position()));
     assert!(!restored.has_made(lost));
-    assert!(!restored.has_made(Decision { index: LogIndex(1000), reign: Reign(2) }));
+    assert!(!restored.has_made(LogPosition { index: LogIndex(1000), epoch: LeaderEpoch(2) }));
 }

@@ -2,11 +2,11 @@ use std::collections::BTreeMap;
 
 use consensus::{Machine, PartId};
 use proptest::prelude::*;
+use protocol::messages::housekeeping::{Keep, Retention};
 use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::tokens::CreateToken;
-use protocol::messages::upkeep::{Keep, Retention};
 use protocol::{Rights, Secret, TokenId};
-use tallyfs_coordinator::catalog::Upkeep;
+use tallyfs_coordinator::catalog::Housekeeping;
 
 use super::leases::seal;
 use super::*;
@@ -58,14 +58,15 @@ fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         13 => log.end(lease),
         14 => log.apply(Command::Skip(lease)),
         15 => log.apply(seal(lease, from, end / 2, end, Some(terms([2, 0, 1])))),
-        16 => log.keep_up(Upkeep::Trim { file, keep: Keep::From(Offset(end)), at_most: 50 }),
-        17 => log.keep_up(Upkeep::Purge { trash: log.trash().take(1).collect(), at_most: 50 }),
-        18 => {
-            log.keep_up(Upkeep::SetRetention { path: path(&name(a)), retention: Some(Retention::default()) })
-        }
+        16 => log.keep_up(Housekeeping::Trim { file, keep: Keep::From(Offset(end)), at_most: 50 }),
+        17 => log.keep_up(Housekeeping::Purge { trash: log.trash().take(1).collect(), at_most: 50 }),
+        18 => log.keep_up(Housekeeping::SetRetention {
+            path: path(&name(a)),
+            retention: Some(Retention::default()),
+        }),
         19 => {
             let handles = log.table().rows(file, ChunkIndex(0)).map(|row| row.handle(file)).collect();
-            log.keep_up(Upkeep::Condemn { disk: log.disks().last().unwrap().0, handles })
+            log.keep_up(Housekeeping::Condemn { disk: log.disks().last().unwrap().0, handles })
         }
         21 => {
             let (id, secret, scope) = (TokenId(a % 8), Secret::draw(|| b).fingerprint(), path(&name(a)));

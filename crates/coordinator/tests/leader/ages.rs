@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::messages::upkeep::{ListTrash, Retention, SetRetention};
+use protocol::messages::housekeeping::{ListTrash, Retention, SetRetention};
 use protocol::{FilePath, Offset};
 
 use crate::SECOND;

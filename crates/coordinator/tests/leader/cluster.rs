@@ -154,11 +154,12 @@ impl Cluster {
         self.leader().await.1.leases().cloned().collect()
     }
 
-    /// The file's newest lease, and the machines of its seats.
+    /// The file's newest lease, and the machines of its replicas.
     pub async fn lease(&self) -> (Lease, [Machine; 3]) {
         let lease = self.leases().await.pop().expect("the file has no lease").lease;
-        let seats = lease.seats.each_ref().map(|seat| self.world.machine(seat.addr.trim_end_matches(":1")));
-        (lease, seats)
+        let replicas =
+            lease.replicas.each_ref().map(|replica| self.world.machine(replica.addr.trim_end_matches(":1")));
+        (lease, replicas)
     }
 
     pub async fn until_catalog(&self, holds: impl Fn(&Catalog) -> bool) {

@@ -13,7 +13,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, FILE, addr, scripted};
 
 /// Too short for a leader to miss a server by itself.
-const SHORT_REIGN: Duration = Duration::from_secs(3);
+const SHORT_EPOCH: Duration = Duration::from_secs(3);
 
 fn replicas_on(catalog: &Catalog, server: &Machine) -> u64 {
     let disks = &catalog.server(catalog.server_at(&addr(server)).unwrap()).unwrap().disks;
@@ -26,7 +26,7 @@ impl Cluster {
         let began = self.world.now();
         loop {
             let (leader, _) = self.leader().await;
-            runtime::sleep(SHORT_REIGN).await;
+            runtime::sleep(SHORT_EPOCH).await;
             if holds(&self.leader().await.1) {
                 return self.world.now() - began;
             }
@@ -114,7 +114,7 @@ fn a_client_that_keeps_calling_a_follower_causes_no_election() {
             }
         });
         pestering.await;
-        assert_eq!(cluster.leader().await.1.decision().reign, catalog.decision().reign);
+        assert_eq!(cluster.leader().await.1.log_position().epoch, catalog.log_position().epoch);
     });
 }
 
@@ -129,7 +129,7 @@ fn a_client_that_cannot_reach_the_leader_is_served_through_a_follower_with_no_el
             assert!(round == 0 || cluster.world.now() - began < SECOND / 10, "it tried the leader again");
             runtime::sleep(SECOND).await;
         }
-        assert_eq!(cluster.leader().await.1.decision().reign, catalog.decision().reign);
+        assert_eq!(cluster.leader().await.1.log_position().epoch, catalog.log_position().epoch);
         let members = cluster.with_client(|client| async move { client.call(&ListMembers).await });
         assert_eq!(members.await.unwrap().len(), 3);
 

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Progress};
+use protocol::messages::housekeeping::{AskRepair, ListServers};
 use protocol::messages::traffic::{AppendTally, AskTraffic, LATENCY_BUCKETS, RecentAppends};
-use protocol::messages::upkeep::{AskRepair, ListServers};
-use protocol::{ChunkIndex, Lease, Offset, Seat};
+use protocol::{ChunkIndex, Lease, Offset, ReplicaSlot};
 
 use crate::cluster::scripted;
 
-fn heartbeat(lease: &Lease, seat: &Seat, count: u64, time: Duration) -> Heartbeat {
+fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -> Heartbeat {
     let disk = DiskReport {
         stalled: false,
-        disk: seat.disk,
+        disk: replica.disk,
         health: DiskHealth::Healthy,
         total_bytes: count,
         free_bytes: u64::MAX,
@@ -30,8 +30,8 @@ fn heartbeat(lease: &Lease, seat: &Seat, count: u64, time: Duration) -> Heartbea
     let appends = RecentAppends { over: time, tally, busiest: vec![(lease.id.file, count)] };
     Heartbeat {
         failed_disks: Vec::new(),
-        incarnation: seat.incarnation,
-        decision: None,
+        incarnation: replica.incarnation,
+        log_position: None,
         disks: vec![disk],
         progress: vec![progress],
         leaving: false,
@@ -47,8 +47,8 @@ fn no_figure_in_a_heartbeat_stops_the_leader() {
             for (count, time) in [(u64::MAX, Duration::MAX), (0, Duration::MAX), (u64::MAX, Duration::ZERO)] {
                 // Often enough to be the newest report whenever the leader looks.
                 for _ in 0..60 {
-                    for seat in &lease.seats {
-                        client.call(&heartbeat(&lease, seat, count, time)).await.unwrap();
+                    for replica in &lease.replicas {
+                        client.call(&heartbeat(&lease, replica, count, time)).await.unwrap();
                     }
                     runtime::sleep(Duration::from_millis(50)).await;
                 }

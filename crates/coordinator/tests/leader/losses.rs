@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use client::ReadOptions;
 use protocol::ChunkIndex;
-use protocol::messages::upkeep::{Keep, Trim};
+use protocol::messages::housekeeping::{Keep, Trim};
 use runtime::disk::Mode;
 use world::Pace;
 
@@ -19,16 +19,16 @@ impl Cluster {
 
 /// Cuts the power of the lease's servers, and spoils each one's replicas in a different frame.
 async fn rot_everywhere(cluster: &Cluster) {
-    let (lease, seats) = cluster.lease().await;
-    for (nth, seat) in seats.iter().enumerate() {
-        seat.cut_power();
-        for (path, length) in seat.disk().files() {
+    let (lease, replicas) = cluster.lease().await;
+    for (nth, replica) in replicas.iter().enumerate() {
+        replica.cut_power();
+        for (path, length) in replica.disk().files() {
             if path.starts_with("/data/chunks") && length > 5000 {
-                assert!(seat.disk().rot(&path, 500 + 2000 * nth));
+                assert!(replica.disk().rot(&path, 500 + 2000 * nth));
             }
         }
     }
-    seats.iter().for_each(|seat| cluster.restart(seat));
+    replicas.iter().for_each(|replica| cluster.restart(replica));
     cluster.until_catalog(|it| it.lease(lease.id).is_none() && it.provisional(lease.id).is_none()).await;
     cluster.assert_nothing_is_lost().await;
 }
@@ -53,10 +53,10 @@ fn rot_below_a_reported_commit_mark_does_not_hold_up_the_seal() {
 #[test]
 fn a_lease_whose_disks_are_all_gone_raises_an_alarm_until_it_is_trimmed_away() {
     scripted(6, |cluster| async move {
-        let (lease, seats) = cluster.lease().await;
-        seats.iter().for_each(|seat| seat.crash());
-        seats.iter().for_each(|seat| seat.disk().wipe());
-        seats.iter().for_each(|seat| cluster.restart(seat));
+        let (lease, replicas) = cluster.lease().await;
+        replicas.iter().for_each(|replica| replica.crash());
+        replicas.iter().for_each(|replica| replica.disk().wipe());
+        replicas.iter().for_each(|replica| cluster.restart(replica));
         runtime::sleep(SECOND).await;
         assert!(cluster.has_alarm("is lost").await);
 
@@ -76,22 +76,22 @@ fn a_lease_whose_disks_are_all_gone_raises_an_alarm_until_it_is_trimmed_away() {
 #[test]
 fn a_witness_that_came_back_on_an_old_image_is_heard_again_when_it_has_its_data() {
     scripted(6, |cluster| async move {
-        let (lease, seats) = cluster.lease().await;
-        let old = seats[0].disk().image();
+        let (lease, replicas) = cluster.lease().await;
+        let old = replicas[0].disk().image();
         // They end in the middle of a chunk, so the reported commit mark is beyond all that the old image has.
         cluster.append(30).await;
         runtime::sleep(3 * SECOND).await;
-        seats.iter().for_each(|seat| seat.crash());
-        let newest = seats[0].disk().image();
-        seats[0].disk().restore(&old);
-        seats[1..].iter().for_each(|seat| seat.disk().wipe());
-        seats.iter().for_each(|seat| cluster.restart(seat));
+        replicas.iter().for_each(|replica| replica.crash());
+        let newest = replicas[0].disk().image();
+        replicas[0].disk().restore(&old);
+        replicas[1..].iter().for_each(|replica| replica.disk().wipe());
+        replicas.iter().for_each(|replica| cluster.restart(replica));
         runtime::sleep(20 * SECOND).await;
         assert!(cluster.has_alarm("back with their data").await);
 
-        seats[0].crash();
-        seats[0].disk().restore(&newest);
-        cluster.restart(&seats[0]);
+        replicas[0].crash();
+        replicas[0].disk().restore(&newest);
+        cluster.restart(&replicas[0]);
         cluster.until_catalog(|it| it.lease(lease.id).is_none() && it.provisional(lease.id).is_none()).await;
         cluster.assert_nothing_is_lost().await;
     });
@@ -100,22 +100,23 @@ fn a_witness_that_came_back_on_an_old_image_is_heard_again_when_it_has_its_data(
 #[test]
 fn a_spare_is_not_deleted_on_the_strength_of_a_holder_whose_replica_was_listed_short() {
     scripted(6, |cluster| async move {
-        let (lease, seats) = cluster.lease().await;
-        let old = seats[0].disk().image();
+        let (lease, replicas) = cluster.lease().await;
+        let old = replicas[0].disk().image();
         cluster.append(10).await;
         runtime::sleep(5 * SECOND).await;
         // The old image has only the start of this chunk, which has since been finished.
         let path = format!("/data/chunks/{}.v{}", lease.id.handle(ChunkIndex(2)), lease.id.version);
-        let whole = seats[0].disk().read(&path).unwrap();
+        let whole = replicas[0].disk().read(&path).unwrap();
 
         // The holder is quick to list what it has, and slow to say whether that will do.
-        seats[0].crash();
-        seats[0].disk().restore(&old);
-        cluster.restart(&seats[0]);
-        cluster.until_catalog(|it| it.server_run_by(lease.seats[0].incarnation).is_none()).await;
-        seats[0].disk().set_pace(Pace { sync: 2 * SECOND..=2 * SECOND, ..Pace::default() });
+        replicas[0].crash();
+        replicas[0].disk().restore(&old);
+        cluster.restart(&replicas[0]);
+        cluster.until_catalog(|it| it.server_run_by(lease.replicas[0].incarnation).is_none()).await;
+        replicas[0].disk().set_pace(Pace { sync: 2 * SECOND..=2 * SECOND, ..Pace::default() });
 
-        let mut idle = cluster.servers.iter().filter(|it| seats.iter().all(|seat| seat.name() != it.name()));
+        let mut idle =
+            cluster.servers.iter().filter(|it| replicas.iter().all(|replica| replica.name() != it.name()));
         let (other, spare_path, spare) = (idle.next().unwrap(), PathBuf::from(&path), whole.clone());
         let planting = async move {
             let file = runtime::disk::open(&spare_path, Mode::Create).await.unwrap();
@@ -135,11 +136,12 @@ fn a_spare_is_not_deleted_on_the_strength_of_a_holder_whose_replica_was_listed_s
 #[test]
 fn a_clone_of_a_running_disk_is_refused_by_name() {
     scripted(6, |cluster| async move {
-        let (_, seats) = cluster.lease().await;
-        let mut idle = cluster.servers.iter().filter(|it| seats.iter().all(|seat| seat.name() != it.name()));
+        let (_, replicas) = cluster.lease().await;
+        let mut idle =
+            cluster.servers.iter().filter(|it| replicas.iter().all(|replica| replica.name() != it.name()));
         let clone = idle.next().unwrap();
         clone.crash();
-        clone.disk().restore(&seats[0].disk().image());
+        clone.disk().restore(&replicas[0].disk().image());
         cluster.restart(clone);
         runtime::sleep(10 * SECOND).await;
         assert!(cluster.has_alarm("is a copy of").await);

@@ -15,7 +15,7 @@ use std::time::Duration;
 use cluster::{FILE, addr, scripted};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Cause;
-use protocol::messages::upkeep::AskRepair;
+use protocol::messages::housekeeping::AskRepair;
 use tallyfs_coordinator::catalog::Stage;
 use world::Pace;
 
@@ -29,8 +29,8 @@ fn a_killed_primary_costs_one_failover_and_no_records() {
         cluster.append(20).await;
         let failovers = cluster.status().await.failovers;
         let causes: Vec<_> =
-            failovers.into_iter().map(|failover| (failover.reason, failover.accused)).collect();
-        assert_eq!(causes, [(Reason::Suspected(Cause::Gone), Some(addr(&primary)))]);
+            failovers.into_iter().map(|failover| (failover.reason, failover.suspect)).collect();
+        assert_eq!(causes, [(Reason::Reported(Cause::Gone), Some(addr(&primary)))]);
         cluster.assert_nothing_is_lost().await;
     });
 }
@@ -67,10 +67,10 @@ fn a_lease_outlives_an_election() {
 #[test]
 fn a_new_leader_finishes_the_failover_that_the_old_one_began() {
     scripted(6, |cluster| async move {
-        let (lease, seats) = cluster.lease().await;
+        let (lease, replicas) = cluster.lease().await;
         let (leader, _) = cluster.leader().await;
-        seats.iter().for_each(|seat| cluster.world.network().raise_firewall(&leader, seat));
-        seats[0].crash();
+        replicas.iter().for_each(|replica| cluster.world.network().raise_firewall(&leader, replica));
+        replicas[0].crash();
         cluster.until_catalog(|catalog| catalog.lease(lease.id).is_some_and(|it| !it.stage.is_open())).await;
         leader.crash();
         cluster.append(20).await;
@@ -81,9 +81,9 @@ fn a_new_leader_finishes_the_failover_that_the_old_one_began() {
 #[test]
 fn appends_go_on_past_a_lease_with_no_witness_but_only_once_it_has_run_out() {
     scripted(6, |cluster| async move {
-        let (lease, seats) = cluster.lease().await;
+        let (lease, replicas) = cluster.lease().await;
         let cut = cluster.world.now();
-        seats.iter().for_each(|seat| seat.crash());
+        replicas.iter().for_each(|replica| replica.crash());
         cluster.append(20).await;
         assert!(
             cluster.world.now() - cut >= 10 * SECOND - 2 * SECOND,
@@ -93,12 +93,12 @@ fn appends_go_on_past_a_lease_with_no_witness_but_only_once_it_has_run_out() {
         assert!(cluster.status().await.alarms.iter().any(|alarm| alarm.contains("can't be sealed")));
 
         // Two restarted witnesses can't speak for the third, however long it is silent.
-        seats[..2].iter().for_each(|seat| cluster.restart(seat));
+        replicas[..2].iter().for_each(|replica| cluster.restart(replica));
         runtime::sleep(30 * SECOND).await;
         assert_eq!(cluster.leases().await[0].stage, Stage::Skipped);
 
-        seats[2].disk().wipe();
-        cluster.restart(&seats[2]);
+        replicas[2].disk().wipe();
+        cluster.restart(&replicas[2]);
         cluster.until_catalog(|catalog| catalog.lease(lease.id).is_none()).await;
         cluster.assert_nothing_is_lost().await;
     });
@@ -107,8 +107,8 @@ fn appends_go_on_past_a_lease_with_no_witness_but_only_once_it_has_run_out() {
 #[test]
 fn no_append_succeeds_after_a_removal_even_at_servers_that_never_heard_of_it() {
     scripted(6, |cluster| async move {
-        let (_, seats) = cluster.lease().await;
-        cluster.world.network().partition(&seats, &cluster.members);
+        let (_, replicas) = cluster.lease().await;
+        cluster.world.network().partition(&replicas, &cluster.members);
         cluster.append(1).await;
         cluster.with_client(|client| async move { client.remove(FILE, false).await.unwrap() }).await;
         assert!(cluster.try_append().await.is_err());
@@ -133,9 +133,12 @@ fn a_busy_file_is_handed_from_lease_to_lease_with_no_failover() {
 #[test]
 fn a_file_finds_the_one_primary_that_its_client_can_reach() {
     scripted(6, |cluster| async move {
-        let (_, seats) = cluster.lease().await;
-        let reachable =
-            cluster.servers.iter().find(|it| seats.iter().all(|seat| seat.name() != it.name())).unwrap();
+        let (_, replicas) = cluster.lease().await;
+        let reachable = cluster
+            .servers
+            .iter()
+            .find(|it| replicas.iter().all(|replica| replica.name() != it.name()))
+            .unwrap();
         for server in cluster.servers.iter().filter(|server| server.name() != reachable.name()) {
             cluster.world.network().cut(&cluster.client_machine, server);
         }
@@ -153,14 +156,14 @@ fn a_file_finds_a_trio_without_the_server_that_accuses_everyone() {
         for _ in 0..60 {
             cluster.append(1).await;
             runtime::sleep(SECOND).await;
-            let seats = cluster.leases().await.into_iter().flat_map(|grant| grant.lease.seats);
-            seconds_seated += seats.filter(|seat| seat.addr == addr(&deaf)).count();
+            let replicas = cluster.leases().await.into_iter().flat_map(|grant| grant.lease.replicas);
+            seconds_seated += replicas.filter(|replica| replica.addr == addr(&deaf)).count();
         }
         // A hand-over may try it again, once: if it is alone in its rack, nothing else brings back three racks.
         assert!(seconds_seated <= 1);
         // Even if that was in the last second, the file leaves it again.
         cluster.append(1).await;
-        assert!(cluster.lease().await.1.iter().all(|seat| seat.name() != deaf.name()));
+        assert!(cluster.lease().await.1.iter().all(|replica| replica.name() != deaf.name()));
         assert!(cluster.status().await.failover_count < 10);
     });
 }
@@ -191,12 +194,12 @@ fn coordinators_restored_from_a_backup_stop_and_raise_an_alarm() {
         while !cluster.status().await.alarms.iter().any(|alarm| alarm.contains("lost history")) {
             runtime::sleep(SECOND / 10).await;
         }
-        let stopped_at = cluster.leader().await.1.decision();
+        let stopped_at = cluster.leader().await.1.log_position();
         assert!(
             cluster.with_client(|client| async move { client.make_directory("/new").await }).await.is_err()
         );
         runtime::sleep(100 * SECOND).await;
-        assert_eq!(cluster.leader().await.1.decision(), stopped_at);
+        assert_eq!(cluster.leader().await.1.log_position(), stopped_at);
     });
 }
 
@@ -211,8 +214,8 @@ fn a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone() {
         }
         let failover = cluster.status().await.failovers.remove(0);
         assert_eq!(
-            (failover.reason, failover.accused),
-            (Reason::Suspected(Cause::Slow), Some(addr(&laggard)))
+            (failover.reason, failover.suspect),
+            (Reason::Reported(Cause::Slow), Some(addr(&laggard)))
         );
 
         // Every trio has a laggard now, so moving gains nothing.
@@ -239,9 +242,10 @@ fn the_census_counts_the_chunks_that_a_lease_in_two_racks_of_three_leaves_to_spr
 
         cluster.append(20).await;
         runtime::sleep(3 * SECOND).await;
-        let census =
-            async || cluster.with_client(|it| async move { it.call(&AskRepair).await.unwrap().census }).await;
-        while census().await.to_spread > 0 {
+        let replication = async || {
+            cluster.with_client(|it| async move { it.call(&AskRepair).await.unwrap().replication }).await
+        };
+        while replication().await.to_spread > 0 {
             runtime::sleep(SECOND / 10).await;
         }
         let (_, catalog) = cluster.leader().await;

@@ -73,18 +73,18 @@ fn a_leader_that_no_client_can_reach_gives_way() {
 #[test]
 fn a_leader_stays_when_the_servers_are_down_for_everyone() {
     scripted(3, |cluster| async move {
-        let reign = cluster.leader().await.1.decision().reign;
+        let epoch = cluster.leader().await.1.log_position().epoch;
         cluster.servers.iter().for_each(Machine::crash);
         runtime::sleep(30 * SECOND).await;
-        assert_eq!(cluster.leader().await.1.decision().reign, reign);
+        assert_eq!(cluster.leader().await.1.log_position().epoch, epoch);
     });
 }
 
 #[test]
 fn a_second_removal_waits_for_the_lease_that_the_first_left_running() {
     scripted(6, |cluster| async move {
-        let (_, seats) = cluster.lease().await;
-        cluster.world.network().partition(&seats, &cluster.members);
+        let (_, replicas) = cluster.lease().await;
+        cluster.world.network().partition(&replicas, &cluster.members);
         let removing = cluster.with_client(|client| async move {
             assert!(runtime::timeout(SECOND, client.remove(FILE, false)).await.is_err());
             client.remove(FILE, false).await

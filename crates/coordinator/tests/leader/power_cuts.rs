@@ -34,11 +34,11 @@ impl Cluster {
 #[test]
 fn fences_that_were_lost_in_a_power_cut_are_sent_again_when_the_servers_are_back() {
     scripted(3, |cluster| async move {
-        let (lease, seats) = cluster.lease_after_a_failover().await;
-        seats.iter().for_each(Machine::pause);
+        let (lease, replicas) = cluster.lease_after_a_failover().await;
+        replicas.iter().for_each(Machine::pause);
         cluster.until_it_is_fenced(&lease).await;
-        seats.iter().for_each(Machine::cut_power);
-        seats.iter().for_each(|seat| cluster.restart(seat));
+        replicas.iter().for_each(Machine::cut_power);
+        replicas.iter().for_each(|replica| cluster.restart(replica));
         cluster.assert_appends_resume_at_once().await;
     });
 }
@@ -46,15 +46,16 @@ fn fences_that_were_lost_in_a_power_cut_are_sent_again_when_the_servers_are_back
 #[test]
 fn fences_do_not_wait_out_the_back_off_of_tcp_when_the_servers_are_back() {
     scripted(3, |cluster| async move {
-        let ((lease, seats), (leader, _)) = (cluster.lease_after_a_failover().await, cluster.leader().await);
+        let ((lease, replicas), (leader, _)) =
+            (cluster.lease_after_a_failover().await, cluster.leader().await);
         let network = cluster.world.network();
-        network.partition(&seats, std::slice::from_ref(&leader));
-        seats.iter().for_each(Machine::pause);
+        network.partition(&replicas, std::slice::from_ref(&leader));
+        replicas.iter().for_each(Machine::pause);
         cluster.until_it_is_fenced(&lease).await;
-        for seat in &seats {
-            network.mend(seat, &leader);
-            network.mend_with_back_off(&leader, seat, 30 * SECOND);
-            seat.resume();
+        for replica in &replicas {
+            network.mend(replica, &leader);
+            network.mend_with_back_off(&leader, replica, 30 * SECOND);
+            replica.resume();
         }
         cluster.until_catalog(|it| it.lease(lease.id).is_none()).await;
         let sealed_after = cluster.status().await.failovers[0].sealed_after.unwrap();

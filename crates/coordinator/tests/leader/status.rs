@@ -1,7 +1,7 @@
 //! `status` is healthy only when the leader knows that nothing is wrong. The times are simulated.
 
+use protocol::messages::housekeeping::{Limits, Mode, SetLimits, SetMode};
 use protocol::messages::layout::CannotReach;
-use protocol::messages::upkeep::{Limits, Mode, SetLimits, SetMode};
 use tallyfs_coordinator::Settings;
 use world::Machine;
 
@@ -17,8 +17,8 @@ impl Cluster {
 
     /// A server that holds nothing.
     async fn bystander(&self) -> &Machine {
-        let (_, seats) = self.lease().await;
-        self.servers.iter().find(|it| seats.iter().all(|seat| seat.name() != it.name())).unwrap()
+        let (_, replicas) = self.lease().await;
+        self.servers.iter().find(|it| replicas.iter().all(|replica| replica.name() != it.name())).unwrap()
     }
 
     async fn set_mode(&self, server: &Machine, mode: Mode) {
@@ -123,8 +123,8 @@ fn it_says_when_repair_is_stuck() {
 #[test]
 fn it_names_a_lease_that_is_long_unsealed_and_advises_no_trim_while_its_servers_may_return() {
     scripted(6, |cluster| async move {
-        let (_, seats) = cluster.lease().await;
-        seats.iter().for_each(Machine::pause);
+        let (_, replicas) = cluster.lease().await;
+        replicas.iter().for_each(Machine::pause);
         runtime::sleep(10 * SECOND).await;
         for _ in 0..2 {
             assert!(cluster.has_alarm("can't be sealed").await && !cluster.has_alarm("trim").await);
@@ -142,10 +142,10 @@ fn it_advises_no_trim_of_a_lost_lease_that_has_intact_chunks_before_it() {
         }
         runtime::sleep(3 * SECOND).await;
         cluster.append(1).await;
-        let (_, seats) = cluster.lease().await;
-        seats.iter().for_each(Machine::crash);
-        seats.iter().for_each(|seat| seat.disk().wipe());
-        seats.iter().for_each(|seat| cluster.restart(seat));
+        let (_, replicas) = cluster.lease().await;
+        replicas.iter().for_each(Machine::crash);
+        replicas.iter().for_each(|replica| replica.disk().wipe());
+        replicas.iter().for_each(|replica| cluster.restart(replica));
         runtime::sleep(20 * SECOND).await;
         assert!(cluster.has_alarm("is lost").await && !cluster.has_alarm("trim").await);
     });

@@ -18,9 +18,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
 use protocol::messages::heartbeat::{Progress, Release};
+use protocol::messages::housekeeping::{Mode, SetMode};
 use protocol::messages::layout::AwaitLease;
-use protocol::messages::upkeep::{Mode, SetMode};
-use protocol::{Addr, ChunkIndex, ChunkSize, Lease, Summary, Version};
+use protocol::{Addr, ChunkDigest, ChunkIndex, ChunkSize, Lease, Version};
 use tokio::runtime::Runtime;
 
 use crate::rig::Rig;
@@ -154,20 +154,20 @@ async fn fill_file(client: &Client, manifest: &Manifest, number: u64, chunks: u6
 
 /// Has a lease's stand-ins hold `count` full chunks of it, and gives what its primary would then report.
 pub fn finish(manifest: &Manifest, lease: &Lease, count: u32, size: ChunkSize) -> Result<Progress> {
-    let holders = lease.seats.each_ref().map(|seat| stand_in::number_of(seat.disk));
+    let holders = lease.replicas.each_ref().map(|replica| stand_in::number_of(replica.disk));
     if count > 0 {
         manifest.add(Run { lease: lease.id, first: lease.first, count, holders })?;
     }
     let (commit, chunks) =
-        (size.start_of(ChunkIndex(lease.first.0 + count)), vec![summary(size); count as usize]);
+        (size.start_of(ChunkIndex(lease.first.0 + count)), vec![digest(size); count as usize]);
     Ok(Progress { lease: lease.id, commit, first: lease.first, chunks })
 }
 
 /// Every chunk is nearly full of 64 KiB records.
-fn summary(size: ChunkSize) -> Summary {
+fn digest(size: ChunkSize) -> ChunkDigest {
     let frame_bytes = (64 << 10) + HEADER_BYTES as u32;
     let records = size.bytes() / frame_bytes;
-    Summary { length: records * frame_bytes + HEADER_BYTES as u32, checksum: 0, records, padded: true }
+    ChunkDigest { length: records * frame_bytes + HEADER_BYTES as u32, checksum: 0, records, padded: true }
 }
 
 /// Keeps new leases and copies off these servers.

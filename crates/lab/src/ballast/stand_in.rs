@@ -10,11 +10,11 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Register, View};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply, Register};
 use protocol::messages::orders::{
-    Adopt, Audit, Discard, Fence, MakeCopy, Nudge, Pace, Scrub, Scrubbed, Testimony,
+    Adopt, Audit, Discard, Fence, FenceReply, MakeCopy, NotifyLease, Pace, Scrub, Scrubbed,
 };
-use protocol::{Addr, ChunkIndex, ChunkSize, Decision, DiskId, Handle, Incarnation, Offset, Refusal};
+use protocol::{Addr, ChunkIndex, ChunkSize, DiskId, Handle, Incarnation, LogPosition, Offset, Refusal};
 use rpc::{CallError, Coordinators, Identity, Router};
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,7 @@ pub fn serve(orders: &str) -> Result<()> {
                     coordinators: Coordinators::new(orders.cluster.clone(), identity.clone()),
                     manifest: manifest.clone(),
                     chunk_size: OnceLock::new(),
-                    decision: Mutex::default(),
+                    log_position: Mutex::default(),
                     changes: Mutex::default(),
                 });
                 runtime::spawn(rpc::serve(listener, identity, stand_in.router()));
@@ -79,7 +79,7 @@ struct StandIn {
     coordinators: Coordinators,
     manifest: Arc<Manifest>,
     chunk_size: OnceLock<ChunkSize>,
-    decision: Mutex<Option<Decision>>,
+    log_position: Mutex<Option<LogPosition>>,
     /// What it has copied or discarded, which overrides the manifest.
     changes: Mutex<BTreeMap<Handle, Option<Item>>>,
 }
@@ -88,13 +88,13 @@ impl StandIn {
     fn router(self: &Arc<Self>) -> Router {
         let mut router = Router::default();
         router
-            .call(self, Self::nudge)
+            .call(self, Self::notify_lease)
             .call(self, Self::audit)
             .call(self, Self::discard)
             .call(self, Self::copy)
             .call(self, Self::adopt);
         router.call(self, |_, _: Fence| async {
-            Ok(Testimony::Live { commit: Offset(0), chunks: Vec::new() })
+            Ok(FenceReply::Live { commit: Offset(0), chunks: Vec::new() })
         });
         router.call(self, |_, Scrub { bytes, .. }| async move {
             Ok(Scrubbed { bytes: bytes.max(64 << 20), finished_pass: false })
@@ -107,7 +107,7 @@ impl StandIn {
         runtime::sleep(interval.mul_f64(runtime::random_below(1000) as f64 / 1e3)).await;
         loop {
             match self.beat().await {
-                Ok(view) => interval = view.interval,
+                Ok(heartbeat_reply) => interval = heartbeat_reply.interval,
                 Err(CallError::Refused(Refusal::NotRegistered)) if self.register().await.is_ok() => continue,
                 Err(_) => {}
             }
@@ -116,16 +116,16 @@ impl StandIn {
     }
 
     async fn register(&self) -> Result<(), CallError> {
-        let (addr, rack, decision) =
-            (self.addr.clone(), format!("ballast{}", self.rack), *self.decision.lock());
+        let (addr, rack, log_position) =
+            (self.addr.clone(), format!("ballast{}", self.rack), *self.log_position.lock());
         let register =
-            Register { addr, rack, incarnation: self.incarnation, disks: vec![self.disk], decision };
+            Register { addr, rack, incarnation: self.incarnation, disks: vec![self.disk], log_position };
         let registered = self.coordinators.call(&register, PATIENCE).await?;
         self.chunk_size.get_or_init(|| registered.chunk_size);
         Ok(())
     }
 
-    async fn beat(&self) -> Result<View, CallError> {
+    async fn beat(&self) -> Result<HeartbeatReply, CallError> {
         if self.manifest.is_dead(self.rack) {
             return Err(Refusal::InDoubt.into());
         }
@@ -139,25 +139,26 @@ impl StandIn {
             damaged: Vec::new(),
             stalled: false,
         };
-        let (incarnation, decision) = (self.incarnation, *self.decision.lock());
+        let (incarnation, log_position) = (self.incarnation, *self.log_position.lock());
         let heartbeat = Heartbeat {
             incarnation,
-            decision,
+            log_position,
             disks: vec![report],
             progress: Vec::new(),
             leaving: false,
             appends: None,
             failed_disks: Vec::new(),
         };
-        let view = self.coordinators.call(&heartbeat, PATIENCE).await?;
-        let mut decision = self.decision.lock();
-        *decision = decision.max(Some(view.decision));
-        Ok(view)
+        let heartbeat_reply = self.coordinators.call(&heartbeat, PATIENCE).await?;
+        let mut log_position = self.log_position.lock();
+        *log_position = log_position.max(Some(heartbeat_reply.log_position));
+        Ok(heartbeat_reply)
     }
 
-    async fn nudge(self: Arc<Self>, Nudge { lease }: Nudge) -> Result<(), Refusal> {
-        let view = self.beat().await.map_err(|_| Refusal::NoLease)?;
-        view.assignments
+    async fn notify_lease(self: Arc<Self>, NotifyLease { lease }: NotifyLease) -> Result<(), Refusal> {
+        let heartbeat_reply = self.beat().await.map_err(|_| Refusal::NoLease)?;
+        heartbeat_reply
+            .assignments
             .iter()
             .any(|assignment| assignment.lease.id == lease)
             .then_some(())
@@ -165,7 +166,7 @@ impl StandIn {
     }
 
     fn items(&self) -> Vec<Item> {
-        let length = self.chunk_size.get().map_or(0, |&size| super::summary(size).length);
+        let length = self.chunk_size.get().map_or(0, |&size| super::digest(size).length);
         let changes = self.changes.lock().clone();
         let runs = self.manifest.runs().filter(|run| run.holders.contains(&number_of(self.disk)));
         let handles = runs
@@ -188,11 +189,11 @@ impl StandIn {
     }
 
     async fn copy(self: Arc<Self>, order: MakeCopy) -> Result<(), Refusal> {
-        let Adopt { handle, version, summary, .. } = order.adopt;
+        let Adopt { handle, version, digest, .. } = order.adopt;
         if let Pace::SpreadOver(time) = order.pace {
             runtime::sleep(time).await;
         }
-        self.changes.lock().insert(handle, Some(Item { handle, version, length: summary.length }));
+        self.changes.lock().insert(handle, Some(Item { handle, version, length: digest.length }));
         Ok(())
     }
 

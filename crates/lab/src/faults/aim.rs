@@ -60,12 +60,13 @@ impl Director<'_> {
     fn choice(&self, target: &Target, index: usize, side: usize) -> Result<Choice> {
         let rig = self.rig;
         let lease = target.file().and_then(|file| self.lease_of(file));
-        let seats = lease.iter().flat_map(|lease| &lease.seats).filter_map(|seat| rig.server_at(&seat.addr));
+        let replicas =
+            lease.iter().flat_map(|lease| &lease.replicas).filter_map(|replica| rig.server_at(&replica.addr));
         let leader = || self.tokio.block_on(self.scout.leader());
         Ok(match target {
-            Target::Primary { .. } => Choice::some(1, seats.take(1)),
-            Target::Secondary { .. } => Choice::some(1, seats.skip(1)),
-            Target::Replicas { count, .. } => Choice::some(*count, seats),
+            Target::Primary { .. } => Choice::some(1, replicas.take(1)),
+            Target::Secondary { .. } => Choice::some(1, replicas.skip(1)),
+            Target::Replicas { count, .. } => Choice::some(*count, replicas),
             Target::Servers(count) => Choice::some(*count, rig.servers.clone()),
             Target::Rack(rack) => {
                 let name = Some(format!("rack{rack}"));

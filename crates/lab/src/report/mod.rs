@@ -85,7 +85,7 @@ impl Report {
             plot: plot::draw(&measures, &around.marks),
         };
         let sections = [
-            report.summary(&measures, &around),
+            report.digest(&measures, &around),
             report.expectations(scenario),
             producers(&measures),
             steps(&measures),
@@ -116,7 +116,7 @@ impl Report {
         )?)
     }
 
-    fn summary(&self, measures: &Measures, around: &Surroundings) -> String {
+    fn digest(&self, measures: &Measures, around: &Surroundings) -> String {
         let about = &measures.scenario.about;
         let mut text = format!("# {}: {}\n\n", self.name, if self.passed { "passed" } else { "FAILED" });
         if !about.is_empty() {
@@ -265,15 +265,15 @@ fn generator(tapes: &[Tape]) -> String {
     let worst_pct = workers.iter().map(in_the_way).max().unwrap_or(0);
     let all = || workers.iter().flatten();
     let late_ms = quantile(&mut all().map(|pulse| pulse.1 as f64 / 1e3).collect::<Vec<_>>(), 0.99);
-    let facts = format!(
+    let info = format!(
         "its busiest process peaked at {}% of its threads, and its timers were up to {} ms late",
         all().map(|pulse| pulse.0).max().unwrap_or(0),
         figure(late_ms),
     );
     if worst_pct >= 10 {
-        format!("THE GENERATOR WAS A LIMIT, for {worst_pct}% of the time: {facts}.")
+        format!("THE GENERATOR WAS A LIMIT, for {worst_pct}% of the time: {info}.")
     } else {
-        format!("The generator kept up: {facts}.")
+        format!("The generator kept up: {info}.")
     }
 }
 

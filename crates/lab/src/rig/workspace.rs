@@ -66,7 +66,7 @@ fn remove_abandoned(under: &Path) {
         id.is_some_and(|id| id.len() == 8 && u32::from_str_radix(id, 16).is_ok())
     };
     for entry in fs::read_dir(under).into_iter().flatten().flatten() {
-        let age = entry.metadata().ok().and_then(|facts| facts.modified().ok()?.elapsed().ok());
+        let age = entry.metadata().ok().and_then(|info| info.modified().ok()?.elapsed().ok());
         if is_ours(&entry.file_name().to_string_lossy())
             && age > Some(Duration::from_secs(60))
             && File::open(entry.path()).is_ok_and(|dir| dir.try_lock().is_ok())

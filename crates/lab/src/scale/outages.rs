@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::AskRepair;
 use protocol::messages::members::{Condition, ListMembers, Role};
-use protocol::messages::upkeep::AskRepair;
 use protocol::{Offset, Version};
 use runtime::Instant;
 

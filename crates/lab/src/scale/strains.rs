@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::AskRepair;
 use protocol::messages::namespace::List;
-use protocol::messages::upkeep::AskRepair;
 use runtime::Instant;
 
 use super::demands::Demands;
@@ -126,7 +126,7 @@ impl Table<'_> {
         let probed = self.probe(async {
             let is_copying = async || Ok(client.call(&AskRepair).await?.totals.copies > before);
             let took = until(runtime::now(), "repair begins", is_copying).await?;
-            let short = client.call(&AskRepair).await?.census.under_replicated;
+            let short = client.call(&AskRepair).await?.replication.under_replicated;
             show("first copy made", format!("after {took:.1?}, with {short} chunks short"));
             runtime::sleep(SPELL).await;
             let copies = client.call(&AskRepair).await?.totals.copies.saturating_sub(before);

@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::Mode;
 use protocol::messages::namespace::Opened;
-use protocol::messages::upkeep::Mode;
 
 use super::{Bench, show};
 use crate::ballast::{self, Ballast, Manifest};
@@ -87,7 +87,7 @@ impl Options {
 
     async fn try_one(&self, table: &Table<'_>, trial: Trial) -> Result<()> {
         println!("\n{}", trial.to_possible_value().and_then(|it| it.get_help().cloned()).unwrap_or_default());
-        let reigns = table.reigns();
+        let epochs = table.epochs();
         table
             .send_leases_to_real_servers(matches!(trial, Trial::Leader | Trial::Restart | Trial::ColdRestart))
             .await?;
@@ -103,7 +103,7 @@ impl Options {
             Trial::Rack => table.lose_rack().await?,
             Trial::Namespace => table.list_many(self.files).await?,
         }
-        show("elections", table.reigns() - reigns);
+        show("elections", table.epochs() - epochs);
         table.show_memory().await
     }
 }
@@ -136,7 +136,7 @@ impl Table<'_> {
     }
 
     /// How many times a member has begun to lead, by their logs.
-    fn reigns(&self) -> usize {
+    fn epochs(&self) -> usize {
         let rig = &self.bench.rig;
         let log =
             |id: NodeId| std::fs::read_to_string(rig.logs().join(format!("{}.log", rig.nodes[id].name)));

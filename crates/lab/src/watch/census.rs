@@ -68,7 +68,7 @@ impl Census<'_> {
             return presence == Presence::PoweredOff;
         }
         let path = store::replica_path(&self.rig.nodes[server].dir, chunk.handle, chunk.version);
-        let long_enough = path.metadata().is_ok_and(|file| file.len() >= chunk.summary.length.into());
+        let long_enough = path.metadata().is_ok_and(|file| file.len() >= chunk.digest.length.into());
         long_enough && !self.injuries.is_damaged(server, chunk.handle, &path)
     }
 }

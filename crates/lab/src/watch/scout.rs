@@ -9,7 +9,7 @@ use futures::future::select_ok;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use protocol::messages::admin::Status;
-use protocol::messages::layout::{Beyond, Locate};
+use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::messages::namespace::{List, Open, Stat};
 use protocol::{Addr, Chunk, ChunkIndex, FileId, FilePath, Handle, Lease, Request, Version};
 
@@ -42,7 +42,7 @@ impl Placement {
             return listed && (chunk.handle, chunk.version) == (handle, version);
         }
         self.open.as_ref().is_some_and(|lease| {
-            let seated = lease.seats.iter().any(|seat| seat.addr == *server);
+            let seated = lease.replicas.iter().any(|replica| replica.addr == *server);
             seated && (lease.id, lease.id.version) == (handle.lease, version)
         })
     }
@@ -81,7 +81,7 @@ impl Scout {
         let fresh = fresh.await;
         let mut leases = self.leases.lock();
         match fresh {
-            Ok(Beyond::Open(lease)) => leases.insert(path.to_owned(), lease),
+            Ok(LayoutTail::Open(lease)) => leases.insert(path.to_owned(), lease),
             Ok(_) => leases.remove(path),
             Err(_) => None,
         };
@@ -136,10 +136,10 @@ impl Scout {
             from = layout.chunks.last().map_or(from, |chunk| chunk.handle.index + 1);
             placement.chunks.extend(layout.chunks.into_iter().map(|chunk| (chunk.handle.index, chunk)));
             match layout.beyond {
-                Beyond::More => continue,
-                Beyond::Open(lease) => placement.open = Some(lease),
-                Beyond::Unsealed { .. } => placement.unsealed = Some(from),
-                Beyond::End { .. } => {}
+                LayoutTail::More => continue,
+                LayoutTail::Open(lease) => placement.open = Some(lease),
+                LayoutTail::Unsealed { .. } => placement.unsealed = Some(from),
+                LayoutTail::End { .. } => {}
             }
             return Ok((file, placement));
         }

@@ -64,7 +64,7 @@ impl Shelved {
     /// Where in the file each whole record's payload lies.
     pub fn payloads(&self) -> Vec<std::ops::Range<u64>> {
         let Ok(file) = std::fs::File::open(&self.path) else { return Vec::new() };
-        let length = file.metadata().map_or(0, |facts| facts.len());
+        let length = file.metadata().map_or(0, |info| info.len());
         let (mut payloads, mut position, mut bytes) = (Vec::new(), 0, [0; HEADER_BYTES]);
         while file.read_exact_at(&mut bytes, position).is_ok() {
             let Ok(header) = Header::decode_at(&bytes, self.handle, position as u32) else { break };

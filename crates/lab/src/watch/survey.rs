@@ -11,7 +11,7 @@ use futures::StreamExt;
 use load::Payloads;
 use parking_lot::Mutex;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
-use protocol::messages::upkeep::ListServers;
+use protocol::messages::housekeeping::ListServers;
 use protocol::{ChunkIndex, FileId, Handle, Holder, Version};
 use rayon::prelude::*;
 use runtime::Instant;
@@ -150,7 +150,7 @@ async fn listed(placement: &Placement, client: &Client) -> Vec<(Holder, Handle, 
         if client.call_server(&primary.addr, &peek, PATIENCE).await.is_err() {
             break;
         }
-        listed.extend(lease.seats.iter().map(|seat| (seat.holder(), handle, version)));
+        listed.extend(lease.replicas.iter().map(|slot| (slot.holder(), handle, version)));
     }
     listed
 }

@@ -80,7 +80,7 @@ pub struct Failover {
     pub path: String,
     pub at: SystemTime,
     pub reason: Reason,
-    pub accused: Option<Addr>,
+    pub suspect: Option<Addr>,
     /// From the decision to end the lease to the decision where. `None` while it is unsealed.
     pub sealed_after: Option<Duration>,
 }
@@ -88,10 +88,10 @@ pub struct Failover {
 /// Why a lease was ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
-    Suspected(Cause),
+    Reported(Cause),
     Restarted,
     MissedHeartbeats,
-    NudgeUnanswered,
+    LeaseUnacknowledged,
     HandOverOverdue,
     DiskFailed,
     DiskFull,
@@ -105,14 +105,14 @@ pub enum Reason {
 impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Suspected(Cause::Gone) => "a replica's connection broke",
-            Self::Suspected(Cause::Silent) => "a replica fell silent",
-            Self::Suspected(Cause::Slow) => "a replica was far slower than the others",
-            Self::Suspected(Cause::Refused) => "a replica turned a batch down",
-            Self::Suspected(Cause::DiskFailed) | Self::DiskFailed => "a disk failed",
+            Self::Reported(Cause::Gone) => "a replica's connection broke",
+            Self::Reported(Cause::Silent) => "a replica fell silent",
+            Self::Reported(Cause::Slow) => "a replica was far slower than the others",
+            Self::Reported(Cause::Refused) => "a replica turned a batch down",
+            Self::Reported(Cause::DiskFailed) | Self::DiskFailed => "a disk failed",
             Self::Restarted => "a server restarted",
             Self::MissedHeartbeats => "a server missed its heartbeats",
-            Self::NudgeUnanswered => "a server didn't take up the new lease",
+            Self::LeaseUnacknowledged => "a server didn't take up the new lease",
             Self::HandOverOverdue => "the primary didn't hand over in time",
             Self::DiskFull => "a disk is full",
             Self::Damaged => "an open replica is damaged",

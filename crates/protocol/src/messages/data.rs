@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
 use crate::{
-    Access, DiskId, Handle, Incarnation, LeaseId, Offset, Request, Rights, Sequence, Summary, Version,
+    Access, ChunkDigest, DiskId, Handle, Incarnation, LeaseId, Offset, Request, Rights, Sequence, Version,
     WriterId,
 };
 
@@ -129,5 +129,5 @@ pub struct Check {
 pub struct Checked {
     pub version: Version,
     /// As far as the bytes verify.
-    pub verified: Summary,
+    pub verified: ChunkDigest,
 }

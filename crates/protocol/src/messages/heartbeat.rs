@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use super::traffic::RecentAppends;
 use crate::{
-    Addr, ChunkIndex, ChunkSize, ClusterId, Decision, DiskId, Handle, Incarnation, Lease, LeaseId, Offset,
-    PassRules, Summary,
+    Addr, ChunkDigest, ChunkIndex, ChunkSize, ClusterId, DiskId, Handle, Incarnation, Lease, LeaseId,
+    LogPosition, Offset, PassRules,
 };
 
 requests! {
     500: Register => Registered, |_| Chunkserver;
-    501: Heartbeat => View, |_| Chunkserver;
-    502: Suspect => (), |_| Chunkserver;
+    501: Heartbeat => HeartbeatReply, |_| Chunkserver;
+    502: ReportFailure => (), |_| Chunkserver;
     503: Release => (), |_| Chunkserver;
     504: RegisterPartial => Registered, |_| Chunkserver;
 }
@@ -29,7 +29,7 @@ pub struct Register {
     pub incarnation: Incarnation,
     pub disks: Vec<DiskId>,
     /// The newest that these disks have acted on (S19).
-    pub decision: Option<Decision>,
+    pub log_position: Option<LogPosition>,
 }
 
 /// [`Register`], from a server with a directory that hasn't opened, for whatever reason. That may hold any disk that
@@ -43,13 +43,13 @@ pub struct Registered {
     pub chunk_size: ChunkSize,
 }
 
-/// Sent about once a second, and at once after a `Nudge`. It repeats whatever no [`View`] has reflected yet,
+/// Sent about once a second, and at once after a `NotifyLease`. It repeats whatever no [`HeartbeatReply`] has reflected yet,
 /// so the leader answers without waiting for any of it to commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// The newest that the server has acted on (S19).
-    pub decision: Option<Decision>,
+    pub log_position: Option<LogPosition>,
     pub disks: Vec<DiskReport>,
     /// One for each lease that this server is the primary of.
     pub progress: Vec<Progress>,
@@ -105,7 +105,7 @@ pub struct Progress {
     /// Consecutive chunks from `first` on, up to the commit mark. All are finished but perhaps the last,
     /// which is finished if it is padded.
     pub first: ChunkIndex,
-    pub chunks: Vec<Summary>,
+    pub chunks: Vec<ChunkDigest>,
 }
 
 /// All the unsealed leases that name this incarnation, as of a decision that the leader confirmed with its
@@ -113,8 +113,8 @@ pub struct Progress {
 ///
 /// This is the only way that a server learns of a lease, and the only thing that lets it forget one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct View {
-    pub decision: Decision,
+pub struct HeartbeatReply {
+    pub log_position: LogPosition,
     pub assignments: Vec<Assignment>,
     /// How long each lease that isn't `Ending` lasts, counted from when the heartbeat was *sent*.
     pub lease_time: Duration,
@@ -141,11 +141,11 @@ pub enum Phase {
 
 /// A replica asks for a lease to be ended. One that is already ending or sealed is no error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Suspect {
+pub struct ReportFailure {
     pub lease: LeaseId,
-    pub accuser: Incarnation,
+    pub reporter: Incarnation,
     /// May be the accuser itself.
-    pub accused: Incarnation,
+    pub suspect: Incarnation,
     pub cause: Cause,
 }
 

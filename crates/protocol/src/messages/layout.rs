@@ -47,12 +47,12 @@ pub struct Layout {
     pub trimmed_to: Offset,
     /// In order. An index that is skipped holds nothing, and never will.
     pub chunks: Vec<Chunk>,
-    pub beyond: Beyond,
+    pub beyond: LayoutTail,
 }
 
 /// What comes after the chunks of a [`Layout`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Beyond {
+pub enum LayoutTail {
     /// More chunks: ask again.
     More,
     /// Nothing, for now. Whatever is appended later will be in chunk `next` or after it.
@@ -65,7 +65,7 @@ pub enum Beyond {
         /// Where its data may be: from its `unrecorded` to its `limit`.
         indices: Range<ChunkIndex>,
         /// What restarted witnesses have verified, once the seal is overdue. Provisional, at the lease's
-        /// version, and each replica may be longer than its summary.
+        /// version, and each replica may be longer than its digest.
         verified: Vec<Chunk>,
     },
 }

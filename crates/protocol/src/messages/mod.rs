@@ -11,7 +11,7 @@
 //! | [`admin`] | operator | coordinator | 700… |
 //! | [`traffic`] | operator | coordinator | 701 |
 //! | [`recovery`] | operator | coordinator | 702… |
-//! | [`upkeep`] | operator | coordinator | 720… |
+//! | [`housekeeping`] | operator | coordinator | 720… |
 //! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`quotas`] | operator | coordinator | 780… |
 //! | [`members`] | operator | coordinator | 800… |
@@ -51,6 +51,7 @@ macro_rules! requests {
 pub mod admin;
 pub mod data;
 pub mod heartbeat;
+pub mod housekeeping;
 pub mod layout;
 pub mod members;
 pub mod namespace;
@@ -61,7 +62,6 @@ pub mod relay;
 pub mod replication;
 pub mod tokens;
 pub mod traffic;
-pub mod upkeep;
 
 /// How long a long poll waits for news before it answers that there is none.
 pub const LONG_POLL: std::time::Duration = std::time::Duration::from_secs(1);
@@ -96,5 +96,5 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     visitor.visit::<replication::Fetch>();
     tokens::visit(visitor);
     traffic::visit(visitor);
-    upkeep::visit(visitor);
+    housekeeping::visit(visitor);
 }

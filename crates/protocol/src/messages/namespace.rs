@@ -40,12 +40,12 @@ pub struct Entry {
     pub name: String,
     pub created: SystemTime,
     /// `None` for a directory.
-    pub file: Option<FileFacts>,
+    pub file: Option<FileInfo>,
 }
 
 /// The counts include duplicates, and an open lease's data only as far as its last heartbeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileFacts {
+pub struct FileInfo {
     pub id: FileId,
     /// Everything before this has been trimmed.
     pub start: Offset,

@@ -4,21 +4,22 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::inventory::{Digests, Listing};
+use crate::inventory::{BucketHashes, Listing};
 use crate::{
-    ChunkIndex, Decision, DiskId, Handle, Holder, Incarnation, LeaseId, Offset, Seat, Summary, Version,
+    ChunkDigest, ChunkIndex, DiskId, Handle, Holder, Incarnation, LeaseId, LogPosition, Offset, ReplicaSlot,
+    Version,
 };
 
 requests! {
-    600: Nudge => (), |_| Coordinator;
-    601: Fence => Testimony, |_| Coordinator;
+    600: NotifyLease => (), |_| Coordinator;
+    601: Fence => FenceReply, |_| Coordinator;
     602: Adopt => bool, |_| Coordinator;
     603: MakeCopy => (), |_| Coordinator;
-    604: Examine => Summary, |_| Coordinator;
+    604: Examine => ChunkDigest, |_| Coordinator;
     605: Discard => (), |_| Coordinator;
     606: Audit => Listing, |_| Coordinator;
     607: Scrub => Scrubbed, |_| Coordinator;
-    608: ExamineRest => Summary, |_| Coordinator;
+    608: ExamineRest => ChunkDigest, |_| Coordinator;
 }
 
 /// Has the server send a heartbeat now, and succeeds once it holds `lease`.
@@ -26,7 +27,7 @@ requests! {
 /// The coordinator tells clients of a new lease only when all three have answered, so no append finds a
 /// replica that hasn't heard of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Nudge {
+pub struct NotifyLease {
     pub lease: LeaseId,
 }
 
@@ -34,37 +35,37 @@ pub struct Nudge {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
     /// At or after the decision that the lease is ending.
-    pub decision: Decision,
+    pub log_position: LogPosition,
     pub lease: LeaseId,
-    /// The seat whose testimony is wanted.
-    pub seat: Seat,
+    /// The replica whose testimony is wanted.
+    pub replica: ReplicaSlot,
     /// The lease's `unrecorded`, which no longer changes once it is ending.
     pub from: ChunkIndex,
 }
 
-/// What one seat can say about a lease's data (S10). `chunks[i]` describes the chunk `from + i`.
+/// What one replica can say about a lease's data (S10). `chunks[i]` describes the chunk `from + i`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Testimony {
+pub enum FenceReply {
     /// From the process that the lease names, out of its memory: what it has synced. All chunks but the last
     /// are padded.
-    Live { commit: Offset, chunks: Vec<Summary> },
+    Live { commit: Offset, chunks: Vec<ChunkDigest> },
     /// From a later process with the same disk: the verified prefix of each chunk, which may be empty. It stops at a
     /// sector that can't be read, so a seal that rests on it needs an [`ExamineRest`] too.
-    Restarted { chunks: Vec<Summary> },
+    Restarted { chunks: Vec<ChunkDigest> },
 }
 
 /// Asks a disk to stand as a holder of a chunk, with the replica that it has. The answer is whether it can:
 /// whether its bytes verify, and match the table's (S11). If so, it now has them at `version`, and no more.
 ///
-/// From the moment this arrives, the replica is safe from any [`Discard`] decided up to `decision`.
+/// From the moment this arrives, the replica is safe from any [`Discard`] decided up to `log_position`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adopt {
     /// One at which the table described the chunk like this.
-    pub decision: Decision,
+    pub log_position: LogPosition,
     pub disk: DiskId,
     pub handle: Handle,
     pub version: Version,
-    pub summary: Summary,
+    pub digest: ChunkDigest,
 }
 
 /// An [`Adopt`] that fetches the bytes if the disk lacks them. Succeeds once they are verified and synced (S21).
@@ -98,7 +99,7 @@ impl Pace {
 /// Asks for the verified prefix of a sealed chunk's replica, in order to seal it again (S13).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Examine {
-    pub decision: Decision,
+    pub log_position: LogPosition,
     pub disk: DiskId,
     pub handle: Handle,
     pub at_most: u32,
@@ -112,24 +113,24 @@ pub struct Examine {
 pub struct ExamineRest {
     pub disk: DiskId,
     pub handle: Handle,
-    pub after: Summary,
+    pub after: ChunkDigest,
     pub at_most: u32,
 }
 
 /// Takes replicas off a disk (S20). The connection's handshake has named the cluster.
 ///
-/// A replica that was the subject of an [`Adopt`] at or after `decision` is spared. Only a process can remember
-/// that, so the order is for the one that was registered at `decision`, and any other refuses it.
+/// A replica that was the subject of an [`Adopt`] at or after `log_position` is spared. Only a process can remember
+/// that, so the order is for the one that was registered at `log_position`, and any other refuses it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Discard {
-    pub decision: Decision,
+    pub log_position: LogPosition,
     pub incarnation: Incarnation,
     pub disk: DiskId,
-    pub replicas: Vec<(Handle, Fate)>,
+    pub replicas: Vec<(Handle, DiscardMode)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
+pub enum DiscardMode {
     Delete,
     /// Set it aside, where an operator can still find it.
     Quarantine,
@@ -141,7 +142,7 @@ pub enum Fate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Audit {
     pub disk: DiskId,
-    pub expected: Digests,
+    pub expected: BucketHashes,
 }
 
 /// Verifies a disk's next replicas, until about `bytes` have been read. Heartbeats report any damage.

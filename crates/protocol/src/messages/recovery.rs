@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Addr, LogIndex, Nonce};
 
 requests! {
-    702: BeginBackup => CatalogFacts, |_| Operator;
+    702: BeginBackup => CatalogInfo, |_| Operator;
     703: ReadBackup => Option<Bytes>, |_| Operator, held Duration::from_secs(5);
     704: AskLoss => Option<Loss>, |_| Observer;
     705: AcceptLoss => (), |_| Operator, held Duration::from_secs(15);
@@ -21,7 +21,7 @@ pub struct BeginBackup {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CatalogFacts {
+pub struct CatalogInfo {
     pub index: LogIndex,
     /// When it last changed.
     pub as_of: SystemTime,

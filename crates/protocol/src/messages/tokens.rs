@@ -9,7 +9,7 @@ use crate::{FileId, FilePath, Fingerprint, Pass, Rights, TokenId, TokenKey, Writ
 requests! {
     760: CreateToken => (), |_| Admin;
     761: RevokeToken => (), |_| Admin;
-    762: ListTokens => Vec<TokenFacts>, |_| Admin, reads super::REPORT_BYTES;
+    762: ListTokens => Vec<TokenInfo>, |_| Admin, reads super::REPORT_BYTES;
     763: AskPass => GrantedPass, |it| File(Rights::ANY, it.file);
     764: RotatePassKey => (), |_| Admin;
     770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file);
@@ -37,7 +37,7 @@ pub struct RevokeToken {
 pub struct ListTokens;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TokenFacts {
+pub struct TokenInfo {
     pub id: TokenId,
     pub name: String,
     pub rights: Rights,

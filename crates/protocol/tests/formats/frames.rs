@@ -1,4 +1,4 @@
-//! Frames, summaries and chunk sizes.
+//! Frames, digests and chunk sizes.
 
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -6,7 +6,7 @@ use tallyfs_protocol::frame::{
     BadFrame, HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES, crc, verify, verify_all,
 };
 use tallyfs_protocol::{
-    ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset, Sequence, Summary, Version, WriterId,
+    ChunkDigest, ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId,
 };
 
 use crate::{flips, hex};
@@ -35,10 +35,10 @@ fn chunk_of(payloads: &[Vec<u8>]) -> Vec<u8> {
     chunk
 }
 
-fn check(chunk: &[u8]) -> (Summary, Result<(), BadFrame>) {
-    let mut summary = Summary::default();
-    let outcome = verify_all(chunk, HANDLE, &mut summary);
-    (summary, outcome)
+fn check(chunk: &[u8]) -> (ChunkDigest, Result<(), BadFrame>) {
+    let mut digest = ChunkDigest::default();
+    let outcome = verify_all(chunk, HANDLE, &mut digest);
+    (digest, outcome)
 }
 
 #[test]
@@ -54,16 +54,16 @@ fn a_chunk_is_laid_out_as_documented() {
     push(&mut chunk, Header::PAD, b"");
     assert_eq!(chunk, hex(GOLDEN));
 
-    let summary = Summary { length: 118, checksum: 0x7bf41462, records: 2, padded: true };
-    assert_eq!(check(&chunk), (summary, Ok(())));
-    assert_eq!(summary.payload_bytes(), 10);
+    let digest = ChunkDigest { length: 118, checksum: 0x7bf41462, records: 2, padded: true };
+    assert_eq!(check(&chunk), (digest, Ok(())));
+    assert_eq!(digest.payload_bytes(), 10);
 }
 
 #[test]
 fn every_flipped_bit_is_caught_in_its_own_frame() {
     for (at, flipped) in flips(&hex(GOLDEN)) {
-        let (summary, outcome) = check(&flipped);
-        assert_eq!(summary.length as usize, at / 41 * 41);
+        let (digest, outcome) = check(&flipped);
+        assert_eq!(digest.length as usize, at / 41 * 41);
         assert_eq!(outcome, Err(if at % 41 < HEADER_BYTES { BadFrame::Header } else { BadFrame::Payload }));
     }
 }
@@ -72,8 +72,8 @@ fn every_flipped_bit_is_caught_in_its_own_frame() {
 fn a_chunk_cut_anywhere_keeps_its_whole_frames() {
     let chunk = hex(GOLDEN);
     for length in 0..chunk.len() {
-        let (summary, outcome) = check(&chunk[..length]);
-        assert_eq!(summary.length as usize, length / 41 * 41);
+        let (digest, outcome) = check(&chunk[..length]);
+        assert_eq!(digest.length as usize, length / 41 * 41);
         assert_eq!(outcome, if length % 41 == 0 { Ok(()) } else { Err(BadFrame::Incomplete) });
     }
 }
@@ -126,9 +126,9 @@ fn an_offset_is_a_chunk_and_a_position() {
     assert_eq!([place(0), place(999), place(1000)], [(0, 0), (0, 999), (1, 0)]);
     assert_eq!(size.index_of(Offset(u64::MAX)), ChunkIndex(u32::MAX));
 
-    let open = Summary { length: 100, ..Summary::default() };
+    let open = ChunkDigest { length: 100, ..ChunkDigest::default() };
     assert_eq!(size.end_of(ChunkIndex(2), &open), Offset(2100));
-    assert_eq!(size.end_of(ChunkIndex(2), &Summary { padded: true, ..open }), Offset(3000));
+    assert_eq!(size.end_of(ChunkIndex(2), &ChunkDigest { padded: true, ..open }), Offset(3000));
 }
 
 #[test]
@@ -143,7 +143,7 @@ proptest! {
     fn garbage_is_never_a_frame(kind in 0..5_u8, length: u8, rest in vec(any::<u8>(), 0..400)) {
         // A plausible start, or nothing would get past the first check.
         let bytes = [&[kind, length, 0, 0], &rest[..]].concat();
-        prop_assert_eq!(check(&bytes).0, Summary::default());
+        prop_assert_eq!(check(&bytes).0, ChunkDigest::default());
         if let Ok(header) = Header::decode(&bytes) {
             prop_assert_eq!(&header.encode()[..], &bytes[..HEADER_BYTES]);
         }
@@ -158,15 +158,15 @@ proptest! {
         let good = chunk_of(&payloads);
         let (mut bad, at) = (good.clone(), at.index(good.len() - 3));
         bad[at..].iter_mut().zip(burst.to_le_bytes()).for_each(|(byte, flip)| *byte ^= flip);
-        let (summary, outcome) = check(&bad);
+        let (digest, outcome) = check(&bad);
         prop_assert!(outcome.is_err());
-        prop_assert_eq!(&bad[..summary.length as usize], &good[..summary.length as usize]);
+        prop_assert_eq!(&bad[..digest.length as usize], &good[..digest.length as usize]);
     }
 
     #[test]
-    fn the_summary_tells_apart_chunks_of_one_length(first: [u8; 4], second: [u8; 4]) {
+    fn the_digest_tells_apart_chunks_of_one_length(first: [u8; 4], second: [u8; 4]) {
         prop_assume!(first != second);
-        let summary = |payload: [u8; 4]| check(&chunk_of(&[payload.into(), b"same".into()])).0;
-        prop_assert_ne!(summary(first).checksum, summary(second).checksum);
+        let digest = |payload: [u8; 4]| check(&chunk_of(&[payload.into(), b"same".into()])).0;
+        prop_assert_ne!(digest(first).checksum, digest(second).checksum);
     }
 }

@@ -4,7 +4,7 @@ use bytes::BytesMut;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tallyfs_protocol::messages::{
-    admin, data, heartbeat, layout, namespace, orders, replication, tokens, upkeep,
+    admin, data, heartbeat, housekeeping, layout, namespace, orders, replication, tokens,
 };
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
@@ -131,11 +131,11 @@ proptest! {
             layout: AwaitLease Locate Watch CannotReach TailViaLeader;
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch;
-            heartbeat: Register Heartbeat Suspect Release RegisterPartial;
-            orders: Nudge Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
+            heartbeat: Register Heartbeat ReportFailure Release RegisterPartial;
+            orders: NotifyLease Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens AskPass;
             admin: Status FailOver;
-            upkeep: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete
+            housekeeping: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete
                 PreviewDrop;
         } {
             decode(&bytes);

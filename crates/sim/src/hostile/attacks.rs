@@ -154,12 +154,12 @@ impl Attacker {
         runtime::probe("a hostile client reports failures that didn't happen");
         loop {
             let lease = self.queues.lease(self.victim.id).await?;
-            let (seat, handle) = (self.cluster.random().pick(&lease.seats), first_chunk(&lease));
+            let (replica, handle) = (self.cluster.random().pick(&lease.replicas), first_chunk(&lease));
             let mut socket =
-                self.to_chunkserver(&self.queues, &seat.addr, self.victim.id).await?.discarding_replies();
+                self.to_chunkserver(&self.queues, &replica.addr, self.victim.id).await?.discarding_replies();
             for _ in 0..self.cluster.random().spread(1..=30) {
-                socket.send(&ReportDamage { disk: seat.disk, handle }, &[]).await?;
-                socket.send(&Check { disk: seat.disk, handle }, &[]).await?;
+                socket.send(&ReportDamage { disk: replica.disk, handle }, &[]).await?;
+                socket.send(&Check { disk: replica.disk, handle }, &[]).await?;
             }
             self.queues.client.call(&CannotReach { lease: lease.id }).await?;
             self.cluster.dawdle(20, 200).await;
@@ -202,15 +202,15 @@ impl Attacker {
         let lease = self.queues.lease(self.victim.id).await?;
         let (handle, list) = (first_chunk(&lease), List { path: HOME.parse()?, after: None });
         let ask = async |nth: usize| {
-            let (seat, leader) = (&lease.seats[nth % 3], self.cluster.leader().addr.clone());
+            let (replica, leader) = (&lease.replicas[nth % 3], self.cluster.leader().addr.clone());
             let read = Read {
-                disk: seat.disk,
+                disk: replica.disk,
                 handle,
                 version: lease.id.version,
                 position: 0,
                 length: MAX_READ_BYTES,
             };
-            let mut to_server = self.to_chunkserver(&self.queues, &seat.addr, self.victim.id).await?;
+            let mut to_server = self.to_chunkserver(&self.queues, &replica.addr, self.victim.id).await?;
             let mut to_leader = self.to_coordinator(&leader).await?;
             for _ in 0..100 {
                 let (_, _) = futures::join!(to_server.send(&read, &[]), to_leader.send(&list, &[]));

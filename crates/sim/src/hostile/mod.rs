@@ -14,7 +14,7 @@ use client::{Client, Error};
 use futures::future::join_all;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::tokens::AskPass;
-use protocol::{Addr, FileId, Lease, Rights, Role, TokenKey, Version, Warrant};
+use protocol::{Addr, Authorization, FileId, Lease, Rights, Role, TokenKey, Version};
 
 pub use self::attacks::Attack;
 use self::socket::Socket;
@@ -55,7 +55,7 @@ impl Cluster {
             [token(Rights::ADMIN, HOME).await, token(Rights::READ | Rights::APPEND, "/queues").await]
         };
         let (tokens, cluster) = (self.operator.run(tokens).await, self.clone());
-        let (machine, reigns_before) = (self.world.machine("hostile"), self.ledger.borrow().reign_count());
+        let (machine, epochs_before) = (self.world.machine("hostile"), self.ledger.borrow().epoch_count());
         workload::resume(self);
         machine.spawn(async move {
             let [home, queues] = tokens.map(|token| Access {
@@ -68,7 +68,7 @@ impl Cluster {
         self.operator.run(no_denial::honest_clients_go_on(self.clone(), ATTACK_TIME)).await;
         machine.pause();
         self.calm_down().await;
-        no_denial::no_elections(self, reigns_before);
+        no_denial::no_elections(self, epochs_before);
     }
 }
 
@@ -91,15 +91,17 @@ impl Attacker {
     }
 
     async fn to_chunkserver(&self, access: &Access, addr: &Addr, file: FileId) -> Result<Socket, Error> {
-        let warrant = match access.token {
-            Some(token) => Some(Warrant::Pass(access.client.call(&AskPass { token, file }).await?.pass)),
+        let authorization = match access.token {
+            Some(token) => {
+                Some(Authorization::Pass(access.client.call(&AskPass { token, file }).await?.pass))
+            }
             None => None,
         };
-        Socket::open(addr, Role::Chunkserver, warrant).await
+        Socket::open(addr, Role::Chunkserver, authorization).await
     }
 
     async fn to_coordinator(&self, addr: &Addr) -> Result<Socket, Error> {
-        Socket::open(addr, Role::Coordinator, self.home.token.map(Warrant::Token)).await
+        Socket::open(addr, Role::Coordinator, self.home.token.map(Authorization::Token)).await
     }
 }
 

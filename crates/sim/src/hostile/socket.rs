@@ -3,7 +3,7 @@
 use bytes::BytesMut;
 use client::Error;
 use protocol::wire::{Envelope, Hello};
-use protocol::{Addr, Request, Role, Warrant};
+use protocol::{Addr, Authorization, Request, Role};
 use runtime::Task;
 use runtime::net::{self, ReadHalf, Stream, WriteHalf};
 use tokio::io::AsyncWriteExt;
@@ -15,20 +15,24 @@ pub(super) struct Socket {
     reader: Option<ReadHalf>,
     discarding: Option<Task>,
     writer: WriteHalf,
-    warrant: Option<Warrant>,
+    authorization: Option<Authorization>,
     calls: u64,
 }
 
 impl Socket {
-    /// There is a warrant exactly when the cluster is secured.
-    pub async fn open(addr: &Addr, callee: Role, warrant: Option<Warrant>) -> Result<Self, Error> {
+    /// There is a authorization exactly when the cluster is secured.
+    pub async fn open(
+        addr: &Addr,
+        callee: Role,
+        authorization: Option<Authorization>,
+    ) -> Result<Self, Error> {
         let mut stream = net::connect(addr).await.map_err(broken)?;
-        if warrant.is_some() {
+        if authorization.is_some() {
             stream = secured::credentials(None, None).shield.connect(stream, callee).await.map_err(broken)?;
         }
         let Stream { reader, mut writer } = stream;
         writer.write_all(&Hello { cluster: None }.encode()).await.map_err(broken)?;
-        Ok(Self { reader: Some(reader), discarding: None, writer, warrant, calls: 0 })
+        Ok(Self { reader: Some(reader), discarding: None, writer, authorization, calls: 0 })
     }
 
     /// Reads every reply and throws it away, so that the node is never pushed back on.
@@ -52,9 +56,9 @@ impl Socket {
     ) -> Result<(), Error> {
         let mut bytes = BytesMut::new();
         self.calls += 1;
-        match &self.warrant {
-            Some(warrant) => {
-                Envelope::write(&mut bytes, self.calls, R::METHOD, &(request, warrant), payload_bytes)
+        match &self.authorization {
+            Some(authorization) => {
+                Envelope::write(&mut bytes, self.calls, R::METHOD, &(request, authorization), payload_bytes)
             }
             None => Envelope::write(&mut bytes, self.calls, R::METHOD, request, payload_bytes),
         }

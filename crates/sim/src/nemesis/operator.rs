@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::Client;
-use protocol::messages::upkeep::{
+use protocol::messages::housekeeping::{
     EmptyTrash, Keep, Mode, Rebalance, Retention, SetMode, SetRetention, Trim, Undelete,
 };
 use protocol::{FilePath, Nonce, Offset};

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::Request;
 use protocol::messages::data::{Append, Tail};
-use protocol::messages::heartbeat::{Register, Release, Suspect};
-use protocol::messages::orders::{Adopt, Discard, Examine, Fence, MakeCopy, Nudge};
+use protocol::messages::heartbeat::{Register, Release, ReportFailure};
+use protocol::messages::orders::{Adopt, Discard, Examine, Fence, MakeCopy, NotifyLease};
 use protocol::messages::replication::{Fetch, Replicate};
 
 use super::Nemesis;
@@ -20,9 +20,9 @@ const CUES: [u16; 12] = [
     Replicate::METHOD,
     Tail::METHOD,
     Register::METHOD,
-    Nudge::METHOD,
+    NotifyLease::METHOD,
     Release::METHOD,
-    Suspect::METHOD,
+    ReportFailure::METHOD,
     Fence::METHOD,
     Adopt::METHOD,
     MakeCopy::METHOD,
@@ -30,7 +30,7 @@ const CUES: [u16; 12] = [
     Discard::METHOD,
 ];
 
-/// The ways for a seat to be a poor witness (S10).
+/// The ways for a replica to be a poor witness (S10).
 const AMNESIA: [Fault; 10] = {
     use Fault::*;
     [Crash, PowerCut, Pause, Isolate, HangDisk, RotWhileDown, BadSectorWhileDown, Wipe, OldImage, OldImage]
@@ -42,8 +42,8 @@ impl Nemesis {
     /// A primary, a secondary, the leader or anyone, at any await.
     pub(super) async fn strike_at_random(&self) {
         let (random, anyone) = (self.random(), self.all_but(self.cluster.leader()));
-        let victim = match (self.any_seats(), random.below(3)) {
-            (Some(seats), 0) => random.pick(&seats).clone(),
+        let victim = match (self.any_replicas(), random.below(3)) {
+            (Some(replicas), 0) => random.pick(&replicas).clone(),
             (_, 1) => self.cluster.leader().clone(),
             _ => random.pick(&anyone).clone(),
         };
@@ -113,45 +113,45 @@ impl Nemesis {
         join_all(victims.iter().map(|victim| self.inflict(fault, victim, self.any_time()))).await;
     }
 
-    /// Each seat of a busy lease meets a fate of its own, and the failover that follows is struck at too.
+    /// Each replica of a busy lease meets a fate of its own, and the failover that follows is struck at too.
     pub(super) async fn ambush_a_lease(&self) {
-        let (random, Some(seats)) = (self.random(), self.any_seats()) else { return };
-        seats.iter().for_each(|seat| self.photograph(seat));
+        let (random, Some(replicas)) = (self.random(), self.any_replicas()) else { return };
+        replicas.iter().for_each(|replica| self.photograph(replica));
         for _ in 0..random.between(1..=3) {
             self.stir().await;
         }
         let spared_one_in = *random.pick(&[2, 4, 1000]);
-        let fates = seats.iter().filter(|_| !random.one_in(spared_one_in)).map(|seat| async move {
+        let fates = replicas.iter().filter(|_| !random.one_in(spared_one_in)).map(|replica| async move {
             if random.one_in(4) {
                 self.cluster.dawdle(1, 500).await;
             }
             let fault = *random.pick(&[self.any_fault(), *random.pick(&AMNESIA), *random.pick(&AMNESIA)]);
-            self.inflict(fault, seat, self.any_time()).await;
+            self.inflict(fault, replica, self.any_time()).await;
         });
         futures::join!(join_all(fates), self.harry_a_failover());
     }
 
-    /// Some of a lease's seats are cut off from the coordinators, and perhaps from writers, but not from each
+    /// Some of a lease's replicas are cut off from the coordinators, and perhaps from writers, but not from each
     /// other. The rest restart, at once or after they are fenced, and so forget.
     pub(super) async fn maroon_a_lease(&self) {
-        let (random, Some(mut seats)) = (self.random(), self.any_seats()) else { return };
-        seats.iter().for_each(|seat| self.photograph(seat));
+        let (random, Some(mut replicas)) = (self.random(), self.any_replicas()) else { return };
+        replicas.iter().for_each(|replica| self.photograph(replica));
         self.stir().await;
-        random.shuffle(&mut seats[1..]);
-        let (marooned, rest) = seats.split_at(random.between(1..=3));
+        random.shuffle(&mut replicas[1..]);
+        let (marooned, rest) = replicas.split_at(random.between(1..=3));
         let time = self.any_time().max(self.any_time());
         let mut beyond = self.cluster.coordinators.clone();
         if random.one_in(2) {
             // With no batch to fail, the primary has no way of finding out.
             beyond.extend_from_slice(&self.cluster.clients);
         }
-        let forget = async |seat| {
+        let forget = async |replica| {
             if random.one_in(2) {
                 let _ = runtime::timeout(time, self.cluster.next_exchange(Fence::METHOD)).await;
                 self.cluster.dawdle(1, 300).await;
             }
             let fault = *random.pick(&[Fault::Crash, Fault::Crash, Fault::OldImage]);
-            self.inflict(fault, seat, Duration::from_millis(1)).await;
+            self.inflict(fault, replica, Duration::from_millis(1)).await;
         };
         futures::join!(self.partition(marooned, &beyond, time), join_all(rest.iter().map(forget)));
     }
@@ -205,8 +205,8 @@ impl Nemesis {
         futures::join!(self.partition(minority, loyal, frozen), old_turncoat, freeze, turn);
     }
 
-    fn any_seats(&self) -> Option<[Rc<Node>; 3]> {
-        Some(self.cluster.seats(&self.cluster.lease(self.cluster.any_file().id)?))
+    fn any_replicas(&self) -> Option<[Rc<Node>; 3]> {
+        Some(self.cluster.replicas(&self.cluster.lease(self.cluster.any_file().id)?))
     }
 
     fn outside(&self, group: &[Rc<Node>]) -> Vec<Rc<Node>> {

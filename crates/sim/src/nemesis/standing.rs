@@ -56,8 +56,8 @@ impl Cluster {
                 self.coordinators.iter().filter(|it| it.addr != self.leader().addr).cloned().collect()
             }
             _ if self.servers.len() - destroyed.len() <= 3 => Vec::new(),
-            (Victim::Primary, Some(lease)) => self.seats(&lease)[..1].to_vec(),
-            (Victim::Secondary, Some(lease)) => self.seats(&lease)[1..].to_vec(),
+            (Victim::Primary, Some(lease)) => self.replicas(&lease)[..1].to_vec(),
+            (Victim::Secondary, Some(lease)) => self.replicas(&lease)[1..].to_vec(),
             (Victim::Primary | Victim::Secondary | Victim::AnyServer, _) => self.servers.clone(),
         };
         nodes.retain(|node| !destroyed.contains(&node.addr));

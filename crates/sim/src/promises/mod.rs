@@ -45,9 +45,9 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 
 /// Judges a reply at the moment that it is sent, and enters it in the ledger.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
-    if let Some((_, view)) = exchange.granted::<Heartbeat>() {
-        one_history::on_view(cluster, exchange, &view);
-        if let Some(rules) = &view.passes {
+    if let Some((_, heartbeat_reply)) = exchange.granted::<Heartbeat>() {
+        one_history::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
+        if let Some(rules) = &heartbeat_reply.passes {
             cluster.ledger.borrow_mut().writer_key.get_or_insert(rules.writer_key);
         }
     } else if let Some((batch, ())) = exchange.granted::<Replicate>() {

@@ -36,7 +36,7 @@ async fn promptly<T: Debug>(what: &str, work: impl Future<Output = Result<T, Err
     outcome.expect("it was in time").expect("it succeeded")
 }
 
-pub(crate) fn no_elections(cluster: &Cluster, reigns_before: usize) {
-    let elections = cluster.ledger.borrow().reign_count() - reigns_before;
+pub(crate) fn no_elections(cluster: &Cluster, epochs_before: usize) {
+    let elections = cluster.ledger.borrow().epoch_count() - epochs_before;
     require!(elections == 0, "with no fault but a hostile client, the leader changed {elections} times");
 }

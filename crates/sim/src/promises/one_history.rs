@@ -2,31 +2,31 @@
 
 use std::fmt::Debug;
 
-use protocol::messages::heartbeat::{Assignment, View};
-use protocol::{Decision, Refusal};
+use protocol::messages::heartbeat::{Assignment, HeartbeatReply};
+use protocol::{LogPosition, Refusal};
 
 use crate::Cluster;
 use crate::wiretap::Exchange;
 
-/// Reigns follow one another in the log without overlapping, and a lease's name never means two things.
-pub(crate) fn on_view(cluster: &Cluster, exchange: &Exchange, view: &View) {
+/// Leader epochs follow one another in the log without overlapping, and a lease's name never means two things.
+pub(crate) fn on_heartbeat_reply(cluster: &Cluster, exchange: &Exchange, heartbeat_reply: &HeartbeatReply) {
     let mut ledger = cluster.ledger.borrow_mut();
-    let Decision { index, reign } = view.decision;
-    let before = ledger.reigns.range(..=index).next_back().map(|(_, reign)| *reign);
-    let after = ledger.reigns.range(index..).next().map(|(_, reign)| *reign);
-    let fits = [before, after].contains(&Some(reign))
-        || (before != after || before.is_none()) && !ledger.reigns.values().any(|known| *known == reign);
+    let LogPosition { index, epoch } = heartbeat_reply.log_position;
+    let before = ledger.epochs.range(..=index).next_back().map(|(_, epoch)| *epoch);
+    let after = ledger.epochs.range(index..).next().map(|(_, epoch)| *epoch);
+    let fits = [before, after].contains(&Some(epoch))
+        || (before != after || before.is_none()) && !ledger.epochs.values().any(|known| *known == epoch);
     require!(
-        fits && *ledger.reigns.entry(index).or_insert(reign) == reign,
-        "two reigns have decided index {index}"
+        fits && *ledger.epochs.entry(index).or_insert(epoch) == epoch,
+        "two leader epochs have decided index {index}"
     );
-    if after.is_none() || ledger.reigns.last_key_value() == Some((&index, &reign)) {
+    if after.is_none() || ledger.epochs.last_key_value() == Some((&index, &epoch)) {
         ledger.leader = exchange.callee.clone();
     }
-    for Assignment { lease, .. } in &view.assignments {
+    for Assignment { lease, .. } in &heartbeat_reply.assignments {
         let known = ledger.leases.entry(lease.id).or_insert_with(|| lease.clone());
         require!(
-            (&known.seats, known.first) == (&lease.seats, lease.first),
+            (&known.replicas, known.first) == (&lease.replicas, lease.first),
             "{known:?} is granted again as {lease:?}"
         );
     }

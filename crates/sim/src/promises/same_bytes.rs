@@ -2,7 +2,7 @@
 //! never served."
 
 use protocol::messages::data::Read;
-use protocol::messages::layout::{Beyond, Layout, Locate};
+use protocol::messages::layout::{Layout, LayoutTail, Locate};
 use protocol::messages::orders::Adopt;
 use protocol::{FileId, LeaseId, Offset};
 
@@ -45,16 +45,16 @@ pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { handle, ve
 
 /// A replica that takes a seal's version is as long as the seal, so a stale one never passes for current (S11).
 pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt) {
-    let &Adopt { disk, handle, version, summary, .. } = adopt;
+    let &Adopt { disk, handle, version, digest, .. } = adopt;
     let server = cluster.node(&exchange.callee).expect("an order goes to a server");
     // Only at its lease's version can a replica on the server's other disk be short by right.
     let ordered = server.length_on(disk, handle, version).filter(|_| version == handle.lease.version);
     for length in ordered.map_or_else(|| server.lengths(handle, version).collect(), |length| vec![length]) {
         require!(
-            length == summary.length as usize,
+            length == digest.length as usize,
             "{} took version {version} of chunk {handle} with {length} bytes, and the seal has {}",
             server.name(),
-            summary.length,
+            digest.length,
         );
     }
 }
@@ -77,7 +77,7 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
             *newest = (chunk.version, now);
         }
     }
-    if let Beyond::End { next } = layout.beyond {
+    if let LayoutTail::End { next } = layout.beyond {
         let (said, end) = (cluster.chunk_size().start_of(next), file.frontier_before(exchange.asked_at).end);
         require!(
             said >= end,
@@ -85,7 +85,8 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
             locate.file
         );
     }
-    if matches!(layout.beyond, Beyond::Unsealed { .. }) || layout.chunks.iter().any(|chunk| chunk.provisional)
+    if matches!(layout.beyond, LayoutTail::Unsealed { .. })
+        || layout.chunks.iter().any(|chunk| chunk.provisional)
     {
         file.last_doubt = Some(now);
     }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::frame::{self, Kind};
-use protocol::{Chunk, FileId, Handle, Holder, LeaseId, Offset, Summary};
+use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
 
 use super::{Contents, frames};
 use crate::Cluster;
@@ -12,14 +12,14 @@ use crate::Cluster;
 /// Were the power cut everywhere as the acknowledgement leaves, three servers would still have the records.
 pub(crate) fn on_acknowledgement(cluster: &Cluster, lease: LeaseId, offsets: &[Offset]) {
     let ledger = cluster.ledger.borrow();
-    let seats = cluster.seats(&ledger.leases[&lease]);
+    let replicas = cluster.replicas(&ledger.leases[&lease]);
     let handles: BTreeSet<_> =
         offsets.iter().map(|&offset| lease.handle(ledger.chunk_size.index_of(offset))).collect();
-    let is_on_its_seats = |handle: &Handle| {
+    let is_on_its_replicas = |handle: &Handle| {
         let is_good = |bytes: &[u8]| bytes.starts_with(ledger.chunks[handle].acknowledged());
-        seats.iter().all(|seat| seat.with_replica(*handle, lease.version, is_good) == Some(true))
+        replicas.iter().all(|replica| replica.with_replica(*handle, lease.version, is_good) == Some(true))
     };
-    copies_are_kept(cluster, handles.into_iter().filter(|handle| !is_on_its_seats(handle)));
+    copies_are_kept(cluster, handles.into_iter().filter(|handle| !is_on_its_replicas(handle)));
 }
 
 /// Only the nemesis takes a chunk below three good copies. So its last one is never deleted, nor its last but one.
@@ -86,8 +86,8 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
         }
         let bytes =
             disk.with_durable(path, <[u8]>::to_vec).ok_or_else(|| format!("{addr} lacks a replica"))?;
-        let mut summary = Summary::default();
-        if frame::verify_all(&bytes, chunk.handle, &mut summary).is_err() || summary != chunk.summary {
+        let mut digest = ChunkDigest::default();
+        if frame::verify_all(&bytes, chunk.handle, &mut digest).is_err() || digest != chunk.digest {
             return Err(format!("the replica on {addr} doesn't match the table"));
         }
         replicas.insert(bytes);

@@ -67,7 +67,7 @@ fn end_of_file(lease: &Lease) -> Tail {
     Tail { lease: lease.id, from: Offset(0), max_bytes: 0, wait: false }
 }
 
-/// Sends the primary a record that is never resent, and gives it time to reach the seats that it can.
+/// Sends the primary a record that is never resent, and gives it time to reach the replicas that it can.
 async fn append_by_hand(cluster: &Cluster, lease: &Lease) -> Pending<Append> {
     cluster.note_append(lease.id.file, WriterId(1), Sequence(0), "late".into());
     let writer = Connection::open(lease.primary().addr.clone(), Identity::client());
@@ -87,30 +87,32 @@ fn stop_copies(cluster: &Cluster) {
     }
 }
 
-/// Keeps these seats from the coordinators, and returns once their lease has been replaced.
-async fn depose_unawares(cluster: &Cluster, old: &Lease, seats: &[&Node]) {
-    wall_off(cluster, seats);
+/// Keeps these replicas from the coordinators, and returns once their lease has been replaced.
+async fn depose_unawares(cluster: &Cluster, old: &Lease, replicas: &[&Node]) {
+    wall_off(cluster, replicas);
     lease_after(cluster, old.id.version).await;
 }
 
-/// No call gets through between these seats and the coordinators.
-fn wall_off(cluster: &Cluster, seats: &[&Node]) {
-    for (seat, coordinator) in pairs(cluster, seats) {
-        cluster.world.network().raise_firewall(&seat.machine, &coordinator.machine);
-        cluster.world.network().raise_firewall(&coordinator.machine, &seat.machine);
+/// No call gets through between these replicas and the coordinators.
+fn wall_off(cluster: &Cluster, replicas: &[&Node]) {
+    for (replica, coordinator) in pairs(cluster, replicas) {
+        cluster.world.network().raise_firewall(&replica.machine, &coordinator.machine);
+        cluster.world.network().raise_firewall(&coordinator.machine, &replica.machine);
     }
 }
 
-fn pairs<'a>(cluster: &'a Cluster, seats: &'a [&Node]) -> impl Iterator<Item = (&'a Node, &'a Node)> {
-    seats.iter().flat_map(|seat| cluster.coordinators.iter().map(move |coordinator| (*seat, &**coordinator)))
+fn pairs<'a>(cluster: &'a Cluster, replicas: &'a [&Node]) -> impl Iterator<Item = (&'a Node, &'a Node)> {
+    replicas
+        .iter()
+        .flat_map(|replica| cluster.coordinators.iter().map(move |coordinator| (*replica, &**coordinator)))
 }
 
 #[test]
 fn a_restarted_secondary_does_not_vouch_for_a_deposed_primary() {
     set_trap(async |cluster| {
-        // One secondary is fenced. The other two seats hear nothing, and the lease has seconds left to run.
+        // One secondary is fenced. The other two replicas hear nothing, and the lease has seconds left to run.
         let old = lease_after(cluster, Version(0)).await;
-        let [primary, fenced, unaware] = cluster.seats(&old);
+        let [primary, fenced, unaware] = cluster.replicas(&old);
         depose_unawares(cluster, &old, &[&primary, &unaware]).await;
 
         // It restarts, and so forgets the fence. The file grows under its next lease.
@@ -125,9 +127,9 @@ fn a_restarted_secondary_does_not_vouch_for_a_deposed_primary() {
 #[test]
 fn a_trio_that_is_cut_off_together_stops_answering_when_its_lease_runs_out() {
     set_trap(async |cluster| {
-        // Nobody can be fenced, so the file goes on past the lease, while its seats still answer each other.
+        // Nobody can be fenced, so the file goes on past the lease, while its replicas still answer each other.
         let old = lease_after(cluster, Version(0)).await;
-        let [primary, near, far] = cluster.seats(&old);
+        let [primary, near, far] = cluster.replicas(&old);
         depose_unawares(cluster, &old, &[&primary, &near, &far]).await;
         append(cluster).await;
         ask(&primary, &end_of_file(&old)).await;
@@ -171,8 +173,8 @@ fn an_old_image_does_not_give_a_deposed_leader_its_quorum_back() {
 fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
     set_trap(async |cluster| {
         let old = lease_after(cluster, Version(0)).await;
-        // A record is synced on two seats, and held up on its way to the third.
-        let ([primary, witness, late], network) = (cluster.seats(&old), cluster.world.network());
+        // A record is synced on two replicas, and held up on its way to the third.
+        let ([primary, witness, late], network) = (cluster.replicas(&old), cluster.world.network());
         network.cut(&primary.machine, &late.machine);
         let appended = append_by_hand(cluster, &old).await;
 
@@ -187,9 +189,9 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
         sleep(6 * SECOND).await;
 
         // The coordinator reaches the other two, and seals the chunk again, empty.
-        for (seat, coordinator) in pairs(cluster, &[&primary, &late]) {
+        for (replica, coordinator) in pairs(cluster, &[&primary, &late]) {
             network.reset_connections(&coordinator.machine, 1);
-            network.lower_firewall(&coordinator.machine, &seat.machine);
+            network.lower_firewall(&coordinator.machine, &replica.machine);
         }
         while !cluster.world.probes().contains_key("a chunk is sealed again") {
             sleep(SECOND / 100).await;

@@ -1,8 +1,8 @@
 //! States that the cluster was once stuck in. The calm fails if it doesn't get out of them by itself.
 
+use protocol::messages::housekeeping::ListServers;
 use protocol::messages::orders::{Adopt, MakeCopy, Pace};
-use protocol::messages::upkeep::ListServers;
-use protocol::{Decision, LogIndex, Reign};
+use protocol::{LeaderEpoch, LogIndex, LogPosition};
 use world::Hang;
 
 use super::*;
@@ -13,13 +13,13 @@ fn a_disk_that_fails_to_open_is_tried_again_for_its_testimony() {
     set_trap_on(settings, async |cluster| {
         append(cluster).await;
         let lease = lease_after(cluster, Version(0)).await;
-        let seats = cluster.seats(&lease);
-        let (_, disk) = seats[0].disk_named(lease.primary().disk).unwrap();
+        let replicas = cluster.replicas(&lease);
+        let (_, disk) = replicas[0].disk_named(lease.primary().disk).unwrap();
 
         // With no live witness the seal needs all three disks. One can't be read while its server starts.
         disk.fail_reads(u64::MAX);
-        seats.iter().for_each(|seat| seat.stop(Stop::Crash));
-        seats.iter().for_each(|seat| seat.restart());
+        replicas.iter().for_each(|replica| replica.stop(Stop::Crash));
+        replicas.iter().for_each(|replica| replica.restart());
         sleep(2 * SECOND).await;
         disk.fail_reads(0);
     });
@@ -30,20 +30,20 @@ fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rot
     set_trap(async |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;
-        let [primary, holder, far] = cluster.seats(&old);
+        let [primary, holder, far] = cluster.replicas(&old);
 
-        // A second record reaches only one disk. That seat seals the lease alone, and confirms the seal.
+        // A second record reaches only one disk. That replica seals the lease alone, and confirms the seal.
         primary.disks[0].1.hang(Hang::AllCalls);
         cluster.world.network().cut(&primary.machine, &far.machine);
         let _unacknowledged = append_by_hand(cluster, &old).await;
-        [&primary, &far].iter().for_each(|seat| seat.stop(Stop::PowerCut));
+        [&primary, &far].iter().for_each(|replica| replica.stop(Stop::PowerCut));
         primary.disks[0].1.end_hang();
         stop_copies(cluster);
         sleep(5 * SECOND).await;
 
         // The record rots before it can be copied.
         cluster.rot(&holder, old.id.handle(old.first), |length| length - 1);
-        [&primary, &far].iter().for_each(|seat| seat.restart());
+        [&primary, &far].iter().for_each(|replica| replica.restart());
     });
 }
 
@@ -71,9 +71,9 @@ fn disks_that_each_have_more_than_a_page_of_surplus_do_not_wait_for_each_other()
                     .iter()
                     .find(|it| chunk.holders.iter().all(|holder| holder.addr != it.addr))
                     .unwrap();
-                let decision = Decision { index: LogIndex(0), reign: Reign(0) };
-                let (handle, version, summary) = (chunk.handle, chunk.version, chunk.summary);
-                let adopt = Adopt { decision, disk: fourth.disks[0].disk, handle, version, summary };
+                let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
+                let (handle, version, digest) = (chunk.handle, chunk.version, chunk.digest);
+                let adopt = Adopt { log_position, disk: fourth.disks[0].disk, handle, version, digest };
                 let order = MakeCopy { adopt, sources: chunk.holders, pace: Pace::FLAT_OUT };
                 client.call_server(&fourth.addr, &order, 5 * SECOND).await.unwrap();
             }

@@ -5,17 +5,17 @@ use client::Start;
 use super::*;
 
 /// Appends a record whose commit mark no coordinator hears of, so that only the witnesses can vouch for it. The
-/// coordinators stay cut off from `seats`.
-async fn append_unreported(cluster: &Cluster, seats: &[&Node]) {
+/// coordinators stay cut off from `replicas`.
+async fn append_unreported(cluster: &Cluster, replicas: &[&Node]) {
     let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
-    wall_off(cluster, seats);
+    wall_off(cluster, replicas);
     cluster.append(&appender, "unreported".into()).await.unwrap().await.unwrap();
 }
 
 #[test]
 fn an_acknowledgement_waits_for_the_slowest_sync() {
     set_trap(async |cluster| {
-        let [.., slow] = cluster.seats(&lease_after(cluster, Version(0)).await);
+        let [.., slow] = cluster.replicas(&lease_after(cluster, Version(0)).await);
         slow.disks[0].1.set_pace(Pace { sync: SECOND / 10..=SECOND / 10, ..Pace::default() });
         append(cluster).await;
         slow.disks[0].1.set_pace(Pace::default());
@@ -25,11 +25,11 @@ fn an_acknowledgement_waits_for_the_slowest_sync() {
 #[test]
 fn an_old_image_that_is_the_only_witness_neither_seals_a_lease_nor_starts_the_next() {
     set_trap(async |cluster| {
-        let [primary, near, far] = cluster.seats(&lease_after(cluster, Version(0)).await);
+        let [primary, near, far] = cluster.replicas(&lease_after(cluster, Version(0)).await);
         let images = far.images();
         append_unreported(cluster, &[&primary, &near]).await;
 
-        // The only seat that the coordinators can reach has never had the record. The others stay silent until well
+        // The only replica that the coordinators can reach has never had the record. The others stay silent until well
         // after the lease has run out.
         cluster.roll_back(&far, &images);
         append(cluster).await;
@@ -40,12 +40,12 @@ fn an_old_image_that_is_the_only_witness_neither_seals_a_lease_nor_starts_the_ne
 #[test]
 fn an_old_image_among_three_restarted_witnesses_does_not_shorten_the_seal() {
     set_trap(async |cluster| {
-        let [primary, near, far] = cluster.seats(&lease_after(cluster, Version(0)).await);
+        let [primary, near, far] = cluster.replicas(&lease_after(cluster, Version(0)).await);
         let images = far.images();
         append_unreported(cluster, &[&primary]).await;
-        for seat in [&primary, &near] {
-            seat.stop(Stop::Crash);
-            seat.restart();
+        for replica in [&primary, &near] {
+            replica.stop(Stop::Crash);
+            replica.restart();
         }
         cluster.roll_back(&far, &images);
     });
@@ -54,7 +54,7 @@ fn an_old_image_among_three_restarted_witnesses_does_not_shorten_the_seal() {
 #[test]
 fn a_primary_whose_lease_has_run_out_still_reports_what_it_acknowledged() {
     set_trap(async |cluster| {
-        let [primary, near, far] = cluster.seats(&lease_after(cluster, Version(0)).await);
+        let [primary, near, far] = cluster.replicas(&lease_after(cluster, Version(0)).await);
         append_unreported(cluster, &[&primary, &near, &far]).await;
         sleep(15 * SECOND).await;
 
@@ -73,7 +73,7 @@ fn a_holder_that_goes_back_to_an_old_image_after_its_report_does_not_adopt_the_s
     set_trap_on(settings, async |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;
-        let [primary, near, _] = cluster.seats(&old);
+        let [primary, near, _] = cluster.replicas(&old);
         let images = near.images();
         append(cluster).await;
 
@@ -92,9 +92,9 @@ fn a_stale_replica_is_kept_while_its_chunk_cannot_be_copied() {
     set_trap(async |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;
-        let [primary, _, stale] = cluster.seats(&old);
+        let [primary, _, stale] = cluster.replicas(&old);
 
-        // One seat misses a record that the seal includes. It is still the third copy of the acknowledged one.
+        // One replica misses a record that the seal includes. It is still the third copy of the acknowledged one.
         cluster.world.network().cut(&primary.machine, &stale.machine);
         let _unacknowledged = append_by_hand(cluster, &old).await;
         stale.stop(Stop::Crash);
@@ -112,7 +112,7 @@ fn a_reader_that_starts_between_two_copies_of_a_record_gets_neither() {
         cluster.append(&appender, "first".into()).await.unwrap().await.unwrap();
 
         // A record is stored, and its primary dies with the acknowledgement unsent. It is resent to the next lease.
-        let [primary, ..] = cluster.seats(&lease_after(cluster, Version(0)).await);
+        let [primary, ..] = cluster.replicas(&lease_after(cluster, Version(0)).await);
         cluster.world.network().cut(&primary.machine, &cluster.operator);
         let ack = cluster.append(&appender, "twice".into()).await.unwrap();
         sleep(SECOND / 20).await;

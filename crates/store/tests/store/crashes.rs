@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
-use protocol::{Decision, DiskId, LogIndex, Reign, Version};
+use protocol::{DiskId, LeaderEpoch, LogIndex, LogPosition, Version};
 use tallyfs_store::{Store, StoreError, Tuning, replica_path};
 use world::{Random, Volume, World};
 
@@ -89,9 +89,9 @@ impl Story {
                 }
             }
             6..=10 => {
-                if let Ok(summary) = store.examine(handle, u32::MAX).await {
-                    assert_eq!(summary, self.sample.prefixes[summary.records as usize]);
-                    self.confirm(Version(0), summary.records as usize);
+                if let Ok(digest) = store.examine(handle, u32::MAX).await {
+                    assert_eq!(digest, self.sample.prefixes[digest.records as usize]);
+                    self.confirm(Version(0), digest.records as usize);
                 }
             }
             11 if random.one_in(3) => {
@@ -144,7 +144,7 @@ async fn pause(random: &Random, most_milliseconds: u64) {
 struct Record {
     stories: Vec<Rc<Story>>,
     disk: Option<DiskId>,
-    decision: u64,
+    log_position: u64,
 }
 
 fn tuning(random: &Random) -> Tuning {
@@ -188,9 +188,9 @@ async fn live(record: Rc<RefCell<Record>>, random: Random) {
     }));
     let remembering = async {
         while store.report().health == DiskHealth::Healthy && !random.one_in(4) {
-            let index = record.borrow().decision + 1;
-            if store.remember(Decision { index: LogIndex(index), reign: Reign(1) }).await.is_ok() {
-                record.borrow_mut().decision = index;
+            let index = record.borrow().log_position + 1;
+            if store.remember(LogPosition { index: LogIndex(index), epoch: LeaderEpoch(1) }).await.is_ok() {
+                record.borrow_mut().log_position = index;
             }
         }
     };
@@ -200,7 +200,9 @@ async fn live(record: Rc<RefCell<Record>>, random: Random) {
 async fn check(record: Rc<RefCell<Record>>, disk: Volume) {
     let store = crate::faults::open().await;
     assert!(record.borrow().disk.is_none_or(|known| known == store.disk()));
-    assert!(store.decision().map_or(0, |decision| decision.index.0) >= record.borrow().decision);
+    assert!(
+        store.log_position().map_or(0, |log_position| log_position.index.0) >= record.borrow().log_position
+    );
     let stories = record.borrow().stories.clone();
     for story in stories {
         story.check(&store, &disk).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
-use protocol::{Decision, LogIndex, Reign};
+use protocol::{LeaderEpoch, LogIndex, LogPosition};
 use tallyfs_store::{Store, StoreError, Tuning, journal_entries, replica_path, segment_paths};
 use world::Volume;
 
@@ -115,7 +115,7 @@ fn a_full_disk_serves_reads_seals_and_deletes_and_recovers_once_there_is_room() 
         assert_eq!(Sample::small(2).append(&store, 0).await, Err(StoreError::Full));
         assert_eq!(Sample::small(3).copy(&store, SEALED, 1).await, Err(StoreError::Full));
         assert_eq!(big.read(&store, LEASED).await.unwrap(), big.bytes(1));
-        store.remember(Decision { index: LogIndex(5), reign: Reign(1) }).await.unwrap();
+        store.remember(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
         assert_eq!(store.adopt(next.handle, SEALED, next.prefixes[frame]).await, Ok(true));
         runtime::sleep(Duration::from_secs(10)).await;
         assert_eq!(store.report().health, DiskHealth::Full);

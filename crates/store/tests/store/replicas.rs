@@ -5,7 +5,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use protocol::{Summary, Version};
+use protocol::{ChunkDigest, Version};
 use tallyfs_store::{ReplicaInfo, Store, StoreError, Tuning, replica_path};
 use tempfile::tempdir;
 
@@ -61,7 +61,7 @@ async fn a_read_needs_the_exact_version_and_stops_at_the_end() {
 async fn examining_stops_at_the_last_whole_frame_within_the_limit() {
     let dir = tempdir().unwrap();
     let (store, sample) = (open(dir.path()).await, Sample::small(0));
-    assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(Summary::default()));
+    assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(ChunkDigest::default()));
     sample.write(&store, 5).await;
     for (at_most, frames) in [(0, 0), (1035, 0), (1036, 1), (3000, 2), (u32::MAX, 5)] {
         assert_eq!(store.examine(sample.handle, at_most).await, Ok(sample.prefixes[frames]));
@@ -88,7 +88,7 @@ async fn a_replica_that_does_not_match_a_seal_is_left_as_it_is() {
     let (store, sample) = (open(dir.path()).await, Sample::small(0));
     assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[3]).await, Ok(false));
     sample.write(&store, 3).await;
-    let other_bytes = Summary { checksum: 1, ..sample.prefixes[2] };
+    let other_bytes = ChunkDigest { checksum: 1, ..sample.prefixes[2] };
     for (version, sealed) in
         [(SEALED, sample.prefixes[4]), (SEALED, other_bytes), (Version(1), sample.prefixes[2])]
     {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::frame::Header;
-use protocol::{ChunkIndex, FileId, Handle, LeaseId, Sequence, Summary, Version, WriterId};
+use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Sequence, Version, WriterId};
 use tallyfs_store::{Store, StoreError};
 
 pub const LEASED: Version = Version(2);
@@ -15,21 +15,21 @@ pub struct Sample {
     pub handle: Handle,
     pub frames: Vec<Bytes>,
     /// `prefixes[n]` describes the first `n` frames.
-    pub prefixes: Vec<Summary>,
+    pub prefixes: Vec<ChunkDigest>,
 }
 
 impl Sample {
     pub fn new(index: u32, record_bytes: impl IntoIterator<Item = usize>) -> Self {
         let handle = LeaseId { file: FileId(7), version: LEASED }.handle(ChunkIndex(index));
-        let mut sample = Self { handle, frames: Vec::new(), prefixes: vec![Summary::default()] };
+        let mut sample = Self { handle, frames: Vec::new(), prefixes: vec![ChunkDigest::default()] };
         for (sequence, bytes) in record_bytes.into_iter().enumerate() {
             let payload: Vec<_> = (0..bytes).map(|at| (1 + (at + sequence) % 255) as u8).collect();
-            let mut summary = sample.whole();
+            let mut digest = sample.whole();
             let header = Header::record(WriterId(1), Sequence(sequence as u64), &payload);
-            let header = header.stamp(handle, summary.length);
-            summary.add(&header);
+            let header = header.stamp(handle, digest.length);
+            digest.add(&header);
             sample.frames.push([&header.encode()[..], &payload].concat().into());
-            sample.prefixes.push(summary);
+            sample.prefixes.push(digest);
         }
         sample
     }
@@ -39,7 +39,7 @@ impl Sample {
         Self::new(index, [1000; 5])
     }
 
-    pub fn whole(&self) -> Summary {
+    pub fn whole(&self) -> ChunkDigest {
         self.prefixes[self.frames.len()]
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use protocol::frame::{BadFrame, crc};
 use protocol::messages::heartbeat::DiskHealth;
-use protocol::{ClusterId, Decision, DiskId, LogIndex, Reign};
+use protocol::{ClusterId, DiskId, LeaderEpoch, LogIndex, LogPosition};
 use tallyfs_store::{
     Inspection, OpenError, Store, StoreError, Tuning, inspect, inspect_frames, replica_path,
 };
@@ -26,26 +26,26 @@ pub async fn open(dir: &Path) -> Store {
     Store::open(dir, brisk()).await.unwrap()
 }
 
-fn decision(index: u64) -> Decision {
-    Decision { index: LogIndex(index), reign: Reign(9) }
+fn log_position(index: u64) -> LogPosition {
+    LogPosition { index: LogIndex(index), epoch: LeaderEpoch(9) }
 }
 
 #[tokio::test]
-async fn a_disk_keeps_its_id_its_cluster_and_its_newest_decision() {
+async fn a_disk_keeps_its_id_its_cluster_and_its_newest_log_position() {
     let dir = tempdir().unwrap();
     let path = dir.path().join("not/there/yet");
     let store = open(&path).await;
     let disk = store.disk();
-    assert_eq!((store.cluster(), store.decision()), (None, None));
+    assert_eq!((store.cluster(), store.log_position()), (None, None));
     store.join(ClusterId(1)).await.unwrap();
-    store.remember(decision(20)).await.unwrap();
-    store.remember(decision(10)).await.unwrap();
+    store.remember(log_position(20)).await.unwrap();
+    store.remember(log_position(10)).await.unwrap();
     drop(store);
 
     let store = open(&path).await;
     assert_eq!(
-        (store.disk(), store.cluster(), store.decision()),
-        (disk, Some(ClusterId(1)), Some(decision(20)))
+        (store.disk(), store.cluster(), store.log_position()),
+        (disk, Some(ClusterId(1)), Some(log_position(20)))
     );
     assert_eq!(store.join(ClusterId(1)).await, Ok(()));
     let other = StoreError::OtherCluster { ours: ClusterId(1), theirs: ClusterId(2) };
@@ -65,7 +65,7 @@ async fn the_identity_file_is_as_documented() {
         fs::write(dir.path().join("identity"), before).unwrap();
         let store = open(dir.path()).await;
         assert_eq!((store.disk(), store.cluster()), (DiskId(0x11), Some(ClusterId(0x22))));
-        assert_eq!(store.decision(), Some(decision(0x33)));
+        assert_eq!(store.log_position(), Some(log_position(0x33)));
         assert_eq!(fs::read(dir.path().join("identity")).unwrap(), file);
     }
 }
@@ -194,7 +194,7 @@ async fn inspect_shows_what_verifies_and_what_does_not() {
     fs::write(&torn_path, &torn.bytes(5)[..2500]).unwrap();
 
     let Ok(Inspection::Disk(disk)) = inspect(dir.path()).await else { panic!("it is a disk") };
-    let found: Vec<_> = disk.replicas.iter().map(|replica| (replica.summary, replica.fault)).collect();
+    let found: Vec<_> = disk.replicas.iter().map(|replica| (replica.digest, replica.fault)).collect();
     assert_eq!(found, [(good.whole(), None), (torn.prefixes[2], Some(BadFrame::Incomplete))]);
     assert_eq!(disk.disk, store.disk());
 

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use protocol::Nonce;
-use protocol::messages::recovery::{BeginBackup, CatalogFacts, ReadBackup};
+use protocol::messages::recovery::{BeginBackup, CatalogInfo, ReadBackup};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -28,7 +28,7 @@ impl Backup {
         let unwritable = || format!("can't write {}", self.file.display());
         let mut draft = NamedTempFile::with_prefix_in(".tallyfs-backup-", dir).with_context(unwritable)?;
         let (client, nonce) = (global.cluster.connect().await?, Nonce(runtime::random()));
-        let facts = client.call(&BeginBackup { nonce }).await?;
+        let info = client.call(&BeginBackup { nonce }).await?;
         for block in 0.. {
             let Some(bytes) = client.call(&ReadBackup { nonce, block }).await? else { break };
             draft.write_all(&bytes).with_context(unwritable)?;
@@ -36,13 +36,13 @@ impl Backup {
         draft.as_file().sync_all().with_context(unwritable)?;
         draft.persist(&self.file).with_context(unwritable)?;
         runtime::disk::sync_dir(dir).await.with_context(unwritable)?;
-        report("Saved", &facts, global)
+        report("Saved", &info, global)
     }
 }
 
 pub fn report(
     done: &str,
-    CatalogFacts { index, as_of, files, chunks }: &CatalogFacts,
+    CatalogInfo { index, as_of, files, chunks }: &CatalogInfo,
     global: &Global,
 ) -> Result<()> {
     let as_of = show_time(*as_of);

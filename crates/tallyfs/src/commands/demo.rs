@@ -117,7 +117,7 @@ impl Story {
         let Self { killed, successor, figures, audit } = self;
         let (median, longest) = (figures.latency_ms(50.0), figures.latency_ms(100.0));
         show!("")?;
-        output::facts([
+        output::info([
             (
                 "Appended",
                 format!("{}, each record synced on three servers first", show_bytes(audit.read_bytes)),

@@ -91,7 +91,7 @@ impl Fsck {
             report.chunks += 1;
             report.replicas += chunk.holders.len() as u64;
             report.bytes += chunk.holders.len() as u64 * u64::from(chunk.length);
-            progress.update(format!("{path}: {} so far", report.summary()));
+            progress.update(format!("{path}: {} so far", report.digest()));
             faulty.extend((!faults.is_empty()).then_some((chunk, faults)));
         }
         report.files += 1;
@@ -165,7 +165,7 @@ fn replica_fault(chunk: &Location, Checked { version, verified }: &Checked) -> O
         Some(format!("the replica is at version {version}, and the chunk at {}", chunk.version))
     } else if verified.length < chunk.length {
         Some(format!("the replica is damaged: {} of its {} bytes verify", verified.length, chunk.length))
-    } else if matches!(chunk.state, ChunkState::Recorded { summary, .. } if summary != *verified) {
+    } else if matches!(chunk.state, ChunkState::Recorded { digest, .. } if digest != *verified) {
         Some("the replica verifies, but isn't what the coordinator recorded".to_owned())
     } else {
         None
@@ -173,7 +173,7 @@ fn replica_fault(chunk: &Location, Checked { version, verified }: &Checked) -> O
 }
 
 impl Report {
-    fn summary(&self) -> String {
+    fn digest(&self) -> String {
         let [files, chunks, replicas] = [self.files, self.chunks, self.replicas].map(show_count);
         format!("{files} files, {chunks} chunks, {replicas} replicas, {}", show_bytes(self.bytes))
     }
@@ -185,13 +185,13 @@ impl Report {
             return output::json(&described);
         }
         if self.problems.is_empty() {
-            return show!("Clean: {}", self.summary());
+            return show!("Clean: {}", self.digest());
         }
         let rows = self.problems.iter().map(|it| {
             let server = it.server.as_ref().map_or("-".to_owned(), Addr::to_string);
             [it.path.to_string(), it.index.to_string(), server, it.problem.clone()]
         });
         output::listing(["FILE", "CHUNK", "SERVER", "PROBLEM"], rows)?;
-        show!("{} problems in {}", show_count(self.problems.len() as u64), self.summary())
+        show!("{} problems in {}", show_count(self.problems.len() as u64), self.digest())
     }
 }

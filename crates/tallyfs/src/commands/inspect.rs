@@ -50,7 +50,7 @@ impl Inspect {
 }
 
 fn print_disk(disk: &DiskInspection) -> Result<()> {
-    output::facts([
+    output::info([
         ("disk", disk.disk.to_string()),
         ("cluster", disk.cluster.map_or("none yet".to_owned(), |cluster| cluster.to_string())),
         ("replicas", show_count(disk.replicas.len() as u64)),
@@ -68,14 +68,14 @@ fn print_disk(disk: &DiskInspection) -> Result<()> {
 }
 
 fn print_replicas(replicas: &[ReplicaInspection]) -> Result<()> {
-    let rows = replicas.iter().map(|ReplicaInspection { handle, version, summary, fault, .. }| {
+    let rows = replicas.iter().map(|ReplicaInspection { handle, version, digest, fault, .. }| {
         let state = match fault {
-            Some(fault) => format!("at {}: {fault}", summary.length),
-            None if summary.padded => "ok, padded".to_owned(),
+            Some(fault) => format!("at {}: {fault}", digest.length),
+            None if digest.padded => "ok, padded".to_owned(),
             None => "ok".to_owned(),
         };
-        let (length, records) = (summary.length.to_string(), summary.records.to_string());
-        [handle.to_string(), version.to_string(), length, records, format!("{:08x}", summary.checksum), state]
+        let (length, records) = (digest.length.to_string(), digest.records.to_string());
+        [handle.to_string(), version.to_string(), length, records, format!("{:08x}", digest.checksum), state]
     });
     output::listing(["HANDLE", "VERSION", "LENGTH", "RECORDS", "CHECKSUM", "STATE"], rows)
 }
@@ -122,11 +122,11 @@ fn disk_to_json(disk: &DiskInspection) -> Value {
 }
 
 fn replica_to_json(replica: &ReplicaInspection) -> Value {
-    let ReplicaInspection { path, handle, version, file_bytes, summary, fault } = replica;
+    let ReplicaInspection { path, handle, version, file_bytes, digest, fault } = replica;
     json!({
         "path": path.to_string_lossy(), "handle": handle.to_string(), "file": handle.lease.file,
-        "index": handle.index, "version": version, "file_bytes": file_bytes, "length": summary.length,
-        "records": summary.records, "checksum": summary.checksum, "padded": summary.padded,
+        "index": handle.index, "version": version, "file_bytes": file_bytes, "length": digest.length,
+        "records": digest.records, "checksum": digest.checksum, "padded": digest.padded,
         "fault": fault.as_ref().map(ToString::to_string),
     })
 }

@@ -1,6 +1,6 @@
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::upkeep::PreviewDrop;
+use protocol::messages::housekeeping::PreviewDrop;
 
 use crate::Global;
 use crate::consent::Consent;

@@ -1,6 +1,6 @@
 use anyhow::Result;
 use client::Client;
-use protocol::messages::upkeep::{AskRepair, Limits, Rebalance, RepairFacts, SetLimits};
+use protocol::messages::housekeeping::{AskRepair, Limits, Rebalance, RepairInfo, SetLimits};
 use serde_json::{Value, json};
 
 use crate::progress::{Progress, describe_stuck};
@@ -67,13 +67,13 @@ impl Repair {
         let client = global.cluster.connect().await?;
         match self {
             Self::Status { wait } => {
-                let facts = follow(&client, |facts| !wait || is_done(facts)).await?;
-                if global.json { output::json(&to_json(&facts)) } else { print(&facts) }
+                let info = follow(&client, |info| !wait || is_done(info)).await?;
+                if global.json { output::json(&to_json(&info)) } else { print(&info) }
             }
             Self::Limit(limit) => limit.run(&client, global.json).await,
             Self::Rebalance { no_wait } => {
                 client.change(&Rebalance).await?;
-                follow(&client, |facts| no_wait || !facts.rebalancing).await.map(drop)
+                follow(&client, |info| no_wait || !info.rebalancing).await.map(drop)
             }
         }
     }
@@ -100,28 +100,28 @@ impl Limit {
     }
 }
 
-fn is_done(facts: &RepairFacts) -> bool {
-    let census = facts.census;
-    let chunks = census.under_replicated + census.to_drain + census.to_spread;
-    chunks + facts.provisional_seals + facts.copies_under_way + facts.disks_to_reconcile == 0
-        && !facts.rebalancing
+fn is_done(info: &RepairInfo) -> bool {
+    let replication = info.replication;
+    let chunks = replication.under_replicated + replication.to_drain + replication.to_spread;
+    chunks + info.provisional_seals + info.copies_under_way + info.disks_to_reconcile == 0
+        && !info.rebalancing
 }
 
-async fn follow(client: &Client, is_over: impl Fn(&RepairFacts) -> bool) -> Result<RepairFacts> {
+async fn follow(client: &Client, is_over: impl Fn(&RepairInfo) -> bool) -> Result<RepairInfo> {
     let mut progress = Progress::new();
     loop {
-        let facts = client.call(&AskRepair).await?;
-        if is_over(&facts) {
-            return Ok(facts);
+        let info = client.call(&AskRepair).await?;
+        if is_over(&info) {
+            return Ok(info);
         }
         let left = format!(
             "{} chunks under-replicated ({} in their grace period), {} disks to reconcile; {} copied",
-            show_count(facts.census.under_replicated),
-            show_count(facts.census.in_grace),
-            show_count(facts.disks_to_reconcile),
-            show_bytes(facts.totals.copied_bytes),
+            show_count(info.replication.under_replicated),
+            show_count(info.replication.in_grace),
+            show_count(info.disks_to_reconcile),
+            show_bytes(info.totals.copied_bytes),
         );
-        progress.show(&left, &facts.stuck).await;
+        progress.show(&left, &info.stuck).await;
     }
 }
 
@@ -136,15 +136,16 @@ fn show_limits(limits: &Limits) -> String {
     format!("{server} a server, {rack} a rack, {cluster} in all; {yielding} to appends")
 }
 
-fn print(facts: &RepairFacts) -> Result<()> {
-    let RepairFacts { census, totals, .. } = facts;
+fn print(info: &RepairInfo) -> Result<()> {
+    let RepairInfo { replication, totals, .. } = info;
     let [under, unavailable, one_copy, in_grace] =
-        [census.under_replicated, census.unavailable, census.one_copy, census.in_grace].map(show_count);
-    let yielded = facts.yielded_to.map(|rate| format!(", for now to {}", show_rate(rate)));
-    let rebalancing = if facts.rebalancing { "; rebalancing" } else { "" };
+        [replication.under_replicated, replication.unavailable, replication.one_copy, replication.in_grace]
+            .map(show_count);
+    let yielded = info.yielded_to.map(|rate| format!(", for now to {}", show_rate(rate)));
+    let rebalancing = if info.rebalancing { "; rebalancing" } else { "" };
     let lines = [
-        ("state", if is_done(facts) { "nothing to do" } else { "work to do" }.to_owned()),
-        ("chunks", show_count(census.chunks)),
+        ("state", if is_done(info) { "nothing to do" } else { "work to do" }.to_owned()),
+        ("chunks", show_count(replication.chunks)),
         (
             "under-replicated",
             format!(
@@ -155,17 +156,17 @@ fn print(facts: &RepairFacts) -> Result<()> {
             "to move",
             format!(
                 "{} off draining servers, {} to another rack{rebalancing}",
-                census.to_drain, census.to_spread
+                replication.to_drain, replication.to_spread
             ),
         ),
         (
             "under way",
             format!(
                 "{} copies, {} seals to confirm, {} disks to reconcile",
-                facts.copies_under_way, facts.provisional_seals, facts.disks_to_reconcile
+                info.copies_under_way, info.provisional_seals, info.disks_to_reconcile
             ),
         ),
-        ("limits", show_limits(&facts.limits) + &yielded.unwrap_or_default()),
+        ("limits", show_limits(&info.limits) + &yielded.unwrap_or_default()),
         (
             "since the election",
             format!(
@@ -179,21 +180,21 @@ fn print(facts: &RepairFacts) -> Result<()> {
             ),
         ),
     ];
-    let stuck = facts.stuck.iter().map(|(reason, chunks)| ("STUCK", describe_stuck(reason, *chunks)));
-    output::facts(lines.into_iter().chain(stuck))
+    let stuck = info.stuck.iter().map(|(reason, chunks)| ("STUCK", describe_stuck(reason, *chunks)));
+    output::info(lines.into_iter().chain(stuck))
 }
 
 /// The census and the totals are at the top level, beside the rest.
-fn to_json(facts: &RepairFacts) -> Value {
-    let mut described = json!(facts);
+fn to_json(info: &RepairInfo) -> Value {
+    let mut described = json!(info);
     let fields = described.as_object_mut().expect("it is a struct");
     for nested in ["census", "totals"] {
         if let Some(Value::Object(nested)) = fields.remove(nested) {
             fields.extend(nested);
         }
     }
-    described["done"] = json!(is_done(facts));
+    described["done"] = json!(is_done(info));
     described["stuck"] =
-        facts.stuck.iter().map(|(why, chunks)| json!({ "reason": why, "chunks": chunks })).collect();
+        info.stuck.iter().map(|(why, chunks)| json!({ "reason": why, "chunks": chunks })).collect();
     described
 }

@@ -26,14 +26,14 @@ pub struct Restore {
 impl Restore {
     pub async fn run(self, global: &Global) -> Result<()> {
         let mut backup = coordinator::Backup::read(&self.from).await?;
-        let facts = backup.machine.facts();
+        let info = backup.machine.info();
         let Some((dir, addr)) = self.dir.zip(self.advertise) else {
-            return report("It is sound, and holds", &facts, global);
+            return report("It is sound, and holds", &info, global);
         };
         backup.machine.mark_restored();
         let identity = rpc::Identity::default().with(global.cluster.login.credentials()).to_coordinators();
         backup.restore(&dir, &addr, global.cluster.given(), identity).await?;
-        report("Restored", &facts, global)?;
+        report("Restored", &info, global)?;
         say!(
             "Now start this coordinator, and the others with empty directories. Then run `tallyfs accept-loss`."
         );

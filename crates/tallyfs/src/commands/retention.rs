@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::upkeep::{self, AskRetention, PreviewDrop, RetentionFacts, SetRetention};
+use protocol::messages::housekeeping::{self, AskRetention, PreviewDrop, RetentionInfo, SetRetention};
 use serde_json::json;
 
 use crate::consent::{Consent, show_drop, show_retention};
@@ -36,7 +36,8 @@ impl Retention {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
         if self.age.is_some() || self.size.is_some() || self.forever || self.clear {
-            let retention = (!self.clear).then_some(upkeep::Retention { age: self.age, bytes: self.size });
+            let retention =
+                (!self.clear).then_some(housekeeping::Retention { age: self.age, bytes: self.size });
             let change = SetRetention { path: self.path.clone(), retention };
             let preview = client.call(&PreviewDrop::SetRetention(change.clone())).await?;
             if let Some(rule) = preview.retention.map(show_retention) {
@@ -45,16 +46,16 @@ impl Retention {
             }
             client.change(&change).await?;
         }
-        let facts = client.call(&AskRetention { path: self.path.clone() }).await?;
-        let upkeep::Retention { age, bytes } = facts.as_ref().map(|it| it.retention).unwrap_or_default();
-        let set_on = facts.map(|RetentionFacts { set_on, .. }| set_on);
+        let info = client.call(&AskRetention { path: self.path.clone() }).await?;
+        let housekeeping::Retention { age, bytes } = info.as_ref().map(|it| it.retention).unwrap_or_default();
+        let set_on = info.map(|RetentionInfo { set_on, .. }| set_on);
         if global.json {
             let age_s = age.map(|age| age.as_secs_f64());
             return output::json(
                 &json!({ "path": self.path, "age_s": age_s, "bytes": bytes, "set_on": set_on }),
             );
         }
-        let rule = show_retention(upkeep::Retention { age, bytes });
+        let rule = show_retention(housekeeping::Retention { age, bytes });
         let inherited =
             set_on.filter(|set_on| *set_on != self.path).map(|set_on| format!(", as set on {set_on}"));
         show!("{} keeps {rule}{}", self.path, inherited.unwrap_or_default())

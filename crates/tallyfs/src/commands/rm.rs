@@ -1,6 +1,6 @@
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::upkeep::EmptyTrash;
+use protocol::messages::housekeeping::EmptyTrash;
 
 use crate::Global;
 use crate::consent::Consent;

@@ -3,7 +3,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail};
 use client::Client;
 use protocol::messages::heartbeat::DiskHealth;
-use protocol::messages::upkeep::{AskRepair, DiskFacts, Forget, ListServers, Mode, ServerFacts, SetMode};
+use protocol::messages::housekeeping::{AskRepair, DiskInfo, Forget, ListServers, Mode, ServerInfo, SetMode};
 use protocol::{Addr, DiskId};
 use serde_json::{Value, json};
 
@@ -75,7 +75,7 @@ impl Server {
     }
 }
 
-async fn find(client: &Client, addr: &Addr) -> Result<ServerFacts> {
+async fn find(client: &Client, addr: &Addr) -> Result<ServerInfo> {
     let found = client.call(&ListServers).await?.into_iter().find(|server| server.addr == *addr);
     found.ok_or_else(|| Exit::Failed.because(format!("no server has the address {addr}; see `server list`")))
 }
@@ -117,7 +117,7 @@ async fn maintain(client: &Client, addr: &Addr, until: SystemTime) -> Result<()>
     }
 }
 
-fn forget_warning(server: &ServerFacts, disk: Option<DiskId>) -> String {
+fn forget_warning(server: &ServerInfo, disk: Option<DiskId>) -> String {
     let replicas = sum(server, |it| if disk.is_none_or(|disk| disk == it.disk) { it.replicas } else { 0 });
     format!(
         "{} has {} replicas there. Any record that is on no other disk will be given up for good.",
@@ -126,7 +126,7 @@ fn forget_warning(server: &ServerFacts, disk: Option<DiskId>) -> String {
     )
 }
 
-fn list(servers: &[ServerFacts], as_json: bool) -> Result<()> {
+fn list(servers: &[ServerInfo], as_json: bool) -> Result<()> {
     if as_json {
         return output::json(&Value::from_iter(servers.iter().map(to_json)));
     }
@@ -158,11 +158,11 @@ fn list(servers: &[ServerFacts], as_json: bool) -> Result<()> {
     output::listing(["ADDR", "RACK", "DISKS", "REPLICAS", "HOLDS", "FREE", "LEASES", "STATE"], rows)
 }
 
-fn sum(server: &ServerFacts, figure: impl Fn(&DiskFacts) -> u64) -> u64 {
+fn sum(server: &ServerInfo, figure: impl Fn(&DiskInfo) -> u64) -> u64 {
     server.disks.iter().map(figure).fold(0, u64::saturating_add)
 }
 
-fn state(server: &ServerFacts) -> &'static str {
+fn state(server: &ServerInfo) -> &'static str {
     match server.mode {
         Mode::InService if server.silent_for.is_some() => "down",
         Mode::InService => "up",
@@ -172,7 +172,7 @@ fn state(server: &ServerFacts) -> &'static str {
     }
 }
 
-fn health(disk: &DiskFacts) -> &'static str {
+fn health(disk: &DiskInfo) -> &'static str {
     match disk.health {
         Some(DiskHealth::Healthy) => "healthy",
         Some(DiskHealth::Full) => "full",
@@ -181,8 +181,8 @@ fn health(disk: &DiskFacts) -> &'static str {
     }
 }
 
-fn to_json(server: &ServerFacts) -> Value {
-    let disk = |disk: &DiskFacts| {
+fn to_json(server: &ServerInfo) -> Value {
+    let disk = |disk: &DiskInfo| {
         json!({
             "id": disk.disk.to_string(), "health": health(disk), "replicas": disk.replicas,
             "replica_bytes": disk.replica_bytes, "free_bytes": disk.free_bytes, "total_bytes": disk.total_bytes,

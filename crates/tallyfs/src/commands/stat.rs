@@ -20,13 +20,13 @@ impl Stat {
         if global.json {
             return output::json(&to_json(&self.path, &entry));
         }
-        let mut facts = vec![
+        let mut info = vec![
             ("path", self.path.to_string()),
             ("type", kind(&entry).into()),
             ("created", show_time(entry.created)),
         ];
         if let Some(file) = entry.file {
-            facts.extend([
+            info.extend([
                 ("id", file.id.to_string()),
                 ("records", show_count(file.records)),
                 ("size", show_bytes(file.payload_bytes)),
@@ -35,7 +35,7 @@ impl Stat {
                 ("open", if file.open { "yes" } else { "no" }.into()),
             ]);
         }
-        output::facts(facts)
+        output::info(info)
     }
 }
 

@@ -52,7 +52,7 @@ fn print(status: &ClusterStatus) -> Result<()> {
         show_count(status.under_replicated),
         show_count(status.unavailable)
     );
-    let facts = [
+    let info = [
         ("cluster", format!("{}, {health}", status.cluster)),
         (
             "leader",
@@ -80,15 +80,15 @@ fn print(status: &ClusterStatus) -> Result<()> {
     ];
     let alarms = status.alarms.iter().map(|alarm| ("ALARM", alarm.clone()));
     let notices = status.notices.iter().map(|notice| ("notice", notice.clone()));
-    output::facts(facts.into_iter().chain(alarms).chain(notices))?;
+    output::info(info.into_iter().chain(alarms).chain(notices))?;
     if status.failovers.is_empty() {
         return Ok(());
     }
     show!("\nLatest failovers")?;
     let rows = status.failovers.iter().take(FAILOVERS_SHOWN).map(|failover| {
-        let accused = failover.accused.as_ref().map_or("-".to_owned(), ToString::to_string);
+        let suspect = failover.suspect.as_ref().map_or("-".to_owned(), ToString::to_string);
         let sealed = failover.sealed_after.map_or("not yet".to_owned(), |time| format!("{time:.0?}"));
-        [show_time(failover.at), failover.path.clone(), accused, sealed, failover.reason.to_string()]
+        [show_time(failover.at), failover.path.clone(), suspect, sealed, failover.reason.to_string()]
     });
     output::listing(["WHEN", "FILE", "SERVER", "SEALED IN", "WHY"], rows)
 }
@@ -106,7 +106,7 @@ fn failover_to_json(failover: &Failover) -> Value {
         "path": failover.path,
         "lease": failover.lease.to_string(),
         "reason": failover.reason.to_string(),
-        "accused": failover.accused,
+        "accused": failover.suspect,
         "sealed_after_ms": failover.sealed_after.map(|time| time.as_secs_f64() * 1e3),
     })
 }

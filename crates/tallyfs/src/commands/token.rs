@@ -1,7 +1,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use protocol::messages::tokens::{CreateToken, ListTokens, RevokeToken, RotatePassKey, TokenFacts};
+use protocol::messages::tokens::{CreateToken, ListTokens, RevokeToken, RotatePassKey, TokenInfo};
 use protocol::{FilePath, Rights, Secret, TokenId, TokenKey};
 use serde_json::{Value, json};
 
@@ -80,15 +80,15 @@ impl Token {
     }
 }
 
-fn list(mut tokens: Vec<TokenFacts>, as_json: bool) -> Result<()> {
+fn list(mut tokens: Vec<TokenInfo>, as_json: bool) -> Result<()> {
     tokens.sort_by_key(|token| token.created);
-    let state = |token: &TokenFacts| match token {
-        TokenFacts { revoked: Some(_), .. } => "revoked",
-        TokenFacts { expires: Some(expires), .. } if *expires <= SystemTime::now() => "expired",
+    let state = |token: &TokenInfo| match token {
+        TokenInfo { revoked: Some(_), .. } => "revoked",
+        TokenInfo { expires: Some(expires), .. } if *expires <= SystemTime::now() => "expired",
         _ => "good",
     };
     if as_json {
-        let describe = |it: &TokenFacts| {
+        let describe = |it: &TokenInfo| {
             json!({
                 "id": it.id.to_string(), "name": it.name, "rights": it.rights.to_string(), "path": it.scope,
                 "state": state(it), "created": show_time(it.created), "expires": it.expires.map(show_time),
@@ -96,7 +96,7 @@ fn list(mut tokens: Vec<TokenFacts>, as_json: bool) -> Result<()> {
         };
         return output::json(&Value::from_iter(tokens.iter().map(describe)));
     }
-    let row = |it: &TokenFacts| {
+    let row = |it: &TokenInfo| {
         let expires = it.expires.map_or("never".to_owned(), show_time);
         [
             it.id.to_string(),

@@ -1,6 +1,6 @@
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::upkeep::{EmptyTrash, ListTrash, Trashed};
+use protocol::messages::housekeeping::{EmptyTrash, ListTrash, Trashed};
 use serde_json::{Value, json};
 
 use crate::consent::Consent;

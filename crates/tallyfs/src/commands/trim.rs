@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use protocol::messages::upkeep::{self, Keep, PreviewDrop, Retention};
+use protocol::messages::housekeeping::{self, Keep, PreviewDrop, Retention};
 use protocol::{FilePath, Offset};
 use serde_json::json;
 
@@ -36,7 +36,7 @@ impl Trim {
         let keep =
             self.before.map_or(Keep::Within(Retention { age: self.age, bytes: self.size }), Keep::From);
         let client = global.cluster.connect().await?;
-        let trim = upkeep::Trim { path: self.path.clone(), keep };
+        let trim = housekeeping::Trim { path: self.path.clone(), keep };
         let preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
         let kept = match keep {
             Keep::From(offset) => format!("what is from offset {offset} on"),

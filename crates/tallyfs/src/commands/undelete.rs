@@ -1,5 +1,5 @@
 use anyhow::Result;
-use protocol::messages::upkeep::{self, PreviewDrop};
+use protocol::messages::housekeeping::{self, PreviewDrop};
 use protocol::{FilePath, Nonce};
 
 use crate::Global;
@@ -24,7 +24,7 @@ impl Undelete {
         let client = global.cluster.connect().await?;
         let change = PreviewDrop::Undelete { from: self.path.clone(), to: to.clone() };
         self.consent.ask_to_move(&client, &change, &to).await?;
-        let request = upkeep::Undelete { nonce: Nonce(runtime::random()), path: self.path, to };
+        let request = housekeeping::Undelete { nonce: Nonce(runtime::random()), path: self.path, to };
         Ok(client.change(&request).await?)
     }
 }

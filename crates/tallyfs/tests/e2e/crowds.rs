@@ -59,9 +59,9 @@ fn assert_few_false_failovers(status: &ClusterStatus, files: usize, starved: Dur
     for failover in &status.failovers {
         let is_timeout = matches!(
             failover.reason,
-            Reason::Suspected(Cause::Silent | Cause::Slow)
+            Reason::Reported(Cause::Silent | Cause::Slow)
                 | Reason::MissedHeartbeats
-                | Reason::NudgeUnanswered
+                | Reason::LeaseUnacknowledged
                 | Reason::HandOverOverdue
                 | Reason::ClientCannotReach
         );

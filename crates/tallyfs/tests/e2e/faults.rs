@@ -16,7 +16,7 @@ use crate::trial::{MB, Trial, acknowledged};
 #[derive(Clone, Copy)]
 enum Victims {
     /// Of the file's lease. The primary's is 0.
-    Seats(&'static [usize]),
+    Replicas(&'static [usize]),
     Leader,
     Everyone,
 }
@@ -25,14 +25,14 @@ impl Victims {
     async fn find(self, cluster: &Cluster) -> Vec<usize> {
         let client = cluster.client();
         let addrs = match self {
-            Self::Seats(seats) => {
+            Self::Replicas(replicas) => {
                 let file = client.open("/trial/0", false).await.unwrap().file;
                 let lease = loop {
                     if let Some(lease) = client.call(&AwaitLease { file, past: Version(0) }).await.unwrap() {
                         break lease;
                     }
                 };
-                seats.iter().map(|&seat| lease.seats[seat].addr.clone()).collect()
+                replicas.iter().map(|&replica| lease.replicas[replica].addr.clone()).collect()
             }
             Self::Leader => vec![client.call(&Status).await.unwrap().leader],
             Self::Everyone => return (0..cluster.plan().nodes.len()).collect(),
@@ -131,13 +131,13 @@ macro_rules! at_both_chunk_sizes {
 }
 
 at_both_chunk_sizes! {
-    nothing_is_lost_when_the_primary_is_killed: killed(Victims::Seats(&[0]));
-    nothing_is_lost_when_a_secondary_is_killed: killed(Victims::Seats(&[1]));
-    nothing_is_lost_when_the_primary_pauses_for_two_seconds: paused(Victims::Seats(&[0]), Duration::from_secs(2));
-    nothing_is_lost_when_the_primary_pauses_past_its_lease: paused(Victims::Seats(&[0]), longer_than_a_lease());
-    nothing_is_lost_when_the_primary_and_first_secondary_are_wiped: wiped(Victims::Seats(&[0, 1]));
-    nothing_is_lost_when_the_primary_and_second_secondary_are_wiped: wiped(Victims::Seats(&[0, 2]));
-    nothing_is_lost_when_both_secondaries_are_wiped: wiped(Victims::Seats(&[1, 2]));
+    nothing_is_lost_when_the_primary_is_killed: killed(Victims::Replicas(&[0]));
+    nothing_is_lost_when_a_secondary_is_killed: killed(Victims::Replicas(&[1]));
+    nothing_is_lost_when_the_primary_pauses_for_two_seconds: paused(Victims::Replicas(&[0]), Duration::from_secs(2));
+    nothing_is_lost_when_the_primary_pauses_past_its_lease: paused(Victims::Replicas(&[0]), longer_than_a_lease());
+    nothing_is_lost_when_the_primary_and_first_secondary_are_wiped: wiped(Victims::Replicas(&[0, 1]));
+    nothing_is_lost_when_the_primary_and_second_secondary_are_wiped: wiped(Victims::Replicas(&[0, 2]));
+    nothing_is_lost_when_both_secondaries_are_wiped: wiped(Victims::Replicas(&[1, 2]));
     nothing_is_lost_when_the_leader_is_killed: killed(Victims::Leader);
     nothing_is_lost_when_the_leader_pauses: paused(Victims::Leader, Duration::from_secs(4));
     nothing_is_lost_when_everything_is_killed_at_once: all_killed_and_restarted();

@@ -14,12 +14,12 @@ use protocol::messages::heartbeat::Register;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::ListMembers;
 use protocol::messages::namespace::Stat;
-use protocol::messages::orders::Nudge;
+use protocol::messages::orders::NotifyLease;
 use protocol::messages::replication::Confirm;
 use protocol::messages::tokens::{AskPass, ListTokens};
 use protocol::{
-    Access, Addr, Incarnation, Lease, Offset, Pass, Refusal, Request, Rights, Role, Secret, Sequence, Token,
-    Version, Warrant, WriterId,
+    Access, Addr, Authorization, Incarnation, Lease, Offset, Pass, Refusal, Request, Rights, Role, Secret,
+    Sequence, Token, Version, WriterId,
 };
 use rpc::{CallError, Connection, Credentials, Identity};
 use serde::{Deserialize, Serialize};
@@ -30,15 +30,15 @@ use crate::harness::{Cluster, PATIENCE, eventually, tallyfs};
 
 const FILE: &str = "/logs/web";
 
-/// Every chunkserver has a seat in every lease.
+/// Every chunkserver has a replica in every lease.
 struct Secured {
     cluster: Cluster,
     tokio: Runtime,
 }
 
-/// A request with whatever warrant an attacker chooses to put after it.
+/// A request with whatever authorization an attacker chooses to put after it.
 #[derive(Clone, Serialize, Deserialize)]
-struct Shown<R>(R, Warrant);
+struct Shown<R>(R, Authorization);
 
 impl<R: Request> Request for Shown<R> {
     type Reply = R::Reply;
@@ -211,33 +211,34 @@ fn every_chunkserver_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_
     let lease = secured.lease(&good).id;
     let tail = Tail { lease, from: Offset(0), max_bytes: 0, wait: false };
     let append = Append { lease, writer: WriterId(1), oldest_outstanding: Sequence(0) };
-    let ask = |warrant: &Warrant| {
+    let ask = |authorization: &Authorization| {
         let (kind, who) = (Kind::Chunkserver, || nobody(&good));
         [
-            secured.ask_all(kind, who(), &Shown(read.clone(), warrant.clone())),
-            secured.ask_all(kind, who(), &Shown(tail.clone(), warrant.clone())),
-            secured.ask_all(kind, who(), &Shown(append.clone(), warrant.clone())),
+            secured.ask_all(kind, who(), &Shown(read.clone(), authorization.clone())),
+            secured.ask_all(kind, who(), &Shown(tail.clone(), authorization.clone())),
+            secured.ask_all(kind, who(), &Shown(append.clone(), authorization.clone())),
         ]
     };
-    let all_refuse = |pass, why| ask(&Warrant::Pass(pass)).iter().flatten().all(|answer| says(answer, why));
+    let all_refuse =
+        |pass, why| ask(&Authorization::Pass(pass)).iter().flatten().all(|answer| says(answer, why));
     let is_let_in = |answer: &_| {
         use Refusal::{NoDisk, NoLease, NoReplica};
         matches!(answer, Ok(()) | Err(CallError::Refused(NoDisk | NoLease | NoReplica)))
     };
     let pass = secured.pass(&good, FILE);
-    assert!(ask(&Warrant::Pass(pass)).iter().flatten().all(is_let_in));
+    assert!(ask(&Authorization::Pass(pass)).iter().flatten().all(is_let_in));
 
     all_say(secured.ask_all(Kind::Chunkserver, None, &read), "the cluster is secured");
     all_say(secured.ask_all(Kind::Chunkserver, nobody(&good), &read), "has no token");
-    ask(&Warrant::Token(good.key)).into_iter().for_each(|answers| all_say(answers, "takes passes"));
+    ask(&Authorization::Token(good.key)).into_iter().for_each(|answers| all_say(answers, "takes passes"));
 
     let (mut altered, other_file) = (secured.pass(&good, "/other"), secured.pass(&good, "/other"));
     altered.file = file;
     let forged = Pass::new(&Secret::draw(runtime::random), pass.token, file, Rights::ADMIN, pass.until);
     assert!(all_refuse(altered, "isn't the coordinator's") && all_refuse(forged, "isn't the coordinator's"));
     assert!(all_refuse(other_file, "may not"));
-    let [_, _, appends] = ask(&Warrant::Pass(secured.pass(&secured.token("--rights read"), FILE)));
-    let [reads, tails, _] = ask(&Warrant::Pass(secured.pass(&secured.token("--rights append"), FILE)));
+    let [_, _, appends] = ask(&Authorization::Pass(secured.pass(&secured.token("--rights read"), FILE)));
+    let [reads, tails, _] = ask(&Authorization::Pass(secured.pass(&secured.token("--rights append"), FILE)));
     [appends, reads, tails].into_iter().for_each(|answers| all_say(answers, "may not"));
 
     let expiring = secured.pass(&secured.token("--rights admin --expires 8s"), FILE);
@@ -252,10 +253,11 @@ fn every_chunkserver_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_
 fn nobody_can_act_above_their_role() {
     let secured = Secured::start();
     let admin = secured.token("--rights admin");
-    let (lease, pass) = (secured.lease(&admin).id, Warrant::Pass(secured.pass(&admin, FILE)));
+    let (lease, pass) = (secured.lease(&admin).id, Authorization::Pass(secured.pass(&admin, FILE)));
     let (addr, rack) = ("127.0.0.1:1".into(), "rack".to_owned());
-    let register = Register { addr, rack, incarnation: Incarnation(1), disks: Vec::new(), decision: None };
-    let (order, confirm) = (Nudge { lease }, Confirm { lease, commit: Offset(0) });
+    let register =
+        Register { addr, rack, incarnation: Incarnation(1), disks: Vec::new(), log_position: None };
+    let (order, confirm) = (NotifyLease { lease }, Confirm { lease, commit: Offset(0) });
     let (coordinators, servers) = (Kind::Coordinator, Kind::Chunkserver);
 
     none_answers(secured.ask_all(coordinators, bearer_of(&admin), &register), "no token allows");
@@ -415,7 +417,7 @@ fn rotating_the_key_ends_every_pass_and_interrupts_no_client() {
     let append = async || appender.append("more").await.map_err(AppendError::Refused)?.await;
     secured.tokio.block_on(append()).unwrap();
     let tail = Tail { lease: secured.lease(&token).id, from: Offset(0), max_bytes: 0, wait: false };
-    let old = Shown(tail, Warrant::Pass(secured.pass(&token, FILE)));
+    let old = Shown(tail, Authorization::Pass(secured.pass(&token, FILE)));
     let ask = || secured.ask_all(Kind::Chunkserver, nobody(&token), &old);
     assert!(!ask().iter().any(|answer| says(answer, "isn't the coordinator's")));
 
@@ -490,7 +492,7 @@ fn a_token_that_sends_another_writers_id_hides_none_of_its_records() {
     eventually("the forgery is appended", || {
         let lease = secured.lease(&forger);
         let request = Append { lease: lease.id, writer, oldest_outstanding: sequence };
-        let request = Shown(request, Warrant::Pass(secured.pass(&forger, FILE)));
+        let request = Shown(request, Authorization::Pass(secured.pass(&forger, FILE)));
         secured.tokio.block_on(async {
             let connection =
                 Connection::open(lease.primary().addr.clone(), Identity::client().with(nobody(&forger)));

@@ -8,18 +8,18 @@ use std::time::{Duration, SystemTime};
 
 use consensus::{MAX_COMMAND_BYTES, Machine, PartId};
 use coordinator::catalog::{
-    Catalog, Command, Proof, Proposal, ROOT, Reseal, Revision, Settings, Terms, Upkeep, Uptime,
+    Catalog, Command, Housekeeping, Proof, Proposal, ROOT, Reseal, Revision, Settings, Terms, Uptime,
 };
 use coordinator::seal::{Kept, Verdict};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
+use protocol::messages::housekeeping::Retention;
 use protocol::messages::layout::Locate;
 use protocol::messages::namespace::{List, Remove, Rename};
-use protocol::messages::upkeep::Retention;
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{
-    Access, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LogIndex, Nonce, Offset, Reign, Rights, Seat,
-    Secret, Summary, TokenId, TokenKey,
+    Access, ChunkDigest, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaderEpoch, LogIndex, Nonce,
+    Offset, ReplicaSlot, Rights, Secret, TokenId, TokenKey,
 };
 use serde::Deserialize;
 
@@ -33,15 +33,15 @@ const NODES_MAX: usize = 1000;
 /// How many of each thing a command can name.
 const CHOICES: usize = 4;
 
-const FULL: Summary = Summary { length: CHUNK_BYTES, checksum: 1, records: 2, padded: true };
-const HALF: Summary = Summary { length: CHUNK_BYTES / 2, checksum: 2, records: 1, padded: false };
+const FULL: ChunkDigest = ChunkDigest { length: CHUNK_BYTES, checksum: 1, records: 2, padded: true };
+const HALF: ChunkDigest = ChunkDigest { length: CHUNK_BYTES / 2, checksum: 2, records: 1, padded: false };
 
 #[derive(Deserialize)]
 enum Step {
     Apply(Command),
     ApplyLater(u32, Command),
     /// These two are commands too. They are drawn more often, since they have the most to reach.
-    Upkeep(Upkeep),
+    Housekeeping(Housekeeping),
     Rename(Rename),
     Snapshot,
     /// Draws the next few steps again and again, each time from the catalog as it has become.
@@ -76,29 +76,29 @@ impl Log {
         let mut log = Self::default();
         let chunk_size = CHUNK_BYTES.try_into().unwrap();
         log.apply(Command::Found(Settings { chunk_size, ..Settings::default() }));
-        log.apply(Command::BeginReign(Reign(1)));
-        let seat = |nth| Seat {
+        log.apply(Command::BeginEpoch(LeaderEpoch(1)));
+        let replica = |nth| ReplicaSlot {
             addr: format!("server{nth}:1").into(),
             disk: DiskId(nth),
             incarnation: Incarnation(nth),
         };
-        for Seat { addr, disk, incarnation } in (0..4).map(seat) {
+        for ReplicaSlot { addr, disk, incarnation } in (0..4).map(replica) {
             let (rack, disks) = (format!("rack{}", disk.0 % 3), vec![disk]);
-            log.apply(Command::Register(Register { addr, rack, incarnation, disks, decision: None }));
+            log.apply(Command::Register(Register { addr, rack, incarnation, disks, log_position: None }));
         }
         for name in ["/a/a", "/a/b", "/b", "/c/a"] {
             log.apply(Command::Create(log.nonce(), name.parse().unwrap()));
             let file = log.leader.resolve(&name.parse().unwrap()).unwrap();
-            let terms = Terms { seats: [0, 1, 2].map(seat), reach: 200 };
+            let terms = Terms { replicas: [0, 1, 2].map(replica), reach: 200 };
             log.apply(Command::Grant { file, terms }.by(Some(TokenId(file.0 % 2))));
             let lease = log.leader.current_lease(file).unwrap().lease.id;
             let commit = chunk_size.start_of(ChunkIndex(2));
             let progress = Progress { lease, commit, first: ChunkIndex(0), chunks: vec![FULL; 2] };
             log.apply(Command::Progress { reports: vec![progress], reach: 200 });
             if name != "/a/a" {
-                log.apply(Command::End { lease, reason: Reason::Restarted, accused: None });
+                log.apply(Command::End { lease, reason: Reason::Restarted, suspect: None });
             }
-            let chunks = vec![Kept { summary: FULL, finished: false, held: [true, false, false] }; 2];
+            let chunks = vec![Kept { digest: FULL, finished: false, held: [true, false, false] }; 2];
             let verdict = Verdict { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks };
             match name {
                 "/a/b" => log.apply(Command::Seal { lease, verdict, next: None }),
@@ -107,7 +107,10 @@ impl Log {
             }
         }
         let retention = Some(Retention { age: Some(Duration::from_secs(100)), bytes: None });
-        log.apply(Command::Upkeep(Upkeep::SetRetention { path: "/a".parse().unwrap(), retention }));
+        log.apply(Command::Housekeeping(Housekeeping::SetRetention {
+            path: "/a".parse().unwrap(),
+            retention,
+        }));
         log.apply(Command::Remove(Remove {
             nonce: log.nonce(),
             path: "/c".parse().unwrap(),
@@ -136,7 +139,7 @@ impl Log {
                     self.seconds += u64::from(seconds);
                     self.apply(command);
                 }
-                Some(Step::Upkeep(upkeep)) => self.apply(Command::Upkeep(upkeep)),
+                Some(Step::Housekeeping(housekeeping)) => self.apply(Command::Housekeeping(housekeeping)),
                 Some(Step::Rename(rename)) => self.apply(Command::Rename(rename)),
                 Some(Step::Snapshot) => self.snapshot(),
                 Some(Step::Repeat { steps, times }) => {
@@ -209,7 +212,7 @@ pub fn check_invariants(catalog: &Catalog) {
     assert_eq!(chunks, catalog.table().total().chunks, "a chunk has no file");
     for (id, file) in files {
         let rows: Vec<_> = catalog.table().rows(id, ChunkIndex(0)).collect();
-        assert_eq!(file.totals.records, rows.iter().map(|row| u64::from(row.summary().records)).sum::<u64>());
+        assert_eq!(file.totals.records, rows.iter().map(|row| u64::from(row.digest().records)).sum::<u64>());
         assert!(rows.iter().all(|row| row.lease <= row.version && row.version <= file.version));
         assert!(rows.is_sorted_by(|a, b| a.index < b.index && a.lease <= b.lease), "leases overlap");
         assert!(catalog.leases_of(id).filter(|grant| grant.stage.is_open()).count() <= 1, "two primaries");
@@ -237,12 +240,12 @@ pub fn check_invariants(catalog: &Catalog) {
     }
     let root = catalog.list(&List { path: FilePath::root(), after: None }, 1000).unwrap();
     assert!(encode(&(root, Vec::from_iter(catalog.failovers()))).len() <= MAX_MESSAGE_BYTES);
-    _ = (catalog.overgrown_files(now), catalog.can_purge(), catalog.pass_rules(catalog.facts().as_of));
+    _ = (catalog.overgrown_files(now), catalog.can_purge(), catalog.pass_rules(catalog.info().as_of));
 }
 
 /// What commands and requests could name in this catalog, and what its servers could plausibly report.
 pub fn known_in(catalog: &Catalog) -> Known {
-    let (mut known, nodes, applied) = (Known::default(), nodes(catalog), catalog.facts().index);
+    let (mut known, nodes, applied) = (Known::default(), nodes(catalog), catalog.info().index);
     let ends = nodes.iter().take(CHOICES).chain(nodes.iter().skip(CHOICES).rev().take(CHOICES));
     let files = nodes.iter().filter(|id| catalog.file(**id).is_some()).take(CHOICES);
     known.add(ends.filter_map(|id| catalog.path_of(*id).parse::<FilePath>().ok()));
@@ -257,20 +260,23 @@ pub fn known_in(catalog: &Catalog) -> Known {
     // Only a leader knows a disk by its number, and it takes that from the catalog.
     known.add_all(catalog.disks().map(|(number, _)| number));
 
-    let seat = |(number, disk): (_, &coordinator::catalog::Disk)| {
+    let replica = |(number, disk): (_, &coordinator::catalog::Disk)| {
         let (addr, incarnation) = (catalog.holder(number)?.addr, catalog.incarnation_of(number)?);
-        Some((number, Seat { addr, disk: disk.id, incarnation }))
+        Some((number, ReplicaSlot { addr, disk: disk.id, incarnation }))
     };
-    let (disks, seats): (Vec<_>, Vec<_>) = catalog.disks().filter_map(seat).take(CHOICES).unzip();
-    known.add(seats.array_windows().map(|seats| Terms { seats: seats.clone(), reach: 200 }));
-    known.add(seats.iter().map(|seat| seat.addr.clone()));
-    known.add(seats.iter().map(|seat| seat.disk));
-    known.add(seats.iter().map(|seat| seat.incarnation));
-    let proof =
-        |(disk, seat): (&_, &Seat)| Proof { disk: *disk, incarnation: seat.incarnation, asked_at: applied };
-    let proofs: Vec<_> = disks.iter().zip(&seats).map(proof).collect();
+    let (disks, replicas): (Vec<_>, Vec<_>) = catalog.disks().filter_map(replica).take(CHOICES).unzip();
+    known.add(replicas.array_windows().map(|replicas| Terms { replicas: replicas.clone(), reach: 200 }));
+    known.add(replicas.iter().map(|replica| replica.addr.clone()));
+    known.add(replicas.iter().map(|replica| replica.disk));
+    known.add(replicas.iter().map(|replica| replica.incarnation));
+    let proof = |(disk, replica): (&_, &ReplicaSlot)| Proof {
+        disk: *disk,
+        incarnation: replica.incarnation,
+        asked_at: applied,
+    };
+    let proofs: Vec<_> = disks.iter().zip(&replicas).map(proof).collect();
     known.add(proofs.iter().copied());
-    known.add(seats);
+    known.add(replicas);
 
     for grant in catalog.leases().take(CHOICES) {
         let (lease, first) = (grant.lease.id, grant.lease.unrecorded);
@@ -283,7 +289,7 @@ pub fn known_in(catalog: &Catalog) -> Known {
             let (start, end) =
                 (catalog.chunk_size().start_of(first), catalog.chunk_size().start_of(first) + bytes);
             let kept =
-                chunks.iter().map(|&summary| Kept { summary, finished: false, held: [true, true, false] });
+                chunks.iter().map(|&digest| Kept { digest, finished: false, held: [true, true, false] });
             known.add([Verdict { end, commit: start, chunks: kept.collect() }]);
             known.add([Progress { lease, commit: end, first, chunks }]);
         }
@@ -297,7 +303,7 @@ pub fn known_in(catalog: &Catalog) -> Known {
         known.add([handle]);
         known.add([version]);
         known.add([catalog.chunk_size().start_of(row.index), Offset(u64::MAX)]);
-        known.add([Reseal { handle, version, verified: [Some(HALF); 3], pieced: Summary::default() }]);
+        known.add([Reseal { handle, version, verified: [Some(HALF); 3], pieced: ChunkDigest::default() }]);
         known.add(row.holders.iter().map(|disk| Revision::Strike { handle, version, disk }));
         known.add(proofs.iter().map(|&proof| Revision::Enlist { handle, version, proof, instead_of: None }));
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use client::duplicates::{Duplicates, Verdict};
 use protocol::frame::{self, HEADER_BYTES, Header, Kind};
-use protocol::{Handle, Offset, Sequence, Summary, WriterId};
+use protocol::{ChunkDigest, Handle, Offset, Sequence, WriterId};
 use serde::Deserialize;
 
 use crate::damage::{self, Edit};
@@ -92,18 +92,18 @@ fn fix_checksums(bytes: &mut [u8], handle: Handle) {
 
 /// How much verifies. That much is exactly what its frames encode to, and verifies in no other chunk.
 fn verified_length(bytes: &[u8], handle: Handle) -> usize {
-    let mut summary = Summary::default();
-    let verdict = frame::verify_all(bytes, handle, &mut summary);
-    let mut good = &bytes[..summary.length as usize];
+    let mut digest = ChunkDigest::default();
+    let verdict = frame::verify_all(bytes, handle, &mut digest);
+    let mut good = &bytes[..digest.length as usize];
     assert_eq!(verdict.is_ok(), good.len() == bytes.len());
     let frames = std::iter::from_fn(|| {
         let header = Header::decode(good).ok()?;
         Some((header, &good.split_off(..header.frame_bytes())?[HEADER_BYTES..]))
     });
-    assert_eq!(chunk(handle, frames), bytes[..summary.length as usize]);
+    assert_eq!(chunk(handle, frames), bytes[..digest.length as usize]);
     let elsewhere = handle.lease.handle(protocol::ChunkIndex(!handle.index.0));
-    assert!(summary.length == 0 || frame::verify(bytes, elsewhere, 0).is_err());
-    summary.length as usize
+    assert!(digest.length == 0 || frame::verify(bytes, elsewhere, 0).is_err());
+    digest.length as usize
 }
 
 /// A frame at each offset, from writers that send, lose sends, get answers, and resend at each failover (S8).

@@ -15,7 +15,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use gateway::Gateway;
 use protocol::Offset;
-use protocol::messages::upkeep::{Retention, SetRetention};
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::runtime::Runtime;

@@ -4,7 +4,7 @@ use bytes::BytesMut;
 use protocol::messages::Visitor;
 use protocol::messages::relay::Relayed;
 use protocol::wire::{self, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
-use protocol::{ChunkSize, ClusterId, Refusal, Request, Warrant};
+use protocol::{Authorization, ChunkSize, ClusterId, Refusal, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -121,20 +121,22 @@ impl Choice for Message<'_> {
             return;
         }
         let choice: u8 = self.input.any();
-        let (has_warrant, is_relayed) = (choice.is_multiple_of(2), choice >= 224);
+        let (has_authorization, is_relayed) = (choice.is_multiple_of(2), choice >= 224);
         if is_relayed {
-            self.check_request::<Relayed<R>>(has_warrant)
+            self.check_request::<Relayed<R>>(has_authorization)
         } else {
-            self.check_request::<R>(has_warrant)
+            self.check_request::<R>(has_authorization)
         }
     }
 }
 
 impl Message<'_> {
-    fn check_request<R: Request>(&mut self, has_warrant: bool) {
-        let bytes = if has_warrant { self.bytes_like::<(R, Warrant)>() } else { self.bytes_like::<R>() };
-        let expected = decode::<R>(&bytes).map(|request| (request, None::<Warrant>));
-        let expected = expected.or_else(|| decode(&bytes).map(|(request, warrant)| (request, Some(warrant))));
+    fn check_request<R: Request>(&mut self, has_authorization: bool) {
+        let bytes =
+            if has_authorization { self.bytes_like::<(R, Authorization)>() } else { self.bytes_like::<R>() };
+        let expected = decode::<R>(&bytes).map(|request| (request, None::<Authorization>));
+        let expected = expected
+            .or_else(|| decode(&bytes).map(|(request, authorization)| (request, Some(authorization))));
         let decoded = wire::decode_request::<R>(&bytes).ok();
         assert_eq!(encode(&decoded), encode(&expected));
         decoded.inspect(|(request, _)| _ = (request.access(), request.reply_bytes()));

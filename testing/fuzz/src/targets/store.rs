@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use protocol::frame::{self, Header, crc};
 use protocol::{
-    ChunkIndex, ClusterId, Decision, DiskId, FileId, Handle, LeaseId, LogIndex, Reign, Sequence, Summary,
-    Version, WriterId,
+    ChunkDigest, ChunkIndex, ClusterId, DiskId, FileId, Handle, LeaderEpoch, LeaseId, LogIndex, LogPosition,
+    Sequence, Version, WriterId,
 };
 use store::{Store, Tuning};
 
@@ -29,7 +29,7 @@ static WRITTEN: LazyLock<(DiskId, Files)> = LazyLock::new(|| {
         let disk = machine.run(async {
             let store = Store::open(DATA.as_ref(), tuning()).await.unwrap();
             store.join(CLUSTER).await.unwrap();
-            store.remember(Decision { index: LogIndex(5), reign: Reign(1) }).await.unwrap();
+            store.remember(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
             for handle in (0..4).map(|index| LEASE.handle(ChunkIndex(index))) {
                 let bytes = Bytes::from(contents(handle));
                 for frame in bytes.chunks(bytes.len() / RECORDS) {
@@ -37,7 +37,7 @@ static WRITTEN: LazyLock<(DiskId, Files)> = LazyLock::new(|| {
                     store.append(handle, position, vec![bytes.slice_ref(frame)]).await.unwrap();
                 }
                 match handle.index.0 {
-                    0 => assert!(store.adopt(handle, Version(3), summary_of(&bytes, handle)).await.unwrap()),
+                    0 => assert!(store.adopt(handle, Version(3), digest_of(&bytes, handle)).await.unwrap()),
                     1 => store.checkpoint().await.unwrap(),
                     _ => {}
                 }
@@ -69,10 +69,10 @@ fn contents(handle: Handle) -> Vec<u8> {
     frames::chunk(handle, (0..RECORDS).map(record))
 }
 
-fn summary_of(bytes: &[u8], handle: Handle) -> Summary {
-    let mut summary = Summary::default();
-    frame::verify_all(bytes, handle, &mut summary).unwrap();
-    summary
+fn digest_of(bytes: &[u8], handle: Handle) -> ChunkDigest {
+    let mut digest = ChunkDigest::default();
+    frame::verify_all(bytes, handle, &mut digest).unwrap();
+    digest
 }
 
 fn is_segment(path: &Path) -> bool {
@@ -121,7 +121,7 @@ pub fn run(input: &[u8]) {
             let (handle, written) = (replica.handle, contents(replica.handle));
             let Ok(good) = store.examine(handle, u32::MAX).await else { continue };
             let written = &written[..good.length as usize];
-            assert_eq!(good, summary_of(written, handle), "damage was taken for a frame");
+            assert_eq!(good, digest_of(written, handle), "damage was taken for a frame");
             assert!(!damage.is_empty() || good.records as usize == RECORDS);
             _ = store.verify(handle).await;
             let sealed = Version(replica.version.0.saturating_add(1));

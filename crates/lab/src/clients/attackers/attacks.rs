@@ -42,7 +42,7 @@ impl Attacker {
     /// The turn of the group's connection number `index`, from dialling to hanging up.
     pub(super) async fn strike(&self, index: usize, lease: &Lease, rng: &mut load::Rng) -> Result<()> {
         let nodes: Vec<_> =
-            lease.seats.iter().map(|seat| &seat.addr).chain(&self.stage.orders.cluster).collect();
+            lease.replicas.iter().map(|replica| &replica.addr).chain(&self.stage.orders.cluster).collect();
         let node = nodes[index % nodes.len()];
         match self.given.attack {
             Attack::SilentSockets => Ok(Link::dial(node, &self.counters).await?.closed().await?),
@@ -82,10 +82,10 @@ impl Attacker {
     }
 
     async fn leave_reads_unread(&self, index: usize, lease: &Lease) -> Result<()> {
-        let (seat, handle) = (&lease.seats[index % 3], lease.id.handle(lease.first));
-        let mut link = self.open(&seat.addr).await?;
+        let (replica, handle) = (&lease.replicas[index % 3], lease.id.handle(lease.first));
+        let mut link = self.open(&replica.addr).await?;
         let version = lease.id.version;
-        link.queue(&Read { disk: seat.disk, handle, version, position: 0, length: MAX_READ_BYTES }, 8);
+        link.queue(&Read { disk: replica.disk, handle, version, position: 0, length: MAX_READ_BYTES }, 8);
         hold(link, HOLD).await
     }
 
@@ -105,9 +105,9 @@ impl Attacker {
 
     /// Hangs up with most of them still queued.
     async fn flood_with_checks(&self, index: usize, lease: &Lease) -> Result<()> {
-        let seat = &lease.seats[index % 3];
-        let mut link = self.open(&seat.addr).await?;
-        link.queue(&Check { disk: seat.disk, handle: lease.id.handle(lease.first) }, 60_000);
+        let replica = &lease.replicas[index % 3];
+        let mut link = self.open(&replica.addr).await?;
+        link.queue(&Check { disk: replica.disk, handle: lease.id.handle(lease.first) }, 60_000);
         hold(link, Duration::from_secs(2)).await
     }
 
@@ -128,9 +128,9 @@ impl Attacker {
     /// Says that a healthy primary can't be reached, and that sound replicas are damaged.
     async fn report_falsely(&self, lease: &Lease) -> Result<()> {
         self.open_to_leader().await?.call_as::<CannotReach>(&CannotReach { lease: lease.id }).await?;
-        for seat in &lease.seats {
-            let report = ReportDamage { disk: seat.disk, handle: lease.id.handle(lease.first) };
-            self.open(&seat.addr).await?.call_as::<ReportDamage>(&report).await?;
+        for replica in &lease.replicas {
+            let report = ReportDamage { disk: replica.disk, handle: lease.id.handle(lease.first) };
+            self.open(&replica.addr).await?.call_as::<ReportDamage>(&report).await?;
         }
         Ok(())
     }

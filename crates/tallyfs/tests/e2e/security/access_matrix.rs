@@ -9,9 +9,9 @@ mod draw;
 use std::process::Command;
 
 use protocol::messages::Visitor;
+use protocol::messages::housekeeping::{EmptyTrash, ListTrash, PreviewDrop, SetRetention, Undelete};
 use protocol::messages::namespace::{List, Open, Rename};
 use protocol::messages::relay::{Hop, Relayed};
-use protocol::messages::upkeep::{EmptyTrash, ListTrash, PreviewDrop, SetRetention, Undelete};
 use protocol::{FilePath, Nonce, TokenId};
 use rpc::Pool;
 
@@ -56,7 +56,7 @@ fn needs(method: u16) -> Needs {
 struct Principal {
     name: &'static str,
     credentials: Option<Credentials>,
-    warrant: Option<Warrant>,
+    authorization: Option<Authorization>,
     /// A token whose requests a follower relays, and which the leader must judge again.
     relays_for: Option<TokenId>,
     may: Vec<Needs>,
@@ -115,9 +115,9 @@ impl Sweep<'_> {
     fn check<R: Request>(&self, request: R, needs: Needs) {
         let is_for_chunkservers = matches!(R::METHOD, 300..500 | 600..700);
         let kind = if is_for_chunkservers { Kind::Chunkserver } else { Kind::Coordinator };
-        let is_taken_here = match self.principal.warrant {
-            Some(Warrant::Pass(_)) => is_for_chunkservers,
-            Some(Warrant::Token(_)) => !is_for_chunkservers,
+        let is_taken_here = match self.principal.authorization {
+            Some(Authorization::Pass(_)) => is_for_chunkservers,
+            Some(Authorization::Token(_)) => !is_for_chunkservers,
             None => true,
         };
         let is_allowed = needs == Needs::Nothing || is_taken_here && self.principal.may.contains(&needs);
@@ -148,8 +148,8 @@ impl Sweep<'_> {
 
     /// Every node turns the caller down, except that a follower may leave a token for the leader to judge.
     fn expect_refusal<R: Request>(&self, kind: Kind, request: R) {
-        let Principal { name, warrant, relays_for, .. } = &self.principal;
-        let has_token = relays_for.is_some() || matches!(warrant, Some(Warrant::Token(_)));
+        let Principal { name, authorization, relays_for, .. } = &self.principal;
+        let has_token = relays_for.is_some() || matches!(authorization, Some(Authorization::Token(_)));
         let what = format!("{name} is refused {}", std::any::type_name::<R>());
         eventually(&what, || {
             let (mut is_refused, mut is_answered) = (false, true);
@@ -169,8 +169,10 @@ impl Sweep<'_> {
 
     fn ask_all<R: Request>(&self, kind: Kind, request: &R) -> Vec<Result<(), CallError>> {
         let pool = if kind == Kind::Coordinator { &self.coordinators } else { &self.chunkservers };
-        let ask = async |addr| match self.principal.warrant.clone() {
-            Some(warrant) => pool.call(&addr, &Shown(request.clone(), warrant), PATIENCE).await.map(drop),
+        let ask = async |addr| match self.principal.authorization.clone() {
+            Some(authorization) => {
+                pool.call(&addr, &Shown(request.clone(), authorization), PATIENCE).await.map(drop)
+            }
             None => pool.call(&addr, request, PATIENCE).await.map(drop),
         };
         self.secured.tokio.block_on(futures::future::join_all(self.secured.addrs(kind).into_iter().map(ask)))
@@ -204,15 +206,15 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
     known.add([root.key]);
     let leader = secured.as_operator("status --json").json()["leader"].as_str().unwrap().into();
 
-    let showing = |name, warrant, may: &[Needs]| Principal {
+    let showing = |name, authorization, may: &[Needs]| Principal {
         name,
         credentials: nobody(&root),
-        warrant,
+        authorization,
         relays_for: None,
         may: may.to_vec(),
     };
-    let bearer = |name, token: Token, may| showing(name, Some(Warrant::Token(token.key)), may);
-    let pass = |name, pass, may| showing(name, Some(Warrant::Pass(pass)), may);
+    let bearer = |name, token: Token, may| showing(name, Some(Authorization::Token(token.key)), may);
+    let pass = |name, pass, may| showing(name, Some(Authorization::Pass(pass)), may);
     let holder = |role: Role, may| Principal {
         credentials: holder_of(&secured.pem(role)),
         ..showing(role.name(), None, may)

@@ -12,12 +12,12 @@ use crate::{FileId, Refusal, Rights, TokenId, WriterId};
 /// Makes a leaked token easy to search for.
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Warrant {
+pub enum Authorization {
     Token(TokenKey),
     Pass(Pass),
 }
 
-impl Warrant {
+impl Authorization {
     pub fn token(&self) -> TokenId {
         match self {
             Self::Token(key) => key.id,
@@ -140,7 +140,7 @@ impl WriterId {
     }
 }
 
-/// What a chunkserver needs in order to check passes. Each view brings it afresh.
+/// What a chunkserver needs in order to check passes. Each heartbeat reply brings it afresh.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PassRules {
     pub key: Secret,

@@ -2,9 +2,9 @@
 
 use protocol::messages::data::{Check, Ping};
 use protocol::messages::heartbeat::Heartbeat;
-use protocol::messages::orders::{Adopt, Discard, Fate};
-use protocol::messages::upkeep::{EmptyTrash, Keep, Trim, Undelete};
-use protocol::{Decision, FilePath, Incarnation, LogIndex, Nonce, Offset};
+use protocol::messages::housekeeping::{EmptyTrash, Keep, Trim, Undelete};
+use protocol::messages::orders::{Adopt, Discard, DiscardMode};
+use protocol::{FilePath, Incarnation, LogIndex, LogPosition, Nonce, Offset};
 use tallyfs_client::*;
 
 use crate::cluster::{FILE, SECOND, append, on_cluster, queue};
@@ -74,33 +74,33 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
         append(&cluster.appender(20 * SECOND).await, 20).await;
         runtime::sleep(3 * SECOND).await;
         let chunk = cluster.client.locate(FILE).await.unwrap().remove(0);
-        let ChunkState::Recorded { summary, .. } = chunk.state else { panic!("{chunk:?}") };
+        let ChunkState::Recorded { digest, .. } = chunk.state else { panic!("{chunk:?}") };
         let (client, addr, disk, handle) =
             (&cluster.client, &chunk.holders[0].addr, chunk.holders[0].disk, chunk.handle);
         let process = client.call_server(addr, &Ping, SECOND).await.unwrap();
         let heartbeat = Heartbeat {
             incarnation: process,
-            decision: None,
+            log_position: None,
             disks: vec![],
             progress: vec![],
             leaving: false,
             appends: None,
             failed_disks: Vec::new(),
         };
-        let latest = client.call(&heartbeat).await.unwrap().decision;
-        let decision = |nth| Decision { index: LogIndex(latest.index.0 - 3 + nth), ..latest };
+        let latest = client.call(&heartbeat).await.unwrap().log_position;
+        let log_position = |nth| LogPosition { index: LogIndex(latest.index.0 - 3 + nth), ..latest };
         let survives = async |index, incarnation| {
             let order = Discard {
-                decision: decision(index),
+                log_position: log_position(index),
                 incarnation,
                 disk,
-                replicas: vec![(handle, Fate::Delete)],
+                replicas: vec![(handle, DiscardMode::Delete)],
             };
             let _ = client.call_server(addr, &order, SECOND).await;
             client.call_server(addr, &Check { disk, handle }, SECOND).await.is_ok()
         };
 
-        let adopt = Adopt { decision: decision(2), disk, handle, version: chunk.version, summary };
+        let adopt = Adopt { log_position: log_position(2), disk, handle, version: chunk.version, digest };
         assert!(client.call_server(addr, &adopt, SECOND).await.unwrap());
         assert!(survives(1, process).await && survives(2, process).await);
         assert!(survives(3, Incarnation(!process.0)).await);

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use protocol::frame::HEADER_BYTES;
-use protocol::messages::orders::Fate;
-use protocol::messages::upkeep::{Keep, Retention};
-use protocol::{ChunkIndex, FileId, FilePath, Handle, Refusal, Summary};
+use protocol::messages::housekeeping::{Keep, Retention};
+use protocol::messages::orders::DiscardMode;
+use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, Handle, Refusal};
 
 use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
 
@@ -16,7 +16,7 @@ const TIME_GRAIN: Duration = Duration::from_secs(1);
 pub(super) struct Dropped {
     /// How many more it may take.
     pub room: u32,
-    pub replicas: Vec<(DiskNumber, Handle, Fate)>,
+    pub replicas: Vec<(DiskNumber, Handle, DiscardMode)>,
 }
 
 impl Dropped {
@@ -89,7 +89,7 @@ impl Catalog {
             // The file will start at the next chunk, and a reader at `offset` mustn't find itself before that.
             Keep::From(offset) => self.chunk_size().start_of(row.index + 1) <= offset,
             Keep::Within(retention) => {
-                let rest_bytes = self.file(file)?.totals.payload_bytes - row.summary().payload_bytes();
+                let rest_bytes = self.file(file)?.totals.payload_bytes - row.digest().payload_bytes();
                 is_past(retention, &row, rest_bytes, now)
             }
         };
@@ -118,11 +118,11 @@ impl Catalog {
             let (until, records_end) = if let Some(row) = self.oldest_unkept(file, keep, self.uptime()) {
                 // A chunk that is still provisional has stale replicas too.
                 let (handle, mut disks) = (row.handle(file), Vec::from_iter(row.holders.iter()));
-                let seats = self.provisional(handle.lease).into_iter().flat_map(|seal| seal.disks);
-                disks.extend(seats.filter(|disk| !row.holders.contains(*disk)));
-                dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, Fate::Delete)));
+                let replicas = self.provisional(handle.lease).into_iter().flat_map(|seal| seal.disks);
+                disks.extend(replicas.filter(|disk| !row.holders.contains(*disk)));
+                dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, DiscardMode::Delete)));
                 self.set_row(file, row.index, None);
-                let Summary { length, padded, .. } = row.summary();
+                let ChunkDigest { length, padded, .. } = row.digest();
                 let records_bytes = length.saturating_sub(if padded { HEADER_BYTES as u32 } else { 0 });
                 (row.index + 1, self.chunk_size().start_of(row.index) + u64::from(records_bytes))
             } else if let Some(grant) = self.unkept_lease(file, keep, self.uptime()) {

@@ -7,7 +7,7 @@ mod retention;
 mod service;
 mod trash;
 
-use protocol::messages::upkeep::{Keep, Limits, Mode, Retention};
+use protocol::messages::housekeeping::{Keep, Limits, Mode, Retention};
 use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use super::{Answer, Catalog, DiskNumber, Row, Uptime};
 
 /// Variants are stored by position, so new ones go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Upkeep {
+pub enum Housekeeping {
     /// Changes who holds chunks. Each revision stands or falls by itself, and the first refusal is the answer.
     Revise(Vec<Revision>),
     /// Decides that a disk can do without these replicas, as far as the rules allow (S20).
@@ -70,23 +70,25 @@ pub enum Upkeep {
 }
 
 impl Catalog {
-    pub(super) fn keep_up(&mut self, command: Upkeep) -> Result<Answer, Refusal> {
+    pub(super) fn keep_up(&mut self, command: Housekeeping) -> Result<Answer, Refusal> {
         match command {
-            Upkeep::Revise(revisions) => self.revise(&revisions)?,
-            Upkeep::Condemn { disk, handles } => return Ok(self.condemn(disk, &handles)),
-            Upkeep::Settle { lease, rows } => self.settle(lease, &rows)?,
-            Upkeep::Reseal(reseal) => self.reseal(&reseal)?,
+            Housekeeping::Revise(revisions) => self.revise(&revisions)?,
+            Housekeeping::Condemn { disk, handles } => return Ok(self.condemn(disk, &handles)),
+            Housekeeping::Settle { lease, rows } => self.settle(lease, &rows)?,
+            Housekeeping::Reseal(reseal) => self.reseal(&reseal)?,
 
-            Upkeep::Trim { file, keep, at_most } => return self.trim(file, keep, at_most),
-            Upkeep::Expire { files, at_most } => return Ok(self.expire(&files, at_most)),
-            Upkeep::Purge { trash, at_most } => return Ok(self.purge(&trash, at_most)),
-            Upkeep::Undelete { nonce, node, to } => return self.once(nonce, |it| it.undelete(node, &to)),
-            Upkeep::SetRetention { path, retention } => self.set_retention(&path, retention)?,
+            Housekeeping::Trim { file, keep, at_most } => return self.trim(file, keep, at_most),
+            Housekeeping::Expire { files, at_most } => return Ok(self.expire(&files, at_most)),
+            Housekeeping::Purge { trash, at_most } => return Ok(self.purge(&trash, at_most)),
+            Housekeeping::Undelete { nonce, node, to } => {
+                return self.once(nonce, |it| it.undelete(node, &to));
+            }
+            Housekeeping::SetRetention { path, retention } => self.set_retention(&path, retention)?,
 
-            Upkeep::SetMode { addr, mode } => self.set_mode(&addr, mode)?,
-            Upkeep::Forget(disks) => disks.into_iter().for_each(|disk| self.forget(disk)),
-            Upkeep::SetLimits(limits) => self.head.limits = limits,
-            Upkeep::BalancedTo(disk) => self.head.balanced_to = disk,
+            Housekeeping::SetMode { addr, mode } => self.set_mode(&addr, mode)?,
+            Housekeeping::Forget(disks) => disks.into_iter().for_each(|disk| self.forget(disk)),
+            Housekeeping::SetLimits(limits) => self.head.limits = limits,
+            Housekeeping::BalancedTo(disk) => self.head.balanced_to = disk,
         }
         Ok(Answer::Done)
     }

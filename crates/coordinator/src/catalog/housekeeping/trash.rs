@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use protocol::messages::upkeep::{Keep, Trashed};
+use protocol::messages::housekeeping::{Keep, Trashed};
 use protocol::{ChunkIndex, FileId, FilePath, Offset, Refusal};
 
 use super::retention::Dropped;

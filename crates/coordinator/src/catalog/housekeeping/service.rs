@@ -1,7 +1,7 @@
 //! Taking servers out of service, for a while or for good.
 
 use protocol::messages::admin::Reason;
-use protocol::messages::upkeep::Mode;
+use protocol::messages::housekeeping::Mode;
 use protocol::{Addr, DiskId, Refusal};
 
 use crate::catalog::{Catalog, DiskState, ServerNumber};

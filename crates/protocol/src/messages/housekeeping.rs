@@ -10,15 +10,15 @@ use crate::{Addr, DiskId, FilePath, Nonce, Offset, Rights};
 const WAIT_FOR_HEARTBEATS: Duration = Duration::from_secs(5);
 
 requests! {
-    720: ListServers => Vec<ServerFacts>, |_| Observer, reads super::REPORT_BYTES;
+    720: ListServers => Vec<ServerInfo>, |_| Observer, reads super::REPORT_BYTES;
     721: SetMode => (), |_| Admin;
     722: Forget => (), |_| Admin, held WAIT_FOR_HEARTBEATS;
-    723: AskRepair => RepairFacts, |_| Observer, reads super::REPORT_BYTES;
+    723: AskRepair => RepairInfo, |_| Observer, reads super::REPORT_BYTES;
     724: SetLimits => (), |_| Admin;
     725: Rebalance => (), |_| Admin;
     726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), held WAIT_FOR_HEARTBEATS;
     727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
-    728: AskRetention => Option<RetentionFacts>, |it| Path(Rights::READ, &it.path), reads 0;
+    728: AskRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
     729: ListTrash => Vec<Trashed>, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
     730: Undelete => (), |it| Move(&it.path, &it.to);
     731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within);
@@ -33,19 +33,19 @@ requests! {
 pub struct ListServers;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServerFacts {
+pub struct ServerInfo {
     pub addr: Addr,
     pub rack: String,
     pub mode: Mode,
     /// `None` while it is up.
     pub silent_for: Option<Duration>,
-    /// The unsealed leases in which it has a seat.
+    /// The unsealed leases in which it has a replica.
     pub leases: u64,
-    pub disks: Vec<DiskFacts>,
+    pub disks: Vec<DiskInfo>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskFacts {
+pub struct DiskInfo {
     pub disk: DiskId,
     /// As last reported to this leader.
     pub health: Option<DiskHealth>,
@@ -85,8 +85,8 @@ pub struct Forget {
 pub struct AskRepair;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RepairFacts {
-    pub census: Census,
+pub struct RepairInfo {
+    pub replication: ReplicationStats,
     /// Seals that three holders have yet to confirm (S13).
     pub provisional_seals: u64,
     pub copies_under_way: u64,
@@ -103,7 +103,7 @@ pub struct RepairFacts {
 
 /// Counts of chunks. One chunk may be in several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
+pub struct ReplicationStats {
     pub chunks: u64,
     /// Fewer than three good replicas are within reach.
     pub under_replicated: u64,
@@ -201,7 +201,7 @@ pub struct AskRetention {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetentionFacts {
+pub struct RetentionInfo {
     pub retention: Retention,
     pub set_on: FilePath,
 }

@@ -1,6 +1,6 @@
 //! The two ways out of a provisional seal: three holders confirm it, or it is made again (S13).
 
-use protocol::{Handle, LeaseId, Refusal, Summary, Version};
+use protocol::{ChunkDigest, Handle, LeaseId, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::overtaken;
@@ -12,9 +12,9 @@ pub struct Reseal {
     pub handle: Handle,
     pub version: Version,
     /// What each of the lease's three disks has verified. `None` only for one that is destroyed.
-    pub verified: [Option<Summary>; 3],
+    pub verified: [Option<ChunkDigest>; 3],
     /// What they hold between them, frame by frame.
-    pub pieced: Summary,
+    pub pieced: ChunkDigest,
 }
 
 impl Catalog {
@@ -29,7 +29,7 @@ impl Catalog {
     }
 
     /// What the chunk would be cut to, by the rule for a seal with no live witness (S10).
-    pub fn choose_new_end(&self, reseal: &Reseal) -> Result<Summary, Refusal> {
+    pub fn choose_new_end(&self, reseal: &Reseal) -> Result<ChunkDigest, Refusal> {
         let Reseal { handle, version, verified, pieced } = reseal;
         let row = self.row_at(*handle, *version)?;
         let seal = self.provisional(handle.lease).filter(|_| self.is_provisional(*handle));
@@ -43,14 +43,14 @@ impl Catalog {
                 "a disk that had the chunk is silent; bring it back, or `server forget` it",
             ));
         }
-        let longest = verified.iter().flatten().max_by_key(|summary| summary.length);
+        let longest = verified.iter().flatten().max_by_key(|digest| digest.length);
         let longest = *longest.ok_or_else(|| overtaken("all three of the chunk's disks are destroyed"))?;
         let longest = if pieced.length > longest.length { *pieced } else { longest };
-        let is_shorter = longest.length < row.summary().length;
+        let is_shorter = longest.length < row.digest().length;
         if is_shorter && self.chunk_size().end_of(handle.index, &longest) < seal.commit {
             return Err(overtaken("no disk that is left has all of the chunk's acknowledged records"));
         }
-        if !is_shorter && longest != row.summary() {
+        if !is_shorter && longest != row.digest() {
             return Err(overtaken("a disk has other bytes than were sealed"));
         }
         Ok(longest)
@@ -58,9 +58,9 @@ impl Catalog {
 
     pub(super) fn reseal(&mut self, reseal: &Reseal) -> Result<(), Refusal> {
         let (handle, lease) = (reseal.handle, reseal.handle.lease);
-        let summary = self.choose_new_end(reseal)?;
+        let digest = self.choose_new_end(reseal)?;
         let before = self.row_at(handle, reseal.version)?;
-        if summary != before.summary() {
+        if digest != before.digest() {
             // The later chunks would leave a hole in their writers' order.
             for later in self.provisional_rows(lease).iter().filter(|row| row.index > handle.index) {
                 self.set_row(lease.file, later.index, None);
@@ -69,10 +69,10 @@ impl Catalog {
         let version = self.raise_version(lease.file);
         let seal = &mut self.provisional[&lease];
         seal.version = version;
-        let holders = seal.disks.into_iter().zip(reseal.verified).filter(|(_, it)| *it == Some(summary));
+        let holders = seal.disks.into_iter().zip(reseal.verified).filter(|(_, it)| *it == Some(digest));
         let row =
-            Row::new(handle, version, summary, holders.map(|(disk, _)| disk).collect(), before.finished());
-        self.set_row(lease.file, handle.index, Some(row).filter(|_| summary.length > 0));
+            Row::new(handle, version, digest, holders.map(|(disk, _)| disk).collect(), before.finished());
+        self.set_row(lease.file, handle.index, Some(row).filter(|_| digest.length > 0));
         self.changes.push(Change::Sealed(lease));
         Ok(())
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::messages::orders::{Discard, Fate};
+use protocol::messages::orders::{Discard, DiscardMode};
 use protocol::{Handle, Incarnation, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
@@ -141,11 +141,11 @@ impl Catalog {
             let fate = match self.judge(disk, handle) {
                 Replica::Spare(row) if row.holders.iter().filter(is_present).count() == 3 => {
                     self.evictions.insert(disk, self.head.applied);
-                    Fate::Delete
+                    DiscardMode::Delete
                 }
-                Replica::Dead => Fate::Delete,
-                Replica::Unknown if self.may_have_lost(handle) => Fate::Preserve,
-                Replica::Unknown => Fate::Quarantine,
+                Replica::Dead => DiscardMode::Delete,
+                Replica::Unknown if self.may_have_lost(handle) => DiscardMode::Preserve,
+                Replica::Unknown => DiscardMode::Quarantine,
                 Replica::Undecided | Replica::Counted(_) | Replica::Spare(_) => continue,
             };
             condemned.push((disk, handle, fate));
@@ -156,7 +156,7 @@ impl Catalog {
     /// The only place where such orders are made. A disk that misses one is put right by its next audit.
     pub(super) fn order_discards(
         &self,
-        replicas: impl IntoIterator<Item = (DiskNumber, Handle, Fate)>,
+        replicas: impl IntoIterator<Item = (DiskNumber, Handle, DiscardMode)>,
     ) -> Answer {
         let mut by_disk = BTreeMap::<_, Vec<_>>::new();
         for (disk, handle, fate) in replicas {
@@ -166,7 +166,7 @@ impl Catalog {
             let (holder, incarnation) = (self.holder(disk)?, self.incarnation_of(disk)?);
             Some((
                 holder.addr,
-                Discard { decision: self.decision(), incarnation, disk: holder.disk, replicas },
+                Discard { log_position: self.log_position(), incarnation, disk: holder.disk, replicas },
             ))
         };
         Answer::Discard(by_disk.into_iter().filter_map(order).collect())

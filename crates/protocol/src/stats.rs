@@ -7,17 +7,17 @@ use crate::LogIndex;
 use crate::messages::heartbeat::DiskReport;
 use crate::messages::traffic::AppendTally;
 
-/// Gives the vitals as they are now, and waits for nothing.
-pub type Probe<V> = Arc<dyn Fn() -> V + Send + Sync>;
+/// Gives the stats as they are now, and waits for nothing.
+pub type StatsSource<V> = Arc<dyn Fn() -> V + Send + Sync>;
 
 #[derive(Clone, Debug)]
-pub struct ChunkserverVitals {
+pub struct ChunkserverStats {
     /// Whether it could be given a lease, or why not.
     pub health: Result<(), &'static str>,
     /// Since the process started.
     pub appends: AppendTally,
-    pub primary_seats: usize,
-    pub secondary_seats: usize,
+    pub primary_replicas: usize,
+    pub secondary_replicas: usize,
     pub primary_queue_bytes: usize,
     pub secondary_queue_bytes: usize,
     /// There is no report for a directory that can't be opened.
@@ -25,7 +25,7 @@ pub struct ChunkserverVitals {
 }
 
 #[derive(Clone, Debug)]
-pub struct CoordinatorVitals {
+pub struct CoordinatorStats {
     /// Whether it counts toward a quorum that works, or why not.
     pub health: Result<(), &'static str>,
     pub leads: bool,

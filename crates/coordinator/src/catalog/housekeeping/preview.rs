@@ -1,6 +1,6 @@
 //! Dry runs of the changes that drop records.
 
-use protocol::messages::upkeep::{DropPreview, Keep, PreviewDrop, Retention, SetRetention, Trim};
+use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention, SetRetention, Trim};
 use protocol::{FileId, FilePath, Refusal};
 
 use super::retention::Dropped;
