@@ -11,13 +11,13 @@ Tokens are scoped by path. A chunkserver knows only file ids, and a file keeps i
 |---|---|
 | Send the token, and have the chunkserver ask the coordinator | Each first touch of a server waits for the coordinator, which adds a round trip to every failover and stops reads during an election. And any chunkserver could collect admin tokens |
 | Signed tokens that name paths | A chunkserver would need every file's path, and to hear of every rename |
-| A pass for each file, shown once on a connection | A table for each connection, to be bounded at one end and mirrored at the other |
-| **A pass for each file, with every request** | About 55 bytes and one keyed hash a request, and no state |
+| A file token for each file, shown once on a connection | A table for each connection, to be bounded at one end and mirrored at the other |
+| **A file token for each file, with every request** | About 55 bytes and one keyed hash a request, and no state |
 
-`rpc` puts the pass after the request in the same message, so no request's type changed, and an open cluster's requests
+`rpc` puts the file token after the request in the same message, so no request's type changed, and an open cluster's requests
 are the same bytes as before.
 
-A pass's time is the coordinator's, which a chunkserver reckons from its last view and its own monotonic clock. Otherwise
+A file token's time is the coordinator's, which a chunkserver reckons from its last view and its own monotonic clock. Otherwise
 one stepped clock among thousands would refuse every append. Revocation could have changed the key behind passes, but
 then every client would need new passes at once, while servers disagreed about the key for a heartbeat. So views list the
 recently revoked tokens.

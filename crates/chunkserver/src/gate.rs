@@ -2,18 +2,18 @@
 
 use parking_lot::RwLock;
 use protocol::messages::data::Append;
-use protocol::{Access, Authorization, PassRules, Refusal, TokenId, WriterId};
+use protocol::{Access, Authorization, FileTokenRules, Refusal, TokenId, WriterId};
 use rpc::Guard;
 use runtime::Instant;
 
 #[derive(Default)]
 pub(crate) struct Gate {
     /// With the time at which they were asked for.
-    rules: RwLock<Option<(PassRules, Instant)>>,
+    rules: RwLock<Option<(FileTokenRules, Instant)>>,
 }
 
 impl Gate {
-    pub fn follow(&self, rules: Option<PassRules>, asked: Instant) {
+    pub fn follow(&self, rules: Option<FileTokenRules>, asked: Instant) {
         *self.rules.write() = rules.map(|rules| (rules, asked));
     }
 
@@ -28,11 +28,13 @@ impl Gate {
 impl Guard for Gate {
     fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal> {
         match (authorization, access, &*self.rules.read()) {
-            (Authorization::Pass(pass), Access::File(needed, file), Some((rules, asked))) => {
-                rules.check(pass, needed, file, asked.elapsed())
+            (Authorization::FileToken(file_token), Access::File(needed, file), Some((rules, asked))) => {
+                rules.check(file_token, needed, file, asked.elapsed())
             }
-            (Authorization::Pass(_), Access::File(..), None) => Err(no_rules()),
-            (Authorization::Pass(_), ..) => Err(Refusal::Forbidden("no pass allows that".to_owned())),
+            (Authorization::FileToken(_), Access::File(..), None) => Err(no_rules()),
+            (Authorization::FileToken(_), ..) => {
+                Err(Refusal::Forbidden("no file token allows that".to_owned()))
+            }
             (Authorization::Token(_), ..) => {
                 Err(Refusal::Unauthenticated("a chunkserver takes passes, not tokens".to_owned()))
             }

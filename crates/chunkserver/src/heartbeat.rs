@@ -135,7 +135,7 @@ async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
         let asked = runtime::now();
         let wait = match server.coordinators.call(&heartbeat(server), PATIENCE).await {
             Ok(mut heartbeat_reply) => {
-                server.gate.follow(heartbeat_reply.passes.take(), asked);
+                server.gate.follow(heartbeat_reply.file_tokens.take(), asked);
                 *server.pulse.trusted.lock() = Some(heartbeat_reply.log_position.epoch);
                 server.keep_up_with(heartbeat_reply.log_position);
                 server.leases.follow(server, &heartbeat_reply, asked, chunk_size);

@@ -8,7 +8,7 @@ use protocol::messages::data::Ping;
 use protocol::messages::layout::CannotReach;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
 use protocol::{Access, Addr, FilePath, Lease, Nonce, Request, Token};
-use rpc::{CallError, Coordinators, Credentials, Identity, Passes, Pool};
+use rpc::{CallError, Coordinators, Credentials, FileTokens, Identity, Pool};
 
 use crate::append::Outlets;
 use crate::read::Reputations;
@@ -26,7 +26,7 @@ pub(crate) struct Shared {
     pub tuning: Tuning,
     pub coordinators: Arc<Coordinators>,
     /// `None` without a token.
-    passes: Option<Arc<Passes>>,
+    file_tokens: Option<Arc<FileTokens>>,
     /// A server pushes back on appends by not reading them, so nothing else may queue behind them.
     pub appends: Pool,
     /// The appends of files that are being pushed back on.
@@ -81,12 +81,12 @@ impl Client {
         let token = credentials.as_ref().and_then(|credentials| credentials.token);
         let identity = Identity::client().with(credentials);
         let coordinators = Arc::new(Coordinators::new(coordinators.into_iter().collect(), identity.clone()));
-        let passes = token.map(|token| Passes::new(token, coordinators.clone()));
-        let identity = identity.with_passes(passes.clone());
+        let file_tokens = token.map(|token| FileTokens::new(token, coordinators.clone()));
+        let identity = identity.with_file_tokens(file_tokens.clone());
         let shared = Shared {
             tuning,
             coordinators,
-            passes,
+            file_tokens,
             appends: Pool::new(identity.clone()),
             floods: Pool::new(identity.clone()),
             reads: Pool::new(identity.clone()),
@@ -185,16 +185,22 @@ impl Client {
     }
 
     pub(crate) fn has_token(&self) -> bool {
-        self.shared.passes.is_some()
+        self.shared.file_tokens.is_some()
     }
 
-    /// Whoever asks about a file is about to go to its chunkservers, and so needs a pass.
+    /// Whoever asks about a file is about to go to its chunkservers, and so needs a file token.
     pub(crate) async fn prepare(&self, access: Access<'_>, patience: Duration) -> Result<(), Error> {
-        let (Some(passes), Access::File(needed, file)) = (&self.shared.passes, access) else { return Ok(()) };
-        let pass = passes.get(file, patience).await?;
-        let forbidden =
-            || Error::Forbidden(format!("token {} doesn't allow that: it has {}", pass.token, pass.rights));
-        pass.rights.cover_one_of(needed).then_some(()).ok_or_else(forbidden)
+        let (Some(file_tokens), Access::File(needed, file)) = (&self.shared.file_tokens, access) else {
+            return Ok(());
+        };
+        let file_token = file_tokens.get(file, patience).await?;
+        let forbidden = || {
+            Error::Forbidden(format!(
+                "token {} doesn't allow that: it has {}",
+                file_token.token, file_token.rights
+            ))
+        };
+        file_token.rights.cover_one_of(needed).then_some(()).ok_or_else(forbidden)
     }
 
     /// Whether a lease's primary answers a ping. If it doesn't, the coordinator is told.

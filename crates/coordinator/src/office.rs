@@ -69,11 +69,11 @@ impl Office {
         self.route(router, Leader::create_token);
         self.route(router, Leader::revoke_token);
         self.route(router, Leader::list_tokens);
-        self.route(router, Leader::grant_pass);
+        self.route(router, Leader::grant_file_token);
         self.route_as(router, Leader::get_writer_id);
         self.route(router, Leader::get_quotas);
         self.route(router, Leader::set_quota);
-        self.route(router, Leader::rotate_pass_key);
+        self.route(router, Leader::rotate_signing_key);
 
         self.route(router, operator::list_servers);
         self.route(router, operator::set_mode);

@@ -38,8 +38,8 @@ pub struct Tuning {
     /// Look-ups beyond this wait their turn, so that a flood of them never queues ahead of a seal.
     pub look_ups_at_once: usize,
 
-    /// How long a pass lasts: how long clients outlast an election, and keep a file that has left their scope.
-    pub pass_time: Duration,
+    /// How long a file token lasts: how long clients outlast an election, and keep a file that has left their scope.
+    pub file_token_lifetime: Duration,
     pub connections: rpc::Limits,
     pub repair: crate::RepairTuning,
     pub consensus: consensus::Tuning,
@@ -64,7 +64,7 @@ impl Default for Tuning {
             entries_per_page: 1000,
             chunks_per_layout: 1024,
             look_ups_at_once: 256,
-            pass_time: Duration::from_secs(60),
+            file_token_lifetime: Duration::from_secs(60),
             connections: rpc::Limits::default(),
             repair: crate::RepairTuning::default(),
             consensus: consensus::Tuning::default(),

@@ -1,4 +1,4 @@
-//! What a client shows with each request: its token to a coordinator, and a pass for one file to a chunkserver.
+//! What a client shows with each request: its token to a coordinator, and a file token for one file to a chunkserver.
 
 use std::fmt;
 use std::str::FromStr;
@@ -14,14 +14,14 @@ use crate::{FileId, Refusal, Rights, TokenId, WriterId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Authorization {
     Token(TokenKey),
-    Pass(Pass),
+    FileToken(FileToken),
 }
 
 impl Authorization {
     pub fn token(&self) -> TokenId {
         match self {
             Self::Token(key) => key.id,
-            Self::Pass(pass) => pass.token,
+            Self::FileToken(file_token) => file_token.token,
         }
     }
 }
@@ -112,7 +112,7 @@ impl FromStr for Token {
 
 /// A coordinator's word, to chunkservers that know nothing of paths, that a token has rights over one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass {
+pub struct FileToken {
     pub token: TokenId,
     pub file: FileId,
     pub rights: Rights,
@@ -121,7 +121,7 @@ pub struct Pass {
     mac: Secret,
 }
 
-impl Pass {
+impl FileToken {
     pub fn new(key: &Secret, token: TokenId, file: FileId, rights: Rights, until: Duration) -> Self {
         let words = [token.0, file.0, rights.0.into(), until.as_secs(), until.subsec_nanos().into()];
         let mac = Secret(blake3::keyed_hash(&key.0, words.map(u64::to_le_bytes).as_flattened()).into());
@@ -142,7 +142,7 @@ impl WriterId {
 
 /// What a chunkserver needs in order to check passes. Each heartbeat reply brings it afresh.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PassRules {
+pub struct FileTokenRules {
     pub key: Secret,
     /// The coordinator's time, so that a chunkserver's own time of day is never relied on.
     pub now: Duration,
@@ -152,16 +152,23 @@ pub struct PassRules {
     pub writer_key: Secret,
 }
 
-impl PassRules {
+impl FileTokenRules {
     /// `age` is how long ago these rules were asked for.
-    pub fn check(&self, pass: &Pass, needed: Rights, file: FileId, age: Duration) -> Result<(), Refusal> {
-        let genuine = Pass::new(&self.key, pass.token, pass.file, pass.rights, pass.until);
-        if pass.mac != genuine.mac || pass.until <= self.now.saturating_add(age) {
-            Err(Refusal::BadPass(file))
-        } else if self.revoked.binary_search(&pass.token).is_ok() {
-            Err(Refusal::Unauthenticated(format!("token {} has been revoked", pass.token)))
-        } else if pass.file != file || !pass.rights.cover_one_of(needed) {
-            Err(Refusal::Forbidden(format!("token {} may not do that to this file", pass.token)))
+    pub fn check(
+        &self,
+        file_token: &FileToken,
+        needed: Rights,
+        file: FileId,
+        age: Duration,
+    ) -> Result<(), Refusal> {
+        let genuine =
+            FileToken::new(&self.key, file_token.token, file_token.file, file_token.rights, file_token.until);
+        if file_token.mac != genuine.mac || file_token.until <= self.now.saturating_add(age) {
+            Err(Refusal::BadFileToken(file))
+        } else if self.revoked.binary_search(&file_token.token).is_ok() {
+            Err(Refusal::Unauthenticated(format!("token {} has been revoked", file_token.token)))
+        } else if file_token.file != file || !file_token.rights.cover_one_of(needed) {
+            Err(Refusal::Forbidden(format!("token {} may not do that to this file", file_token.token)))
         } else {
             Ok(())
         }

@@ -17,7 +17,9 @@ pub mod stats;
 pub mod wire;
 
 pub use access::{Access, Rights, Role};
-pub use authorization::{Authorization, BadToken, Fingerprint, Pass, PassRules, Secret, Token, TokenKey};
+pub use authorization::{
+    Authorization, BadToken, FileToken, FileTokenRules, Fingerprint, Secret, Token, TokenKey,
+};
 pub use chunk::{Chunk, ChunkDigest, ChunkSize, Handle, Holder};
 pub use ids::{
     Addr, ChunkIndex, ClusterId, DiskId, FileId, Incarnation, LeaderEpoch, LogIndex, LogPosition, Nonce,

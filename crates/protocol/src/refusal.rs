@@ -59,8 +59,8 @@ pub enum Refusal {
     /// The caller is known, and may not do that.
     #[error("{0}")]
     Forbidden(String),
-    #[error("the pass for this file has run out, or isn't the coordinator's")]
-    BadPass(FileId),
+    #[error("the file token for this file has run out, or isn't the coordinator's")]
+    BadFileToken(FileId),
     #[error("the replica has no more frames, but may have lost some to a bad sector")]
     Incomplete,
 }

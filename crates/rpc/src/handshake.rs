@@ -11,7 +11,7 @@ use serde::{Serialize, Serializer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::visit::Proof;
-use crate::{Credentials, Passes};
+use crate::{Credentials, FileTokens};
 
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 const TLS_FIRST_BYTE: u8 = 22;
@@ -25,7 +25,7 @@ pub struct Identity {
     adopts: bool,
     credentials: Option<Credentials>,
     calls_coordinators: bool,
-    passes: Option<Arc<Passes>>,
+    file_tokens: Option<Arc<FileTokens>>,
 }
 
 /// What an accepted connection turned out to speak.
@@ -45,8 +45,8 @@ impl Identity {
         Self { credentials, ..self }
     }
 
-    pub fn with_passes(self, passes: Option<Arc<Passes>>) -> Self {
-        Self { passes, ..self }
+    pub fn with_file_tokens(self, file_tokens: Option<Arc<FileTokens>>) -> Self {
+        Self { file_tokens, ..self }
     }
 
     pub fn to_coordinators(&self) -> Self {
@@ -113,17 +113,19 @@ impl Identity {
 
     /// A token goes only to coordinators, so a chunkserver that has been broken into can't collect any.
     pub(crate) fn with_authorization<'a, R: Request>(&self, request: &'a R) -> Warranted<'a, R> {
-        let authorization = match (&self.credentials, &self.passes, request.access()) {
+        let authorization = match (&self.credentials, &self.file_tokens, request.access()) {
             (Some(credentials), ..) if self.calls_coordinators => credentials.token.map(Authorization::Token),
-            (_, Some(passes), Access::File(_, file)) => passes.show(file).map(Authorization::Pass),
+            (_, Some(file_tokens), Access::File(_, file)) => {
+                file_tokens.show(file).map(Authorization::FileToken)
+            }
             _ => None,
         };
         Warranted(request, authorization)
     }
 
     pub(crate) fn note(&self, refusal: &Refusal) {
-        if let (Some(passes), Refusal::BadPass(file)) = (&self.passes, refusal) {
-            passes.doubt(*file);
+        if let (Some(file_tokens), Refusal::BadFileToken(file)) = (&self.file_tokens, refusal) {
+            file_tokens.doubt(*file);
         }
     }
 }

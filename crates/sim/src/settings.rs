@@ -106,7 +106,7 @@ impl Settings {
 
     pub fn secure(&mut self, random: &Random) {
         self.secured = true;
-        self.coordinator.pass_time = Dice(random).time_ms(1000, 20_000);
+        self.coordinator.file_token_lifetime = Dice(random).time_ms(1000, 20_000);
     }
 }
 

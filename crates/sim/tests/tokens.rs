@@ -41,15 +41,16 @@ async fn append_for(appender: &Appender, time: Duration) -> Option<AppendError> 
 #[test]
 fn a_writer_follows_a_file_within_its_scope_and_loses_one_that_leaves_it() {
     story(async |cluster| {
-        let (operator, pass_time) = (cluster.patient_client(), cluster.settings.coordinator.pass_time);
+        let (operator, file_token_lifetime) =
+            (cluster.patient_client(), cluster.settings.coordinator.file_token_lifetime);
         let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
         let appender = client.appender(FILE).await.unwrap();
         operator.rename(FILE, "/logs/web.1", false).await.unwrap();
-        assert_eq!(append_for(&appender, 3 * pass_time).await, None);
-        assert!(!cluster.world.probes().contains_key("a chunkserver refuses a pass"));
+        assert_eq!(append_for(&appender, 3 * file_token_lifetime).await, None);
+        assert!(!cluster.world.probes().contains_key("a chunkserver refuses a file token"));
 
         operator.rename("/logs", "/archive", false).await.unwrap();
-        let refusal = append_for(&appender, pass_time + SECOND).await;
+        let refusal = append_for(&appender, file_token_lifetime + SECOND).await;
         assert!(matches!(refusal, Some(AppendError::Refused(Error::Forbidden(_)))), "{refusal:?}");
     });
 }
@@ -90,7 +91,7 @@ fn a_writer_and_a_reader_that_rest_for_longer_than_a_pass_carry_on() {
         let options = ReadOptions { from: Start::Beginning, follow: true, ..ReadOptions::default() };
         let mut reader = client.reader(FILE, options).await.unwrap();
         assert_eq!(reader.next().await.unwrap().unwrap().offset, first);
-        runtime::sleep(3 * cluster.settings.coordinator.pass_time).await;
+        runtime::sleep(3 * cluster.settings.coordinator.file_token_lifetime).await;
         let second = append(&appender).await.unwrap();
         assert_eq!(reader.next().await.unwrap().unwrap().offset, second);
     });

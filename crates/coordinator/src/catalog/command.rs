@@ -84,7 +84,7 @@ pub enum Command {
     Housekeeping(Housekeeping),
 
     /// Sets or replaces the key that signs passes.
-    SetPassKey(Secret),
+    SetSigningKey(Secret),
     CreateToken(CreateToken),
     RevokeToken(TokenId),
     /// Gives up a lost history, in which servers acted on entries up to this one (S19).
@@ -183,7 +183,7 @@ impl Catalog {
 
             Command::Housekeeping(command) => return self.keep_up(command),
 
-            Command::SetPassKey(key) => self.set_pass_key(key),
+            Command::SetSigningKey(key) => self.set_signing_key(key),
             Command::CreateToken(request) => self.create_token(request)?,
             Command::RevokeToken(id) => self.revoke_token(id)?,
             Command::AcceptLoss(newest_shown) => self.accept_loss(newest_shown)?,

@@ -123,7 +123,7 @@ struct Head {
     failover_count: u64,
     /// Newest first.
     failovers: VecDeque<Failover>,
-    passes: tokens::Passes,
+    file_tokens: tokens::FileTokens,
     losses: loss::Losses,
 }
 

@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use protocol::messages::tokens::{CreateToken, TokenInfo};
 use protocol::{
-    Access, FileId, FilePath, Fingerprint, Pass, PassRules, Refusal, Rights, Secret, TokenId, TokenKey,
+    Access, FileId, FilePath, FileToken, FileTokenRules, Fingerprint, Refusal, Rights, Secret, TokenId,
+    TokenKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,7 @@ const MAX_SCOPE_BYTES: usize = 1024;
 const LONGEST_LIFE: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 /// How long a token that is no longer good stays in the list.
 const LISTED_TIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
-/// How long chunkservers are told of a revocation. It outlasts any pass, with room for coordinators' clocks to differ.
+/// How long chunkservers are told of a revocation. It outlasts any file token, with room for coordinators' clocks to differ.
 const REVOCATION_TIME: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub(super) struct Issued {
 
 /// What goes into every heartbeat reply.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Passes {
+pub(super) struct FileTokens {
     key: Option<Secret>,
     /// In order of id.
     revocations: Vec<(TokenId, SystemTime)>,
@@ -68,28 +69,29 @@ impl Catalog {
         is_allowed.then_some(()).ok_or_else(forbidden)
     }
 
-    /// A pass with all the token's rights, which ends no later than the token does.
-    pub fn pass(
+    /// A file token with all the token's rights, which ends no later than the token does.
+    pub fn file_token(
         &self,
         key: &TokenKey,
         file: FileId,
         now: SystemTime,
         lasts: Duration,
-    ) -> Result<Pass, Refusal> {
+    ) -> Result<FileToken, Refusal> {
         self.authorise(key, Access::File(Rights::ANY, file), now)?;
         self.live_file(file)?;
         let token = self.authenticate(key, now)?;
         let until = token.expires.map_or(now + lasts, |expires| expires.min(now + lasts));
-        let pass_key = self.head.passes.key.as_ref().expect("a leader with credentials begins by making one");
-        Ok(Pass::new(pass_key, token.id, file, token.rights, since_epoch(until)))
+        let signing_key =
+            self.head.file_tokens.key.as_ref().expect("a leader with credentials begins by making one");
+        Ok(FileToken::new(signing_key, token.id, file, token.rights, since_epoch(until)))
     }
 
     /// `None` if no leader has ever had credentials.
-    pub fn pass_rules(&self, now: SystemTime) -> Option<PassRules> {
-        let Passes { key, revocations } = &self.head.passes;
+    pub fn file_token_rules(&self, now: SystemTime) -> Option<FileTokenRules> {
+        let FileTokens { key, revocations } = &self.head.file_tokens;
         let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_TIME);
         let revoked = recent.map(|(id, _)| *id).collect();
-        Some(PassRules { key: (*key)?, now: since_epoch(now), revoked, writer_key: self.writer_key? })
+        Some(FileTokenRules { key: (*key)?, now: since_epoch(now), revoked, writer_key: self.writer_key? })
     }
 
     pub fn writer_key(&self) -> Option<Secret> {
@@ -109,8 +111,8 @@ impl Catalog {
         scope.names().all(|name| names.next() == Some(name))
     }
 
-    pub(super) fn set_pass_key(&mut self, key: Secret) {
-        self.head.passes.key = Some(key);
+    pub(super) fn set_signing_key(&mut self, key: Secret) {
+        self.head.file_tokens.key = Some(key);
     }
 
     pub(super) fn create_token(&mut self, request: CreateToken) -> Result<(), Refusal> {
@@ -130,7 +132,7 @@ impl Catalog {
             return invalid("the cluster has 10,000 tokens already; revoke some");
         }
         // Each heartbeat's reply lists these, and a revoked token makes way for a new one at once.
-        let revocations = self.head.passes.revocations.iter();
+        let revocations = self.head.file_tokens.revocations.iter();
         if revocations.filter(|(_, at)| self.now() < *at + REVOCATION_TIME).count() >= MAX_TOKENS {
             return invalid(
                 "10,000 tokens have been revoked in the last 15 minutes; wait before making more",
@@ -148,7 +150,7 @@ impl Catalog {
         let info = &mut Arc::make_mut(self.tokens.get_mut(&id).ok_or_else(unknown)?).info;
         if info.revoked.is_none() {
             info.revoked = Some(now);
-            let revocations = &mut self.head.passes.revocations;
+            let revocations = &mut self.head.file_tokens.revocations;
             revocations.retain(|(_, at)| now < *at + REVOCATION_TIME);
             revocations.insert(revocations.partition_point(|(other, _)| *other < id), (id, now));
         }

@@ -54,7 +54,10 @@ impl Leader {
                 assignments: catalog.assignments(heartbeat.incarnation),
                 lease_time: catalog.settings().lease_time,
                 interval: self.tuning.heartbeat_interval,
-                passes: self.identity.credentials().and_then(|_| catalog.pass_rules(runtime::wall_time())),
+                file_tokens: self
+                    .identity
+                    .credentials()
+                    .and_then(|_| catalog.file_token_rules(runtime::wall_time())),
             })
         })
     }

@@ -264,9 +264,10 @@ async fn open_epoch(
     if identity.credentials().is_some() && consensus.read(Catalog::writer_key).is_none() {
         leadership.propose(clock.stamp(Command::SetWriterKey(Secret::draw(runtime::random)))).await?;
     }
-    if identity.credentials().is_some() && consensus.read(|it| it.pass_rules(runtime::wall_time()).is_none())
+    if identity.credentials().is_some()
+        && consensus.read(|it| it.file_token_rules(runtime::wall_time()).is_none())
     {
-        leadership.propose(clock.stamp(Command::SetPassKey(Secret::draw(runtime::random)))).await?;
+        leadership.propose(clock.stamp(Command::SetSigningKey(Secret::draw(runtime::random)))).await?;
     }
     Ok(())
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
-    AskPass, CreateToken, GetWriterId, GrantedPass, ListTokens, RevokeToken, RotatePassKey, TokenInfo,
+    AskFileToken, CreateToken, GetWriterId, GrantedFileToken, ListTokens, RevokeToken, RotateSigningKey,
+    TokenInfo,
 };
 use protocol::{Access, Refusal, Secret, TokenId, WriterId};
 
@@ -26,9 +27,9 @@ impl Leader {
         self.propose(Command::RevokeToken(id)).await.map(drop)
     }
 
-    pub async fn rotate_pass_key(self: Arc<Self>, _: RotatePassKey) -> Result<(), Refusal> {
+    pub async fn rotate_signing_key(self: Arc<Self>, _: RotateSigningKey) -> Result<(), Refusal> {
         self.check_secured()?;
-        self.propose(Command::SetPassKey(Secret::draw(runtime::random))).await.map(drop)
+        self.propose(Command::SetSigningKey(Secret::draw(runtime::random))).await.map(drop)
     }
 
     pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, Refusal> {
@@ -36,16 +37,17 @@ impl Leader {
         Ok(self.read(Catalog::clone).tokens().cloned().collect())
     }
 
-    /// It confirms first, so no pass is made for a token whose revocation has been acknowledged.
-    pub async fn grant_pass(
+    /// It confirms first, so no file token is made for a token whose revocation has been acknowledged.
+    pub async fn grant_file_token(
         self: Arc<Self>,
-        AskPass { token, file }: AskPass,
-    ) -> Result<GrantedPass, Refusal> {
+        AskFileToken { token, file }: AskFileToken,
+    ) -> Result<GrantedFileToken, Refusal> {
         self.check_secured()?;
         self.confirm().await?;
-        let lasts = self.tuning.pass_time;
-        let pass = self.read(|catalog| catalog.pass(&token, file, runtime::wall_time(), lasts))?;
-        Ok(GrantedPass { pass, lasts })
+        let lasts = self.tuning.file_token_lifetime;
+        let file_token =
+            self.read(|catalog| catalog.file_token(&token, file, runtime::wall_time(), lasts))?;
+        Ok(GrantedFileToken { file_token, lasts })
     }
 
     /// The key never changes, so there is no need to confirm.

@@ -74,7 +74,7 @@ fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
             log.apply(Command::CreateToken(CreateToken { id, secret, name, rights, scope, lasts }))
         }
         22 => log.apply(Command::RevokeToken(TokenId(a % 8))),
-        23 => log.apply(Command::SetPassKey(Secret::draw(|| a))),
+        23 => log.apply(Command::SetSigningKey(Secret::draw(|| a))),
         24 => log.apply(Command::Create(Nonce(log.entries), path(&name(a))).by(Some(TokenId(b % 3)))),
         25 => log.apply(Command::Grant { file, terms: terms([0, 1, 2]) }.by(Some(TokenId(b % 3)))),
         26 => log.undelete(&name(a)),

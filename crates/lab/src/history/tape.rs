@@ -23,7 +23,7 @@ const MAX_REASON_BYTES: usize = 200;
 
 pub struct Recorder {
     head: Mutex<Head>,
-    passes: AtomicU32,
+    file_tokens: AtomicU32,
 }
 
 struct Head {
@@ -37,11 +37,14 @@ impl Recorder {
     pub fn create(path: &Path) -> Result<Self> {
         let file = File::create_new(path).with_context(|| format!("can't create {}", path.display()))?;
         let segment = sys::map(&file, 0, SEGMENT_BYTES)?;
-        Ok(Self { head: Mutex::new(Head { file, segments: 1, segment, used: 0 }), passes: AtomicU32::new(0) })
+        Ok(Self {
+            head: Mutex::new(Head { file, segments: 1, segment, used: 0 }),
+            file_tokens: AtomicU32::new(0),
+        })
     }
 
     pub fn new_pass(&self) -> PassId {
-        self.passes.fetch_add(1, Ordering::Relaxed)
+        self.file_tokens.fetch_add(1, Ordering::Relaxed)
     }
 
     pub fn record(&self, event: &Event) {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::traffic::RecentAppends;
 use crate::{
-    Addr, ChunkDigest, ChunkIndex, ChunkSize, ClusterId, DiskId, Handle, Incarnation, Lease, LeaseId,
-    LogPosition, Offset, PassRules,
+    Addr, ChunkDigest, ChunkIndex, ChunkSize, ClusterId, DiskId, FileTokenRules, Handle, Incarnation, Lease,
+    LeaseId, LogPosition, Offset,
 };
 
 requests! {
@@ -121,7 +121,7 @@ pub struct HeartbeatReply {
     /// When to send the next heartbeat.
     pub interval: Duration,
     /// `None` in a cluster without credentials.
-    pub passes: Option<PassRules>,
+    pub file_tokens: Option<FileTokenRules>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

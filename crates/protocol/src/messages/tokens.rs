@@ -4,14 +4,14 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, FilePath, Fingerprint, Pass, Rights, TokenId, TokenKey, WriterId};
+use crate::{FileId, FilePath, FileToken, Fingerprint, Rights, TokenId, TokenKey, WriterId};
 
 requests! {
     760: CreateToken => (), |_| Admin;
     761: RevokeToken => (), |_| Admin;
     762: ListTokens => Vec<TokenInfo>, |_| Admin, reads super::REPORT_BYTES;
-    763: AskPass => GrantedPass, |it| File(Rights::ANY, it.file);
-    764: RotatePassKey => (), |_| Admin;
+    763: AskFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file);
+    764: RotateSigningKey => (), |_| Admin;
     770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file);
 }
 
@@ -49,14 +49,14 @@ pub struct TokenInfo {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AskPass {
+pub struct AskFileToken {
     pub token: TokenKey,
     pub file: FileId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GrantedPass {
-    pub pass: Pass,
+pub struct GrantedFileToken {
+    pub file_token: FileToken,
     /// Unless its token expires or is revoked first.
     pub lasts: Duration,
 }
@@ -64,7 +64,7 @@ pub struct GrantedPass {
 /// Replaces the key that signs passes, so that a stolen copy of the catalog can no longer forge them. Clients find
 /// their passes refused, and fetch new ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RotatePassKey;
+pub struct RotateSigningKey;
 
 /// Asks which id readers will see on the records that the caller appends to `file` as `writer` (S8).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -133,7 +133,7 @@ proptest! {
             replication: Replicate Confirm Fetch;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial;
             orders: NotifyLease Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
-            tokens: CreateToken RevokeToken ListTokens AskPass;
+            tokens: CreateToken RevokeToken ListTokens AskFileToken;
             admin: Status FailOver;
             housekeeping: ListServers SetMode Forget AskRepair SetLimits Trim SetRetention AskRetention ListTrash Undelete
                 PreviewDrop;

@@ -47,7 +47,7 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     if let Some((_, heartbeat_reply)) = exchange.granted::<Heartbeat>() {
         one_history::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
-        if let Some(rules) = &heartbeat_reply.passes {
+        if let Some(rules) = &heartbeat_reply.file_tokens {
             cluster.ledger.borrow_mut().writer_key.get_or_insert(rules.writer_key);
         }
     } else if let Some((batch, ())) = exchange.granted::<Replicate>() {

@@ -1,7 +1,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use protocol::messages::tokens::{CreateToken, ListTokens, RevokeToken, RotatePassKey, TokenInfo};
+use protocol::messages::tokens::{CreateToken, ListTokens, RevokeToken, RotateSigningKey, TokenInfo};
 use protocol::{FilePath, Rights, Secret, TokenId, TokenKey};
 use serde_json::{Value, json};
 
@@ -72,7 +72,7 @@ impl Token {
             }
             Self::List => list(client.call(&ListTokens).await?, global.json),
             Self::RotateKey => {
-                client.change(&RotatePassKey).await?;
+                client.change(&RotateSigningKey).await?;
                 say!("The key is replaced. Each chunkserver drops the old one at its next heartbeat.");
                 Ok(())
             }

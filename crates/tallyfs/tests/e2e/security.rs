@@ -16,10 +16,10 @@ use protocol::messages::members::ListMembers;
 use protocol::messages::namespace::Stat;
 use protocol::messages::orders::NotifyLease;
 use protocol::messages::replication::Confirm;
-use protocol::messages::tokens::{AskPass, ListTokens};
+use protocol::messages::tokens::{AskFileToken, ListTokens};
 use protocol::{
-    Access, Addr, Authorization, Incarnation, Lease, Offset, Pass, Refusal, Request, Rights, Role, Secret,
-    Sequence, Token, Version, WriterId,
+    Access, Addr, Authorization, FileToken, Incarnation, Lease, Offset, Refusal, Request, Rights, Role,
+    Secret, Sequence, Token, Version, WriterId,
 };
 use rpc::{CallError, Connection, Credentials, Identity};
 use serde::{Deserialize, Serialize};
@@ -128,10 +128,10 @@ impl Secured {
         })
     }
 
-    fn pass(&self, token: &Token, path: &str) -> Pass {
+    fn file_token(&self, token: &Token, path: &str) -> FileToken {
         let client = self.client(token);
         let file = self.tokio.block_on(client.open(path, false)).unwrap().file;
-        self.tokio.block_on(client.call(&AskPass { token: token.key, file })).unwrap().pass
+        self.tokio.block_on(client.call(&AskFileToken { token: token.key, file })).unwrap().file_token
     }
 }
 
@@ -219,41 +219,55 @@ fn every_chunkserver_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_
             secured.ask_all(kind, who(), &Shown(append.clone(), authorization.clone())),
         ]
     };
-    let all_refuse =
-        |pass, why| ask(&Authorization::Pass(pass)).iter().flatten().all(|answer| says(answer, why));
+    let all_refuse = |file_token, why| {
+        ask(&Authorization::FileToken(file_token)).iter().flatten().all(|answer| says(answer, why))
+    };
     let is_let_in = |answer: &_| {
         use Refusal::{NoDisk, NoLease, NoReplica};
         matches!(answer, Ok(()) | Err(CallError::Refused(NoDisk | NoLease | NoReplica)))
     };
-    let pass = secured.pass(&good, FILE);
-    assert!(ask(&Authorization::Pass(pass)).iter().flatten().all(is_let_in));
+    let file_token = secured.file_token(&good, FILE);
+    assert!(ask(&Authorization::FileToken(file_token)).iter().flatten().all(is_let_in));
 
     all_say(secured.ask_all(Kind::Chunkserver, None, &read), "the cluster is secured");
     all_say(secured.ask_all(Kind::Chunkserver, nobody(&good), &read), "has no token");
     ask(&Authorization::Token(good.key)).into_iter().for_each(|answers| all_say(answers, "takes passes"));
 
-    let (mut altered, other_file) = (secured.pass(&good, "/other"), secured.pass(&good, "/other"));
+    let (mut altered, other_file) =
+        (secured.file_token(&good, "/other"), secured.file_token(&good, "/other"));
     altered.file = file;
-    let forged = Pass::new(&Secret::draw(runtime::random), pass.token, file, Rights::ADMIN, pass.until);
+    let forged = FileToken::new(
+        &Secret::draw(runtime::random),
+        file_token.token,
+        file,
+        Rights::ADMIN,
+        file_token.until,
+    );
     assert!(all_refuse(altered, "isn't the coordinator's") && all_refuse(forged, "isn't the coordinator's"));
     assert!(all_refuse(other_file, "may not"));
-    let [_, _, appends] = ask(&Authorization::Pass(secured.pass(&secured.token("--rights read"), FILE)));
-    let [reads, tails, _] = ask(&Authorization::Pass(secured.pass(&secured.token("--rights append"), FILE)));
+    let [_, _, appends] =
+        ask(&Authorization::FileToken(secured.file_token(&secured.token("--rights read"), FILE)));
+    let [reads, tails, _] =
+        ask(&Authorization::FileToken(secured.file_token(&secured.token("--rights append"), FILE)));
     [appends, reads, tails].into_iter().for_each(|answers| all_say(answers, "may not"));
 
-    let expiring = secured.pass(&secured.token("--rights admin --expires 8s"), FILE);
+    let expiring = secured.file_token(&secured.token("--rights admin --expires 8s"), FILE);
     secured.revoke(&good);
-    eventually("the revocation arrives", || all_refuse(pass, "revoked").then_some(()));
+    eventually("the revocation arrives", || all_refuse(file_token, "revoked").then_some(()));
     let began = std::time::Instant::now();
-    eventually("the pass runs out", || all_refuse(expiring, "run out").then_some(()));
-    assert!(began.elapsed() < Duration::from_secs(45), "it lasted as long as any pass, and not as its token");
+    eventually("the file token runs out", || all_refuse(expiring, "run out").then_some(()));
+    assert!(
+        began.elapsed() < Duration::from_secs(45),
+        "it lasted as long as any file token, and not as its token"
+    );
 }
 
 #[test]
 fn nobody_can_act_above_their_role() {
     let secured = Secured::start();
     let admin = secured.token("--rights admin");
-    let (lease, pass) = (secured.lease(&admin).id, Authorization::Pass(secured.pass(&admin, FILE)));
+    let (lease, file_token) =
+        (secured.lease(&admin).id, Authorization::FileToken(secured.file_token(&admin, FILE)));
     let (addr, rack) = ("127.0.0.1:1".into(), "rack".to_owned());
     let register =
         Register { addr, rack, incarnation: Incarnation(1), disks: Vec::new(), log_position: None };
@@ -261,8 +275,14 @@ fn nobody_can_act_above_their_role() {
     let (coordinators, servers) = (Kind::Coordinator, Kind::Chunkserver);
 
     none_answers(secured.ask_all(coordinators, bearer_of(&admin), &register), "no token allows");
-    all_say(secured.ask_all(servers, nobody(&admin), &Shown(order.clone(), pass.clone())), "no pass allows");
-    all_say(secured.ask_all(servers, nobody(&admin), &Shown(confirm.clone(), pass)), "no pass allows");
+    all_say(
+        secured.ask_all(servers, nobody(&admin), &Shown(order.clone(), file_token.clone())),
+        "no file token allows",
+    );
+    all_say(
+        secured.ask_all(servers, nobody(&admin), &Shown(confirm.clone(), file_token)),
+        "no file token allows",
+    );
     for role in [Role::Chunkserver, Role::Gateway, Role::Monitor, Role::Operator] {
         let who = || holder_of(&secured.pem(role));
         all_say(secured.ask_all(servers, who(), &order), "don't allow");
@@ -417,17 +437,17 @@ fn rotating_the_key_ends_every_pass_and_interrupts_no_client() {
     let append = async || appender.append("more").await.map_err(AppendError::Refused)?.await;
     secured.tokio.block_on(append()).unwrap();
     let tail = Tail { lease: secured.lease(&token).id, from: Offset(0), max_bytes: 0, wait: false };
-    let old = Shown(tail, Authorization::Pass(secured.pass(&token, FILE)));
+    let old = Shown(tail, Authorization::FileToken(secured.file_token(&token, FILE)));
     let ask = || secured.ask_all(Kind::Chunkserver, nobody(&token), &old);
     assert!(!ask().iter().any(|answer| says(answer, "isn't the coordinator's")));
 
     secured.run(&token, "token rotate-key").run().fails(1, "doesn't allow");
     secured.as_operator("token rotate-key").ok();
     let began = std::time::Instant::now();
-    eventually("the old pass is refused", || {
+    eventually("the old file token is refused", || {
         ask().iter().all(|answer| says(answer, "isn't the coordinator's")).then_some(())
     });
-    assert!(began.elapsed() < Duration::from_secs(45), "it lasted as long as any pass");
+    assert!(began.elapsed() < Duration::from_secs(45), "it lasted as long as any file token");
     let offset = secured.tokio.block_on(append()).unwrap();
     while secured.tokio.block_on(reader.next()).unwrap().unwrap().offset != offset {}
 }
@@ -492,7 +512,7 @@ fn a_token_that_sends_another_writers_id_hides_none_of_its_records() {
     eventually("the forgery is appended", || {
         let lease = secured.lease(&forger);
         let request = Append { lease: lease.id, writer, oldest_outstanding: sequence };
-        let request = Shown(request, Authorization::Pass(secured.pass(&forger, FILE)));
+        let request = Shown(request, Authorization::FileToken(secured.file_token(&forger, FILE)));
         secured.tokio.block_on(async {
             let connection =
                 Connection::open(lease.primary().addr.clone(), Identity::client().with(nobody(&forger)));

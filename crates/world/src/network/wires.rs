@@ -164,7 +164,7 @@ impl Wires {
 
     /// The caller's end of a new connection, or `None` if the callee doesn't answer.
     pub fn open(&mut self, caller: MachineId, callee: MachineId, port: u16) -> Option<io::Result<EndId>> {
-        if !(self.passes([caller, callee], 0) && self.passes([caller, callee], 1)) {
+        if !(self.file_tokens([caller, callee], 0) && self.file_tokens([caller, callee], 1)) {
             return None;
         }
         self.issued += 1;
@@ -362,7 +362,7 @@ impl Wires {
         random.time(self.conditions.latency.clone()) + extra
     }
 
-    fn passes(&self, machines: [MachineId; 2], from_side: usize) -> bool {
+    fn file_tokens(&self, machines: [MachineId; 2], from_side: usize) -> bool {
         let (from, to) = (machines[from_side], machines[1 - from_side]);
         self.cards[to.0].powered
             && !self.cuts.contains(&(from, to))
@@ -385,7 +385,7 @@ impl Wires {
 
     fn deliver(&mut self, id: EndId) {
         let Some(ends) = self.connections.get(&id.connection) else { return };
-        if !self.passes([ends[0].machine, ends[1].machine], id.side) {
+        if !self.file_tokens([ends[0].machine, ends[1].machine], id.side) {
             return self.held.push(id);
         }
         let ends = self.connections.get_mut(&id.connection).expect("just found");
@@ -420,7 +420,7 @@ impl Wires {
     pub fn retransmit_after(&mut self, back_off: impl Fn(&Random) -> Duration) {
         for id in mem::take(&mut self.held) {
             let Some(ends) = self.connections.get(&id.connection) else { continue };
-            if self.passes([ends[0].machine, ends[1].machine], id.side) {
+            if self.file_tokens([ends[0].machine, ends[1].machine], id.side) {
                 self.deliver_at(self.timeline.now() + back_off(&self.timeline.random), id);
             } else {
                 self.held.push(id);

@@ -240,7 +240,7 @@ pub fn check_invariants(catalog: &Catalog) {
     }
     let root = catalog.list(&List { path: FilePath::root(), after: None }, 1000).unwrap();
     assert!(encode(&(root, Vec::from_iter(catalog.failovers()))).len() <= MAX_MESSAGE_BYTES);
-    _ = (catalog.overgrown_files(now), catalog.can_purge(), catalog.pass_rules(catalog.info().as_of));
+    _ = (catalog.overgrown_files(now), catalog.can_purge(), catalog.file_token_rules(catalog.info().as_of));
 }
 
 /// What commands and requests could name in this catalog, and what its servers could plausibly report.

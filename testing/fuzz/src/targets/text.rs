@@ -8,7 +8,7 @@ use base64::prelude::*;
 use bytes::BytesMut;
 use client::{Cursor, Line, LineSplitter, Split};
 use protocol::{
-    FileId, FilePath, Fingerprint, Pass, PassRules, Rights, Role, Secret, Token, TokenId, TokenKey,
+    FileId, FilePath, FileToken, FileTokenRules, Fingerprint, Rights, Role, Secret, Token, TokenId, TokenKey,
 };
 use serde::Deserialize;
 use tls::{Authority, Certificate};
@@ -38,7 +38,7 @@ enum Subject {
     Split(Split),
     Rights(Rights),
     Unit(u8),
-    Pass { token: TokenId, file: FileId, rights: Rights, until: Duration, now: Duration, age: Duration },
+    FileToken { token: TokenId, file: FileId, rights: Rights, until: Duration, now: Duration, age: Duration },
     Certificate { role: u8, section: Option<u8> },
     Lines { line_bytes_max: u8, piece_bytes: u8 },
 }
@@ -65,15 +65,15 @@ pub fn run(input: &[u8]) {
         Subject::Split(split) => parse(&edited(&serde_json::to_string(&split).unwrap())),
         Subject::Rights(rights) => parse(&edited(&rights.to_string())),
         Subject::Unit(nth) => parse(&edited(UNITS[usize::from(nth) % UNITS.len()])),
-        Subject::Pass { token, file, rights, until, now, age } => {
-            let rules = PassRules {
+        Subject::FileToken { token, file, rights, until, now, age } => {
+            let rules = FileTokenRules {
                 key: Secret::draw(|| 7),
                 now,
                 revoked: vec![TokenId(1)],
                 writer_key: Secret::draw(|| 8),
             };
-            let issued = Pass::new(&rules.key, token, file, rights, until);
-            let Ok(shown) = postcard::from_bytes::<Pass>(&edited_bytes(encode(&issued), &edits)) else {
+            let issued = FileToken::new(&rules.key, token, file, rights, until);
+            let Ok(shown) = postcard::from_bytes::<FileToken>(&edited_bytes(encode(&issued), &edits)) else {
                 return;
             };
             let is_good = shown == issued && token != TokenId(1) && until.saturating_sub(now) > age;

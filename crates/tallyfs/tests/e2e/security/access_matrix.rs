@@ -116,7 +116,7 @@ impl Sweep<'_> {
         let is_for_chunkservers = matches!(R::METHOD, 300..500 | 600..700);
         let kind = if is_for_chunkservers { Kind::Chunkserver } else { Kind::Coordinator };
         let is_taken_here = match self.principal.authorization {
-            Some(Authorization::Pass(_)) => is_for_chunkservers,
+            Some(Authorization::FileToken(_)) => is_for_chunkservers,
             Some(Authorization::Token(_)) => !is_for_chunkservers,
             None => true,
         };
@@ -156,7 +156,7 @@ impl Sweep<'_> {
             for answer in self.ask_all(kind, &request) {
                 match answer {
                     Err(CallError::Refused(
-                        Refusal::Forbidden(_) | Refusal::Unauthenticated(_) | Refusal::BadPass(_),
+                        Refusal::Forbidden(_) | Refusal::Unauthenticated(_) | Refusal::BadFileToken(_),
                     )) => is_refused = true,
                     Err(CallError::Refused(Refusal::NotLeader { .. })) if has_token => {}
                     Err(CallError::Unreachable { .. } | CallError::Lost { .. }) => is_answered = false,
@@ -214,7 +214,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         may: may.to_vec(),
     };
     let bearer = |name, token: Token, may| showing(name, Some(Authorization::Token(token.key)), may);
-    let pass = |name, pass, may| showing(name, Some(Authorization::Pass(pass)), may);
+    let file_token = |name, file_token, may| showing(name, Some(Authorization::FileToken(file_token)), may);
     let holder = |role: Role, may| Principal {
         credentials: holder_of(&secured.pem(role)),
         ..showing(role.name(), None, may)
@@ -232,10 +232,10 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
     };
 
     // The revoked pass is tried over the connections on which it once worked.
-    let mut stale = sweep(pass("a revoked pass", secured.pass(&revoked, TARGET), &[]));
+    let mut stale = sweep(file_token("a revoked pass", secured.file_token(&revoked, TARGET), &[]));
     let read = Read { disk, handle, version: chunk.version, position: 0, length: 1 };
     let answers = || stale.ask_all(Kind::Chunkserver, &read);
-    eventually("the pass works", || answers().iter().any(Result::is_ok).then_some(()));
+    eventually("the file token works", || answers().iter().any(Result::is_ok).then_some(()));
     secured.revoke(&revoked);
     eventually("the revocation arrives", || answers().iter().all(|it| says(it, "revoked")).then_some(()));
     stale.run();
@@ -247,7 +247,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
     let observes = [&reads[..], &[Needs::ReadRoot, Needs::Observer]].concat();
     let administers = [&owns[..], &observes, &[Needs::AdminRoot]].concat();
     let operates = [&administers[..], &[Needs::Operator]].concat();
-    let mut retargeted = secured.pass(&neighbour, OTHER);
+    let mut retargeted = secured.file_token(&neighbour, OTHER);
     retargeted.file = file;
     for principal in [
         showing("nobody", None, &[]),
@@ -259,11 +259,11 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         bearer("admin on /ab", owner, &owns),
         bearer("read on /", observer, &observes),
         bearer("admin on /", root, &administers),
-        pass("a pass for another file", secured.pass(&neighbour, OTHER), &[]),
-        pass("an edited pass", retargeted, &[]),
-        pass("a read pass", secured.pass(&reader, TARGET), &reads),
-        pass("an append pass", secured.pass(&writer, TARGET), &appends),
-        pass("an admin pass", secured.pass(&root, TARGET), &owns),
+        file_token("a file token for another file", secured.file_token(&neighbour, OTHER), &[]),
+        file_token("an edited pass", retargeted, &[]),
+        file_token("a read pass", secured.file_token(&reader, TARGET), &reads),
+        file_token("an append pass", secured.file_token(&writer, TARGET), &appends),
+        file_token("an admin pass", secured.file_token(&root, TARGET), &owns),
         holder(Role::Gateway, &[]),
         holder(Role::Monitor, &[Needs::Observer]),
         holder(Role::Chunkserver, &[Needs::Chunkserver]),
