@@ -74,7 +74,7 @@ Two of the looser tests above are as they first were.
 - **The `operators` probe** runs `member add` without waiting for the port. The race was the system's, and is fixed (ce216d7).
 - **Scripted runs have 120 s again.** With the extra minute gone they all passed, but only because their timing had moved: the cause was still there.
   A hand-over late in a file's idle time granted a successor, whose idle time began afresh, so the file could stay open for 120 s. So the limit had been
-  right. Now a lease that has been quiet for 30 s (`lull_time`) gets no successor, which makes it 90 s at most. `a_hand_over_does_not_start_the_idle_time_afresh`
+  right. Now a lease that has been quiet for 30 s (`successor_idle_timeout`) gets no successor, which makes it 90 s at most. `a_hand_over_does_not_start_the_idle_time_afresh`
   fails without that. Random runs go idle within 5 s, so only scripted ones exercise it.
 
 ## Other changes to checks
@@ -274,7 +274,7 @@ A second independent reading, of the first and last, and of two limits that were
 | `endless-faults`: a follower paused, in place of the leader | **The draft was right, and is back.** It never fired because a leader with a hung disk never handed over, which was the system's fault and has been fixed. Pausing a follower dropped an election. With the draft restored, the pause fired at 13.9 s and the longest stall was 979 ms |
 | `overload`: `greedy` within 6 s, in place of `quiet` within 2 s | **The draft was wrong as a limit on the fault, and the new one isn't as strict.** The quiet file's p99 was 3.6 and 4.3 s for appends due before the kill, and it got 0.14 of its 0.2 MB/s. But nothing now limits that file at all, and its wait is a real weakness: a small append queues behind floods on the same disks. Nothing promises otherwise, and the scenario had no such limit before |
 | `hostile-clients`: 6 late failovers, not 5 | **Right, and exact.** The back-off allows moves at 0, 0.5, 1, 1.5, 2.5 and 4.5 s, which is six in the window's 5 s. A run showed those six. Five passed only when the attacker was slow |
-| `partitions`: 4.5 s under loss, not 2.5 s | **A sound bound, but loose.** A client whose pings are answered waits for TCP, whose last try in 2 s of losses can be followed by as long again. No run that was kept had failed 2.5 s: they gave 1.4 to 2.3 s. It catches waiting out a lease or `silence_time`, and would miss a doubling |
+| `partitions`: 4.5 s under loss, not 2.5 s | **A sound bound, but loose.** A client whose pings are answered waits for TCP, whose last try in 2 s of losses can be followed by as long again. No run that was kept had failed 2.5 s: they gave 1.4 to 2.3 s. It catches waiting out a lease or `silence_timeout`, and would miss a doubling |
 
 `large/restart-with-open-chunks.toml` also broke rule 5 in one run of seven: one chunk's third replica was still missing 13 s after appends had
 resumed. The system has since been [mended](rereading-after-a-restart.md), and the scenario is back where CI runs it.

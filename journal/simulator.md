@@ -114,7 +114,7 @@ look-backs that were repeated for every record. Seed 54711 found a mistake in a 
 Seeds 400,000 to 499,999, which had never been run, pass at 320f680, with that day's write path: 483 simulated hours. A sweep from 500,000 found seed 507225
 ([duplicates.md](duplicates.md)), and was stopped. Seeds 800,000 to 899,999 pass at 3f3bf5f, and 900,000 to 999,999 at 5a665a4. Each range was fresh, and made 483 simulated hours and 24 million acknowledged records.
 
-Five probes never ran in the first sweep, and no seed shortened a chunkserver's `lull_time`. Now half do, and one seed in 16 is secured. In seeds 0 to 19,999,
+Five probes never ran in the first sweep, and no seed shortened a chunkserver's `successor_idle_timeout`. Now half do, and one seed in 16 is secured. In seeds 0 to 19,999,
 which pass at 6e169d5, a hand-over came in a lull in 2,005, and the two probes of secured clusters ran in 451 and 1,235. "A copy arrived damaged" is
 gone: a server verifies each frame before its store sees it, so only the store's own test can get there. Three are left that no storm reaches:
 

@@ -7,7 +7,7 @@ gives up on it. Giving up too soon ends sound leases just when the cluster is bu
 
 ## What was measured
 
-`silence_time` and `keepalive_interval`, in the chunkserver's `Tuning`, were varied. Whatever they are, a server adds twice its slowest
+`silence_timeout` and `keepalive_interval`, in the chunkserver's `Config`, were varied. Whatever they are, a server adds twice its slowest
 recent reply to the silence that it allows.
 
 False alarms are from 12 s of `scenarios/speed/flood-slow-disks.toml`, which has no faults, on a 32-core VM with a load average of about 120

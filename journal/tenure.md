@@ -8,7 +8,7 @@ open chunk is also closed short.
 
 ## What was measured
 
-`tenure` in the coordinator's `Tuning` was varied, under orchard on 30 files with 4 MiB chunks. A lease that has finished no chunk stays ten
+`rotation_interval` in the coordinator's `Config` was varied, under orchard on 30 files with 4 MiB chunks. A lease that has finished no chunk stays ten
 times as long. One run of five seconds each, on a quiet 32-core VM:
 
 | Tenure | p99 on tmpfs at 250 MB/s | The servers' CPU there | p99 on slow disks at 100 MB/s | Longest there |

@@ -16,11 +16,11 @@ import pytest
 
 ROOT = Path(__file__).resolve().parent.parent
 BINARY = os.environ.get("TALLYFS_BINARY", str(ROOT / "target/debug/tallyfs"))
-PATIENCE = 120  # Only a failing test waits this long.
+TIMEOUT = 120  # Only a failing test waits this long.
 
 
 def eventually(what, attempt):
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + TIMEOUT
     while not (found := attempt()):
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
         time.sleep(0.02)
@@ -57,10 +57,10 @@ class Gateway:
         self.addr, self.process = addr, process
 
     def connect(self):
-        return http.client.HTTPConnection(self.addr, timeout=PATIENCE)
+        return http.client.HTTPConnection(self.addr, timeout=TIMEOUT)
 
     def socket(self):
-        return socket.create_connection(self.addr.rsplit(":", 1), timeout=PATIENCE)
+        return socket.create_connection(self.addr.rsplit(":", 1), timeout=TIMEOUT)
 
     def listens(self):
         with contextlib.suppress(OSError), self.socket():
@@ -116,7 +116,7 @@ class Cluster:
 
     def run(self, *arguments, input=b"", check=True):
         argv = [BINARY, "--cluster", self.addrs, *arguments]
-        return subprocess.run(argv, input=input, stdout=subprocess.PIPE, check=check, timeout=PATIENCE).stdout
+        return subprocess.run(argv, input=input, stdout=subprocess.PIPE, check=check, timeout=TIMEOUT).stdout
 
     def lines(self, path):
         """A file's records, or none if it doesn't exist."""

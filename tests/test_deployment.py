@@ -12,7 +12,7 @@ import ssl
 import subprocess
 
 import pytest
-from harness import BINARY, PATIENCE, ROOT, eventually, running, tool
+from harness import BINARY, TIMEOUT, ROOT, eventually, running, tool
 
 
 def test_systemd_accepts_the_units(tmp_path):
@@ -56,7 +56,7 @@ class Site:
 
     def run(self, *arguments, input=""):
         operator = {"TALLYFS_CLUSTER": self.coordinator, "TALLYFS_CREDENTIALS": str(self.root / "keys/operator.pem")}
-        options = {"env": os.environ | operator, "text": True, "check": True, "timeout": PATIENCE}
+        options = {"env": os.environ | operator, "text": True, "check": True, "timeout": TIMEOUT}
         return subprocess.run([BINARY, *arguments], input=input, stdout=subprocess.PIPE, **options).stdout
 
     def status_of(self, addr, path, certificate=None, authorization=None):
@@ -64,7 +64,7 @@ class Site:
         context = ssl.create_default_context(cafile=self.root / "keys/ca.pem")
         if certificate:
             context.load_cert_chain(self.root / f"keys/{certificate}.pem")
-        with contextlib.closing(http.client.HTTPConnection(addr, timeout=PATIENCE)) as connection:
+        with contextlib.closing(http.client.HTTPConnection(addr, timeout=TIMEOUT)) as connection:
             connection.connect()
             connection.sock = context.wrap_socket(connection.sock, server_hostname=f"{role}.tallyfs.invalid")
             connection.request("GET", path, headers={"Authorization": authorization} if authorization else {})
@@ -97,7 +97,7 @@ def test_only_an_observer_sees_a_secured_clusters_metrics_and_page(site):
         assert site.status_of(addr, path, authorization=f"Bearer {whole}") == (401 if addr == site.server else 200)
     assert site.status_of(site.coordinator, "/", authorization=password) == 200
 
-    plain = http.client.HTTPConnection(site.coordinator, timeout=PATIENCE)
+    plain = http.client.HTTPConnection(site.coordinator, timeout=TIMEOUT)
     plain.request("GET", "/api/overview", headers={"Authorization": password})
     assert plain.getresponse().status == 401
 

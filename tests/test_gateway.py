@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE, ROOT, Gateway, eventually
+from harness import BINARY, TIMEOUT, ROOT, Gateway, eventually
 
 LIMIT = 256 << 10
 GZIP = {"Content-Encoding": "gzip"}
@@ -342,7 +342,7 @@ def test_sigterm_answers_the_append_under_way_and_cuts_tails(cluster, path):
             tail.read()
         peer.sendall(b"last")
         assert b" 200 " in peer.recv(1000)
-        assert gateway.process.wait(PATIENCE) == 0
+        assert gateway.process.wait(TIMEOUT) == 0
     assert cluster.lines(path) == [b"first", b"last"]
 
 

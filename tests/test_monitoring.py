@@ -7,14 +7,14 @@ import subprocess
 import urllib.error
 import urllib.request
 
-from harness import BINARY, PATIENCE, ROOT, Cluster, eventually, running, tool
+from harness import BINARY, TIMEOUT, ROOT, Cluster, eventually, running, tool
 
 ALERTS = ROOT / "deploy/alerts.yml"
 
 
 def get(addr, path):
     try:
-        with urllib.request.urlopen(f"http://{addr}{path}", timeout=PATIENCE) as response:
+        with urllib.request.urlopen(f"http://{addr}{path}", timeout=TIMEOUT) as response:
             return response.status, response.read().decode()
     except urllib.error.HTTPError as refusal:
         return refusal.code, refusal.read().decode()

@@ -16,12 +16,12 @@ import polars
 import pyarrow
 import pytest
 import tallyfs
-from harness import PATIENCE, ROOT, Cluster, eventually, running
+from harness import TIMEOUT, ROOT, Cluster, eventually, running
 
 
 @pytest.fixture
 def fs(cluster):
-    return tallyfs.connect(cluster.addrs, timeout=PATIENCE)
+    return tallyfs.connect(cluster.addrs, timeout=TIMEOUT)
 
 
 def contents(fs, source, **options):
@@ -71,14 +71,14 @@ def test_threads_share_an_appender_while_another_waits_on_a_tail(fs, path):
     with fs.appender(path) as out, ThreadPoolExecutor(9) as pool:
         tail = pool.submit(lambda: [record.offset for _, record in zip(range(400), fs.read(path, follow=True))])
         offsets = list(pool.map(lambda number: out.append(str(number)).result(), range(400)))
-        assert tail.result(PATIENCE) == sorted(offsets)
+        assert tail.result(TIMEOUT) == sorted(offsets)
 
 
 @pytest.fixture(scope="module")
 def failed_over():
     """A file of the numbers below 30,000, in which a failover has left some twice."""
     with Cluster.start(servers=5) as cluster:
-        fs, path = tallyfs.connect(cluster.addrs, timeout=PATIENCE), "/numbers"
+        fs, path = tallyfs.connect(cluster.addrs, timeout=TIMEOUT), "/numbers"
         with fs.appender(path) as out:
             for number in range(10_000):
                 out.append(b"%0100d" % number)
@@ -102,7 +102,7 @@ def test_a_process_pool_over_splits_sees_each_record_once(failed_over, method):
     splits = fs.splits(path, target_bytes=1)
     assert len(splits) >= 4
     with ProcessPoolExecutor(4, multiprocessing.get_context(method)) as pool:
-        parts = pool.map(contents, [fs] * len(splits), splits, timeout=PATIENCE)
+        parts = pool.map(contents, [fs] * len(splits), splits, timeout=TIMEOUT)
         assert [int(data) for part in parts for data in part] == list(range(30_000))
 
 
@@ -151,7 +151,7 @@ def test_children_forked_under_load_are_writers_of_their_own(fs, path):
     with fs.appender(path) as out, ThreadPoolExecutor() as pool:
         ack, reader, load = out.append(b"first"), fs.read(path, follow=True), pool.submit(parent)
         children = [multiprocessing.get_context("fork").Process(target=child, args=[name], daemon=True) for name in names]
-        for step in [lambda child: child.start(), lambda child: child.join(PATIENCE)]:
+        for step in [lambda child: child.start(), lambda child: child.join(TIMEOUT)]:
             list(map(step, children))
         stop.set()
     assert [child.exitcode for child in children] == [0] * 20
@@ -193,7 +193,7 @@ print("waiting", flush=True)
             eventually("it sleeps", lambda: ") S " in Path(f"/proc/{python.pid}/stat").read_text())
             python.send_signal(signal.SIGINT)
             # An engine wraps whatever ends its stream in an exception of its own.
-            assert python.wait(PATIENCE) == (1 if "batches" in wait else -signal.SIGINT)
+            assert python.wait(TIMEOUT) == (1 if "batches" in wait else -signal.SIGINT)
             assert python.stderr.read().rstrip().endswith(b"KeyboardInterrupt")
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import tallyfs
-from harness import BINARY, PATIENCE, Cluster, eventually
+from harness import BINARY, TIMEOUT, Cluster, eventually
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +32,7 @@ def curl(cluster, path, token=None, *options, scheme="https"):
     argv = ["curl", "-s", "--noproxy", "*", "--path-as-is", "--cacert", cluster.credentials / "ca.pem", *options]
     argv += ["-H", f"Authorization: Bearer {token}"] if token else []
     argv += ["-w", "%{http_code}", f"{scheme}://{cluster.gateway.addr}/v1/files{path}"]
-    output = subprocess.run(argv, stdout=subprocess.PIPE, timeout=PATIENCE).stdout
+    output = subprocess.run(argv, stdout=subprocess.PIPE, timeout=TIMEOUT).stdout
     return int(output[-3:]), output[:-3]
 
 

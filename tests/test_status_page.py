@@ -10,10 +10,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import PATIENCE, Cluster, eventually, missing
+from harness import TIMEOUT, Cluster, eventually, missing
 from playwright.sync_api import expect, sync_playwright
 
-expect.set_options(timeout=PATIENCE * 1000)
+expect.set_options(timeout=TIMEOUT * 1000)
 
 
 @pytest.fixture

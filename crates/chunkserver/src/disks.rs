@@ -13,7 +13,7 @@ use runtime::Task;
 use store::{OpenError, Store};
 
 use crate::server::Server;
-use crate::{Config, StartError};
+use crate::{StartError, StartOptions};
 
 const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
 /// Once a disk has opened, the server waits for the next as long again as it has waited so far, and at least this.
@@ -37,20 +37,21 @@ impl Disk {
         Self { dir, store: OnceLock::new(), open_failure }
     }
 
-    fn open(&self, tuning: &store::Tuning) -> Opening {
-        let (dir, tuning) = (self.dir.clone(), tuning.clone());
-        Task::spawn(async move { Store::open(&dir, tuning).await })
+    fn open(&self, config: &store::Config) -> Opening {
+        let (dir, config) = (self.dir.clone(), config.clone());
+        Task::spawn(async move { Store::open(&dir, config).await })
     }
 }
 
 impl Disks {
     /// Opens them all at once. Gives the attempt on each that is still under way, for [`supervise`] to wait for.
     pub async fn open(
-        config: &Config,
+        options: &StartOptions,
         identity: &Identity,
     ) -> Result<(Self, Vec<Option<Opening>>), StartError> {
-        let disks = Self(config.disks.iter().cloned().map(Disk::new).collect());
-        let mut openings: Vec<_> = disks.0.iter().map(|disk| Some(disk.open(&config.tuning.store))).collect();
+        let disks = Self(options.disks.iter().cloned().map(Disk::new).collect());
+        let mut openings: Vec<_> =
+            disks.0.iter().map(|disk| Some(disk.open(&options.config.store))).collect();
         let began = runtime::now();
         let mut deadline = began + Duration::MAX;
         let mut broken = None;
@@ -155,6 +156,6 @@ async fn keep_opening(server: &Server, disk: &Disk, mut opening: Option<Opening>
             }
         }
         runtime::sleep(REOPEN_INTERVAL).await;
-        opening = Some(disk.open(&server.tuning.store));
+        opening = Some(disk.open(&server.config.store));
     }
 }

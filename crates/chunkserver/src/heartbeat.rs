@@ -15,7 +15,7 @@ use store::Store;
 use tokio::sync::Notify;
 
 use crate::StartError;
-use crate::server::{PATIENCE, Server};
+use crate::server::{Server, TIMEOUT};
 
 /// The wait after a refusal, which asking again at once wouldn't change.
 const RETRY_TIME: Duration = Duration::from_millis(200);
@@ -63,7 +63,7 @@ impl Pulse {
     pub async fn until_trusted(&self, epoch: LeaderEpoch) -> Result<(), Refusal> {
         for _ in 0..2 {
             if !self.trusts(epoch) {
-                let _ = runtime::timeout(PATIENCE, self.next_reply()).await;
+                let _ = runtime::timeout(TIMEOUT, self.next_reply()).await;
             }
         }
         let untrusted = || {
@@ -118,9 +118,9 @@ async fn register(server: &Server) -> Result<ChunkSize, CallError> {
         log_position: server.newest_log_position(),
     };
     let Registered { cluster, chunk_size } = if request.disks.len() == server.disks.configured() {
-        server.coordinators.call(&request, PATIENCE).await?
+        server.coordinators.call(&request, TIMEOUT).await?
     } else {
-        server.coordinators.call(&RegisterPartial(request), PATIENCE).await?
+        server.coordinators.call(&RegisterPartial(request), TIMEOUT).await?
     };
     server.identity.join(cluster).map_err(|error| Refusal::Invalid(error.to_string()))?;
     if server.disks.iter().any(|store| store.cluster().is_none()) {
@@ -133,7 +133,7 @@ async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
     let mut in_touch = true;
     while server.disks.iter().count() == disk_count {
         let asked = runtime::now();
-        let wait = match server.coordinators.call(&heartbeat(server), PATIENCE).await {
+        let wait = match server.coordinators.call(&heartbeat(server), TIMEOUT).await {
             Ok(mut heartbeat_reply) => {
                 server.gate.follow(heartbeat_reply.file_tokens.take(), asked);
                 *server.pulse.trusted.lock() = Some(heartbeat_reply.log_position.epoch);
@@ -172,7 +172,7 @@ fn heartbeat(server: &Server) -> Heartbeat {
 pub(crate) async fn notify_lease(server: Arc<Server>, order: NotifyLease) -> Result<(), Refusal> {
     // The second heartbeat reply, at the latest, answers a heartbeat that was sent after the notification.
     for _ in 0..2 {
-        let followed = runtime::timeout(PATIENCE, server.pulse.next_reply()).await;
+        let followed = runtime::timeout(TIMEOUT, server.pulse.next_reply()).await;
         if server.holds(order.lease) {
             return Ok(());
         }

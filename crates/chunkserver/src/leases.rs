@@ -121,7 +121,7 @@ impl Leases {
             if table.fenced_early.contains_key(&id) {
                 held.fence();
             }
-            held.update(assignment, asked + heartbeat_reply.lease_time);
+            held.update(assignment, asked + heartbeat_reply.lease_duration);
             table.held.insert(id, held);
         }
         table.fenced_early.retain(|_, decided| *decided > heartbeat_reply.log_position.index);

@@ -5,6 +5,7 @@
 //! [`peers`] raise the suspicion, and each [`witness`] tells the coordinator how far its data goes.
 //! From then on a replica is in the care of [`maintenance`].
 
+mod config;
 mod disks;
 mod gate;
 mod heartbeat;
@@ -18,7 +19,6 @@ mod primary;
 mod replica;
 mod secondary;
 mod server;
-mod tuning;
 mod witness;
 
 use std::io;
@@ -36,12 +36,12 @@ use runtime::Task;
 use store::OpenError;
 use tokio::sync::Mutex;
 
+pub use crate::config::Config;
 use crate::disks::Disks;
 use crate::server::Server;
-pub use crate::tuning::Tuning;
 
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct StartOptions {
     pub listen: Addr,
     /// Where others should call this server, if not at `listen`.
     pub advertise: Option<Addr>,
@@ -51,7 +51,7 @@ pub struct Config {
     pub coordinators: Vec<Addr>,
     /// `None` leaves the node open to all, and in plain text.
     pub credentials: Option<Credentials>,
-    pub tuning: Tuning,
+    pub config: Config,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -85,29 +85,32 @@ pub struct Chunkserver {
 
 impl Chunkserver {
     /// Returns once the disks are open and the port is bound. It joins the cluster in the background.
-    pub async fn start(config: Config) -> Result<Self, StartError> {
-        Self::start_watched(config, |_, _| {}).await
+    pub async fn start(options: StartOptions) -> Result<Self, StartError> {
+        Self::start_watched(options, |_, _| {}).await
     }
 
     /// Lets `watch` add to what the server answers on its port.
     ///
     /// The box has this crate's code compiled together, and not scattered through its caller's, so that a server
     /// touches fewer of the program's pages.
-    pub fn start_watched(config: Config, watch: Watcher) -> BoxFuture<'static, Result<Self, StartError>> {
-        Box::pin(Self::launch(config, watch))
+    pub fn start_watched(
+        options: StartOptions,
+        watch: Watcher,
+    ) -> BoxFuture<'static, Result<Self, StartError>> {
+        Box::pin(Self::launch(options, watch))
     }
 
-    async fn launch(config: Config, watch: Watcher) -> Result<Self, StartError> {
-        if config.disks.is_empty() || config.coordinators.is_empty() {
+    async fn launch(options: StartOptions, watch: Watcher) -> Result<Self, StartError> {
+        if options.disks.is_empty() || options.coordinators.is_empty() {
             return Err(StartError::Incomplete);
         }
-        let identity = Identity::default().with(config.credentials.clone());
-        let (disks, openings) = Disks::open(&config, &identity).await?;
-        let listening = runtime::net::listen(&config.listen).await;
+        let identity = Identity::default().with(options.credentials.clone());
+        let (disks, openings) = Disks::open(&options, &identity).await?;
+        let listening = runtime::net::listen(&options.listen).await;
         let listener =
-            listening.map_err(|error| StartError::Listen { addr: config.listen.clone(), error })?;
-        let addr = config.advertise.clone().unwrap_or_else(|| listener.addr().into());
-        let server = Arc::new(Server::new(config, addr, identity.clone(), disks));
+            listening.map_err(|error| StartError::Listen { addr: options.listen.clone(), error })?;
+        let addr = options.advertise.clone().unwrap_or_else(|| listener.addr().into());
+        let server = Arc::new(Server::new(options, addr, identity.clone(), disks));
 
         let (mut router, probed) = (routes(&server), server.clone());
         watch(&mut router, Arc::new(move || probed.stats()));
@@ -156,7 +159,7 @@ fn routes(server: &Arc<Server>) -> Router {
     let mut router = Router::default();
     router
         .guard(server.gate.clone())
-        .limits(server.tuning.connections)
+        .limits(server.config.connections)
         .in_order::<Append>(server)
         .transfer_as(server, |server, request, _, call| primary::tail(server, request, call))
         .transfer(server, |server, request, _| server.read(request))

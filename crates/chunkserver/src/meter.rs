@@ -55,8 +55,8 @@ impl Server {
             appends: self.meter.lock().total.clone(),
             primary_replicas,
             secondary_replicas,
-            primary_queue_bytes: self.tuning.primary_queue_bytes - self.primary_room.available_permits(),
-            secondary_queue_bytes: self.tuning.secondary_queue_bytes
+            primary_queue_bytes: self.config.primary_queue_bytes - self.primary_room.available_permits(),
+            secondary_queue_bytes: self.config.secondary_queue_bytes
                 - self.secondary_room.available_permits(),
             disks,
         }

@@ -16,7 +16,7 @@ impl InOrder<Replicate> for Server {
     type Admission = OwnedSemaphorePermit;
 
     async fn admit(&self, _: &Replicate, payload_bytes: usize) -> OwnedSemaphorePermit {
-        let bytes = payload_bytes.min(self.tuning.secondary_queue_bytes) as u32;
+        let bytes = payload_bytes.min(self.config.secondary_queue_bytes) as u32;
         self.secondary_room.clone().acquire_many_owned(bytes).await.expect("it is never closed")
     }
 

@@ -21,10 +21,10 @@ use crate::maintenance::Maintenance;
 use crate::meter::Meter;
 use crate::peak::Peak;
 use crate::peers::Peers;
-use crate::{Config, Tuning};
+use crate::{Config, StartOptions};
 
 /// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Writing down each new lease's decision as it came would cost the appends a sync every time.
 const REMEMBER_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ pub(crate) struct Server {
     pub rack: String,
     pub incarnation: Incarnation,
     pub identity: Identity,
-    pub tuning: Tuning,
+    pub config: Config,
     pub disks: Disks,
     pub coordinators: Coordinators,
     pub gate: Arc<Gate>,
@@ -59,25 +59,25 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn new(config: Config, addr: Addr, identity: Identity, disks: Disks) -> Self {
+    pub fn new(options: StartOptions, addr: Addr, identity: Identity, disks: Disks) -> Self {
         Self {
             addr,
-            rack: config.rack,
+            rack: options.rack,
             incarnation: Incarnation(runtime::random()),
-            coordinators: Coordinators::new(config.coordinators, identity.clone()),
+            coordinators: Coordinators::new(options.coordinators, identity.clone()),
             gate: Arc::default(),
             leases: Leases::default(),
-            peers: Peers::new(identity.clone(), &config.tuning),
+            peers: Peers::new(identity.clone(), &options.config),
             pulse: Pulse::default(),
-            maintenance: Maintenance::new(identity.clone(), &config.tuning),
+            maintenance: Maintenance::new(identity.clone(), &options.config),
             meter: Mutex::new(Meter::new(runtime::now())),
             overload: Mutex::new(Peak::new(OVERLOAD_HALF_LIFE)),
-            primary_room: Arc::new(Semaphore::new(config.tuning.primary_queue_bytes)),
-            writer_table_pool: Arc::new(Semaphore::new(config.tuning.server_writer_table_entries)),
-            secondary_room: Arc::new(Semaphore::new(config.tuning.secondary_queue_bytes)),
+            primary_room: Arc::new(Semaphore::new(options.config.primary_queue_bytes)),
+            writer_table_pool: Arc::new(Semaphore::new(options.config.server_writer_table_entries)),
+            secondary_room: Arc::new(Semaphore::new(options.config.secondary_queue_bytes)),
             newest_log_position: Mutex::new(disks.iter().filter_map(Store::log_position).max()),
             log_position_unsaved: Notify::new(),
-            tuning: config.tuning,
+            config: options.config,
             identity,
             disks,
         }
@@ -121,7 +121,7 @@ impl Server {
     pub async fn accuse(&self, lease: LeaseId, suspect: Incarnation, cause: Cause) -> Result<(), CallError> {
         tracing::debug!(%lease, %suspect, ?cause, "suspecting a replica");
         self.coordinators
-            .call(&ReportFailure { lease, reporter: self.incarnation, suspect, cause }, PATIENCE)
+            .call(&ReportFailure { lease, reporter: self.incarnation, suspect, cause }, TIMEOUT)
             .await
     }
 

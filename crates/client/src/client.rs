@@ -12,7 +12,7 @@ use rpc::{CallError, Coordinators, Credentials, FileTokens, Identity, Pool};
 
 use crate::append::Outlets;
 use crate::read::Reputations;
-use crate::{Error, Tuning};
+use crate::{Config, Error};
 
 /// A connection to one cluster. Clones share everything, and separate clients nothing.
 ///
@@ -23,7 +23,7 @@ pub struct Client {
 }
 
 pub(crate) struct Shared {
-    pub tuning: Tuning,
+    pub config: Config,
     pub coordinators: Arc<Coordinators>,
     /// `None` without a token.
     file_tokens: Option<Arc<FileTokens>>,
@@ -45,15 +45,15 @@ impl Client {
         if coordinators.is_empty() {
             return Err(Error::Invalid("give the address of at least one coordinator".to_owned()));
         }
-        let client = Self::new(coordinators, Tuning::default());
+        let client = Self::new(coordinators, Config::default());
         client.reach().await?;
         Ok(client)
     }
 
-    /// Checks that a coordinator answers, whether or not it leads, within [`Tuning::connect_time`], and that it
+    /// Checks that a coordinator answers, whether or not it leads, within [`Config::connect_timeout`], and that it
     /// doesn't turn this client away.
     pub async fn reach(&self) -> Result<(), Error> {
-        match self.call_within(&Stat { path: FilePath::root() }, self.tuning().connect_time).await {
+        match self.call_within(&Stat { path: FilePath::root() }, self.config().connect_timeout).await {
             Err(error @ (Error::Unreachable(_) | Error::Unauthenticated(_))) => Err(error),
             _ => Ok(()),
         }
@@ -64,18 +64,18 @@ impl Client {
     /// # Panics
     ///
     /// If `coordinators` is empty.
-    pub fn new(coordinators: impl IntoIterator<Item = Addr>, tuning: Tuning) -> Self {
-        Self::with_credentials(coordinators, tuning, None)
+    pub fn new(coordinators: impl IntoIterator<Item = Addr>, config: Config) -> Self {
+        Self::with_credentials(coordinators, config, None)
     }
 
     /// Like [`new`](Self::new), for a secured cluster. It speaks only TLS, and only to the token's own cluster.
-    pub fn with_token(coordinators: impl IntoIterator<Item = Addr>, tuning: Tuning, token: &Token) -> Self {
-        Self::with_credentials(coordinators, tuning, Some(tls::for_token(token)))
+    pub fn with_token(coordinators: impl IntoIterator<Item = Addr>, config: Config, token: &Token) -> Self {
+        Self::with_credentials(coordinators, config, Some(tls::for_token(token)))
     }
 
     pub fn with_credentials(
         coordinators: impl IntoIterator<Item = Addr>,
-        tuning: Tuning,
+        config: Config,
         credentials: Option<Credentials>,
     ) -> Self {
         let token = credentials.as_ref().and_then(|credentials| credentials.token);
@@ -84,7 +84,7 @@ impl Client {
         let file_tokens = token.map(|token| FileTokens::new(token, coordinators.clone()));
         let identity = identity.with_file_tokens(file_tokens.clone());
         let shared = Shared {
-            tuning,
+            config,
             coordinators,
             file_tokens,
             appends: Pool::new(identity.clone()),
@@ -97,8 +97,8 @@ impl Client {
         Self { shared: Arc::new(shared) }
     }
 
-    pub fn tuning(&self) -> &Tuning {
-        &self.shared.tuning
+    pub fn config(&self) -> &Config {
+        &self.shared.config
     }
 
     /// Finds a file's id and the cluster's chunk size. With `create`, makes the file if it is missing.
@@ -148,12 +148,12 @@ impl Client {
 
     /// Asks the coordinators' leader anything that is harmless to repeat.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
-        self.call_within(request, self.tuning().patience).await
+        self.call_within(request, self.config().timeout).await
     }
 
     /// Like [`call`](Self::call), but says [`Error::Unknown`] if the request may have taken effect.
     pub async fn change<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
-        match self.shared.coordinators.call(request, self.tuning().patience).await {
+        match self.shared.coordinators.call(request, self.config().timeout).await {
             Err(error @ CallError::Refused(_)) if error.is_in_doubt() => {
                 Err(Error::Unknown(error.to_string()))
             }
@@ -171,17 +171,17 @@ impl Client {
         request: &R,
         limit: Duration,
     ) -> Result<R::Reply, Error> {
-        self.prepare(request.access(), self.tuning().patience).await?;
+        self.prepare(request.access(), self.config().timeout).await?;
         Ok(self.shared.probes.call(addr, request, limit).await?)
     }
 
     pub(crate) async fn call_within<R: Request>(
         &self,
         request: &R,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<R::Reply, Error> {
-        self.prepare(request.access(), patience).await?;
-        Ok(self.shared.coordinators.call(request, patience).await?)
+        self.prepare(request.access(), timeout).await?;
+        Ok(self.shared.coordinators.call(request, timeout).await?)
     }
 
     pub(crate) fn has_token(&self) -> bool {
@@ -189,11 +189,11 @@ impl Client {
     }
 
     /// Whoever asks about a file is about to go to its chunkservers, and so needs a file token.
-    pub(crate) async fn prepare(&self, access: Access<'_>, patience: Duration) -> Result<(), Error> {
+    pub(crate) async fn prepare(&self, access: Access<'_>, timeout: Duration) -> Result<(), Error> {
         let (Some(file_tokens), Access::File(needed, file)) = (&self.shared.file_tokens, access) else {
             return Ok(());
         };
-        let file_token = file_tokens.get(file, patience).await?;
+        let file_token = file_tokens.get(file, timeout).await?;
         let forbidden = || {
             Error::Forbidden(format!(
                 "token {} doesn't allow that: it has {}",

@@ -60,11 +60,11 @@
 
 mod append;
 mod client;
+mod config;
 mod error;
 mod lines;
 mod locate;
 mod read;
-mod tuning;
 
 pub use append::{Ack, AppendOptions, Appender};
 pub use bytes::Bytes;
@@ -76,7 +76,7 @@ pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, Token, WriterId};
 pub use rpc::Credentials;
 // For the model checker, which runs the real filter.
+pub use config::Config;
 #[doc(hidden)]
 pub use read::duplicates;
 pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, Split, Start};
-pub use tuning::Tuning;

@@ -54,7 +54,7 @@ impl Client {
     pub async fn locate(&self, path: &str) -> Result<Vec<Location>, Error> {
         let opened = self.open(path, false).await?;
         let mut request =
-            Locate { file: opened.file, from: ChunkIndex(0), limit: self.tuning().locate_chunks };
+            Locate { file: opened.file, from: ChunkIndex(0), limit: self.config().locate_chunks };
         let mut locations = Vec::new();
         loop {
             let layout = self.call(&request).await?;
@@ -124,8 +124,13 @@ impl Client {
             position,
             length,
         };
-        let ((), bytes) =
-            self.shared.reads.get(&replica.addr).transfer(&read, &[], self.tuning().ping_time).await.ok()?;
+        let ((), bytes) = self
+            .shared
+            .reads
+            .get(&replica.addr)
+            .transfer(&read, &[], self.config().ping_interval)
+            .await
+            .ok()?;
         Some(position + bytes.len() as u32)
     }
 }

@@ -14,7 +14,7 @@ use protocol::{Addr, LogIndex};
 use rpc::{Identity, Router};
 use runtime::Task;
 use serde::{Deserialize, Serialize};
-use tallyfs_consensus::{BadPart, Config, Consensus, Leadership, Machine, PartId, Tuning};
+use tallyfs_consensus::{BadPart, Config, Consensus, Leadership, Machine, PartId, StartOptions};
 
 const PAGE_BYTES: usize = 16 << 10;
 const RUN: Duration = Duration::from_secs(3);
@@ -68,15 +68,15 @@ struct Member {
 async fn start(addr: &str, dir: PathBuf) -> Member {
     let listener = runtime::net::listen(addr).await.unwrap();
     let (addr, identity, mut router) = (Addr::from(listener.addr()), Identity::default(), Router::default());
-    let tuning = Tuning::default();
-    let config = Config {
+    let config = Config::default();
+    let options = StartOptions {
         addr: addr.clone(),
         dir: dir.clone(),
         peers: Vec::new(),
         identity: identity.clone(),
-        tuning,
+        config,
     };
-    let consensus = Consensus::start(config, &mut router).await.unwrap();
+    let consensus = Consensus::start(options, &mut router).await.unwrap();
     Member { addr, dir, consensus, _serving: Task::spawn(rpc::serve(listener, identity, router)) }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use protocol::Addr;
 
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct StartOptions {
     /// Where the others reach this member. A data directory is bound to it.
     pub addr: Addr,
     pub dir: PathBuf,
@@ -14,30 +14,30 @@ pub struct Config {
     pub peers: Vec<Addr>,
     /// Joins the cluster as soon as this member knows which that is.
     pub identity: rpc::Identity,
-    pub tuning: Tuning,
+    pub config: Config,
 }
 
 /// All the members of a cluster must have the same times.
 #[derive(Clone, Debug)]
-pub struct Tuning {
+pub struct Config {
     pub heartbeat_interval: Duration,
     /// A follower stays loyal to a silent leader for the longest wait, and then stands after a random one.
-    pub shortest_election_wait: Duration,
-    pub longest_election_wait: Duration,
+    pub election_timeout_min: Duration,
+    pub election_timeout_max: Duration,
     /// A leader that no quorum has answered for this long gives up its term.
-    pub cut_off_after: Duration,
+    pub check_quorum_timeout: Duration,
     /// A disk that keeps the log waiting for this long is reported as hung, and its member stops leading.
     pub log_stall_timeout: Duration,
     /// How long a vote or an acknowledgement counts toward a quorum, and so how long a restarted member waits
     /// when some voter doesn't answer it (S18). A call between members may take half of this.
-    pub answer_life: Duration,
+    pub reply_lifetime: Duration,
     /// How many members may be on old images of their disks at once (S18). With 2, five members that all restart
     /// wait for the fifth, or for an operator to forget it. With 1, four will do.
     pub old_images_tolerated: usize,
     /// How long a member may take to say where it stands.
-    pub survey_time: Duration,
+    pub status_timeout: Duration,
     /// A voter that has been silent for this long becomes a learner until it returns (S18).
-    pub demote_after: Duration,
+    pub demotion_timeout: Duration,
     /// A snapshot is taken after at most this much log, or less if the last was smaller than this. As much again is
     /// kept, for members that are a little behind.
     pub snapshot_after_bytes: u64,
@@ -50,18 +50,18 @@ pub struct Tuning {
     pub piece_bytes: usize,
 }
 
-impl Default for Tuning {
+impl Default for Config {
     fn default() -> Self {
         Self {
             heartbeat_interval: Duration::from_millis(100),
-            shortest_election_wait: Duration::from_millis(250),
-            longest_election_wait: Duration::from_millis(450),
-            cut_off_after: Duration::from_secs(1),
+            election_timeout_min: Duration::from_millis(250),
+            election_timeout_max: Duration::from_millis(450),
+            check_quorum_timeout: Duration::from_secs(1),
             log_stall_timeout: Duration::from_secs(8),
-            answer_life: Duration::from_secs(4),
+            reply_lifetime: Duration::from_secs(4),
             old_images_tolerated: 2,
-            survey_time: Duration::from_millis(500),
-            demote_after: Duration::from_secs(30),
+            status_timeout: Duration::from_millis(500),
+            demotion_timeout: Duration::from_secs(30),
             snapshot_after_bytes: 16 << 20,
             snapshot_layers: 8,
             segment_bytes: 16 << 20,

@@ -26,7 +26,7 @@ pub enum StartError {
     )]
     OtherCluster { dir: PathBuf, ours: ClusterId, theirs: ClusterId },
     #[error("the coordinator's timing is impossible: {0}")]
-    Tuning(String),
+    Config(String),
     #[error("the coordinator in {dir} has stopped: {reason}; check the disk, and start it again")]
     Stopped { dir: PathBuf, reason: String },
 }

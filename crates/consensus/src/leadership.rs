@@ -127,7 +127,7 @@ impl<M: Machine> Term<M> {
     }
 
     async fn pause(&self) {
-        runtime::sleep(self.peers.tuning.heartbeat_interval / 10).await;
+        runtime::sleep(self.peers.config.heartbeat_interval / 10).await;
     }
 
     async fn run_rounds(&self) -> Infallible {
@@ -166,10 +166,10 @@ impl<M: Machine> Term<M> {
 
     /// Returns when no quorum has answered for too long. openraft by itself would go on calling itself leader.
     async fn cut_off(&self) {
-        let tuning = &self.peers.tuning;
+        let config = &self.peers.config;
         let mut answered = runtime::now();
-        while answered.elapsed() < tuning.cut_off_after {
-            runtime::sleep(tuning.heartbeat_interval).await;
+        while answered.elapsed() < config.check_quorum_timeout {
+            runtime::sleep(config.heartbeat_interval).await;
             let metrics = self.raft.metrics();
             let metrics = metrics.borrow_watched();
             if metrics.membership_config.voter_ids().eq([self.peers.me]) {
@@ -265,10 +265,10 @@ impl<M: Machine> Member<M> {
         voters.retain(|id| only_to.is_none_or(|addr| membership.id_at(addr) == Some(*id)));
         let followers = self.followers(&term).into_iter().filter(|(id, follower)| {
             voters.contains(id)
-                && follower.answered.is_some_and(|at| at.elapsed() < self.tuning().shortest_election_wait)
+                && follower.answered.is_some_and(|at| at.elapsed() < self.config().election_timeout_min)
         });
         let Some((successor, _)) = followers.max_by_key(|(_, follower)| follower.matched) else { return };
         drop(term.raft.trigger().transfer_leader(successor).await);
-        let _ = runtime::timeout(self.tuning().cut_off_after, term.lost.wait()).await;
+        let _ = runtime::timeout(self.config().check_quorum_timeout, term.lost.wait()).await;
     }
 }

@@ -32,7 +32,7 @@ use protocol::messages::members;
 use protocol::{Addr, ClusterId, LogIndex, Refusal};
 use tokio::sync::{oneshot, watch};
 
-pub use config::{Config, Tuning};
+pub use config::{Config, StartOptions};
 pub use error::StartError;
 pub use init::{InitError, init};
 pub use leadership::Leadership;
@@ -50,12 +50,12 @@ pub struct Consensus<M: Machine> {
 }
 
 impl<M: Machine> Consensus<M> {
-    /// Loads the data directory, and adds the routes by which members talk. Serve `router` at `config.addr`.
+    /// Loads the data directory, and adds the routes by which members talk. Serve `router` at `options.addr`.
     ///
     /// A member with no data waits for [`init`], or for its cluster's leader to take it back (S17).
-    pub async fn start(config: Config, router: &mut rpc::Router) -> Result<Self, StartError> {
+    pub async fn start(options: StartOptions, router: &mut rpc::Router) -> Result<Self, StartError> {
         let (running, stopped) = oneshot::channel();
-        let member = Member::start(config, stopped).await?;
+        let member = Member::start(options, stopped).await?;
         routes::add(&member, router);
         operator::add_routes(&member, router);
         Ok(Self { member, _running: Arc::new(running) })

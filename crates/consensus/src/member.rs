@@ -19,13 +19,13 @@ use crate::peers::Peers;
 use crate::raft::{self, Applier, LogStore, Network, Raft, Receiver, State};
 use crate::storage::{self, Badge, Directory, Snapshots, Storage};
 use crate::survey::{Findings, Surveyor};
-use crate::{Config, Leadership, Machine, StartError, Tuning};
+use crate::{Config, Leadership, Machine, StartError, StartOptions};
 
 /// A small machine's log is this many times shorter than a large one's.
 const SMALL_LOG_DIVISOR: u64 = 32;
 
 pub struct Member<M: Machine> {
-    pub config: Config,
+    pub options: StartOptions,
     pub started: Instant,
     incarnation: Incarnation,
     /// Unset while the member is blank.
@@ -55,14 +55,17 @@ pub struct Disk<M> {
 
 impl<M: Machine> Member<M> {
     /// The member runs until the sender of `stopped` is dropped.
-    pub async fn start(config: Config, stopped: oneshot::Receiver<()>) -> Result<Arc<Self>, StartError> {
-        let raft_config = raft::config(&config.tuning)?;
-        let directory = Directory::lock(&config.dir).await?;
+    pub async fn start(
+        options: StartOptions,
+        stopped: oneshot::Receiver<()>,
+    ) -> Result<Arc<Self>, StartError> {
+        let raft_config = raft::config(&options.config)?;
+        let directory = Directory::lock(&options.dir).await?;
         let started = runtime::now();
         let Storage { id, badge, log, log_writer, snapshots } =
-            Storage::open(&directory, &config.tuning).await?;
+            Storage::open(&directory, &options.config).await?;
         if let Some(badge) = &badge {
-            check_badge(badge, &config)?;
+            check_badge(badge, &options)?;
         }
         let state = Arc::new(State::new(snapshots.current().unwrap_or_default()));
         let receiver = Receiver::new(snapshots.clone());
@@ -73,27 +76,32 @@ impl<M: Machine> Member<M> {
             incarnation: Incarnation(runtime::random()),
             cluster: SetOnce::new_with(badge.as_ref().map(|badge| badge.cluster)),
             state,
-            peers: Arc::new(Peers::new(id, log, &config.identity, config.tuning.clone())),
-            surveyor: Surveyor::new(&config.identity, config.tuning.survey_time),
+            peers: Arc::new(Peers::new(id, log, &options.identity, options.config.clone())),
+            surveyor: Surveyor::new(&options.identity, options.config.status_timeout),
             hearsay: Mutex::new(badge.as_ref().map(|badge| badge.peers.clone()).unwrap_or_default()),
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
             failure: SetOnce::new(),
             is_disk_hung: AtomicBool::new(false),
             disk: Mutex::new(Some(Arc::new(disk))),
-            config,
+            options,
         });
         runtime::spawn(member.clone().run(badge.is_some(), raft_config, stopped));
         Ok(member)
     }
 
-    async fn run(self: Arc<Self>, restarted: bool, config: openraft::Config, stopped: oneshot::Receiver<()>) {
+    async fn run(
+        self: Arc<Self>,
+        restarted: bool,
+        options: openraft::Config,
+        stopped: oneshot::Receiver<()>,
+    ) {
         tokio::select! {
             biased;
             _ = stopped => {}
             _ = self.failure.wait() => {}
             reason = self.peers.log.failed() => drop(self.failure.set(self.stopped_by(reason))),
-            Err(failure) = self.take_part(restarted, config) => drop(self.failure.set(failure)),
+            Err(failure) = self.take_part(restarted, options) => drop(self.failure.set(failure)),
             Err(error) = self.keep_scrubbing() => drop(self.failure.set(self.stopped_by(error))),
         }
         self.leadership.send_replace(None);
@@ -103,7 +111,7 @@ impl<M: Machine> Member<M> {
         self.disk.lock().take();
     }
 
-    async fn take_part(&self, restarted: bool, config: openraft::Config) -> Result<(), StartError> {
+    async fn take_part(&self, restarted: bool, options: openraft::Config) -> Result<(), StartError> {
         let cluster = *self.cluster.wait().await;
         if restarted {
             self.be_vouched_for(cluster).await?;
@@ -111,12 +119,12 @@ impl<M: Machine> Member<M> {
         let snapshots = self.disk().map_err(|error| self.stopped_by(error))?.snapshots.clone();
         // A member that its old image makes the lone voter would ask for no vote, and so meet no objection.
         let may_stand = !self.peers.is_short();
-        let config =
-            openraft::Config { enable_elect: may_stand, enable_leader_restore: Some(may_stand), ..config }
+        let options =
+            openraft::Config { enable_elect: may_stand, enable_leader_restore: Some(may_stand), ..options }
                 .into();
         let applier = Applier { state: self.state.clone(), snapshots };
         let (network, log) = (Network::new(self.peers.clone()), LogStore(self.peers.clone()));
-        let raft = Raft::new(self.peers.me, config, network, log, applier)
+        let raft = Raft::new(self.peers.me, options, network, log, applier)
             .await
             .map_err(|error| self.stopped_by(error))?;
         let raft = self.raft.get_or_init(|| raft);
@@ -136,21 +144,21 @@ impl<M: Machine> Member<M> {
         let badge = disk.badge.lock().await.clone().expect("a member of a cluster has a badge");
         loop {
             storage::scrub(&disk.directory, &badge, &self.peers.log, &disk.snapshots).await?;
-            runtime::sleep(runtime::jitter(self.tuning().scrub_interval)).await;
+            runtime::sleep(runtime::jitter(self.config().scrub_interval)).await;
         }
     }
 
     /// The others make a quorum without this member's disk, so a leader could carry on. But it would take no snapshots,
     /// its log would grow in memory, and nobody would know that the cluster was a member short.
     async fn watch_for_hangs(&self) -> Infallible {
-        let timeout = self.tuning().log_stall_timeout;
+        let timeout = self.config().log_stall_timeout;
         loop {
             runtime::sleep(timeout / 8).await;
             let mut synced = std::pin::pin!(self.peers.log.sync());
             while runtime::timeout(timeout, &mut synced).await.is_err() {
                 if !self.is_disk_hung.swap(true, Ordering::Relaxed) {
                     runtime::probe("a coordinator's disk hung");
-                    tracing::error!(dir = %self.config.dir.display(), "this coordinator's disk is hung");
+                    tracing::error!(dir = %self.options.dir.display(), "this coordinator's disk is hung");
                 }
                 self.step_down(None).await;
             }
@@ -160,12 +168,12 @@ impl<M: Machine> Member<M> {
 
     /// Keeps the log short, by taking snapshots and dropping what they cover.
     async fn compact(&self, raft: &Raft<M>) -> Infallible {
-        let (log, most_bytes) = (&self.peers.log, self.tuning().snapshot_after_bytes);
+        let (log, most_bytes) = (&self.peers.log, self.config().snapshot_after_bytes);
         // Members that all took their snapshots at once would slow every quorum.
         let draw_due_bytes = |limit_bytes| limit_bytes - runtime::random_below(limit_bytes / 2);
         let (mut purged_for, mut due_bytes) = (None, draw_due_bytes(most_bytes / SMALL_LOG_DIVISOR));
         loop {
-            runtime::sleep(self.tuning().heartbeat_interval).await;
+            runtime::sleep(self.config().heartbeat_interval).await;
             if self.state.unsaved_bytes.load(Ordering::Relaxed) >= due_bytes {
                 drop(raft.trigger().snapshot().await);
             }
@@ -185,9 +193,9 @@ impl<M: Machine> Member<M> {
 
     /// While there is no leader, learns whose disks are gone, and whether the log that set the floor is lost (S18).
     async fn keep_in_touch(&self, raft: &Raft<M>, cluster: ClusterId) -> StartError {
-        let patience = self.tuning().cut_off_after;
+        let timeout = self.config().check_quorum_timeout;
         loop {
-            runtime::sleep(patience / 2).await;
+            runtime::sleep(timeout / 2).await;
             let is_led = self.is_led(raft);
             let is_short = self.peers.is_short();
             if !is_short && !raft.runtime_config().is_elect_enabled() {
@@ -209,7 +217,8 @@ impl<M: Machine> Member<M> {
 
     fn is_led(&self, raft: &Raft<M>) -> bool {
         let contact = raft.metrics().borrow_watched().last_leader_contact;
-        contact.is_some_and(|at| Instant::from(at.into_inner()).elapsed() < self.tuning().cut_off_after)
+        contact
+            .is_some_and(|at| Instant::from(at.into_inner()).elapsed() < self.config().check_quorum_timeout)
     }
 
     pub fn health(&self) -> Result<(), &'static str> {
@@ -238,16 +247,16 @@ impl<M: Machine> Member<M> {
     ) -> Result<(), Refusal> {
         let disk = self.disk()?;
         let mut worn = disk.badge.lock().await;
-        if let Some(ours) = self.cluster.get().copied().or(self.config.identity.cluster()) {
-            let taken = || Refusal::Invalid(format!("{} is already in cluster {ours}", self.config.addr));
+        if let Some(ours) = self.cluster.get().copied().or(self.options.identity.cluster()) {
+            let taken = || Refusal::Invalid(format!("{} is already in cluster {ours}", self.options.addr));
             return if ours == cluster && self.cluster.initialized() { Ok(()) } else { Err(taken()) };
         }
-        let badge = Badge { cluster, id: self.peers.me, addr: self.config.addr.clone(), peers };
+        let badge = Badge { cluster, id: self.peers.me, addr: self.options.addr.clone(), peers };
         let joining = async {
             self.peers.log.append(entries, drop).await;
             self.peers.log.sync().await?;
             disk.directory.write_badge(&badge).await?;
-            self.config.identity.join(cluster)
+            self.options.identity.join(cluster)
         };
         if let Err(error) = joining.await {
             drop(self.failure.set(self.stopped_by(&error)));
@@ -263,11 +272,11 @@ impl<M: Machine> Member<M> {
     pub async fn survey(&self) -> Findings {
         let mut addrs: BTreeSet<_> = self.addrs().into_iter().collect();
         if self.leadership().is_none() {
-            addrs.extend(self.config.peers.iter().chain(&*self.hearsay.lock()).cloned());
+            addrs.extend(self.options.peers.iter().chain(&*self.hearsay.lock()).cloned());
         }
-        addrs.remove(&self.config.addr);
+        addrs.remove(&self.options.addr);
         let mut heard = self.surveyor.ask(addrs).await;
-        heard.0.insert(self.config.addr.clone(), self.standing());
+        heard.0.insert(self.options.addr.clone(), self.standing());
         if let Some(newest) = self.cluster.get().and_then(|cluster| heard.newest_membership(*cluster)) {
             let members = &newest.membership.members;
             *self.hearsay.lock() = members.values().cloned().collect();
@@ -285,7 +294,7 @@ impl<M: Machine> Member<M> {
         Standing {
             id: self.peers.me,
             incarnation: self.incarnation,
-            addr: self.config.addr.clone(),
+            addr: self.options.addr.clone(),
             cluster: self.cluster.get().copied(),
             active: self.raft.get().is_some(),
             is_whole: self.raft.get().is_some() && *self.peers.floor.lock() <= log.last(),
@@ -299,7 +308,7 @@ impl<M: Machine> Member<M> {
 
     pub fn addrs(&self) -> Vec<Addr> {
         let known = self.peers.addrs();
-        if known.is_empty() { self.config.peers.clone() } else { known }
+        if known.is_empty() { self.options.peers.clone() } else { known }
     }
 
     pub fn leadership(&self) -> Option<Leadership<M>> {
@@ -310,8 +319,8 @@ impl<M: Machine> Member<M> {
         Refusal::NotLeader { leader: self.peers.leader(), members: self.addrs() }
     }
 
-    pub fn tuning(&self) -> &Tuning {
-        &self.config.tuning
+    pub fn config(&self) -> &Config {
+        &self.options.config
     }
 
     pub fn disk(&self) -> Result<Arc<Disk<M>>, Refusal> {
@@ -322,19 +331,19 @@ impl<M: Machine> Member<M> {
     }
 
     pub fn stopped_by(&self, reason: impl Display) -> StartError {
-        StartError::Stopped { dir: self.config.dir.clone(), reason: reason.to_string() }
+        StartError::Stopped { dir: self.options.dir.clone(), reason: reason.to_string() }
     }
 }
 
-fn check_badge(badge: &Badge, config: &Config) -> Result<(), StartError> {
-    let dir = config.dir.clone();
-    if badge.addr != config.addr {
+fn check_badge(badge: &Badge, options: &StartOptions) -> Result<(), StartError> {
+    let dir = options.dir.clone();
+    if badge.addr != options.addr {
         return Err(StartError::OtherAddr { dir, owner: badge.addr.clone() });
     }
-    config.identity.join(badge.cluster).map_err(|_| StartError::OtherCluster {
+    options.identity.join(badge.cluster).map_err(|_| StartError::OtherCluster {
         dir,
         ours: badge.cluster,
-        theirs: config.identity.cluster().expect("it has joined another"),
+        theirs: options.identity.cluster().expect("it has joined another"),
     })
 }
 

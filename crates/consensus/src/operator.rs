@@ -56,7 +56,7 @@ async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) 
     // One that was started a moment ago turns callers away until its directory is ready.
     let (mut found, deadline) = (survey().await, runtime::now() + AddMember::HOLD / 2);
     while found.is_err() && runtime::now() < deadline {
-        runtime::sleep(member.tuning().heartbeat_interval).await;
+        runtime::sleep(member.config().heartbeat_interval).await;
         found = survey().await;
     }
     let _changing = term.changing_membership.lock().await;
@@ -130,9 +130,9 @@ async fn forget<M: Machine>(
         check_write_off(&heard, &membership, &gone).map_err(Refusal::Invalid)?;
     }
     let (destroyed, limit) =
-        (Destroyed { member: id, written_off: accept_loss }, member.tuning().survey_time);
+        (Destroyed { member: id, written_off: accept_loss }, member.config().status_timeout);
     member.peers.forget(&destroyed);
-    let others = heard.0.keys().filter(|other| **other != member.config.addr);
+    let others = heard.0.keys().filter(|other| **other != member.options.addr);
     join_all(others.map(|other| member.peers.control.call(other, &destroyed, limit))).await;
     Ok(())
 }

@@ -9,7 +9,7 @@ use protocol::Addr;
 use rpc::{CallError, Identity, Pool};
 use runtime::Instant;
 
-use crate::Tuning;
+use crate::Config;
 use crate::answers::{Answer, Answers};
 use crate::history::{EntryId, RaftId, Vote};
 use crate::membership::Ids;
@@ -44,7 +44,7 @@ pub enum NoAnswer {
 pub struct Peers {
     pub me: RaftId,
     pub log: Log,
-    pub tuning: Tuning,
+    pub config: Config,
     pub control: Pool,
     entries: Pool,
     /// Members whose address says that their disk is gone, or whose operator does (S17, S18).
@@ -59,11 +59,11 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(me: RaftId, log: Log, identity: &Identity, tuning: Tuning) -> Self {
+    pub fn new(me: RaftId, log: Log, identity: &Identity, config: Config) -> Self {
         Self {
             me,
             log,
-            tuning,
+            config,
             control: Pool::new(identity.clone()),
             entries: Pool::new(identity.clone()),
             gone: Mutex::default(),
@@ -173,7 +173,7 @@ impl Peers {
     }
 
     fn admit(&self, vote: Vote, from: RaftId, answer: Answer) -> bool {
-        self.answers.lock().admit(vote, from, answer, runtime::now(), self.tuning.answer_life)
+        self.answers.lock().admit(vote, from, answer, runtime::now(), self.config.reply_lifetime)
     }
 
     /// Takes an operator's word, until the member shows up after all.
@@ -196,7 +196,7 @@ impl Peers {
     }
 
     pub fn call_time(&self) -> Duration {
-        self.tuning.answer_life / 2
+        self.config.reply_lifetime / 2
     }
 
     pub async fn call<T: RaftMessage>(

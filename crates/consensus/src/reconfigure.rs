@@ -73,8 +73,8 @@ impl<M: Machine> Member<M> {
         loop {
             // Whoever has this much by the end of the pause is keeping up.
             let applied = self.state.applied.borrow().0;
-            let is_unsettled = changed.elapsed() < self.tuning().cut_off_after;
-            let interval = self.tuning().heartbeat_interval;
+            let is_unsettled = changed.elapsed() < self.config().check_quorum_timeout;
+            let interval = self.config().heartbeat_interval;
             runtime::sleep(if is_unsettled { interval / 4 } else { interval * 4 }).await;
             let heard = self.survey().await;
             self.enlist_blanks(&heard).await;
@@ -112,9 +112,11 @@ impl<M: Machine> Member<M> {
         for (id, follower) in self.followers(term) {
             let silence = follower.answered.unwrap_or(began).elapsed();
             let is_present = heard.of(id).is_some_and(|standing| standing.active);
-            if silence > self.tuning().demote_after {
+            if silence > self.config().demotion_timeout {
                 info.away.insert(id);
-            } else if is_present && silence < self.tuning().cut_off_after && follower.matched >= Some(applied)
+            } else if is_present
+                && silence < self.config().check_quorum_timeout
+                && follower.matched >= Some(applied)
             {
                 info.caught_up.insert(id);
             }

@@ -90,16 +90,16 @@ impl<M: Machine> Member<M> {
                      use `tallyfs member forget` if a disk is destroyed"
                 );
             }
-            runtime::sleep(self.tuning().heartbeat_interval).await;
+            runtime::sleep(self.config().heartbeat_interval).await;
         }
     }
 
     /// Surveys twice, and goes by the processes that answered both times. Otherwise a leader could complete a
     /// quorum after one member had answered, and lose its disk before answering itself.
     pub async fn find_floor(&self, cluster: ClusterId) -> Result<Option<Floor>, StartError> {
-        let life = self.tuning().answer_life;
+        let life = self.config().reply_lifetime;
         let expired = self.started.elapsed() > life + life / 8;
-        let old_images = self.tuning().old_images_tolerated;
+        let old_images = self.config().old_images_tolerated;
         let first = self.survey().await;
         self.check_peers(cluster, &first)?;
         let gone = self.peers.gone.lock().clone();
@@ -115,13 +115,13 @@ impl<M: Machine> Member<M> {
 
     /// Fails if most of the peers that this member was started with are in another cluster.
     fn check_peers(&self, ours: ClusterId, heard: &Findings) -> Result<(), StartError> {
-        let others = || self.config.peers.iter().filter(|addr| **addr != self.config.addr);
+        let others = || self.options.peers.iter().filter(|addr| **addr != self.options.addr);
         let clusters = || others().filter_map(|addr| heard.0.get(addr)?.cluster);
         let is_most =
             |theirs: &ClusterId| clusters().filter(|other| other == theirs).count() * 2 > others().count();
         match clusters().find(is_most) {
             Some(theirs) if theirs != ours => {
-                Err(StartError::OtherCluster { dir: self.config.dir.clone(), ours, theirs })
+                Err(StartError::OtherCluster { dir: self.options.dir.clone(), ours, theirs })
             }
             _ => Ok(()),
         }

@@ -10,7 +10,7 @@ use protocol::Addr;
 use rpc::{Identity, Router};
 use runtime::Task;
 use tally::{Put, Tally};
-use tallyfs_consensus::{Config, Consensus, StartError, Tuning};
+use tallyfs_consensus::{Config, Consensus, StartError, StartOptions};
 
 struct Member {
     addr: Addr,
@@ -21,15 +21,15 @@ struct Member {
 async fn start(dir: &Path) -> Result<Member, StartError> {
     let listener = runtime::net::listen("127.0.0.1:0").await.unwrap();
     let (addr, identity, mut router) = (Addr::from(listener.addr()), Identity::default(), Router::default());
-    let tuning = Tuning { snapshot_after_bytes: 10_000, ..Tuning::default() };
-    let config = Config {
+    let config = Config { snapshot_after_bytes: 10_000, ..Config::default() };
+    let options = StartOptions {
         addr: addr.clone(),
         dir: dir.to_owned(),
         peers: Vec::new(),
         identity: identity.clone(),
-        tuning,
+        config,
     };
-    let consensus = Consensus::start(config, &mut router).await?;
+    let consensus = Consensus::start(options, &mut router).await?;
     Ok(Member { addr, consensus, _serving: Task::spawn(rpc::serve(listener, identity, router)) })
 }
 

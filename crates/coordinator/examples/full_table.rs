@@ -10,7 +10,7 @@ use tallyfs_coordinator::catalog::{Catalog, Command, Proposal, Terms};
 use tallyfs_coordinator::repair::Survey;
 use tallyfs_coordinator::repair::fleet::{Clocks, Fleet, Standing};
 use tallyfs_coordinator::roster::Roster;
-use tallyfs_coordinator::{Settings, Tuning};
+use tallyfs_coordinator::{Config, Settings};
 
 const SERVERS: u64 = 4000;
 const RACKS: u64 = 100;
@@ -29,7 +29,7 @@ fn main() {
     }
     (0..FILES).for_each(|n| apply(&mut catalog, Command::Create(Nonce(n), format!("/{n}").parse().unwrap())));
 
-    let mut roster = Roster::new(&catalog, Tuning::default(), runtime::now());
+    let mut roster = Roster::new(&catalog, Config::default(), runtime::now());
     timed("placing, granting and recording 470,100 leases", || {
         (0..LEASES_PER_FILE).for_each(|_| lease_every_file(&mut catalog, &mut roster));
     });
@@ -65,8 +65,8 @@ fn main() {
 }
 
 fn survey_the_loss_of_a_rack(catalog: &Catalog, roster: &Roster) {
-    let (now, tuning) = (runtime::now(), Tuning::default().repair);
-    let clocks = Clocks { now, wall: runtime::wall_time(), roll_call_time: tuning.roll_call_time };
+    let (now, config) = (runtime::now(), Config::default().repair);
+    let clocks = Clocks { now, wall: runtime::wall_time(), rediscovery_timeout: config.rediscovery_timeout };
     let mut fleet = timed("looking over the fleet", || Fleet::new(catalog, roster, &clocks));
     let rack = fleet.sites.last().unwrap().place.rack;
     fleet
@@ -74,7 +74,7 @@ fn survey_the_loss_of_a_rack(catalog: &Catalog, roster: &Roster) {
         .iter_mut()
         .filter(|site| site.place.rack == rack)
         .for_each(|site| site.standing = Standing::Lost);
-    let survey = timed("surveying the loss of a rack", || Survey::of(catalog, &fleet, tuning.queued_chunks));
+    let survey = timed("surveying the loss of a rack", || Survey::of(catalog, &fleet, config.queued_chunks));
     println!("which finds {} chunks to copy", survey.replication.under_replicated);
 }
 

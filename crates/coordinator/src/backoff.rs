@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runtime::Instant;
 
-use crate::Tuning;
+use crate::Config;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Backoff {
@@ -14,13 +14,13 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     /// How many there have been in a row. A calm spell wipes them out, if it outlasts a tenure or two.
-    pub fn strikes(&self, now: Instant, tuning: &Tuning) -> u32 {
-        let calm = self.wait(0, tuning) + 2 * tuning.longest_backoff;
+    pub fn strikes(&self, now: Instant, config: &Config) -> u32 {
+        let calm = self.wait(0, config) + 2 * config.backoff_max;
         if self.last.is_some_and(|last| now < last + calm) { self.strikes } else { 0 }
     }
 
-    pub fn strike(&mut self, now: Instant, tuning: &Tuning) {
-        *self = Self { strikes: self.strikes(now, tuning).saturating_add(1), last: Some(now) };
+    pub fn strike(&mut self, now: Instant, config: &Config) {
+        *self = Self { strikes: self.strikes(now, config).saturating_add(1), last: Some(now) };
     }
 
     pub fn last(&self) -> Option<Instant> {
@@ -28,9 +28,9 @@ impl Backoff {
     }
 
     /// How long to hold off after the last strike, if the first `forgiven` cost nothing.
-    pub fn wait(&self, forgiven: u32, tuning: &Tuning) -> Duration {
-        let doubled = |times: u32| tuning.first_backoff.saturating_mul(1 << times.min(30));
-        self.strikes.checked_sub(forgiven + 1).map_or(Duration::ZERO, doubled).min(tuning.longest_backoff)
+    pub fn wait(&self, forgiven: u32, config: &Config) -> Duration {
+        let doubled = |times: u32| config.backoff_min.saturating_mul(1 << times.min(30));
+        self.strikes.checked_sub(forgiven + 1).map_or(Duration::ZERO, doubled).min(config.backoff_max)
     }
 
     pub fn has_waited(&self, time: Duration, now: Instant) -> bool {

@@ -6,6 +6,7 @@
 
 mod backoff;
 pub mod catalog;
+mod config;
 mod leader;
 mod office;
 mod relay;
@@ -13,7 +14,6 @@ pub mod repair;
 pub mod roster;
 pub mod seal;
 pub mod traffic;
-mod tuning;
 
 use std::io;
 use std::path::PathBuf;
@@ -29,14 +29,14 @@ use runtime::Task;
 
 pub use crate::catalog::Settings;
 use crate::catalog::{Catalog, Command, Proposal, Uptime};
+pub use crate::config::Config;
 use crate::office::Office;
-pub use crate::repair::Tuning as RepairTuning;
-pub use crate::tuning::Tuning;
+pub use crate::repair::Config as RepairConfig;
 
 pub type Backup = consensus::Backup<Catalog>;
 
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct StartOptions {
     pub listen: Addr,
     /// Where others should call this member, if not at `listen`.
     pub advertise: Option<Addr>,
@@ -45,7 +45,7 @@ pub struct Config {
     pub peers: Vec<Addr>,
     /// `None` leaves the node open to all, and in plain text.
     pub credentials: Option<Credentials>,
-    pub tuning: Tuning,
+    pub config: Config,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -68,42 +68,45 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// Returns once the log is open and the port is bound. A blank member then waits for [`init`], or rejoins.
-    pub async fn start(config: Config) -> Result<Self, StartError> {
-        Self::start_watched(config, Box::new(|_, _, _, _| {})).await
+    pub async fn start(options: StartOptions) -> Result<Self, StartError> {
+        Self::start_watched(options, Box::new(|_, _, _, _| {})).await
     }
 
     /// Lets `watch` add to what the member answers on its port, and call the others in its name.
     ///
     /// The box has Raft compiled once, here, and not among the code of every caller.
-    pub fn start_watched(config: Config, watch: Watcher) -> BoxFuture<'static, Result<Self, StartError>> {
-        Box::pin(Self::launch(config, watch))
+    pub fn start_watched(
+        options: StartOptions,
+        watch: Watcher,
+    ) -> BoxFuture<'static, Result<Self, StartError>> {
+        Box::pin(Self::launch(options, watch))
     }
 
     async fn launch(
-        Config { listen, advertise, dir, peers, credentials, tuning }: Config,
+        StartOptions { listen, advertise, dir, peers, credentials, config }: StartOptions,
         watch: Watcher,
     ) -> Result<Self, StartError> {
         let listening = runtime::net::listen(&listen).await;
         let listener = listening.map_err(|error| StartError::Listen { addr: listen, error })?;
         let addr = advertise.unwrap_or_else(|| listener.addr().into());
         let (identity, mut router) = (Identity::default().with(credentials), Router::default());
-        let member = consensus::Config {
+        let member = consensus::StartOptions {
             addr: addr.clone(),
             dir,
             peers,
             identity: identity.to_coordinators(),
-            tuning: tuning.consensus.clone(),
+            config: config.consensus.clone(),
         };
         let (consensus, listener) =
             rpc::turn_away_during(listener, Consensus::start(member, &mut router)).await;
         let consensus = consensus?;
         let office = Arc::new(Office::new(consensus.clone(), &identity));
         office.add_routes(&mut router);
-        router.guard(office.clone()).limits(tuning.connections);
+        router.guard(office.clone()).limits(config.connections);
         let probed = office.clone();
         watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || probed.stats()));
         let background = [
-            Task::spawn(office.clone().hold(addr.clone(), identity.clone(), tuning)),
+            Task::spawn(office.clone().hold(addr.clone(), identity.clone(), config)),
             Task::spawn(rpc::serve(listener, identity, router)),
         ];
         Ok(Self { addr, consensus, office, _background: background })

@@ -11,7 +11,7 @@ use protocol::stats::CoordinatorStats;
 use protocol::{Access, Addr, Authorization, Principal, Refusal, Request, TokenId};
 use rpc::{Guard, Identity, Router};
 
-use crate::Tuning;
+use crate::Config;
 use crate::catalog::Catalog;
 use crate::leader::Leader;
 use crate::relay::Relay;
@@ -167,11 +167,11 @@ impl Office {
     }
 
     /// Leads whenever this member is elected.
-    pub async fn hold(self: Arc<Self>, addr: Addr, identity: Identity, tuning: Tuning) {
+    pub async fn hold(self: Arc<Self>, addr: Addr, identity: Identity, config: Config) {
         let Some(consensus) = self.consensus.read().clone() else { return };
         loop {
             let leadership = consensus.lead().await;
-            match Leader::begin(consensus.clone(), leadership, &addr, &identity, &tuning).await {
+            match Leader::begin(consensus.clone(), leadership, &addr, &identity, &config).await {
                 Ok(leader) => {
                     *self.leader.write() = Some(leader.clone());
                     let office = self.clone();
@@ -179,7 +179,7 @@ impl Office {
                     leader.epoch().await;
                     *self.leader.write() = None;
                 }
-                Err(_) => runtime::sleep(tuning.progress_interval).await,
+                Err(_) => runtime::sleep(config.progress_interval).await,
             }
         }
     }

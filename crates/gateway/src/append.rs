@@ -107,7 +107,7 @@ async fn receive(
     body: Body,
     deadline: Deadline,
 ) -> Result<Batch, Failure> {
-    let limit = shared.tuning.body_bytes;
+    let limit = shared.config.body_bytes;
     if body.size_hint().lower() > limit as u64 {
         return Err(refuse_unread(batch::body_too_large(limit), headers, body, deadline).await);
     }

@@ -45,7 +45,7 @@ impl Batch {
         headers: &HeaderMap,
         body: &mut BodyDataStream,
     ) -> Result<Self, Failure> {
-        let (framing, gzipped, limit) = (framing(headers), is_gzipped(headers)?, shared.tuning.body_bytes);
+        let (framing, gzipped, limit) = (framing(headers), is_gzipped(headers)?, shared.config.body_bytes);
         let (mut claim, mut sent) = (shared.memory.claim(session.owner, 0)?, Vec::new());
         while let Some(piece) = body.next().await {
             let piece =

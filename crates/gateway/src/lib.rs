@@ -36,18 +36,18 @@ pub use crate::server::Gateway;
 use crate::session::Sessions;
 
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct StartOptions {
     pub listen: Addr,
     pub coordinators: Vec<Addr>,
     /// With one, it speaks only HTTPS, and every request needs a token.
     pub certificate: Option<Certificate>,
     /// Without a certificate, requests for files are taken only by these names.
     pub allowed_hosts: AllowedHosts,
-    pub tuning: Tuning,
+    pub config: Config,
 }
 
 #[derive(Clone, Debug)]
-pub struct Tuning {
+pub struct Config {
     /// The largest body, as sent and as decompressed.
     pub body_bytes: usize,
     /// What all appends under way may hold between them.
@@ -58,17 +58,17 @@ pub struct Tuning {
     /// Large or compressed bodies that are taken apart at once. Many would each get halfway, and then find no memory.
     pub unpackers: usize,
     /// From the arrival of a request's headers until the answer is 503. Also how long a read may go without progress.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// How long a request's headers may take to arrive, and so how long an idle connection is kept.
-    pub header_time: Duration,
+    pub header_timeout: Duration,
     /// A peer that takes none of its reply for this long is hung up on.
-    pub stall_time: Duration,
+    pub stall_timeout: Duration,
     /// How long, and in how much memory, numbered batches are remembered.
     pub repeat_time: Duration,
     pub repeat_bytes: usize,
 }
 
-impl Default for Tuning {
+impl Default for Config {
     fn default() -> Self {
         Self {
             body_bytes: 64 << 20,
@@ -76,9 +76,9 @@ impl Default for Tuning {
             reads: 256,
             connections: rpc::Limits { clients: 8192, ..rpc::Limits::default() },
             unpackers: 4,
-            patience: Duration::from_secs(20),
-            header_time: Duration::from_secs(75),
-            stall_time: Duration::from_secs(300),
+            timeout: Duration::from_secs(20),
+            header_timeout: Duration::from_secs(75),
+            stall_timeout: Duration::from_secs(300),
             repeat_time: Duration::from_secs(600),
             repeat_bytes: 64 << 20,
         }
@@ -87,7 +87,7 @@ impl Default for Tuning {
 
 /// What every request shares.
 struct Shared {
-    tuning: Tuning,
+    config: Config,
     certificate: Option<Certificate>,
     sessions: Sessions,
     allowed_hosts: AllowedHosts,
@@ -102,19 +102,19 @@ struct Shared {
 }
 
 impl Shared {
-    fn new(Config { coordinators, certificate, allowed_hosts, tuning, .. }: Config) -> Self {
+    fn new(StartOptions { coordinators, certificate, allowed_hosts, config, .. }: StartOptions) -> Self {
         Self {
-            sessions: Sessions::new(coordinators, certificate.as_ref().map(|it| it.authority), &tuning),
+            sessions: Sessions::new(coordinators, certificate.as_ref().map(|it| it.authority), &config),
             certificate,
             allowed_hosts,
-            requests: Quota::new(tuning.connections.clients, "requests at once (--max-connections)"),
-            memory: Quota::new(tuning.memory_bytes, "bytes for appends under way (--memory)"),
-            reads: Quota::new(tuning.reads as usize, "reads and tails at once (--max-reads)"),
-            unpackers: Arc::new(Semaphore::new(tuning.unpackers)),
-            repeats: Repeats::new(&tuning),
+            requests: Quota::new(config.connections.clients, "requests at once (--max-connections)"),
+            memory: Quota::new(config.memory_bytes, "bytes for appends under way (--memory)"),
+            reads: Quota::new(config.reads as usize, "reads and tails at once (--max-reads)"),
+            unpackers: Arc::new(Semaphore::new(config.unpackers)),
+            repeats: Repeats::new(&config),
             leaving: watch::Sender::new(false),
             meter: Mutex::default(),
-            tuning,
+            config,
         }
     }
 

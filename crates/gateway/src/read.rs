@@ -87,7 +87,7 @@ pub async fn handle(
         return Err(Failure::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, reason));
     }
     let Options { follow, format, cursors, .. } = options;
-    let options = options.into_read_options(shared.tuning.patience)?;
+    let options = options.into_read_options(shared.config.timeout)?;
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
     let reader =
         deadline.run("finding where to start", session.client.reader(path.as_str(), options)).await?;

@@ -17,7 +17,7 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
-use crate::Tuning;
+use crate::Config;
 use crate::append::Offsets;
 use crate::failure::Failure;
 use crate::quota::Owner;
@@ -87,8 +87,8 @@ impl Memory {
 }
 
 impl Repeats {
-    pub fn new(tuning: &Tuning) -> Self {
-        let (keep_time, limit_bytes) = (tuning.repeat_time, tuning.repeat_bytes);
+    pub fn new(config: &Config) -> Self {
+        let (keep_time, limit_bytes) = (config.repeat_time, config.repeat_bytes);
         Self { keys: Default::default(), keep_time, limit_bytes, memory: Mutex::default() }
     }
 
@@ -130,7 +130,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_busy_token_pushes_out_only_its_own_batches() {
-        let repeats = Repeats::new(&Tuning { repeat_bytes: 10 * ENTRY_BYTES, ..Tuning::default() });
+        let repeats = Repeats::new(&Config { repeat_bytes: 10 * ENTRY_BYTES, ..Config::default() });
         let outcome = |token, sequence| {
             repeats.outcome(Some(TokenId(token)), FileId(1), &Label { producer: vec![1], sequence }, &[])
         };

@@ -23,7 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::failure::Failure;
-use crate::{Config, Shared};
+use crate::{Shared, StartOptions};
 
 /// The most that a connection buffers each way, and so the limit on a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -42,12 +42,12 @@ pub struct Gateway {
 
 impl Gateway {
     /// Returns once the port is bound. The cluster needn't be up: until it is, requests get 503.
-    pub async fn start(config: Config) -> io::Result<Self> {
-        let listener = TcpListener::bind(&*config.listen).await?;
+    pub async fn start(options: StartOptions) -> io::Result<Self> {
+        let listener = TcpListener::bind(&*options.listen).await?;
         rustix::net::listen(&listener, BACKLOG)?;
         let addr = listener.local_addr()?;
         let connections = Arc::new(watch::Sender::new(()));
-        let shared = Arc::new(Shared::new(config));
+        let shared = Arc::new(Shared::new(options));
         let accepting = Task::spawn(accept(listener, shared.clone(), connections.clone()));
         Ok(Self { addr, shared, connections, accepting })
     }
@@ -80,7 +80,7 @@ impl ConnectionPermit {
 }
 
 async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<watch::Sender<()>>) {
-    let (routes, door) = (crate::routes(shared.clone()), Door::new(shared.tuning.connections));
+    let (routes, door) = (crate::routes(shared.clone()), Door::new(shared.config.connections));
     loop {
         match listener.accept().await {
             Ok((socket, peer)) => {
@@ -107,7 +107,7 @@ async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<wat
 
 async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, shared: Arc<Shared>) {
     _ = socket.set_nodelay(true);
-    _ = notice_silence(&socket, shared.tuning.stall_time);
+    _ = notice_silence(&socket, shared.config.stall_timeout);
     let (reader, writer) = socket.into_split();
     let mut stream = Stream { reader: Box::new(reader), writer: Box::new(writer) };
     if let Some(certificate) = &shared.certificate {
@@ -125,7 +125,9 @@ async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, 
         routes.call(request)
     });
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(shared.tuning.header_time).max_buf_size(BUFFER_BYTES);
+    http.timer(TokioTimer::new())
+        .header_read_timeout(shared.config.header_timeout)
+        .max_buf_size(BUFFER_BYTES);
     let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
     tokio::select! {
         _ = &mut connection => return,

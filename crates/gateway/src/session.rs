@@ -17,7 +17,7 @@ use crate::failure::Failure;
 use crate::quota::{Claim, Owner, Quota};
 use crate::request::Deadline;
 use crate::server::ConnectionPermit;
-use crate::{Shared, Tuning};
+use crate::{Config, Shared};
 
 /// How many appenders all sessions together keep between requests.
 const KEPT_APPENDERS: usize = 8192;
@@ -34,7 +34,7 @@ pub struct Sessions {
     coordinators: Vec<Addr>,
     /// The cluster's, if this gateway has a certificate.
     authority: Option<Fingerprint>,
-    tuning: Tuning,
+    config: Config,
     kept_appenders: Arc<Quota>,
     new_token_checks: Semaphore,
     anonymous: Arc<Session>,
@@ -51,7 +51,7 @@ struct Kept {
 pub struct Session {
     pub client: Client,
     pub owner: Owner,
-    /// A token's share of [`Tuning::unpackers`]. Its other bodies wait here, and not ahead of other tokens'.
+    /// A token's share of [`Config::unpackers`]. Its other bodies wait here, and not ahead of other tokens'.
     pub unpackers: Arc<Semaphore>,
     /// A writer for each request would soon fill a primary's table of them, and end its lease (S8).
     appenders: Mutex<FxHashMap<FileId, (Arc<Appender>, Claim)>>,
@@ -67,13 +67,13 @@ pub struct Admitted {
 }
 
 impl Sessions {
-    pub fn new(coordinators: Vec<Addr>, authority: Option<Fingerprint>, tuning: &Tuning) -> Self {
+    pub fn new(coordinators: Vec<Addr>, authority: Option<Fingerprint>, config: &Config) -> Self {
         let kept_appenders = Quota::new(KEPT_APPENDERS, "appenders");
         Self {
-            anonymous: Session::new(&coordinators, tuning, &kept_appenders, None),
+            anonymous: Session::new(&coordinators, config, &kept_appenders, None),
             coordinators,
             authority,
-            tuning: tuning.clone(),
+            config: config.clone(),
             kept_appenders,
             new_token_checks: Semaphore::new(NEW_TOKEN_CHECKS_MAX),
             by_token: Mutex::default(),
@@ -101,7 +101,7 @@ impl Sessions {
             Some(kept) => (kept.session, None),
             None => {
                 let turn = self.new_token_checks.acquire().await.ok();
-                (Session::new(&self.coordinators, &self.tuning, &self.kept_appenders, Some(&token)), turn)
+                (Session::new(&self.coordinators, &self.config, &self.kept_appenders, Some(&token)), turn)
             }
         };
         match session.client.stat("/").await {
@@ -129,7 +129,7 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Failure> {
-        let deadline = Deadline::after(shared.tuning.patience);
+        let deadline = Deadline::after(shared.config.timeout);
         let session = deadline.run("checking the token", shared.sessions.for_request(&parts.headers)).await?;
         parts
             .extensions
@@ -144,16 +144,16 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
 impl Session {
     fn new(
         coordinators: &[Addr],
-        tuning: &Tuning,
+        config: &Config,
         kept_appenders: &Arc<Quota>,
         token: Option<&Token>,
     ) -> Arc<Self> {
         let client = Client::with_credentials(
             coordinators.to_vec(),
-            client::Tuning { patience: tuning.patience, ..client::Tuning::default() },
+            client::Config { timeout: config.timeout, ..client::Config::default() },
             token.map(tls::for_token),
         );
-        let unpackers = if token.is_some() { tuning.unpackers.div_ceil(2) } else { tuning.unpackers };
+        let unpackers = if token.is_some() { config.unpackers.div_ceil(2) } else { config.unpackers };
         Arc::new(Self {
             client,
             owner: token.map(|token| token.key.id),
@@ -176,7 +176,7 @@ impl Session {
         if let Some(appender) = find(&self.appenders.lock(), file) {
             return Ok(appender);
         }
-        let give_up_after = self.client.tuning().patience;
+        let give_up_after = self.client.config().timeout;
         let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
         let appender = Arc::new(self.client.appender_with(path.as_str(), options).await?);
         let mut appenders = self.appenders.lock();

@@ -155,7 +155,7 @@ fn a_lab_that_is_killed_is_cleaned_up_after() {
     leaves_nothing_behind(Signal::KILL, Duration::from_secs(60));
 }
 
-fn leaves_nothing_behind(signal: Signal, patience: Duration) {
+fn leaves_nothing_behind(signal: Signal, timeout: Duration) {
     if !can_run(&scenario("power-loss")) {
         return;
     }
@@ -182,7 +182,7 @@ fn leaves_nothing_behind(signal: Signal, patience: Duration) {
     assert!(traces().iter().all(|&count| count > 0));
     local::process::signal(run.id(), signal).unwrap();
     run.wait().unwrap();
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + timeout;
     while traces() != [0; 3] {
         assert!(
             Instant::now() < deadline,

@@ -6,7 +6,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{Client, Tuning};
+use client::{Client, Config};
 use runtime::Task;
 
 const WARMUP: Duration = Duration::from_secs(3);
@@ -16,11 +16,11 @@ const INTERVAL: Duration = Duration::from_millis(10);
 async fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let addrs: Vec<_> = arguments.next().ok_or("name the coordinators")?.split(',').map(Into::into).collect();
-    let mut tuning = Tuning::default();
+    let mut config = Config::default();
     if arguments.next().is_some_and(|flag| flag == "--one-connection") {
-        tuning.flood_bytes = usize::MAX;
+        config.flood_bytes = usize::MAX;
     }
-    let client = Client::new(addrs, tuning);
+    let client = Client::new(addrs, config);
     let (mut floods, mut quiet) = (Vec::new(), Vec::new());
     for file in 0..12 {
         let appender = client.appender(&format!("/flood/{file}")).await?;

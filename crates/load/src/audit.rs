@@ -15,7 +15,7 @@ use crate::{Label, Payloads};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Audit {
     pub read_bytes: u64,
-    pub read_time: Duration,
+    pub read_timeout: Duration,
     pub acked_records: u64,
     /// Acknowledged, but not delivered.
     pub missing: u64,
@@ -86,7 +86,7 @@ pub(crate) async fn read_back(
         })
     });
     let parts = futures::future::try_join_all::<Vec<Task<Result<_, Error>>>>(tasks.collect()).await?;
-    let mut audit = Audit { read_time: began.elapsed(), ..Audit::default() };
+    let mut audit = Audit { read_timeout: began.elapsed(), ..Audit::default() };
     parts.iter().for_each(|part| audit.add(part));
     Ok(audit)
 }

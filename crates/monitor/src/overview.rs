@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 
 const FRESH_TIME: Duration = Duration::from_millis(900);
 /// Long enough for an election, and well within a scrape's limit.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Observer {
     coordinators: Coordinators,
@@ -37,7 +37,7 @@ impl Observer {
     }
 
     pub async fn ask<R: Request>(&self, request: R) -> Result<R::Reply, CallError> {
-        self.coordinators.call(&request, PATIENCE).await
+        self.coordinators.call(&request, TIMEOUT).await
     }
 
     pub async fn overview(&self) -> Arc<Overview> {

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
-use client::{Addr, AppendOptions, Client, Entry, Error, Offset, ReadOptions, Split, Start, Token, Tuning};
+use client::{Addr, AppendOptions, Client, Config, Entry, Error, Offset, ReadOptions, Split, Start, Token};
 use pyo3::prelude::*;
 use pyo3::types::{PyCapsule, PyDict};
 
@@ -31,13 +31,14 @@ pub struct Session {
 
 impl Session {
     fn new_client(&self) -> Client {
-        let usual = Tuning::default();
-        let connect_time = self.timeout.unwrap_or(usual.connect_time);
-        let patience = self.timeout.unwrap_or(usual.patience);
-        let (coordinators, tuning) = (self.coordinators.clone(), Tuning { connect_time, patience, ..usual });
+        let usual = Config::default();
+        let connect_timeout = self.timeout.unwrap_or(usual.connect_timeout);
+        let timeout = self.timeout.unwrap_or(usual.timeout);
+        let (coordinators, config) =
+            (self.coordinators.clone(), Config { connect_timeout, timeout, ..usual });
         match &self.token {
-            Some(token) => Client::with_token(coordinators, tuning, token),
-            None => Client::new(coordinators, tuning),
+            Some(token) => Client::with_token(coordinators, config, token),
+            None => Client::new(coordinators, config),
         }
     }
 

@@ -78,13 +78,13 @@ impl Coordinators {
         }
     }
 
-    /// Calls the leader, through elections and lost connections, for up to `patience` beyond the request's
+    /// Calls the leader, through elections and lost connections, for up to `timeout` beyond the request's
     /// hold. The request may arrive more than once.
     ///
     /// When patience runs out, the error is the most telling one seen: a try in doubt, then a member that
     /// answered but didn't lead, then a member out of reach.
-    pub async fn call<R: Request>(&self, request: &R, patience: Duration) -> Result<R::Reply, CallError> {
-        let deadline = runtime::now() + patience;
+    pub async fn call<R: Request>(&self, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
+        let deadline = runtime::now() + timeout;
         let (mut try_time, mut backoff) = (FIRST_TRY_TIME, SHORTEST_BACKOFF);
         let mut most_telling: Option<CallError> = None;
         let (mut followed_hint, mut is_in_overtime) = (false, false);
@@ -193,7 +193,7 @@ impl Coordinators {
         request: &R,
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
-        let doubt_time = match request.access() {
+        let ping_delay = match request.access() {
             // A new leader gives a server only a moment to take up a lease, which it does by a heartbeat.
             Access::Chunkserver => DOUBT_TIME / 4,
             // Appends are stalled for as long as this long poll lasts. Others may be held with nothing wrong.
@@ -208,7 +208,7 @@ impl Coordinators {
             return Box::pin(connection.call(&relayed, limit)).await;
         }
         let doubting = async {
-            runtime::sleep(doubt_time).await;
+            runtime::sleep(ping_delay).await;
             Box::pin(self.scout(&connection)).await
         };
         tokio::select! {

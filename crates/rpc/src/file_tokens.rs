@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{CallError, Coordinators};
 
-const RENEWAL_PATIENCE: Duration = Duration::from_secs(2);
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// However often chunkservers refuse a file's file token, the coordinator is asked no more often than this.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -36,12 +36,12 @@ impl FileTokens {
     }
 
     /// A file token for the file, from the coordinator unless there is a good one here.
-    pub async fn get(&self, file: FileId, patience: Duration) -> Result<FileToken, CallError> {
+    pub async fn get(&self, file: FileId, timeout: Duration) -> Result<FileToken, CallError> {
         let good = |held: &Held| held.file_token.filter(|_| held.good_until > runtime::now());
         let held = self.held.lock().get(&file).and_then(good);
         match held {
             Some(file_token) => Ok(file_token),
-            None => self.ask(file, patience).await,
+            None => self.ask(file, timeout).await,
         }
     }
 
@@ -71,17 +71,17 @@ impl FileTokens {
 
     async fn renew(&self, file: FileId) {
         runtime::probe("a client renews a file token");
-        if self.ask(file, RENEWAL_PATIENCE).await.is_err()
+        if self.ask(file, RENEWAL_TIMEOUT).await.is_err()
             && let Some(held) = self.held.lock().get_mut(&file)
         {
             held.renew_at = Some(runtime::now() + ASK_INTERVAL * 5);
         }
     }
 
-    async fn ask(&self, file: FileId, patience: Duration) -> Result<FileToken, CallError> {
+    async fn ask(&self, file: FileId, timeout: Duration) -> Result<FileToken, CallError> {
         let asked = runtime::now();
         let GrantedFileToken { file_token, lasts } =
-            self.coordinators.call(&AskFileToken { token: self.token, file }, patience).await?;
+            self.coordinators.call(&AskFileToken { token: self.token, file }, timeout).await?;
         let mut all = self.held.lock();
         if all.len() == all.capacity() {
             all.retain(|_, held| held.good_until > asked);

@@ -114,36 +114,36 @@ impl Cluster {
     }
 
     fn coordinator_program(&self, node: &Node) -> Program {
-        let config = coordinator::Config {
+        let options = coordinator::StartOptions {
             credentials: self.credentials(protocol::Role::Coordinator),
             listen: node.addr.clone(),
             advertise: None,
             dir: node.disks[0].0.clone(),
             peers: self.coordinator_addrs(),
-            tuning: self.settings.coordinator.clone(),
+            config: self.settings.coordinator.clone(),
         };
-        let run = async |config, node: Rc<Node>| match Coordinator::start(config).await {
+        let run = async |options, node: Rc<Node>| match Coordinator::start(options).await {
             Ok(coordinator) => serve(&node, coordinator.failed(), async || coordinator.leave().await).await,
             Err(error) => tracing::warn!(%error, "can't start"),
         };
-        Box::new(move |node| run(config.clone(), node).boxed_local())
+        Box::new(move |node| run(options.clone(), node).boxed_local())
     }
 
     fn chunkserver_program(&self, node: &Node, rack: usize) -> Program {
-        let config = chunkserver::Config {
+        let options = chunkserver::StartOptions {
             credentials: self.credentials(protocol::Role::Chunkserver),
             listen: node.addr.clone(),
             advertise: None,
             rack: format!("rack{rack}"),
             disks: node.disks.iter().map(|(dir, _)| dir.clone()).collect(),
             coordinators: self.coordinator_addrs(),
-            tuning: self.settings.chunkserver.clone(),
+            config: self.settings.chunkserver.clone(),
         };
-        let run = async |config, node: Rc<Node>| match Chunkserver::start(config).await {
+        let run = async |options, node: Rc<Node>| match Chunkserver::start(options).await {
             Ok(server) => serve(&node, server.failed(), async || server.leave().await).await,
             Err(error) => tracing::warn!(%error, "can't start"),
         };
-        Box::new(move |node| run(config.clone(), node).boxed_local())
+        Box::new(move |node| run(options.clone(), node).boxed_local())
     }
 
     /// Puts every coordinator on an image of its disk, which no storm does, since no promise survives it.
@@ -226,12 +226,12 @@ impl Cluster {
 
     pub fn patient_client(&self) -> Client {
         let credentials = self.credentials(protocol::Role::Operator);
-        Client::with_credentials(self.coordinator_addrs(), client::Tuning::default(), credentials)
+        Client::with_credentials(self.coordinator_addrs(), client::Config::default(), credentials)
     }
 
     pub fn client_of(&self, token: TokenKey) -> Client {
         let credentials = Some(secured::credentials(None, Some(token)));
-        Client::with_credentials(self.coordinator_addrs(), client::Tuning::default(), credentials)
+        Client::with_credentials(self.coordinator_addrs(), client::Config::default(), credentials)
     }
 
     pub async fn create_token(&self, rights: Rights, scope: &str) -> TokenKey {

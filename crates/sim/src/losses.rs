@@ -55,11 +55,11 @@ impl Losses {
     /// absent members are demoted, the voters may be down to two, and the other then stands in for one.
     pub fn try_lose_coordinator(&mut self, addr: &Addr, unawares: bool, settings: &Settings) -> bool {
         let others = || self.coordinators.iter().filter(|(lost, _)| *lost != addr);
-        let tuning = &settings.coordinator.consensus;
-        let most = if tuning.demote_after == NEVER { settings.coordinators / 2 } else { 1 };
+        let config = &settings.coordinator.consensus;
+        let most = if config.demotion_timeout == NEVER { settings.coordinators / 2 } else { 1 };
         let tolerated = others().count() < most
             && (!unawares
-                || others().filter(|(_, unawares)| **unawares).count() < tuning.old_images_tolerated);
+                || others().filter(|(_, unawares)| **unawares).count() < config.old_images_tolerated);
         if tolerated {
             *self.coordinators.entry(addr.clone()).or_default() |= unawares;
         }

@@ -17,9 +17,9 @@ pub struct Settings {
     pub files: usize,
 
     pub cluster: coordinator::Settings,
-    pub coordinator: coordinator::Tuning,
-    pub chunkserver: chunkserver::Tuning,
-    pub client: client::Tuning,
+    pub coordinator: coordinator::Config,
+    pub chunkserver: chunkserver::Config,
+    pub client: client::Config,
     pub network: Conditions,
     pub disk: Pace,
 
@@ -48,9 +48,9 @@ impl Settings {
             clients: 0,
             files: 1,
             cluster: coordinator::Settings { chunk_size, ..coordinator::Settings::default() },
-            coordinator: coordinator::Tuning::default(),
-            chunkserver: chunkserver::Tuning::default(),
-            client: client::Tuning::default(),
+            coordinator: coordinator::Config::default(),
+            chunkserver: chunkserver::Config::default(),
+            client: client::Config::default(),
             network: Conditions::default(),
             disk: Pace::default(),
             writers_per_client: 0,
@@ -92,10 +92,10 @@ impl Settings {
         };
         let most_record_bytes = settings.cluster.chunk_size.max_record_bytes();
         settings.record_bytes = (most_record_bytes / *random.pick(&[1, 4, 16, 64])).max(1);
-        settings.cluster.lease_time = dice.time_ms(1500, 5000);
+        settings.cluster.lease_duration = dice.time_ms(1500, 5000);
         settings.cluster.repair_delay = dice.time_ms(200, 10_000);
-        settings.cluster.trash_time = dice.time_ms(200, 10_000);
-        dice.tune_coordinator(&mut settings.coordinator, settings.cluster.lease_time, chunk_bytes);
+        settings.cluster.trash_retention = dice.time_ms(200, 10_000);
+        dice.tune_coordinator(&mut settings.coordinator, settings.cluster.lease_duration, chunk_bytes);
         dice.tune_repair(&mut settings.coordinator.repair);
         dice.tune_consensus(&mut settings.coordinator.consensus);
         dice.tune_chunkserver(&mut settings.chunkserver, chunk_bytes);
@@ -113,114 +113,119 @@ impl Settings {
 struct Dice<'a>(&'a Random);
 
 impl Dice<'_> {
-    fn tune_coordinator(&self, tuning: &mut coordinator::Tuning, lease_time: Duration, chunk_bytes: usize) {
-        tuning.heartbeat_interval = lease_time / self.0.between(4..=8) as u32;
-        tuning.missing_time = tuning.heartbeat_interval * self.0.between(3..=6) as u32;
-        tuning.longest_backoff = self.time_ms(2000, 10_000);
-        self.vary_ms(&mut tuning.progress_interval, 10, 1000);
-        self.vary(&mut tuning.reach_bytes, chunk_bytes, 64 * chunk_bytes);
-        self.vary_ms(&mut tuning.tenure, 300, 10_000);
-        self.vary_ms(&mut tuning.notify_timeout, 100, 1000);
-        self.vary_ms(&mut tuning.hand_over_time, 100, 5000);
-        self.vary(&mut tuning.swamped_bytes, 1, 1000);
-        self.vary_ms(&mut tuning.witness_time, 1, 500);
-        self.vary_ms(&mut tuning.first_backoff, 100, 1000);
-        self.vary(&mut tuning.reserve_bytes, 1, 4096);
-        self.vary(&mut tuning.entries_per_page, 1, 4);
-        self.vary(&mut tuning.chunks_per_layout, 1, 16);
-        self.vary(&mut tuning.look_ups_at_once, 2, 16);
+    fn tune_coordinator(
+        &self,
+        config: &mut coordinator::Config,
+        lease_duration: Duration,
+        chunk_bytes: usize,
+    ) {
+        config.heartbeat_interval = lease_duration / self.0.between(4..=8) as u32;
+        config.heartbeat_timeout = config.heartbeat_interval * self.0.between(3..=6) as u32;
+        config.backoff_max = self.time_ms(2000, 10_000);
+        self.vary_ms(&mut config.progress_interval, 10, 1000);
+        self.vary(&mut config.chunk_allowance_bytes, chunk_bytes, 64 * chunk_bytes);
+        self.vary_ms(&mut config.rotation_interval, 300, 10_000);
+        self.vary_ms(&mut config.notify_timeout, 100, 1000);
+        self.vary_ms(&mut config.hand_over_timeout, 100, 5000);
+        self.vary(&mut config.overloaded_bytes, 1, 1000);
+        self.vary_ms(&mut config.fence_reply_delay, 1, 500);
+        self.vary_ms(&mut config.backoff_min, 100, 1000);
+        self.vary(&mut config.reserve_bytes, 1, 4096);
+        self.vary(&mut config.entries_per_page, 1, 4);
+        self.vary(&mut config.chunks_per_layout, 1, 16);
+        self.vary(&mut config.look_ups_at_once, 2, 16);
     }
 
-    fn tune_repair(&self, tuning: &mut coordinator::RepairTuning) {
-        tuning.audit_interval = self.time_ms(2000, 30_000);
+    fn tune_repair(&self, config: &mut coordinator::RepairConfig) {
+        config.audit_interval = self.time_ms(2000, 30_000);
         // Small replicas count as 64 KiB each, and scrubbing them at the usual pace would be most of a run.
-        tuning.scrub_bytes_per_second = self.0.spread(4 << 20..=64 << 20) as u64;
-        self.vary_ms(&mut tuning.tick, 100, 1000);
-        self.vary_ms(&mut tuning.order_time, 1000, 20_000);
-        self.vary_ms(&mut tuning.head_start, 1, 300);
-        self.vary_ms(&mut tuning.adopt_patience, 1, 1000);
-        self.vary_ms(&mut tuning.retry_time, 1000, 4000);
-        self.vary_ms(&mut tuning.roll_call_time, 500, 15_000);
-        self.vary(&mut tuning.copies_per_disk, 1, 4);
-        self.vary(&mut tuning.copies_at_once, 1, 8);
-        self.vary(&mut tuning.queued_chunks, 8, 64);
-        self.vary(&mut tuning.audits_at_once, 1, 8);
-        self.vary(&mut tuning.chunks_per_entry, 1, 8);
+        config.scrub_bytes_per_second = self.0.spread(4 << 20..=64 << 20) as u64;
+        self.vary_ms(&mut config.tick, 100, 1000);
+        self.vary_ms(&mut config.order_timeout, 1000, 20_000);
+        self.vary_ms(&mut config.finalize_delay, 1, 300);
+        self.vary_ms(&mut config.adopt_timeout, 1, 1000);
+        self.vary_ms(&mut config.retry_interval, 1000, 4000);
+        self.vary_ms(&mut config.rediscovery_timeout, 500, 15_000);
+        self.vary(&mut config.copies_per_disk, 1, 4);
+        self.vary(&mut config.copies_at_once, 1, 8);
+        self.vary(&mut config.queued_chunks, 8, 64);
+        self.vary(&mut config.audits_at_once, 1, 8);
+        self.vary(&mut config.chunks_per_entry, 1, 8);
     }
 
-    fn tune_consensus(&self, tuning: &mut consensus::Tuning) {
-        self.vary(&mut tuning.old_images_tolerated, 1, 1);
-        self.vary_ms(&mut tuning.answer_life, 1000, 4000);
-        tuning.demote_after = if self.0.one_in(2) { self.time_ms(2000, 10_000) } else { NEVER };
-        self.vary(&mut tuning.snapshot_after_bytes, 500, 20_000);
-        self.vary_ms(&mut tuning.scrub_interval, 1000, 10_000);
-        self.vary(&mut tuning.snapshot_layers, 1, 4);
-        self.vary(&mut tuning.segment_bytes, 200, 10_000);
-        self.vary(&mut tuning.piece_bytes, 200, 4000);
+    fn tune_consensus(&self, config: &mut consensus::Config) {
+        self.vary(&mut config.old_images_tolerated, 1, 1);
+        self.vary_ms(&mut config.reply_lifetime, 1000, 4000);
+        config.demotion_timeout = if self.0.one_in(2) { self.time_ms(2000, 10_000) } else { NEVER };
+        self.vary(&mut config.snapshot_after_bytes, 500, 20_000);
+        self.vary_ms(&mut config.scrub_interval, 1000, 10_000);
+        self.vary(&mut config.snapshot_layers, 1, 4);
+        self.vary(&mut config.segment_bytes, 200, 10_000);
+        self.vary(&mut config.piece_bytes, 200, 4000);
     }
 
-    fn tune_chunkserver(&self, tuning: &mut chunkserver::Tuning, chunk_bytes: usize) {
-        tuning.idle_time = self.time_ms(300, 5000);
-        self.vary_ms(&mut tuning.lull_time, 10, tuning.idle_time.as_millis() as u64);
-        self.vary(&mut tuning.batch_bytes, 1, chunk_bytes);
-        self.vary(&mut tuning.batches_in_flight, 1, 8);
-        self.vary(&mut tuning.eager_bytes, 1, chunk_bytes / 8);
-        self.vary(&mut tuning.lease_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut tuning.primary_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut tuning.own_queue_bytes, 1, chunk_bytes);
-        self.vary(&mut tuning.secondary_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut tuning.writer_table_entries, 8, 200);
-        self.vary_ms(&mut tuning.keepalive_interval, 100, 500);
-        self.vary_ms(&mut tuning.silence_time, 100, 2000);
-        self.vary_ms(&mut tuning.slow_time, 100, 2000);
-        self.vary_ms(&mut tuning.stuck_time, 1000, 10_000);
-        self.vary(&mut tuning.copies_at_once, 1, 4);
-        self.vary(&mut tuning.copy_piece_bytes, chunk_bytes / 8, chunk_bytes);
-        self.vary(&mut tuning.claims_remembered, 1, 16);
-        self.vary(&mut tuning.listing_items, 1, 16);
+    fn tune_chunkserver(&self, config: &mut chunkserver::Config, chunk_bytes: usize) {
+        config.idle_timeout = self.time_ms(300, 5000);
+        self.vary_ms(&mut config.successor_idle_timeout, 10, config.idle_timeout.as_millis() as u64);
+        self.vary(&mut config.batch_bytes, 1, chunk_bytes);
+        self.vary(&mut config.batches_in_flight, 1, 8);
+        self.vary(&mut config.eager_bytes, 1, chunk_bytes / 8);
+        self.vary(&mut config.lease_queue_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut config.primary_queue_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut config.own_queue_bytes, 1, chunk_bytes);
+        self.vary(&mut config.secondary_queue_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut config.writer_table_entries, 8, 200);
+        self.vary_ms(&mut config.keepalive_interval, 100, 500);
+        self.vary_ms(&mut config.silence_timeout, 100, 2000);
+        self.vary_ms(&mut config.slow_timeout, 100, 2000);
+        self.vary_ms(&mut config.commit_timeout, 1000, 10_000);
+        self.vary(&mut config.copies_at_once, 1, 4);
+        self.vary(&mut config.copy_piece_bytes, chunk_bytes / 8, chunk_bytes);
+        self.vary(&mut config.claims_remembered, 1, 16);
+        self.vary(&mut config.listing_items, 1, 16);
     }
 
-    fn tune_store(&self, tuning: &mut store::Tuning, chunk_bytes: usize) {
-        tuning.reserve_bytes = self.0.spread(1..=2048) as u64;
-        tuning.bad_sector_timeout = Duration::from_secs(20);
-        self.vary(&mut tuning.concurrent_syncs, 1, 4);
-        self.vary(&mut tuning.least_window_syncs, 1, 2);
-        self.vary_ms(&mut tuning.window_time, 1, 200);
-        self.vary(&mut tuning.least_window_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut tuning.journal_below_bytes, 1, chunk_bytes);
-        tuning.journal_segment_bytes = self.0.spread(4096..=65_536) as u64;
-        self.vary_ms(&mut tuning.journal_segment_time, 50, 5000);
-        self.vary_ms(&mut tuning.journal_idle_time, 10, 2000);
-        self.vary(&mut tuning.concurrent_reads, 1, 4);
-        self.vary(&mut tuning.concurrent_scans, 1, 4);
-        self.vary(&mut tuning.open_files, 1, 8);
-        self.vary_ms(&mut tuning.idle_file_time, 100, 5000);
-        self.vary(&mut tuning.scan_piece_bytes, chunk_bytes / 8, chunk_bytes);
-        self.vary(&mut tuning.copy_sync_bytes, chunk_bytes / 8, chunk_bytes);
-        self.vary(&mut tuning.quarantine_bytes, 1, 4 * chunk_bytes);
-        self.vary_ms(&mut tuning.quarantine_time, 100, 10_000);
-        self.vary_ms(&mut tuning.check_interval, 200, 2000);
+    fn tune_store(&self, config: &mut store::Config, chunk_bytes: usize) {
+        config.reserve_bytes = self.0.spread(1..=2048) as u64;
+        config.bad_sector_timeout = Duration::from_secs(20);
+        self.vary(&mut config.concurrent_syncs, 1, 4);
+        self.vary(&mut config.least_window_syncs, 1, 2);
+        self.vary_ms(&mut config.window_duration, 1, 200);
+        self.vary(&mut config.least_window_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut config.journal_below_bytes, 1, chunk_bytes);
+        config.journal_segment_bytes = self.0.spread(4096..=65_536) as u64;
+        self.vary_ms(&mut config.journal_segment_max_age, 50, 5000);
+        self.vary_ms(&mut config.journal_idle_timeout, 10, 2000);
+        self.vary(&mut config.concurrent_reads, 1, 4);
+        self.vary(&mut config.concurrent_scans, 1, 4);
+        self.vary(&mut config.open_files, 1, 8);
+        self.vary_ms(&mut config.idle_file_timeout, 100, 5000);
+        self.vary(&mut config.scan_piece_bytes, chunk_bytes / 8, chunk_bytes);
+        self.vary(&mut config.copy_sync_bytes, chunk_bytes / 8, chunk_bytes);
+        self.vary(&mut config.quarantine_bytes, 1, 4 * chunk_bytes);
+        self.vary_ms(&mut config.quarantine_max_age, 100, 10_000);
+        self.vary_ms(&mut config.check_interval, 200, 2000);
     }
 
-    fn tune_client(&self, tuning: &mut client::Tuning, chunk_bytes: usize) {
-        self.vary_ms(&mut tuning.patience, 500, 20_000);
-        self.vary_ms(&mut tuning.stall_time, 50, 2000);
-        self.vary_ms(&mut tuning.doubt_time, 150, 1500);
-        self.vary_ms(&mut tuning.ping_time, 300, 3000);
-        self.vary_ms(&mut tuning.silence_time, 1000, 8000);
-        self.vary(&mut tuning.wire_bytes, 1, 4 * chunk_bytes);
-        self.vary(&mut tuning.batch_bytes, 1, chunk_bytes);
-        self.vary(&mut tuning.eager_requests, 1, 4);
-        self.vary(&mut tuning.flood_bytes, 1, chunk_bytes);
-        self.vary_ms(&mut tuning.mark_time, 100, 10_000);
-        self.vary(&mut tuning.read_bytes, chunk_bytes / 8, chunk_bytes);
-        self.vary(&mut tuning.reads_ahead, 1, 8);
-        self.vary_ms(&mut tuning.read_time, 500, 10_000);
-        self.vary_ms(&mut tuning.hedge_time, 1, 500);
-        self.vary_ms(&mut tuning.shun_time, 100, 10_000);
-        self.vary(&mut tuning.locate_chunks, 1, 16);
-        self.vary_ms(&mut tuning.settle_time, 100, 3000);
-        self.vary(&mut tuning.remembered_writers, 1, 16);
+    fn tune_client(&self, config: &mut client::Config, chunk_bytes: usize) {
+        self.vary_ms(&mut config.timeout, 500, 20_000);
+        self.vary_ms(&mut config.stall_timeout, 50, 2000);
+        self.vary_ms(&mut config.ping_delay, 150, 1500);
+        self.vary_ms(&mut config.ping_interval, 300, 3000);
+        self.vary_ms(&mut config.silence_timeout, 1000, 8000);
+        self.vary(&mut config.wire_bytes, 1, 4 * chunk_bytes);
+        self.vary(&mut config.batch_bytes, 1, chunk_bytes);
+        self.vary(&mut config.eager_requests, 1, 4);
+        self.vary(&mut config.flood_bytes, 1, chunk_bytes);
+        self.vary_ms(&mut config.commit_mark_max_age, 100, 10_000);
+        self.vary(&mut config.read_bytes, chunk_bytes / 8, chunk_bytes);
+        self.vary(&mut config.reads_ahead, 1, 8);
+        self.vary_ms(&mut config.read_timeout, 500, 10_000);
+        self.vary_ms(&mut config.hedge_delay, 1, 500);
+        self.vary_ms(&mut config.deprioritize_duration, 100, 10_000);
+        self.vary(&mut config.locate_chunks, 1, 16);
+        self.vary_ms(&mut config.finalize_timeout, 100, 3000);
+        self.vary(&mut config.remembered_writers, 1, 16);
     }
 
     /// Half the time, a limit stays as it is shipped.

@@ -23,7 +23,7 @@ fn under_load(secured: bool, probe: &'static str, trial: impl AsyncFn(&Rc<Cluste
         settings.chunkserver.connections.strangers = 64;
         settings.coordinator.connections.strangers = 64;
         settings.cluster.repair_delay = Duration::from_secs(10);
-        settings.chunkserver.idle_time = Duration::from_secs(20);
+        settings.chunkserver.idle_timeout = Duration::from_secs(20);
         settings.coordinator.consensus.snapshot_after_bytes = 20_000;
         world::run(seed, move |world| async move {
             let cluster = Cluster::start(&world, settings).await;

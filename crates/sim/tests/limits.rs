@@ -10,7 +10,7 @@ use tallyfs_sim::{Cluster, Settings};
 fn a_burst_that_needs_more_chunks_than_a_lease_covers_is_still_appended() {
     world::run(0, |world| async move {
         let mut settings = Settings::plain(1000);
-        settings.coordinator.reach_bytes = 2000;
+        settings.coordinator.chunk_allowance_bytes = 2000;
         let cluster = Cluster::start(&world, settings).await;
         let appender = cluster.client().appender("/queues/0").await.unwrap();
         let append = async |_| cluster.append(&appender, vec![1; 800].into()).await.unwrap().await.unwrap();
@@ -25,7 +25,7 @@ fn a_hand_over_does_not_start_the_idle_time_afresh() {
         world::run(seed, move |world| async move {
             // As shipped, a tenure is as likely to end just before the idle time as just after it.
             let settings = Settings::plain(1000);
-            let idle_time = settings.chunkserver.idle_time;
+            let idle_timeout = settings.chunkserver.idle_timeout;
             let cluster = Cluster::start(&world, settings).await;
             let operator = cluster.operator.clone();
             let telling = async move {
@@ -33,7 +33,7 @@ fn a_hand_over_does_not_start_the_idle_time_afresh() {
                 for _ in 0..3 {
                     cluster.append(&appender, vec![1; 800].into()).await.unwrap().await.unwrap();
                 }
-                runtime::sleep(idle_time + Duration::from_secs(5)).await;
+                runtime::sleep(idle_timeout + Duration::from_secs(5)).await;
                 assert_eq!(cluster.client().call(&Status).await.unwrap().open_leases, 0, "seed {seed}");
             };
             operator.run(telling).await;
@@ -46,7 +46,7 @@ fn an_idle_file_is_not_handed_from_lease_to_lease_for_ever() {
     world::run(0, |world| async move {
         // Each lease is handed over long before it could go idle.
         let mut settings = Settings::plain(1000);
-        settings.coordinator.tenure = Duration::from_millis(300);
+        settings.coordinator.rotation_interval = Duration::from_millis(300);
         let cluster = Cluster::start(&world, settings).await;
         let appender = cluster.client().appender("/queues/0").await.unwrap();
         cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();

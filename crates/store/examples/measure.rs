@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::Task;
-use tallyfs_store::{Store, Tuning, replica_path};
+use tallyfs_store::{Config, Store, replica_path};
 
 const VERSION: Version = Version(1);
 const READ_REPLICAS: u32 = 16;
@@ -36,10 +36,10 @@ fn handle(file: u64, index: u32) -> Handle {
 }
 
 async fn start_up(dir: &Path) -> Store {
-    drop(Store::open(dir, Tuning::default()).await.unwrap());
+    drop(Store::open(dir, Config::default()).await.unwrap());
     (0..35_000).for_each(|index| fs::write(replica_path(dir, handle(1, index), VERSION), []).unwrap());
     let (began, before_kib) = (runtime::now(), resident_kib());
-    let store = Store::open(dir, Tuning::default()).await.unwrap();
+    let store = Store::open(dir, Config::default()).await.unwrap();
     println!("open with 35,000 replicas: {:.0?}, {} KiB more", began.elapsed(), resident_kib() - before_kib);
     store
 }

@@ -106,7 +106,7 @@ impl Shared {
     pub fn note_unreadable_frame(&self, handle: Handle, position: u32) {
         let (now, mut health) = (runtime::now(), self.health.lock());
         health.doubted = true;
-        health.failing_reads.retain(|_, (_, last)| now - *last < self.tuning.bad_sector_timeout / 2);
+        health.failing_reads.retain(|_, (_, last)| now - *last < self.config.bad_sector_timeout / 2);
         health.failing_reads.entry((handle, position)).or_insert((now, now)).1 = now;
     }
 
@@ -121,7 +121,7 @@ impl Shared {
     /// Whether the frame at `position`, which has just failed to read, has done so for `bad_sector_timeout`.
     pub fn has_lasting_bad_sector(&self, handle: Handle, position: u32) -> bool {
         let failing = self.health.lock().failing_reads.get(&(handle, position)).copied();
-        failing.is_some_and(|(first, last)| last - first >= self.tuning.bad_sector_timeout)
+        failing.is_some_and(|(first, last)| last - first >= self.config.bad_sector_timeout)
     }
 
     pub fn describe(&self, error: &io::Error) -> StoreError {
@@ -134,15 +134,15 @@ impl Shared {
 
     /// Keeps the figures fresh and the directory tidy, for as long as the store is open.
     pub async fn watch(self: Arc<Self>) {
-        let interval = self.tuning.check_interval;
+        let interval = self.config.check_interval;
         let (mut last_check, mut last_sweep) = (runtime::now(), runtime::now());
         loop {
             runtime::sleep(interval).await;
-            self.table.lock().close_idle_files(self.tuning.idle_file_time);
+            self.table.lock().close_idle_files(self.config.idle_file_timeout);
             self.table.lock().forget_old_scans();
             self.journal.forget_last_retry();
             self.discard_abandoned_copies().await;
-            let sweep_interval = SWEEP_INTERVAL.min(self.tuning.quarantine_time);
+            let sweep_interval = SWEEP_INTERVAL.min(self.config.quarantine_max_age);
             if self.quarantine_grew.swap(false, Relaxed) || last_sweep.elapsed() >= sweep_interval {
                 last_sweep = runtime::now();
                 let disk_bytes = self.health.lock().space.total_bytes;
@@ -213,7 +213,7 @@ impl Shared {
         if !self.needs_probe() && self.reserve_bytes() >= reserve_before {
             return Ok(());
         }
-        let resume_bytes = self.tuning.resume_free_bytes.min(space.total_bytes / 50);
+        let resume_bytes = self.config.resume_free_bytes.min(space.total_bytes / 50);
         if space.free_bytes < resume_bytes.max(2 * self.reserve_bytes())
             && self.check_writable() == Err(StoreError::Full)
         {
@@ -258,7 +258,7 @@ impl Shared {
     }
 
     pub fn reserve_bytes(&self) -> u64 {
-        self.tuning.reserve_bytes.min(self.health.lock().space.total_bytes / 100).max(identity::FILE_BYTES)
+        self.config.reserve_bytes.min(self.health.lock().space.total_bytes / 100).max(identity::FILE_BYTES)
     }
 
     pub async fn fill_reserve(&self) -> io::Result<()> {

@@ -13,7 +13,7 @@ use crate::journal::{journal_entries, read_segments};
 use crate::layout::{CHUNKS, JOURNAL, QUARANTINE, parse_replica_name};
 use crate::verify::{Scan, Verifier, scan};
 use crate::watchdog::Watchdog;
-use crate::{OpenError, Tuning};
+use crate::{Config, OpenError};
 
 #[derive(Debug)]
 pub enum Inspection {
@@ -82,7 +82,7 @@ pub async fn inspect_frames(
     let file = disk::open(path, Mode::Read).await.map_err(failed)?;
     let file_bytes = file.length().await.map_err(failed)?;
     let (length, piece_bytes) =
-        (file_bytes.try_into().unwrap_or(u32::MAX), Tuning::default().scan_piece_bytes);
+        (file_bytes.try_into().unwrap_or(u32::MAX), Config::default().scan_piece_bytes);
     let verifier = Verifier::new(handle, ChunkDigest::default());
     let scan = scan(&*file, &Watchdog::default(), None, verifier, length, piece_bytes, visit).await;
     let Scan { digest, fault, .. } = scan.unless_unreadable().map_err(failed)?;

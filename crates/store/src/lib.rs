@@ -9,6 +9,7 @@
 
 mod append;
 mod claims;
+mod config;
 mod directory;
 mod error;
 mod health;
@@ -25,11 +26,11 @@ mod seal;
 mod sectors;
 mod store;
 mod table;
-mod tuning;
 mod verify;
 mod watchdog;
 
 pub use append::Syncing;
+pub use config::Config;
 pub use error::{OpenError, StoreError};
 pub use identity::{RECORD_BYTES as IDENTITY_RECORD_BYTES, disk_named_in};
 pub use inspect::{DiskInspection, InspectError, Inspection, ReplicaInspection, inspect, inspect_frames};
@@ -40,4 +41,3 @@ pub use layout::{
 pub use receive::Incoming;
 pub use store::Store;
 pub use table::ReplicaInfo;
-pub use tuning::Tuning;

@@ -15,18 +15,18 @@ use crate::identity::Identity;
 use crate::layout::{CHUNKS, IDENTITY, INCOMING, JOURNAL, LOCK, QUARANTINE, RESERVE, parse_replica_name};
 use crate::receive::discard;
 use crate::store::Shared;
-use crate::{OpenError, Tuning};
+use crate::{Config, OpenError};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a probe may leave
 /// on a disk that was swapped beneath it.
 const BLANK_NAMES: [&str; 4] = ["lost+found", LOCK, "identity.draft", RESERVE];
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Arc<Shared>, OpenError> {
+pub(crate) async fn open(dir: &Path, config: Config) -> Result<Arc<Shared>, OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     disk::create_dir_all(dir).await.map_err(failed)?;
     check_ours(dir, &disk::list(dir).await.map_err(failed)?)?;
-    let lock = lock(dir, tuning.lock_patience).await.map_err(|error| match error.kind() {
+    let lock = lock(dir, config.lock_timeout).await.map_err(|error| match error.kind() {
         io::ErrorKind::WouldBlock => OpenError::Locked(dir.to_owned()),
         _ => failed(error),
     })?;
@@ -40,7 +40,7 @@ pub(crate) async fn open(dir: &Path, tuning: Tuning) -> Result<Arc<Shared>, Open
             disk::create_dir_all(&dir.join(name)).await.map_err(failed)?;
         }
     }
-    let shared = Arc::new(Shared::new(dir, tuning, lock, identity, disk::space(dir).await.map_err(failed)?));
+    let shared = Arc::new(Shared::new(dir, config, lock, identity, disk::space(dir).await.map_err(failed)?));
     shared.find_replicas().await.map_err(failed)?;
     if shared.is_replay_postponed() {
         shared.withhold_unreplayed().await.map_err(failed)?;
@@ -67,8 +67,8 @@ fn check_ours(dir: &Path, entries: &[Entry]) -> Result<(), OpenError> {
     }
 }
 
-async fn lock(dir: &Path, patience: Duration) -> io::Result<Arc<dyn File>> {
-    let deadline = runtime::now() + patience;
+async fn lock(dir: &Path, timeout: Duration) -> io::Result<Arc<dyn File>> {
+    let deadline = runtime::now() + timeout;
     let file = disk::open(&dir.join(LOCK), Mode::Create).await?;
     loop {
         match file.lock().await {

@@ -89,7 +89,7 @@ impl Shared {
             let mut copied_bytes = 0;
             loop {
                 let from = u64::from(position) + copied_bytes;
-                let piece = read_until_error(file, from, self.tuning.scan_piece_bytes).await.bytes;
+                let piece = read_until_error(file, from, self.config.scan_piece_bytes).await.bytes;
                 if piece.is_empty() {
                     break;
                 }
@@ -125,8 +125,8 @@ impl Shared {
     pub async fn sweep_quarantine(&self, disk_bytes: u64) -> io::Result<()> {
         let dir = self.dir.join(QUARANTINE);
         let entries = disk::list(&dir).await?;
-        let max_bytes = self.tuning.quarantine_bytes.min(disk_bytes / 20);
-        let oldest_kept = since_epoch().saturating_sub(self.tuning.quarantine_time);
+        let max_bytes = self.config.quarantine_bytes.min(disk_bytes / 20);
+        let oldest_kept = since_epoch().saturating_sub(self.config.quarantine_max_age);
         for entry in expired(&entries, max_bytes, oldest_kept) {
             discard(&dir.join(&entry.name)).await;
         }

@@ -76,7 +76,7 @@ impl Shared {
             return Ok(file);
         }
         let file = disk::open(&self.path_of(handle, replica.named), mode).await?;
-        let limit = self.tuning.open_files.saturating_sub(self.journal.open_files());
+        let limit = self.config.open_files.saturating_sub(self.journal.open_files());
         self.table.lock().keep_open(handle, replica.serial, file.clone(), mode, limit);
         Ok(file)
     }

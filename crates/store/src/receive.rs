@@ -71,7 +71,7 @@ impl Incoming {
         }
         file.write_at(position, vec![piece]).await.map_err(|error| self.shared.write_failed(&error))?;
         self.file = Some(file);
-        if self.written_bytes - self.synced_bytes >= self.shared.tuning.copy_sync_bytes {
+        if self.written_bytes - self.synced_bytes >= self.shared.config.copy_sync_bytes {
             self.sync().await?;
         }
         Ok(())

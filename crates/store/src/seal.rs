@@ -57,7 +57,7 @@ impl Shared {
         table.update(handle, |replica| replica.version = version);
         table.clear_damage(handle, Damage::Mismatched);
         // For retries of this order only. Asking again and again doesn't keep an old scan alive.
-        let expires = runtime::now() + self.tuning.idle_file_time;
+        let expires = runtime::now() + self.config.idle_file_timeout;
         let expires = table.recent_scan(handle).map_or(expires, |recent| recent.expires.min(expires));
         table.note_scan(handle, RecentScan { verified: sealed, disk_bytes: 0, expires });
         Ok(true)

@@ -23,7 +23,7 @@ use crate::meter::Meter;
 use crate::quarantine::Removal;
 use crate::table::{Replica, Table};
 use crate::watchdog::Watchdog;
-use crate::{Incoming, OpenError, ReplicaInfo, StoreError, Syncing, Tuning, replica_path};
+use crate::{Config, Incoming, OpenError, ReplicaInfo, StoreError, Syncing, replica_path};
 
 /// The rest wait for a later report, by when these have been repaired.
 const MAX_REPORTED_DAMAGED: usize = 1024;
@@ -37,7 +37,7 @@ pub struct Store {
 
 pub(crate) struct Shared {
     pub dir: PathBuf,
-    pub tuning: Tuning,
+    pub config: Config,
     /// As it is on the disk.
     pub identity: Mutex<Identity>,
     pub saving_identity: tokio::sync::Mutex<()>,
@@ -67,8 +67,8 @@ pub(crate) struct Shared {
 
 impl Store {
     /// Locks `dir`, and formats it as a new disk if it is empty or missing.
-    pub async fn open(dir: &Path, tuning: Tuning) -> Result<Self, OpenError> {
-        let shared = crate::open::open(dir, tuning).await?;
+    pub async fn open(dir: &Path, config: Config) -> Result<Self, OpenError> {
+        let shared = crate::open::open(dir, config).await?;
         let keepers = [
             Task::spawn(shared.clone().watch()),
             Task::spawn(shared.clone().keep_journal()),
@@ -282,7 +282,7 @@ impl Store {
         self.shared.failure()
     }
 
-    /// Whether calls are pending, and none has finished for [`Tuning::stall_timeout`].
+    /// Whether calls are pending, and none has finished for [`Config::stall_timeout`].
     pub fn is_stalled(&self) -> bool {
         self.shared.watchdog.is_stalled()
     }
@@ -331,18 +331,18 @@ impl Store {
 }
 
 impl Shared {
-    pub fn new(dir: &Path, tuning: Tuning, lock: Arc<dyn File>, identity: Identity, space: Space) -> Self {
+    pub fn new(dir: &Path, config: Config, lock: Arc<dyn File>, identity: Identity, space: Space) -> Self {
         Self {
             dir: dir.to_owned(),
             identity: Mutex::new(identity),
             saving_identity: tokio::sync::Mutex::default(),
             table: Mutex::default(),
             claims: Claims::default(),
-            write_path: WritePath::new(&tuning),
+            write_path: WritePath::new(&config),
             journal: Journal::default(),
             directory_syncs: DirectorySyncs::default(),
-            read_slots: Arc::new(Semaphore::new(tuning.concurrent_reads)),
-            scan_slots: Semaphore::new(tuning.concurrent_scans),
+            read_slots: Arc::new(Semaphore::new(config.concurrent_reads)),
+            scan_slots: Semaphore::new(config.concurrent_scans),
             scan_turn: tokio::sync::Mutex::default(),
             sealing: tokio::sync::RwLock::default(),
             copy_turn: tokio::sync::Mutex::default(),
@@ -353,7 +353,7 @@ impl Shared {
             quarantine_grew: AtomicBool::new(false),
             abandoned: Mutex::default(),
             _lock: lock,
-            tuning,
+            config,
         }
     }
 

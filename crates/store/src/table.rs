@@ -213,8 +213,8 @@ impl Table {
         self.files.remove(&handle).map(|open| open.file)
     }
 
-    pub fn close_idle_files(&mut self, idle_time: Duration) {
+    pub fn close_idle_files(&mut self, idle_timeout: Duration) {
         let now = runtime::now();
-        self.files.retain(|_, open| now - open.last_used < idle_time);
+        self.files.retain(|_, open| now - open.last_used < idle_timeout);
     }
 }

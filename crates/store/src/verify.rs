@@ -250,7 +250,7 @@ impl Shared {
             file.evict().await.map_err(unreadable)?;
             self.table.lock().update(handle, |replica| replica.trusted = true);
         }
-        let piece_bytes = self.tuning.scan_piece_bytes;
+        let piece_bytes = self.config.scan_piece_bytes;
         let (verifier, turn) = (Verifier::new(handle, after), is_from_drive.then_some(&self.scan_turn));
         let Scan { digest, fault, read_error } =
             scan(&*file, &self.watchdog, turn, verifier, length, piece_bytes, |_, _, _| ()).await;

@@ -118,8 +118,8 @@ impl Shared {
             let before = *watchdog.state.borrow();
             let state = match before {
                 State::Hung if !watchdog.is_idle() => State::Hung,
-                _ if stall >= self.tuning.hang_timeout => State::Hung,
-                _ if stall >= self.tuning.stall_timeout => State::Stalled,
+                _ if stall >= self.config.hang_timeout => State::Hung,
+                _ if stall >= self.config.stall_timeout => State::Stalled,
                 _ => State::Answering,
             };
             if state != before {
@@ -133,7 +133,7 @@ impl Shared {
     }
 
     fn hang(&self) -> std::io::Error {
-        let limit = self.tuning.hang_timeout;
+        let limit = self.config.hang_timeout;
         std::io::Error::other(format!("it is hung, with no answer to a read or a sync for over {limit:?}"))
     }
 

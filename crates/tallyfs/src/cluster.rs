@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Result;
-use client::{AppendOptions, Client, ReadOptions, Tuning};
+use client::{AppendOptions, Client, Config, ReadOptions};
 use local::{DEFAULT_COORDINATOR, registry};
 use protocol::Addr;
 
@@ -61,13 +61,13 @@ impl Cluster {
 
     /// A client that shares nothing with any other, and connects when it is first used.
     pub fn client(&self) -> Client {
-        let usual = Tuning::default();
-        let connect_time = self.timeout.unwrap_or(usual.connect_time);
-        self.client_with(Tuning { connect_time, patience: self.timeout.unwrap_or(usual.patience), ..usual })
+        let usual = Config::default();
+        let connect_timeout = self.timeout.unwrap_or(usual.connect_timeout);
+        self.client_with(Config { connect_timeout, timeout: self.timeout.unwrap_or(usual.timeout), ..usual })
     }
 
-    pub fn client_with(&self, tuning: Tuning) -> Client {
-        Client::with_credentials(self.addrs(), tuning, self.login.credentials())
+    pub fn client_with(&self, config: Config) -> Client {
+        Client::with_credentials(self.addrs(), config, self.login.credentials())
     }
 
     pub fn read_options(&self) -> ReadOptions {

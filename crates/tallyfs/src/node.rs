@@ -141,7 +141,7 @@ mod tests {
 
     #[test]
     fn every_sync_of_a_dozen_disks_can_wait_for_another_thread() {
-        let syncs = 12 * store::Tuning::default().concurrent_syncs;
+        let syncs = 12 * store::Config::default().concurrent_syncs;
         let all_there = Arc::new(Barrier::new(syncs + 1));
         let work = async {
             for all_there in vec![all_there.clone(); syncs] {

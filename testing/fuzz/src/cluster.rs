@@ -37,15 +37,23 @@ pub fn addr(machine: &Machine) -> Addr {
     format!("{}:1", machine.name()).into()
 }
 
-pub fn coordinator_config(listen: Addr, dir: PathBuf) -> coordinator::Config {
-    let tuning = coordinator::Tuning::default();
-    coordinator::Config { listen, advertise: None, dir, peers: Vec::new(), credentials: None, tuning }
+pub fn coordinator_config(listen: Addr, dir: PathBuf) -> coordinator::StartOptions {
+    let config = coordinator::Config::default();
+    coordinator::StartOptions { listen, advertise: None, dir, peers: Vec::new(), credentials: None, config }
 }
 
-pub fn server_config(listen: Addr, dir: PathBuf, coordinator: Addr) -> chunkserver::Config {
+pub fn server_config(listen: Addr, dir: PathBuf, coordinator: Addr) -> chunkserver::StartOptions {
     let (rack, disks, coordinators) = ("rack".to_owned(), vec![dir], vec![coordinator]);
-    let tuning = chunkserver::Tuning::default();
-    chunkserver::Config { listen, advertise: None, rack, disks, coordinators, credentials: None, tuning }
+    let config = chunkserver::Config::default();
+    chunkserver::StartOptions {
+        listen,
+        advertise: None,
+        rack,
+        disks,
+        coordinators,
+        credentials: None,
+        config,
+    }
 }
 
 /// Founds the cluster, and waits for its chunkservers.
@@ -54,7 +62,7 @@ pub async fn found(coordinator: Addr, chunk_bytes: u32, servers: usize) -> Clien
     while coordinator::init(std::slice::from_ref(&coordinator), settings.clone(), None).await.is_err() {
         runtime::sleep(POLL_INTERVAL).await;
     }
-    let client = Client::new([coordinator], client::Tuning::default());
+    let client = Client::new([coordinator], client::Config::default());
     while !client.call(&Status).await.is_ok_and(|status| status.servers_up == servers) {
         runtime::sleep(POLL_INTERVAL).await;
     }
@@ -62,12 +70,12 @@ pub async fn found(coordinator: Addr, chunk_bytes: u32, servers: usize) -> Clien
 }
 
 impl Cluster {
-    pub async fn start(world: &World, tune: impl FnOnce(&mut coordinator::Tuning)) -> Self {
+    pub async fn start(world: &World, tune: impl FnOnce(&mut coordinator::Config)) -> Self {
         let (coordinator, running) = (world.machine("coordinator"), Rc::new(RefCell::new(Weak::new())));
-        let (mut config, started) = (coordinator_config(addr(&coordinator), DATA.into()), running.clone());
-        tune(&mut config.tuning);
+        let (mut options, started) = (coordinator_config(addr(&coordinator), DATA.into()), running.clone());
+        tune(&mut options.config);
         coordinator.spawn(async move {
-            let member = Rc::new(Coordinator::start(config).await.unwrap());
+            let member = Rc::new(Coordinator::start(options).await.unwrap());
             started.replace(Rc::downgrade(&member));
             panic!("{}", member.failed().await);
         });
@@ -105,9 +113,9 @@ pub async fn drain(mut reader: Reader, records: &mut Vec<Record>) -> Result<(), 
 }
 
 fn start_server(machine: &Machine, coordinator: &Machine) {
-    let config = server_config(addr(machine), DATA.into(), addr(coordinator));
+    let options = server_config(addr(machine), DATA.into(), addr(coordinator));
     machine.spawn(async move {
-        let _running = Chunkserver::start(config).await;
+        let _running = Chunkserver::start(options).await;
         pending::<()>().await;
     });
 }

@@ -134,7 +134,7 @@ impl<'a> Gatherer<'a> {
         let connection = self.server.maintenance.sources.get(&source.addr);
         loop {
             let position = start + self.unverified.len() as u32;
-            let length = (self.chunk.digest.length - position).min(self.server.tuning.copy_piece_bytes);
+            let length = (self.chunk.digest.length - position).min(self.server.config.copy_piece_bytes);
             let fetch = Fetch { disk, handle, position, length };
             let ((), piece) =
                 connection.transfer(&fetch, &[], FETCH_TIME).await.map_err(|it| it.to_string())?;

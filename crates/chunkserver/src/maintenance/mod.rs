@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 
 use self::checks::Checks;
 use self::claims::{Claims, Turn};
-use crate::Tuning;
+use crate::Config;
 use crate::server::Server;
 
 /// Enough for removals to share their directory syncs.
@@ -40,12 +40,12 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(identity: Identity, tuning: &Tuning) -> Self {
+    pub fn new(identity: Identity, config: &Config) -> Self {
         Self {
-            claims: Claims::new(tuning.claims_remembered),
+            claims: Claims::new(config.claims_remembered),
             sources: Pool::new(identity),
-            paced_copy_slots: Semaphore::new(tuning.copies_at_once),
-            urgent_copy_slots: Semaphore::new(tuning.copies_at_once),
+            paced_copy_slots: Semaphore::new(config.copies_at_once),
+            urgent_copy_slots: Semaphore::new(config.copies_at_once),
             scrubbed_to: Mutex::default(),
             checks: Checks::default(),
         }
@@ -130,7 +130,7 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
 
 async fn audit(server: Arc<Server>, order: Audit) -> Result<Listing, Refusal> {
     let store = server.disk(order.disk)?.clone();
-    let (first, room) = (Bucket(runtime::random() as u8), server.tuning.listing_items);
+    let (first, room) = (Bucket(runtime::random() as u8), server.config.listing_items);
     let comparing = runtime::on_disk_thread(async move {
         let replicas = store.replicas().into_iter();
         let held: Vec<_> =

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use self::cadence::Cadence;
 pub(crate) use self::cadence::Vigil;
-use crate::Tuning;
+use crate::Config;
 use crate::peak::Peak;
 use crate::replica::Replica;
 use crate::server::Server;
@@ -85,10 +85,10 @@ impl Tolerance {
 }
 
 impl Peers {
-    pub fn new(identity: Identity, tuning: &Tuning) -> Self {
-        let tolerance = Tolerance { least: tuning.silence_time, slowest_reply: Peak::new(HALF_LIFE) };
+    pub fn new(identity: Identity, config: &Config) -> Self {
+        let tolerance = Tolerance { least: config.silence_timeout, slowest_reply: Peak::new(HALF_LIFE) };
         let tolerance = Arc::new(Mutex::new(tolerance));
-        Self { identity, keepalive_interval: tuning.keepalive_interval, tolerance, peers: Mutex::default() }
+        Self { identity, keepalive_interval: config.keepalive_interval, tolerance, peers: Mutex::default() }
     }
 
     pub fn get(&self, slot: &ReplicaSlot) -> Arc<Peer> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use runtime::Instant;
 
-use crate::Tuning;
+use crate::Config;
 use crate::peak::Peak;
 use crate::prefix::Prefix;
 use crate::replica::Batch;
@@ -128,16 +128,16 @@ impl Flights {
     ///
     /// A flooded disk lets quiet files pass, so two replicas may sync at once what the third has in line. A lag counts
     /// only beyond the `overload` that all of this server's leases are seeing.
-    pub fn tick(&mut self, tuning: &Tuning, overload: &mut Peak, now: Instant) -> Option<usize> {
-        let &Tuning { keepalive_interval: tick, slow_time, stuck_time, .. } = tuning;
+    pub fn tick(&mut self, config: &Config, overload: &mut Peak, now: Instant) -> Option<usize> {
+        let &Config { keepalive_interval: tick, slow_timeout, commit_timeout, .. } = config;
         let oldest = self.flights.front()?;
         let [_, (second, _), _] = oldest.ranking(now);
-        overload.note(second.min(4 * slow_time), now);
+        overload.note(second.min(4 * slow_timeout), now);
         self.excused = 2 * overload.at(now);
         let laggard = oldest.laggard(self.excused, now).filter(|&slot| oldest.synced_in[slot].is_none());
         self.waited += tick;
         self.lagged += laggard.map_or(Duration::ZERO, |_| tick);
-        if (laggard.is_none() || self.lagged < slow_time) && self.waited < stuck_time {
+        if (laggard.is_none() || self.lagged < slow_timeout) && self.waited < commit_timeout {
             return None;
         }
         (self.lagged, self.waited) = (Duration::ZERO, Duration::ZERO);

@@ -39,7 +39,7 @@ pub(crate) struct Primary {
     room: Arc<Semaphore>,
     /// Its own part of the server's queue, which no flood of another file can take, nor a lease that is stuck.
     own_room: Arc<Semaphore>,
-    lull_time: Duration,
+    successor_idle_timeout: Duration,
     /// Wakes the pipeline.
     work: Notify,
     /// Wakes reads: the commit mark moved, a round was confirmed, or the primary stopped.
@@ -96,11 +96,11 @@ impl InOrder<Append> for Server {
             room.clone().acquire_many_owned(payload_bytes.min(most) as u32)
         };
         let in_lease =
-            acquire(&primary.room, self.tuning.lease_queue_bytes).await.map_err(|_| Refusal::NoLease)?;
+            acquire(&primary.room, self.config.lease_queue_bytes).await.map_err(|_| Refusal::NoLease)?;
         let in_server = tokio::select! {
             biased;
-            room = acquire(&primary.own_room, self.tuning.own_queue_bytes) => room,
-            room = acquire(&self.primary_room, self.tuning.primary_queue_bytes) => room,
+            room = acquire(&primary.own_room, self.config.own_queue_bytes) => room,
+            room = acquire(&self.primary_room, self.config.primary_queue_bytes) => room,
         };
         let in_server = in_server.map_err(|_| Refusal::NoLease)?;
         Ok((primary, Room { asked, _in_lease: in_lease, _in_server: in_server }))
@@ -123,24 +123,24 @@ impl InOrder<Append> for Server {
 impl Primary {
     /// It accepts nothing until it is first [renewed](Self::renew).
     pub fn start(server: &Arc<Server>, lease: &Lease, replica: Arc<Replica>) -> (Arc<Self>, Task) {
-        let writers = Writers::new(&server.tuning, server.writer_table_pool.clone());
+        let writers = Writers::new(&server.config, server.writer_table_pool.clone());
         let state = State {
             stage: Stage::Serving,
             live_until: Instant::BOOT,
             last_append: runtime::now(),
-            sequencer: Sequencer::new(lease, replica.chunk_size, &server.tuning, writers),
+            sequencer: Sequencer::new(lease, replica.chunk_size, &server.config, writers),
             flights: Flights::new(replica.chunk_size, lease.first),
             unanswered: VecDeque::new(),
             round_wanted: Round::default(),
             failure: None,
         };
-        let room = Arc::new(Semaphore::new(server.tuning.lease_queue_bytes));
+        let room = Arc::new(Semaphore::new(server.config.lease_queue_bytes));
         let primary = Arc::new(Self {
             replica,
             state: Mutex::new(state),
             room,
-            own_room: Arc::new(Semaphore::new(server.tuning.own_queue_bytes)),
-            lull_time: server.tuning.lull_time,
+            own_room: Arc::new(Semaphore::new(server.config.own_queue_bytes)),
+            successor_idle_timeout: server.config.successor_idle_timeout,
             work: Notify::new(),
             news: Notify::new(),
         });
@@ -258,7 +258,7 @@ impl Primary {
         if hand_over {
             // A lease that took nothing needs no successor, or an idle file could be moved around for ever.
             let took_nothing = state.sequencer.end() == self.replica.chunk_size.start_of(lease.first);
-            let idle = took_nothing || state.last_append.elapsed() >= self.lull_time;
+            let idle = took_nothing || state.last_append.elapsed() >= self.successor_idle_timeout;
             if idle && !took_nothing {
                 runtime::probe("a hand-over comes in a lull");
             }

@@ -15,7 +15,7 @@ use super::flights::Round;
 use super::{Primary, Stage, State};
 use crate::peers::{Lane, Peer};
 use crate::replica::Batch;
-use crate::server::{PATIENCE, Server};
+use crate::server::{Server, TIMEOUT};
 
 /// The primary's own replica.
 const OWN: usize = 0;
@@ -68,7 +68,7 @@ impl Pipeline {
 
     async fn replicate(&mut self) -> Result<Infallible, End> {
         let primary = self.primary.clone();
-        let interval = self.server.tuning.keepalive_interval;
+        let interval = self.server.config.keepalive_interval;
         let (mut tick, mut is_resting) = (runtime::sleep(interval), false);
         loop {
             tokio::select! {
@@ -171,16 +171,16 @@ impl Pipeline {
     }
 
     fn tick(&self, state: &mut State) {
-        let (tuning, now) = (&self.server.tuning, runtime::now());
-        if now - state.last_append >= tuning.idle_time {
+        let (config, now) = (&self.server.config, runtime::now());
+        if now - state.last_append >= config.idle_timeout {
             state.hand_over(true);
         }
         let mut overload = self.server.overload.lock();
         if self.server.primary_room.available_permits() == 0 {
             // A flood gathers at whichever disk is a little slower than the rest, and that is no fault.
-            overload.note(2 * tuning.slow_time, now);
+            overload.note(2 * config.slow_timeout, now);
         }
-        let report_failure = state.flights.tick(tuning, &mut overload, now);
+        let report_failure = state.flights.tick(config, &mut overload, now);
         if let Some(slot) = report_failure {
             runtime::probe("a slow replica is suspected");
             let (server, lease, suspect) = (self.server.clone(), self.lease, self.replicas[slot]);
@@ -198,7 +198,7 @@ impl Pipeline {
                 }
                 End::Drained { idle } => {
                     let release = Release { progress: self.primary.progress(), idle };
-                    self.server.coordinators.call(&release, PATIENCE).await
+                    self.server.coordinators.call(&release, TIMEOUT).await
                 }
             };
             if told.is_ok() {

@@ -8,7 +8,7 @@ use protocol::messages::data::{Append, MAX_APPEND_BYTES};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, WriterId};
 
 use super::writers::Writers;
-use crate::Tuning;
+use crate::Config;
 use crate::replica::Batch;
 
 /// One request's frames, verified: a run of one writer's records.
@@ -80,14 +80,14 @@ pub(super) struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(lease: &Lease, chunk_size: ChunkSize, tuning: &Tuning, writers: Writers) -> Self {
+    pub fn new(lease: &Lease, chunk_size: ChunkSize, config: &Config, writers: Writers) -> Self {
         Self {
             lease: lease.id,
             chunk_size,
             limit: lease.limit,
-            batch_bytes: tuning.batch_bytes,
-            batches_in_flight: tuning.batches_in_flight,
-            eager_bytes: tuning.eager_bytes,
+            batch_bytes: config.batch_bytes,
+            batches_in_flight: config.batches_in_flight,
+            eager_bytes: config.eager_bytes,
             writers,
             index: lease.first,
             chunk: ChunkDigest::default(),

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use super::flights::Flights;
 use super::sequencer::{Records, Rejection, Sequencer};
 use super::writers::Writers;
-use crate::Tuning;
+use crate::Config;
 use crate::peak::Peak;
 use crate::replica::Batch;
 
@@ -26,11 +26,11 @@ fn chunk_size() -> ChunkSize {
     ChunkSize::try_from(CHUNK_BYTES as u32).unwrap()
 }
 
-fn sequencer(limit: u32, tuning: &Tuning) -> Sequencer {
-    sequencer_sharing(limit, tuning, &Arc::new(Semaphore::new(tuning.server_writer_table_entries)))
+fn sequencer(limit: u32, config: &Config) -> Sequencer {
+    sequencer_sharing(limit, config, &Arc::new(Semaphore::new(config.server_writer_table_entries)))
 }
 
-fn sequencer_sharing(limit: u32, tuning: &Tuning, pool: &Arc<Semaphore>) -> Sequencer {
+fn sequencer_sharing(limit: u32, config: &Config, pool: &Arc<Semaphore>) -> Sequencer {
     let replicas = [1, 2, 3].map(|n| ReplicaSlot {
         addr: "server".into(),
         disk: DiskId(n),
@@ -44,7 +44,7 @@ fn sequencer_sharing(limit: u32, tuning: &Tuning, pool: &Arc<Semaphore>) -> Sequ
         limit: ChunkIndex(limit),
         follows_hand_over: false,
     };
-    Sequencer::new(&lease, chunk_size(), tuning, Writers::new(tuning, pool.clone()))
+    Sequencer::new(&lease, chunk_size(), config, Writers::new(config, pool.clone()))
 }
 
 /// Sends records from `first` on, whose frames have the given sizes, and gives their offsets.
@@ -76,7 +76,7 @@ fn at(millis: u64) -> Instant {
 
 #[test]
 fn a_record_that_does_not_fit_pads_the_chunk_and_starts_the_next() {
-    let mut sequencer = sequencer(9, &Tuning::default());
+    let mut sequencer = sequencer(9, &Config::default());
     assert_eq!(append(&mut sequencer, 1, 0, 0, &[600, 400, 100]), Ok(vec![0, 1000, 1400]));
 
     let closed = next_batch(&mut sequencer);
@@ -89,7 +89,7 @@ fn a_record_that_does_not_fit_pads_the_chunk_and_starts_the_next() {
 
 #[test]
 fn a_small_record_cannot_overtake_its_writers_large_one() {
-    let mut sequencer = sequencer(9, &Tuning::default());
+    let mut sequencer = sequencer(9, &Config::default());
     assert_eq!(append(&mut sequencer, 1, 7, 8, &[50]), OUT_OF_ORDER);
     assert_eq!(append(&mut sequencer, 1, 7, 7, &[900]), Ok(vec![0]));
     assert_eq!(append(&mut sequencer, 1, 7, 8, &[50]), Ok(vec![900]));
@@ -97,7 +97,7 @@ fn a_small_record_cannot_overtake_its_writers_large_one() {
 
 #[test]
 fn a_repeat_gets_its_first_offset_and_is_not_stored_again() {
-    let mut sequencer = sequencer(9, &Tuning::default());
+    let mut sequencer = sequencer(9, &Config::default());
     assert_eq!(append(&mut sequencer, 1, 0, 0, &[100, 100]), Ok(vec![0, 100]));
     assert_eq!(append(&mut sequencer, 2, 0, 0, &[100]), Ok(vec![200]));
     assert_eq!(append(&mut sequencer, 1, 1, 1, &[100, 100]), Ok(vec![100, 300]));
@@ -106,21 +106,21 @@ fn a_repeat_gets_its_first_offset_and_is_not_stored_again() {
 
 #[test]
 fn a_sequence_number_cannot_be_used_for_another_record() {
-    let mut sequencer = sequencer(9, &Tuning::default());
+    let mut sequencer = sequencer(9, &Config::default());
     append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
     assert!(matches!(append(&mut sequencer, 1, 0, 0, &[101]), Err(Rejection::Refused(Refusal::Invalid(_)))));
 }
 
 #[test]
 fn a_record_that_was_given_up_on_cannot_arrive_after_its_successor() {
-    let mut sequencer = sequencer(9, &Tuning::default());
+    let mut sequencer = sequencer(9, &Config::default());
     assert_eq!(append(&mut sequencer, 1, 6, 6, &[100]), Ok(vec![0]));
     assert_eq!(append(&mut sequencer, 1, 5, 5, &[100]), OUT_OF_ORDER);
 }
 
 #[test]
 fn a_request_that_would_pass_the_limit_is_not_taken_in_part() {
-    let mut sequencer = sequencer(1, &Tuning::default());
+    let mut sequencer = sequencer(1, &Config::default());
     assert_eq!(append(&mut sequencer, 1, 0, 0, &[600, 600]), Err(Rejection::Exhausted));
     assert_eq!(sequencer.end(), Offset(0));
     sequencer.raise_limit(ChunkIndex(2));
@@ -129,20 +129,20 @@ fn a_request_that_would_pass_the_limit_is_not_taken_in_part() {
 
 #[test]
 fn a_full_table_of_writers_ends_the_lease_rather_than_forget_one() {
-    let mut sequencer = sequencer(9, &Tuning { writer_table_entries: 2, ..Tuning::default() });
+    let mut sequencer = sequencer(9, &Config { writer_table_entries: 2, ..Config::default() });
     append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
     assert_eq!(append(&mut sequencer, 2, 0, 0, &[100]), Err(Rejection::Exhausted));
 }
 
 #[test]
 fn a_servers_tables_of_writers_share_a_limit_and_each_keeps_its_own_part() {
-    let (tuning, pool) =
-        (Tuning { own_writer_table_entries: 4, ..Tuning::default() }, Arc::new(Semaphore::new(8)));
+    let (config, pool) =
+        (Config { own_writer_table_entries: 4, ..Config::default() }, Arc::new(Semaphore::new(8)));
     // A writer and its record are two entries.
     let fill = |sequencer: &mut Sequencer| {
         (0..).take_while(|writer| append(sequencer, *writer, 0, 0, &[50]).is_ok()).count()
     };
-    let [mut first, mut second, mut third] = [(); 3].map(|()| sequencer_sharing(9, &tuning, &pool));
+    let [mut first, mut second, mut third] = [(); 3].map(|()| sequencer_sharing(9, &config, &pool));
     assert_eq!([fill(&mut first), fill(&mut second)], [6, 2]);
     drop(first);
     assert_eq!(fill(&mut third), 6);
@@ -151,7 +151,7 @@ fn a_servers_tables_of_writers_share_a_limit_and_each_keeps_its_own_part() {
 #[test]
 fn the_commit_mark_waits_for_all_three_syncs_of_every_earlier_batch() {
     let (mut sequencer, mut flights) =
-        (sequencer(9, &Tuning::default()), Flights::new(chunk_size(), ChunkIndex(0)));
+        (sequencer(9, &Config::default()), Flights::new(chunk_size(), ChunkIndex(0)));
     append(&mut sequencer, 1, 0, 0, &[600, 600]).unwrap();
     let [first, second] = [(); 2].map(|()| flights.launch(&next_batch(&mut sequencer), at(0)));
 
@@ -166,7 +166,7 @@ fn the_commit_mark_waits_for_all_three_syncs_of_every_earlier_batch() {
 #[test]
 fn no_overload_excuses_a_hung_replica_for_seven_seconds() {
     let (mut sequencer, mut flights) =
-        (sequencer(9, &Tuning::default()), Flights::new(chunk_size(), ChunkIndex(0)));
+        (sequencer(9, &Config::default()), Flights::new(chunk_size(), ChunkIndex(0)));
     append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
     let batch = sequencer.next_batch(false).unwrap();
     let mut stuck = Flights::new(chunk_size(), ChunkIndex(0));
@@ -175,8 +175,8 @@ fn no_overload_excuses_a_hung_replica_for_seven_seconds() {
     [0, 2].into_iter().for_each(|slot| flights.synced(round, slot, at(60_002)));
     let mut overload = Peak::new(Duration::from_secs(1));
     let report_failure = (601..670).find_map(|tick| {
-        stuck.tick(&Tuning::default(), &mut overload, at(tick * 100));
-        flights.tick(&Tuning::default(), &mut overload, at(tick * 100))
+        stuck.tick(&Config::default(), &mut overload, at(tick * 100));
+        flights.tick(&Config::default(), &mut overload, at(tick * 100))
     });
     assert_eq!(report_failure, Some(1));
 }
@@ -185,7 +185,7 @@ fn no_overload_excuses_a_hung_replica_for_seven_seconds() {
 fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
     let suspect_after_a_second = |others_synced_at: Option<u64>, other_leases_wait_ms| {
         let (mut sequencer, mut flights) =
-            (sequencer(9, &Tuning::default()), Flights::new(chunk_size(), ChunkIndex(0)));
+            (sequencer(9, &Config::default()), Flights::new(chunk_size(), ChunkIndex(0)));
         append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
         let round = flights.launch(&next_batch(&mut sequencer), at(0));
         others_synced_at
@@ -194,7 +194,7 @@ fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
         let mut overload = Peak::new(Duration::from_secs(1));
         (3..13).find_map(|tick| {
             overload.note(Duration::from_millis(other_leases_wait_ms), at(tick * 100));
-            flights.tick(&Tuning::default(), &mut overload, at(tick * 100))
+            flights.tick(&Config::default(), &mut overload, at(tick * 100))
         })
     };
     assert_eq!(suspect_after_a_second(Some(2), 0), Some(1));
@@ -205,7 +205,7 @@ fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
 
 #[test]
 fn a_small_batch_waits_for_company_only_while_another_is_in_flight() {
-    let mut sequencer = sequencer(9, &Tuning { eager_bytes: 200, ..Tuning::default() });
+    let mut sequencer = sequencer(9, &Config { eager_bytes: 200, ..Config::default() });
     append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
     assert!(sequencer.is_worth_sending(0) && !sequencer.is_worth_sending(1));
     append(&mut sequencer, 1, 0, 1, &[100]).unwrap();

@@ -8,7 +8,7 @@ use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::{Offset, Refusal, Sequence, WriterId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Tuning;
+use crate::Config;
 
 #[derive(Debug)]
 pub(super) struct Writers {
@@ -38,8 +38,8 @@ struct Taken {
 }
 
 impl Writers {
-    pub fn new(tuning: &Tuning, pool: Arc<Semaphore>) -> Self {
-        let (entries_max, own_entries) = (tuning.writer_table_entries, tuning.own_writer_table_entries);
+    pub fn new(config: &Config, pool: Arc<Semaphore>) -> Self {
+        let (entries_max, own_entries) = (config.writer_table_entries, config.own_writer_table_entries);
         Self { writers: BTreeMap::new(), records: 0, entries_max, own_entries, pool, borrowed: Vec::new() }
     }
 
@@ -106,7 +106,7 @@ impl Writers {
 /// A search tree has no hash for a client's ids to collide in, and only a search tree lists them in order.
 #[test]
 fn the_table_of_writers_is_a_search_tree() {
-    let mut table = Writers::new(&Tuning::default(), Arc::new(Semaphore::new(0)));
+    let mut table = Writers::new(&Config::default(), Arc::new(Semaphore::new(0)));
     table.writers.extend((0..100).rev().map(|id| (WriterId(id), Writer::default())));
     assert!(table.writers.keys().is_sorted());
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use protocol::Offset;
 use runtime::Instant;
 
-use crate::Tuning;
+use crate::Config;
 
 const SAMPLE_TIME: Duration = Duration::from_secs(1);
 /// Each move waits for the file's requests to be answered, so moves are kept rare.
@@ -38,17 +38,17 @@ impl Flood {
         sent: Instant,
         wire_bytes: usize,
         now: Instant,
-        tuning: &Tuning,
+        config: &Config,
     ) {
         let (from, since) = *self.sample_began.get_or_insert((commit, now));
         let samples = (now - since).div_duration_f64(SAMPLE_TIME);
         let grows_fast =
-            commit.0.saturating_sub(from.0) as f64 > tuning.flood_bytes as f64 * samples.max(1.0);
+            commit.0.saturating_sub(from.0) as f64 > config.flood_bytes as f64 * samples.max(1.0);
         if samples >= 1.0 {
             (self.sample_began, self.grew_fast) = (Some((commit, now)), grows_fast);
         }
-        let is_busy = grows_fast || self.grew_fast || wire_bytes > tuning.flood_bytes;
-        if is_busy && now - sent >= tuning.stall_time {
+        let is_busy = grows_fast || self.grew_fast || wire_bytes > config.flood_bytes;
+        if is_busy && now - sent >= config.stall_timeout {
             self.last_seen = Some(now);
         }
     }
@@ -64,7 +64,7 @@ mod tests {
         let mut flood = Flood::default();
         for sent_ms in (0..2000).step_by(100) {
             let commit = Offset(bytes_per_second * sent_ms / 1000);
-            flood.handle_answer(commit, at(sent_ms), 0, at(sent_ms + took_ms), &Tuning::default());
+            flood.handle_answer(commit, at(sent_ms), 0, at(sent_ms + took_ms), &Config::default());
         }
         flood.is_on(at(2000 + took_ms))
     }

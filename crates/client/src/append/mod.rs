@@ -66,7 +66,7 @@ impl Client {
     pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
         let opened = self.open(path, options.create).await?;
         let writer = WriterId(runtime::random());
-        let preparing = self.prepare(Access::File(Rights::APPEND, opened.file), self.tuning().patience);
+        let preparing = self.prepare(Access::File(Rights::APPEND, opened.file), self.config().timeout);
         let (prepared, stored_writer) =
             futures::future::join(preparing, self.stored_writer(opened.file, writer)).await;
         let stored_writer = prepared.and(stored_writer)?;
@@ -87,7 +87,7 @@ impl Client {
         if !self.has_token() {
             return Ok(writer);
         }
-        Ok(self.shared.coordinators.call(&GetWriterId { file, writer }, self.tuning().patience).await?)
+        Ok(self.shared.coordinators.call(&GetWriterId { file, writer }, self.config().timeout).await?)
     }
 }
 

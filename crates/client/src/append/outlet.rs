@@ -143,7 +143,7 @@ impl Outlet {
     fn take_turn(&self, state: &mut State, id: WriterId) {
         if let Some(slot) = state.slots.get_mut(&id)
             && !slot.has_turn
-            && slot.writer.wants_to_send(self.client.tuning())
+            && slot.writer.wants_to_send(self.client.config())
         {
             slot.has_turn = true;
             state.turns.push_back(id);
@@ -152,7 +152,7 @@ impl Outlet {
 
     /// Sends batches until there are none, or the file has had its share of the connection.
     fn send(self: &Arc<Self>, state: &mut State, now: Instant) {
-        let tuning = self.client.tuning();
+        let config = self.client.config();
         if state.flood.is_on(now) != state.set_apart {
             // Requests on two connections could overtake each other (S8).
             if state.wire_bytes > 0 {
@@ -162,14 +162,14 @@ impl Outlet {
             (state.connection, state.set_apart) = (None, !state.set_apart);
         }
         let pool = if state.set_apart { &self.client.shared.floods } else { &self.client.shared.appends };
-        while state.wire_bytes < tuning.wire_bytes
+        while state.wire_bytes < config.wire_bytes
             && state.barred.is_none()
-            && let Some((lease, mark)) = state.route.poll_open(now, tuning)
+            && let Some((lease, mark)) = state.route.poll_open(now, config)
             && let Some(id) = state.turns.pop_front()
         {
             let Some(slot) = state.slots.get_mut(&id) else { continue };
             slot.has_turn = false;
-            let Some(batch) = slot.writer.poll_batch(mark, tuning) else { continue };
+            let Some(batch) = slot.writer.poll_batch(mark, config) else { continue };
             state.wire_bytes += batch.bytes;
             state.connection.take_if(|connection| connection.is_closed());
             let connection = state.connection.get_or_insert_with(|| pool.get(&lease.primary().addr));
@@ -209,7 +209,7 @@ impl Outlet {
         let answer = match reply {
             Ok(Appended { offsets, commit }) => {
                 state.route.handle_mark(commit, now);
-                state.flood.handle_answer(commit, at, state.wire_bytes, now, self.client.tuning());
+                state.flood.handle_answer(commit, at, state.wire_bytes, now, self.client.config());
                 if !offsets.is_empty() {
                     state.route.handle_progress(now);
                     (state.coordinator_trouble, state.primary_trouble) = (None, None);
@@ -218,7 +218,7 @@ impl Outlet {
             }
             Err(error) => {
                 let answer = if error.is_in_doubt() { Answer::InDoubt } else { Answer::Refused };
-                if state.route.handle_failure(now, self.client.tuning()) {
+                if state.route.handle_failure(now, self.client.config()) {
                     state.primary_trouble = Some(match error {
                         CallError::Refused(refusal) => refusal.into(),
                         // The cluster isn't out of reach unless its coordinators are.
@@ -263,7 +263,7 @@ impl Outlet {
             state.with_slot(id, |Slot { writer, receipts, .. }| {
                 // An answer that is on its way is worth a short wait, since without it the outcome is unknown.
                 let is_barred = barred_for.is_some_and(|time| {
-                    writer.wire_bytes() == 0 || time >= self.client.tuning().connect_time
+                    writer.wire_bytes() == 0 || time >= self.client.config().connect_timeout
                 });
                 let is_due = |deadline| is_barred || deadline <= now;
                 writer.give_up(is_due, |receipt, outcome| receipts.settle(receipt, outcome, Some(&cause)));
@@ -272,7 +272,7 @@ impl Outlet {
         }
         self.send(&mut state, now);
         if state.outstanding_records > 0 {
-            return Duty::Watch(state.route.advise(now, self.client.tuning()));
+            return Duty::Watch(state.route.advise(now, self.client.config()));
         }
         state.asleep = true;
         drop(state);

@@ -4,7 +4,7 @@ use protocol::{ChunkSize, Lease, Offset, Version};
 use runtime::Instant;
 
 use super::writer::Mark;
-use crate::Tuning;
+use crate::Config;
 
 pub struct Route {
     chunk_size: ChunkSize,
@@ -51,8 +51,8 @@ impl Route {
     }
 
     /// The lease to send under, unless it is better to wait.
-    pub fn poll_open(&self, now: Instant, tuning: &Tuning) -> Option<(&Lease, Mark)> {
-        let is_fresh = self.mark_heard.is_some_and(|heard| now - heard <= tuning.mark_time);
+    pub fn poll_open(&self, now: Instant, config: &Config) -> Option<(&Lease, Mark)> {
+        let is_fresh = self.mark_heard.is_some_and(|heard| now - heard <= config.commit_mark_max_age);
         let lease = self.lease.as_ref().filter(|_| !self.is_held(now))?;
         Some((lease, Mark { offset: self.mark, is_fresh }))
     }
@@ -77,24 +77,24 @@ impl Route {
     }
 
     /// Returns whether this is news: many requests fail together, and count once.
-    pub fn handle_failure(&mut self, now: Instant, tuning: &Tuning) -> bool {
+    pub fn handle_failure(&mut self, now: Instant, config: &Config) -> bool {
         self.mark_heard = None;
         let is_news = !self.is_held(now);
         if is_news {
-            self.held_until = Some(now + tuning.backoff(self.failures));
+            self.held_until = Some(now + config.backoff(self.failures));
             self.failures = self.failures.saturating_add(1);
         }
         is_news
     }
 
-    pub fn advise(&self, now: Instant, tuning: &Tuning) -> Advice {
+    pub fn advise(&self, now: Instant, config: &Config) -> Advice {
         let waited = now - self.last_progress;
-        let stalled = waited >= tuning.stall_time;
-        let next_look = if stalled { now } else { self.last_progress } + tuning.stall_time;
+        let stalled = waited >= config.stall_timeout;
+        let next_look = if stalled { now } else { self.last_progress } + config.stall_timeout;
         let release = self.held_until.filter(|_| self.is_held(now));
         Advice {
             seek_lease: self.lease.is_none() || self.failures > 0 || release.is_some() || stalled,
-            check_primary: self.lease.is_some() && waited >= tuning.doubt_time,
+            check_primary: self.lease.is_some() && waited >= config.ping_delay,
             ask_again: release.map_or(next_look, |release| release.min(next_look)),
         }
     }

@@ -41,21 +41,21 @@ pub async fn supervise(outlet: Arc<Outlet>) {
 
 /// One long poll, for all of the file's writers. They carry on with the lease they have meanwhile.
 async fn seek_lease(outlet: &Outlet) {
-    let (client, tuning) = (&outlet.client, outlet.client.tuning());
+    let (client, config) = (&outlet.client, outlet.client.config());
     let (past, began) = (outlet.version(), runtime::now());
     let before = outlet.connection().map(|connection| (connection.answered(), connection));
-    let reply = client.call_within(&AwaitLease { file: outlet.file, past }, tuning.connect_time).await;
+    let reply = client.call_within(&AwaitLease { file: outlet.file, past }, config.connect_timeout).await;
     if matches!(&reply, Ok(Some(lease)) if lease.id.version > past && lease.follows_hand_over) {
         hear_out(outlet).await;
     }
     if outlet.handle_lease(reply)
         && let Some((answered, connection)) = before
     {
-        runtime::spawn(close_if_silent(connection, answered, began + tuning.stall_time));
+        runtime::spawn(close_if_silent(connection, answered, began + config.stall_timeout));
     }
     if outlet.version() == past {
         outlet.news.notify_one();
-        runtime::sleep_until(began + runtime::jitter(tuning.stall_time)).await;
+        runtime::sleep_until(began + runtime::jitter(config.stall_timeout)).await;
     }
 }
 
@@ -72,30 +72,30 @@ async fn close_if_silent(connection: Connection, answered: u64, deadline: Instan
 /// A primary answers everything before it hands over, but news of its successor can overtake the answers. A record
 /// that was sent again without waiting for them would be stored twice.
 async fn hear_out(outlet: &Outlet) {
-    let tuning = outlet.client.tuning();
-    let deadline = runtime::now() + tuning.ping_time;
+    let config = outlet.client.config();
+    let deadline = runtime::now() + config.ping_interval;
     while outlet.awaits_answers() && runtime::now() < deadline {
         runtime::probe("an appender waits for a former primary's answers");
-        runtime::sleep(tuning.shortest_backoff / 4).await;
+        runtime::sleep(config.backoff_min / 4).await;
     }
 }
 
 /// Tells a primary that is pushing back from one that is out of reach, or a connection that has died quietly.
 async fn check_primary(outlet: &Outlet) {
-    let (client, tuning) = (&outlet.client, outlet.client.tuning());
+    let (client, config) = (&outlet.client, outlet.client.config());
     let Some(lease) = outlet.lease() else { return };
     let before = outlet.connection().map(|connection| (connection.answered(), connection));
     let began = runtime::now();
     loop {
-        let answers = client.check_primary(&lease, 2 * tuning.doubt_time).await;
+        let answers = client.check_primary(&lease, 2 * config.ping_delay).await;
         let silent = before.as_ref().filter(|(answered, connection)| connection.answered() == *answered);
         if let Some((_, connection)) = silent
-            && (!answers || began.elapsed() >= tuning.silence_time)
+            && (!answers || began.elapsed() >= config.silence_timeout)
         {
             runtime::probe("an appender replaces a silent connection");
             connection.close("timed out");
         }
-        runtime::sleep(tuning.ping_time).await;
+        runtime::sleep(config.ping_interval).await;
         if silent.is_none_or(|(_, connection)| connection.is_closed()) {
             return;
         }

@@ -13,7 +13,7 @@ use runtime::Instant;
 
 use super::route::Route;
 use super::writer::{Answer, FlightId, Mark, Outcome, Writer};
-use crate::Tuning;
+use crate::Config;
 
 fn at(milliseconds: u64) -> Instant {
     Instant::BOOT + Duration::from_millis(milliseconds)
@@ -22,7 +22,7 @@ fn at(milliseconds: u64) -> Instant {
 /// A writer whose records are known by their sequence numbers, and fall due at that many milliseconds.
 struct Bench {
     writer: Writer<u64>,
-    tuning: Tuning,
+    config: Config,
     outcomes: Vec<(u64, Outcome)>,
 }
 
@@ -40,8 +40,8 @@ impl Sent {
 }
 
 impl Bench {
-    fn new(tuning: Tuning) -> Self {
-        Self { writer: Writer::new(WriterId(1), protocol::ChunkSize::DEFAULT), tuning, outcomes: Vec::new() }
+    fn new(config: Config) -> Self {
+        Self { writer: Writer::new(WriterId(1), protocol::ChunkSize::DEFAULT), config, outcomes: Vec::new() }
     }
 
     fn push(&mut self, count: u64) {
@@ -52,7 +52,7 @@ impl Bench {
     }
 
     fn send_with(&mut self, mark: Mark) -> Option<Sent> {
-        let batch = self.writer.poll_batch(mark, &self.tuning)?;
+        let batch = self.writer.poll_batch(mark, &self.config)?;
         let headers = batch.frames().map(|(header, _)| header).collect();
         Some(Sent { flight: batch.flight, oldest: batch.oldest_outstanding.0, headers })
     }
@@ -87,7 +87,7 @@ fn resent(look_back_to: u64) -> Kind {
 
 #[test]
 fn records_gather_only_while_earlier_requests_are_unanswered() {
-    let mut bench = Bench::new(Tuning { eager_requests: 2, ..Tuning::default() });
+    let mut bench = Bench::new(Config { eager_requests: 2, ..Config::default() });
     let first = bench.push_and_send(1, 0);
     bench.push_and_send(1, 0);
     bench.push(3);
@@ -98,7 +98,7 @@ fn records_gather_only_while_earlier_requests_are_unanswered() {
 
 #[test]
 fn a_resent_record_carries_the_mark_of_its_first_send() {
-    let mut bench = Bench::new(Tuning::default());
+    let mut bench = Bench::new(Config::default());
     bench.push_and_send(1, 100);
     bench.push_and_send(1, 200);
     bench.writer.start_again();
@@ -110,7 +110,7 @@ fn a_resent_record_carries_the_mark_of_its_first_send() {
 
 #[test]
 fn a_stale_mark_is_refreshed_by_one_empty_request() {
-    let (mut bench, stale) = (Bench::new(Tuning::default()), Mark { offset: Offset(0), is_fresh: false });
+    let (mut bench, stale) = (Bench::new(Config::default()), Mark { offset: Offset(0), is_fresh: false });
     bench.push(1);
     let question = bench.send_with(stale).unwrap();
     assert!(question.headers.is_empty() && bench.send_with(stale).is_none());
@@ -120,7 +120,7 @@ fn a_stale_mark_is_refreshed_by_one_empty_request() {
 
 #[test]
 fn a_hand_over_duplicates_nothing_though_its_refusal_overtakes_an_acknowledgement() {
-    let mut bench = Bench::new(Tuning::default());
+    let mut bench = Bench::new(Config::default());
     let (taken, late) = (bench.push_and_send(1, 0), bench.push_and_send(1, 0));
     bench.answer(&late, Answer::Refused);
     assert!(bench.send(0).is_none());
@@ -131,7 +131,7 @@ fn a_hand_over_duplicates_nothing_though_its_refusal_overtakes_an_acknowledgemen
 
 #[test]
 fn a_record_is_refused_only_if_every_send_of_it_was() {
-    let mut bench = Bench::new(Tuning::default());
+    let mut bench = Bench::new(Config::default());
     let (lost, refused) = (bench.push_and_send(1, 0), bench.push_and_send(1, 0));
     bench.answer(&lost, Answer::InDoubt);
     bench.answer(&refused, Answer::Refused);
@@ -144,7 +144,7 @@ fn a_record_is_refused_only_if_every_send_of_it_was() {
 
 #[test]
 fn a_writer_stays_within_what_a_primary_remembers() {
-    let mut bench = Bench::new(Tuning::default());
+    let mut bench = Bench::new(Config::default());
     bench.push(MAX_OUTSTANDING_RECORDS + 5);
     let sent: usize = std::iter::from_fn(|| bench.send(0)).map(|sent| sent.headers.len()).sum();
     assert_eq!(sent as u64, MAX_OUTSTANDING_RECORDS);
@@ -167,26 +167,26 @@ fn a_route_only_moves_forward() {
     let mut route = Route::new(ChunkSize::try_from(1000).unwrap());
     assert!(route.handle_lease(lease(3, 7), at(0)));
     assert!(!route.handle_lease(lease(3, 7), at(0)) && !route.handle_lease(lease(1, 0), at(0)));
-    let (lease, mark) = route.poll_open(at(0), &Tuning::default()).unwrap();
+    let (lease, mark) = route.poll_open(at(0), &Config::default()).unwrap();
     assert_eq!((lease.id.version, mark.offset), (Version(3), Offset(7000)));
 }
 
 #[test]
 fn a_silent_primary_is_doubted_in_stages_and_still_sent_to() {
-    let (mut route, tuning) = (Route::new(ChunkSize::DEFAULT), Tuning::default());
+    let (mut route, config) = (Route::new(ChunkSize::DEFAULT), Config::default());
     route.handle_lease(lease(1, 0), at(0));
-    let stage = |now| (route.advise(now, &tuning).seek_lease, route.advise(now, &tuning).check_primary);
+    let stage = |now| (route.advise(now, &config).seek_lease, route.advise(now, &config).check_primary);
     assert_eq!([at(99), at(100), at(1000)].map(stage), [(false, false), (true, false), (true, true)]);
-    assert!(route.poll_open(at(1000), &tuning).is_some());
+    assert!(route.poll_open(at(1000), &config).is_some());
 }
 
 #[test]
 fn a_failed_lease_is_tried_again_without_the_coordinator() {
-    let (mut route, tuning) = (Route::new(ChunkSize::DEFAULT), Tuning::default());
+    let (mut route, config) = (Route::new(ChunkSize::DEFAULT), Config::default());
     route.handle_lease(lease(1, 0), at(0));
-    assert!(route.handle_failure(at(1), &tuning) && !route.handle_failure(at(2), &tuning));
-    assert!(route.poll_open(at(2), &tuning).is_none());
-    let (_, mark) = route.poll_open(route.advise(at(2), &tuning).ask_again, &tuning).unwrap();
+    assert!(route.handle_failure(at(1), &config) && !route.handle_failure(at(2), &config));
+    assert!(route.poll_open(at(2), &config).is_none());
+    let (_, mark) = route.poll_open(route.advise(at(2), &config).ask_again, &config).unwrap();
     assert!(!mark.is_fresh);
 }
 
@@ -219,7 +219,7 @@ proptest! {
     /// Requests and answers are delayed, reordered and lost, leases change, and records are given up on.
     #[test]
     fn outcomes_are_honest_and_order_holds(steps in prop::collection::vec((0..12u8, 0..64usize), 0..300)) {
-        let mut bench = Bench::new(Tuning { eager_requests: 3, batch_bytes: 100, ..Tuning::default() });
+        let mut bench = Bench::new(Config { eager_requests: 3, batch_bytes: 100, ..Config::default() });
         let mut primaries = Primaries::default();
         // A request whose connection was lost can still arrive, and its answer goes nowhere.
         let (mut requests, mut answers) = (Vec::<(Sent, bool)>::new(), Vec::<(Sent, Answer)>::new());

@@ -9,7 +9,7 @@ use protocol::messages::data::{MAX_APPEND_BYTES, MAX_OUTSTANDING_RECORDS};
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 use runtime::Instant;
 
-use crate::Tuning;
+use crate::Config;
 
 /// Each record carries a `T`, which comes back with its [`Outcome`]. Outcomes come in the records' order.
 pub struct Writer<T> {
@@ -153,22 +153,22 @@ impl<T> Writer<T> {
     }
 
     /// Nothing ever waits on a timer for company. Records gather only while earlier requests are unanswered.
-    pub fn wants_to_send(&self, tuning: &Tuning) -> bool {
+    pub fn wants_to_send(&self, config: &Config) -> bool {
         let worth_sending =
-            self.flights.len() < tuning.eager_requests || self.unsent_bytes >= tuning.batch_bytes;
+            self.flights.len() < config.eager_requests || self.unsent_bytes >= config.batch_bytes;
         let allowed = !self.broken && self.next_to_send - self.oldest < MAX_OUTSTANDING_RECORDS;
         self.unsent_bytes > 0 && worth_sending && allowed
     }
 
-    pub fn poll_batch(&mut self, mark: Mark, tuning: &Tuning) -> Option<Batch<'_, T>> {
-        if !self.wants_to_send(tuning) || !(mark.is_fresh || self.flights.is_empty()) {
+    pub fn poll_batch(&mut self, mark: Mark, config: &Config) -> Option<Batch<'_, T>> {
+        if !self.wants_to_send(config) || !(mark.is_fresh || self.flights.is_empty()) {
             return None;
         }
         let first = self.next_to_send;
         let (mut bytes, mut first_new) = (0, first);
         let sendable = if mark.is_fresh { MAX_OUTSTANDING_RECORDS - (first - self.oldest) } else { 0 };
         for record in self.records.range_mut((first - self.oldest) as usize..).take(sendable as usize) {
-            if bytes > 0 && bytes + record.frame_bytes() > tuning.batch_bytes.min(self.most_request_bytes) {
+            if bytes > 0 && bytes + record.frame_bytes() > config.batch_bytes.min(self.most_request_bytes) {
                 break;
             }
             bytes += record.frame_bytes();

@@ -95,7 +95,7 @@ impl Client {
         let request = Read { disk: holder.disk, handle, version, position, length };
         let (connection, began) = (self.shared.reads.get(&holder.addr), runtime::now());
         let ((), mut bytes) =
-            connection.transfer(&request, &[], self.tuning().read_time).await.map_err(Miss::Call)?;
+            connection.transfer(&request, &[], self.config().read_timeout).await.map_err(Miss::Call)?;
         let mut known = self.shared.reputations.0.lock();
         known.usual_time = (known.usual_time * 7 + began.elapsed()) / 8;
         bytes.truncate(length as usize);
@@ -113,14 +113,14 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<T, Miss>> + Send + 'static,
     {
-        let (holders, hedge_time) = self.rank(&replicas.holders);
+        let (holders, hedge_delay) = self.rank(&replicas.holders);
         let mut untried = holders.iter().enumerate();
         let (mut running, mut misses) = (FuturesUnordered::new(), Vec::new());
         loop {
             if let Some((rank, holder)) = untried.next() {
                 running.push(attempt(holder.clone()).map(move |outcome| (rank, outcome)));
             }
-            let limit = if untried.len() > 0 { hedge_time } else { self.tuning().read_time };
+            let limit = if untried.len() > 0 { hedge_delay } else { self.config().read_timeout };
             match runtime::timeout(limit, running.next()).await {
                 Err(_) => runtime::probe("a reader hedges a slow read"),
                 Ok(None) => return Err(explain(replicas, position, misses)),
@@ -139,13 +139,13 @@ impl Client {
 
     /// Puts shunned servers last, and says how long to give each before asking the next as well.
     fn rank(&self, holders: &[Holder]) -> (Vec<Holder>, Duration) {
-        let (now, tuning) = (runtime::now(), self.tuning());
+        let (now, config) = (runtime::now(), self.config());
         let known = self.shared.reputations.0.lock();
         let mut holders = holders.to_vec();
         holders.sort_by_key(|holder| {
             known.shunned_until.get(&holder.addr).filter(|until| **until > now).copied()
         });
-        (holders, (known.usual_time * HEDGE_FACTOR).min(tuning.read_time / 4).max(tuning.hedge_time))
+        (holders, (known.usual_time * HEDGE_FACTOR).min(config.read_timeout / 4).max(config.hedge_delay))
     }
 
     fn blame_losers(&self, handle: Handle, holders: &[Holder], winner: usize, misses: &[(usize, Miss)]) {
@@ -164,7 +164,7 @@ impl Client {
         let now = runtime::now();
         let mut known = self.shared.reputations.0.lock();
         known.shunned_until.retain(|_, until| *until > now);
-        known.shunned_until.insert(addr.clone(), now + self.tuning().shun_time);
+        known.shunned_until.insert(addr.clone(), now + self.config().deprioritize_duration);
     }
 
     /// The server checks for itself, so a mistaken report costs only that.
@@ -172,7 +172,7 @@ impl Client {
         runtime::probe("a reader reports damage");
         tracing::warn!(%handle, server = %holder.addr, "a replica's bytes didn't verify; reading another");
         self.shun(&holder.addr);
-        let (connection, limit) = (self.shared.probes.get(&holder.addr), self.tuning().read_time);
+        let (connection, limit) = (self.shared.probes.get(&holder.addr), self.config().read_timeout);
         let reply = connection.send(&ReportDamage { disk: holder.disk, handle }, &[]);
         runtime::spawn(runtime::timeout(limit, reply).map(drop));
     }

@@ -163,7 +163,7 @@ impl Reader {
             if let Some(record) = self.next_ready() {
                 return Ok(Some(record));
             }
-            self.review_doubts(self.source.client.tuning().settle_time);
+            self.review_doubts(self.source.client.config().finalize_timeout);
             let Some(Sifted { records, end, may_drop_out, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {

@@ -151,10 +151,10 @@ impl Scan {
 
     fn read_ahead(&mut self) {
         let client = &self.survey.source.client;
-        while self.fetches.len() < client.tuning().reads_ahead.max(1)
+        while self.fetches.len() < client.config().reads_ahead.max(1)
             && let Some(extent) = self.extents.front_mut()
         {
-            let piece = extent.split_to(client.tuning().read_bytes);
+            let piece = extent.split_to(client.config().read_bytes);
             self.extents.pop_front_if(|extent| extent.from == extent.to);
             let fetch = client.clone().fetch_bytes(piece.replicas.clone(), piece.from, piece.to - piece.from);
             self.fetches.push_back((piece, Fetch::Running(Task::spawn(fetch))));

@@ -131,7 +131,7 @@ impl Source {
 impl Client {
     /// The record that starts at `offset`, such as one that was acknowledged there, even if it is a later copy.
     pub async fn read_at(&self, path: &str, offset: Offset) -> Result<Record, Error> {
-        let source = self.source(self.open(path, false).await?, self.tuning().patience);
+        let source = self.source(self.open(path, false).await?, self.config().timeout);
         if source.chunk_size.index_of(offset) == ChunkIndex(u32::MAX) {
             return Err(Error::NoRecord { offset });
         }

@@ -56,7 +56,7 @@ pub struct Sieve {
 impl Sieve {
     pub fn new(source: &Source, scan: Scan, cursor: &Cursor) -> Self {
         let (from, origin) = (cursor.offset, cursor.origin.unwrap_or(cursor.offset));
-        let limit = source.client.tuning().remembered_writers;
+        let limit = source.client.config().remembered_writers;
         let mut duplicates = Duplicates::new(from, limit).growing_to(MOST_GROWTH * limit);
         duplicates.inherit(origin, cursor.doubts.clone());
         Self {
@@ -146,7 +146,7 @@ impl Sieve {
 
     /// Where a look-back to `wanted`, for the record at `at`, is to start. `None` if that is beyond the horizon.
     async fn plan_look_back(&mut self, wanted: Offset, at: Offset) -> Result<Option<Offset>, Error> {
-        let (start, limit) = (self.boundary_before(wanted), self.source.client.tuning().look_back_bytes_max);
+        let (start, limit) = (self.boundary_before(wanted), self.source.client.config().look_back_bytes_max);
         let is_near = self.source.holds_at_most(start..at, limit).await?;
         if is_near && self.empty_look_backs < EMPTY_LOOK_BACKS_MAX {
             return Ok(Some(start));
@@ -176,7 +176,7 @@ impl Sieve {
             Ok(Some(start)) if start < range.end => start..range.end,
             Ok(_) => return Ok(()),
             Err(error) if self.scan.follows() && error.is_transient() => {
-                runtime::sleep(self.source.client.tuning().longest_backoff).await;
+                runtime::sleep(self.source.client.config().backoff_max).await;
                 return Ok(());
             }
             Err(error) => return Err(error),
@@ -222,7 +222,7 @@ async fn scan_into(
                 scan.skip_to(source.chunk_start(scan.at()) + u64::from(source.chunk_size.bytes()));
             }
             Err(error) if follows && error.is_transient() => {
-                runtime::sleep(source.client.tuning().longest_backoff).await
+                runtime::sleep(source.client.config().backoff_max).await
             }
             Err(Error::Unsealed { offset }) => return Err(Error::Unsettled { offset }),
             Err(error) => return Err(error),

@@ -22,9 +22,9 @@ pub struct Source {
 
 impl Source {
     pub async fn locate(&self, from: ChunkIndex, limit: u32) -> Result<Layout, Error> {
-        let limit = limit.clamp(1, self.client.tuning().locate_chunks);
-        let patience = self.give_up_after.min(self.client.tuning().patience);
-        self.client.call_within(&Locate { file: self.file, from, limit }, patience).await
+        let limit = limit.clamp(1, self.client.config().locate_chunks);
+        let timeout = self.give_up_after.min(self.client.config().timeout);
+        self.client.call_within(&Locate { file: self.file, from, limit }, timeout).await
     }
 
     /// Whether at most `limit` bytes are stored in `range`. Offsets don't tell, since a failover can skip many (S12).

@@ -33,13 +33,13 @@ impl Client {
     /// this waits briefly for such a chunk to settle, and otherwise makes one split of it and all that follows.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
         let opened @ Opened { file, chunk_size } = self.open(path, false).await?;
-        let mut survey = Survey::new(self.source(opened, self.tuning().patience), Purpose::Snapshot);
+        let mut survey = Survey::new(self.source(opened, self.config().timeout), Purpose::Snapshot);
         let (mut splits, mut at) = (Vec::<Split>::new(), Offset(0));
-        let (settled_by, mut is_unsettled) = (runtime::now() + self.tuning().settle_time, false);
+        let (settled_by, mut is_unsettled) = (runtime::now() + self.config().finalize_timeout, false);
         loop {
             let stretch = match survey.next(at, Offset(u64::MAX)).await {
                 Ok(stretch) if runtime::now() < settled_by && goes_past_unsettled_chunk(&stretch) => {
-                    runtime::sleep(self.tuning().stall_time).await;
+                    runtime::sleep(self.config().stall_timeout).await;
                     survey = Survey::new(survey.source, Purpose::Snapshot);
                     continue;
                 }

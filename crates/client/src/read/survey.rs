@@ -119,24 +119,25 @@ impl Survey {
     /// Asks the primary for its commit mark. A paused one never answers, so the coordinator is watched too.
     async fn tail(&mut self, lease: &Lease, stretch: &mut Stretch, wait: bool) -> Result<(), Error> {
         let client = self.source.client.clone();
-        let (tuning, primary) = (client.tuning(), lease.primary());
+        let (config, primary) = (client.config(), lease.primary());
         let request = Tail {
             lease: lease.id,
             from: stretch.end,
-            max_bytes: if wait { MAX_FRAME_BYTES.min(tuning.read_bytes) } else { 0 },
+            max_bytes: if wait { MAX_FRAME_BYTES.min(config.read_bytes) } else { 0 },
             wait,
         };
-        let is_unreached =
-            self.unreached.is_some_and(|(id, at)| id == lease.id && at.elapsed() < tuning.shun_time);
+        let is_unreached = self
+            .unreached
+            .is_some_and(|(id, at)| id == lease.id && at.elapsed() < config.deprioritize_duration);
         let asking = async {
             if is_unreached {
                 Box::pin(tail_via_leader(&client, &request)).await
             } else {
-                client.shared.probes.get(&primary.addr).transfer(&request, &[], tuning.ping_time).await
+                client.shared.probes.get(&primary.addr).transfer(&request, &[], config.ping_interval).await
             }
         };
         let replaced = async {
-            runtime::sleep(tuning.stall_time).await;
+            runtime::sleep(config.stall_timeout).await;
             self.changed().await;
         };
         let reply = tokio::select! {
@@ -177,24 +178,24 @@ impl Survey {
     pub async fn handle_failure(&mut self, error: Error) -> Result<(), Error> {
         self.open = None;
         let (since, failures) = self.trouble.take().unwrap_or((runtime::now(), 0));
-        let tuning = self.source.client.tuning();
+        let config = self.source.client.config();
         let may_skip = self.source.allows_repeats
             && matches!(
                 (self.purpose, &error),
                 (Purpose::LookBack | Purpose::Retrace, Error::Unsealed { .. })
             );
-        let patience = match (self.purpose, &error) {
+        let timeout = match (self.purpose, &error) {
             _ if !error.is_transient() => return Err(error),
             (Purpose::Follow, _) => Duration::MAX,
-            _ if may_skip => tuning.settle_time,
+            _ if may_skip => config.finalize_timeout,
             // Only a repair that is already under way could help.
-            (_, Error::Damaged { .. }) => tuning.settle_time.min(self.source.give_up_after),
+            (_, Error::Damaged { .. }) => config.finalize_timeout.min(self.source.give_up_after),
             _ => self.source.give_up_after,
         };
-        if since.elapsed() < patience {
+        if since.elapsed() < timeout {
             tracing::debug!(file = %self.source.file, %error, "a reader waits");
             self.trouble = Some((since, failures.saturating_add(1)));
-            let _ = runtime::timeout(runtime::jitter(tuning.backoff(failures)), self.changed()).await;
+            let _ = runtime::timeout(runtime::jitter(config.backoff(failures)), self.changed()).await;
         } else if may_skip {
             runtime::probe("a look-back stops waiting for a provisional chunk");
             self.skips_provisional = true;
@@ -211,13 +212,13 @@ async fn tail_via_leader(
 ) -> Result<(CommitMark, Bytes), CallError> {
     runtime::probe("a reader asks the leader for a commit mark");
     let request = TailViaLeader { lease, from, wait };
-    Ok((client.shared.coordinators.call(&request, client.tuning().ping_time).await?, Bytes::new()))
+    Ok((client.shared.coordinators.call(&request, client.config().ping_interval).await?, Bytes::new()))
 }
 
 /// Ends early, with `past`, on news that the next look at the layout will explain, such as a removal.
 async fn watch(source: Source, past: Version) -> Version {
     loop {
-        let pause = runtime::sleep(source.client.tuning().stall_time);
+        let pause = runtime::sleep(source.client.config().stall_timeout);
         match source.client.call(&Watch { file: source.file, past }).await {
             Ok(version) if version > past => return version,
             Err(error) if !error.is_transient() => return past,

@@ -47,17 +47,17 @@ impl Cluster {
         let (coordinators, servers) = (machines("c", 3), machines("s", 6));
         let members: Vec<_> = coordinators.iter().map(addr).collect();
         for machine in &coordinators {
-            let (listen, peers, tuning) = (addr(machine), members.clone(), coordinator::Tuning::default());
-            let config = coordinator::Config {
+            let (listen, peers, config) = (addr(machine), members.clone(), coordinator::Config::default());
+            let options = coordinator::StartOptions {
                 credentials: None,
                 listen,
                 advertise: None,
                 dir: "/data".into(),
                 peers,
-                tuning,
+                config,
             };
             machine.spawn(async move {
-                let _running = Coordinator::start(config).await.unwrap();
+                let _running = Coordinator::start(options).await.unwrap();
                 pending::<()>().await;
             });
         }
@@ -74,17 +74,17 @@ impl Cluster {
     }
 
     pub fn start_server(&self, machine: &Machine) {
-        let config = chunkserver::Config {
+        let options = chunkserver::StartOptions {
             credentials: None,
             listen: addr(machine),
             advertise: None,
             rack: machine.name().to_owned(),
             disks: vec!["/data".into()],
             coordinators: self.coordinators.iter().map(addr).collect(),
-            tuning: chunkserver::Tuning::default(),
+            config: chunkserver::Config::default(),
         };
         machine.spawn(async move {
-            let _running = Chunkserver::start(config).await.unwrap();
+            let _running = Chunkserver::start(options).await.unwrap();
             pending::<()>().await;
         });
     }

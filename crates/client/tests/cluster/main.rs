@@ -113,7 +113,7 @@ fn a_leader_that_is_found_at_the_last_moment_is_still_asked() {
         cluster.coordinators[0].pause();
         runtime::sleep(5 * SECOND).await;
         let members = ["c0:1", "c1:1", "c2:1"].map(Addr::from);
-        let client = Client::new(members, Tuning { connect_time: SECOND / 10, ..Tuning::default() });
+        let client = Client::new(members, Config { connect_timeout: SECOND / 10, ..Config::default() });
         assert_eq!(client.reach().await, Ok(()));
     });
 }

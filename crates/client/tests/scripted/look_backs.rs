@@ -43,8 +43,8 @@ fn a_frame_that_is_hidden_in_a_payload_is_not_taken_for_another_writers() {
 #[test]
 fn a_look_back_is_limited_by_what_is_stored_and_not_by_gaps() {
     on_stage(async |mut stage| {
-        let tuning = Tuning { look_back_bytes_max: 40 * FRAME_BYTES, ..stage.client.tuning().clone() };
-        stage.client = Client::new(["coordinator:1".into()], tuning);
+        let config = Config { look_back_bytes_max: 40 * FRAME_BYTES, ..stage.client.config().clone() };
+        stage.client = Client::new(["coordinator:1".into()], config);
         (0..10).for_each(|chunk| stage.add_chunk(chunk as u32, (10 * chunk..10 * chunk + 10).map(first)));
         // Nobody could read this one, and an honest look-back would wait for it.
         stage.script().layout.chunks[0].provisional = true;

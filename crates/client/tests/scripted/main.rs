@@ -8,7 +8,7 @@ use std::time::Duration;
 use protocol::ChunkIndex;
 use protocol::messages::layout::LayoutTail;
 use stage::{CHUNK_BYTES, Stage, again, drain, first, on_stage};
-use tallyfs_client::{Client, Error, Offset, ReadOptions, RecordKind, Split, Start, Tuning};
+use tallyfs_client::{Client, Config, Error, Offset, ReadOptions, RecordKind, Split, Start};
 
 const FRAME_BYTES: u64 = 136;
 const SECOND: Duration = Duration::from_secs(1);
@@ -71,7 +71,7 @@ fn paused_servers_cost_far_less_than_a_timeout() {
         stage.servers[..2].iter().for_each(|server| server.pause());
         let began = runtime::now();
         assert_eq!(stage.read(Start::Beginning).await, Vec::from_iter(0..200));
-        assert!(began.elapsed() < stage.client.tuning().read_time / 4);
+        assert!(began.elapsed() < stage.client.config().read_timeout / 4);
     });
 }
 
@@ -307,7 +307,7 @@ fn a_cursor_repeats_and_loses_nothing_though_its_copies_drop_out() {
 
 /// A reader that follows the file from its start, and remembers no writer.
 async fn forgetful_follower() -> tallyfs_client::Reader {
-    let client = Client::new(["coordinator:1".into()], Tuning { remembered_writers: 0, ..Tuning::default() });
+    let client = Client::new(["coordinator:1".into()], Config { remembered_writers: 0, ..Config::default() });
     client.reader("/file", ReadOptions { follow: true, ..ReadOptions::default() }).await.unwrap()
 }
 

@@ -75,8 +75,8 @@ impl Stage {
         };
         serve("coordinator");
         let servers = ["s0", "s1", "s2"].map(serve).into();
-        let tuning = Tuning { read_bytes: 300, locate_chunks: 3, ..Tuning::default() };
-        Self { client: Client::new([Addr::from("coordinator:1")], tuning), servers, script }
+        let config = Config { read_bytes: 300, locate_chunks: 3, ..Config::default() };
+        Self { client: Client::new([Addr::from("coordinator:1")], config), servers, script }
     }
 
     pub fn script(&self) -> MutexGuard<'_, Script> {

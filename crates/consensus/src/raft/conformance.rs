@@ -9,7 +9,7 @@ use runtime::Task;
 use tempfile::TempDir;
 
 use super::{Applier, LogStore, State, Types};
-use crate::Tuning;
+use crate::Config;
 use crate::history::RaftId;
 use crate::peers::Peers;
 use crate::storage::tests::Slots;
@@ -27,11 +27,11 @@ type Keep = (TempDir, Mutex<Task>);
 
 impl StoreBuilder<Types, LogStore, Applier<Slots>, Keep> for Fresh {
     async fn build(&self) -> Result<(Keep, LogStore, Applier<Slots>), StorageError<Types>> {
-        let (dir, tuning) = (tempfile::tempdir().unwrap(), Tuning::default());
+        let (dir, config) = (tempfile::tempdir().unwrap(), Config::default());
         let directory = Directory::lock(dir.path()).await.unwrap();
         let Storage { id, log, log_writer, snapshots, .. } =
-            Storage::open(&directory, &tuning).await.unwrap();
-        let log = LogStore(Arc::new(Peers::new(id, log, &Default::default(), tuning)));
+            Storage::open(&directory, &config).await.unwrap();
+        let log = LogStore(Arc::new(Peers::new(id, log, &Default::default(), config)));
         let applier = Applier { state: Arc::new(State::new(Default::default())), snapshots };
         Ok(((dir, Mutex::new(log_writer)), log, applier))
     }

@@ -30,7 +30,7 @@ impl RaftLogReader<Types> for LogStore {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<EntryOf<Types>>> {
-        Ok(self.entries(start..end, self.0.tuning.piece_bytes as u64))
+        Ok(self.entries(start..end, self.0.config.piece_bytes as u64))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<VoteOf<Types>>> {

@@ -22,7 +22,7 @@ pub use self::network::Network;
 pub use self::state::{Applier, State};
 pub use self::transfer::Receiver;
 use crate::history::RaftId;
-use crate::{StartError, Tuning};
+use crate::{Config, StartError};
 
 openraft::declare_raft_types!(
     pub Types:
@@ -48,13 +48,13 @@ impl fmt::Display for Command {
 /// A machine's outcome, or `()` for an entry that isn't a command.
 pub type Outcome = Box<dyn Any + Send + Sync>;
 
-pub fn config(tuning: &Tuning) -> Result<openraft::Config, StartError> {
+pub fn config(config: &Config) -> Result<openraft::Config, StartError> {
     let millis = |time: Duration| time.as_millis() as u64;
-    let retry_millis = millis(tuning.heartbeat_interval);
+    let retry_millis = millis(config.heartbeat_interval);
     let config = openraft::Config {
-        heartbeat_interval: millis(tuning.heartbeat_interval),
-        election_timeout_min: millis(tuning.shortest_election_wait),
-        election_timeout_max: millis(tuning.longest_election_wait),
+        heartbeat_interval: millis(config.heartbeat_interval),
+        election_timeout_min: millis(config.election_timeout_min),
+        election_timeout_max: millis(config.election_timeout_max),
         enable_pre_vote: Some(true),
         // A member on an old image has to be sent entries that it once acknowledged. S18 makes that safe.
         allow_log_reversion: Some(true),
@@ -69,5 +69,5 @@ pub fn config(tuning: &Tuning) -> Result<openraft::Config, StartError> {
         max_in_snapshot_log_to_keep: u64::MAX,
         ..openraft::Config::default()
     };
-    config.validate().map_err(|error| StartError::Tuning(error.to_string()))
+    config.validate().map_err(|error| StartError::Config(error.to_string()))
 }

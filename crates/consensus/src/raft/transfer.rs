@@ -33,7 +33,7 @@ pub async fn send<M: Machine>(
     mark: Mark,
     machine: M,
 ) -> Result<Vote, NoAnswer> {
-    let (transfer, piece_bytes) = (runtime::random(), peers.tuning.piece_bytes);
+    let (transfer, piece_bytes) = (runtime::random(), peers.config.piece_bytes);
     let piece = |number, bytes, continues| {
         peers.call_within(
             target,

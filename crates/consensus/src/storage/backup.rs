@@ -13,7 +13,7 @@ use super::block::{self, HEADER_BYTES, Place};
 use super::{Badge, Directory, FORMAT_VERSION, Fault, Image, Part, Storage, pieces, slices};
 use crate::history::{Ballot, Content, DatedMembership, EntryId, Mark, RaftId, Vote};
 use crate::membership::{Ids, Membership};
-use crate::{Machine, Tuning};
+use crate::{Config, Machine};
 
 const MAGIC: [u8; 8] = *b"TLFSBKUP";
 const PIECE_BYTES: usize = 256 << 10;
@@ -65,7 +65,7 @@ impl<M: Machine> Backup<M> {
     /// Applies the whole log, committed or not, just as the member would on being elected.
     pub(crate) async fn read_directory(directory: &Arc<Directory>) -> Result<Self, Fault> {
         let Storage { badge, log, snapshots, log_writer: _writer, .. } =
-            Storage::<M>::load(directory, &Tuning::default()).await?;
+            Storage::<M>::load(directory, &Config::default()).await?;
         let Image { mark, mut machine } = snapshots.current().unwrap_or_default();
         let (Some(badge), Some(_)) = (badge, log.last()) else {
             return Err(Fault::Damaged("it holds no coordinator's data".to_owned()));
@@ -92,7 +92,7 @@ impl<M: Machine> Backup<M> {
         members: &[Addr],
     ) -> Result<(), Fault> {
         let Storage { id, badge, log, snapshots, log_writer: _writer } =
-            Storage::<M>::load(directory, &Tuning::default()).await?;
+            Storage::<M>::load(directory, &Config::default()).await?;
         if badge.is_some() {
             return Err(Fault::Damaged("it holds a coordinator's data; give an empty one".to_owned()));
         }

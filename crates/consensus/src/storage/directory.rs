@@ -25,7 +25,7 @@ pub(super) const SEGMENT: &str = "log-";
 pub(super) const LAYER: &str = "layer-";
 
 /// A process that was just killed may hold on to the lock for a moment.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_RETRY: Duration = Duration::from_millis(20);
 
 /// A sector counts as bad once it has failed this many more reads, on a disk that served another before each.
@@ -56,7 +56,7 @@ impl Directory {
             let lock = disk::open(&path.join(LOCK), Mode::Create).await?;
             let began = runtime::now();
             while let Err(error) = lock.lock().await {
-                if error.kind() != io::ErrorKind::WouldBlock || began.elapsed() > LOCK_PATIENCE {
+                if error.kind() != io::ErrorKind::WouldBlock || began.elapsed() > LOCK_TIMEOUT {
                     return Err(error);
                 }
                 runtime::sleep(LOCK_RETRY).await;

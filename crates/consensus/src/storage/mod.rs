@@ -23,7 +23,7 @@ pub use self::log::Log;
 pub use self::scrub::scrub;
 pub use self::snapshots::{Image, Snapshots};
 use crate::history::RaftId;
-use crate::{Machine, StartError, Tuning};
+use crate::{Config, Machine, StartError};
 
 pub struct Storage<M> {
     pub id: RaftId,
@@ -53,11 +53,11 @@ impl From<Fault> for io::Error {
 
 impl<M: Machine> Storage<M> {
     /// Damaged data is set aside, which leaves a blank member that the leader will take back (S17).
-    pub async fn open(directory: &Arc<Directory>, tuning: &Tuning) -> Result<Self, StartError> {
+    pub async fn open(directory: &Arc<Directory>, config: &Config) -> Result<Self, StartError> {
         let dir = directory.path().to_owned();
-        let (directory, tuning) = (directory.clone(), tuning.clone());
+        let (directory, config) = (directory.clone(), config.clone());
         let opening = runtime::on_disk_thread(async move {
-            let mut loaded = Self::load(&directory, &tuning).await;
+            let mut loaded = Self::load(&directory, &config).await;
             if matches!(loaded, Err(Fault::Io(_)))
                 && let Ok(Some(name)) = directory.find_bad_sector().await
             {
@@ -72,7 +72,7 @@ impl<M: Machine> Storage<M> {
                         %damage, kept_in = %kept_in.display(),
                         "this coordinator's data is damaged; it will copy the others' instead"
                     );
-                    Self::load(&directory, &tuning).await
+                    Self::load(&directory, &config).await
                 }
                 loaded => loaded,
             }
@@ -83,11 +83,11 @@ impl<M: Machine> Storage<M> {
         })
     }
 
-    async fn load(directory: &Arc<Directory>, tuning: &Tuning) -> Result<Self, Fault> {
+    async fn load(directory: &Arc<Directory>, config: &Config) -> Result<Self, Fault> {
         let badge = directory.badge().await?;
         let id = badge.as_ref().map_or_else(RaftId::draw, |badge| badge.id);
-        let (log, log_writer) = Log::open(directory.clone(), id, tuning.segment_bytes).await?;
-        let snapshots = Snapshots::open(directory.clone(), id, log.clone(), tuning.clone()).await?;
+        let (log, log_writer) = Log::open(directory.clone(), id, config.segment_bytes).await?;
+        let snapshots = Snapshots::open(directory.clone(), id, log.clone(), config.clone()).await?;
         log.follow_on_from(snapshots.current().and_then(|image| image.mark.last)).await?;
         Ok(Self { id, badge, log, log_writer, snapshots: Arc::new(snapshots) })
     }

@@ -13,7 +13,7 @@ use super::directory::{LAYER, MANIFEST};
 use super::layer::{Draft, Layer, Merge, pieces};
 use super::{Directory, Fault, Log};
 use crate::history::{Mark, RaftId};
-use crate::{Machine, Tuning};
+use crate::{Config, Machine};
 
 /// A machine, and how much of the log it has applied.
 #[derive(Clone, Default)]
@@ -34,7 +34,7 @@ pub struct Snapshots<M> {
     directory: Arc<Directory>,
     member: RaftId,
     log: Log,
-    tuning: Tuning,
+    config: Config,
     /// What the layers hold. It shares all its memory with the live machine, but for what has changed since.
     current: Mutex<Option<Image<M>>>,
     /// Locked for the whole of a save or an install.
@@ -62,7 +62,7 @@ impl<M: Machine> Snapshots<M> {
         directory: Arc<Directory>,
         member: RaftId,
         log: Log,
-        tuning: Tuning,
+        config: Config,
     ) -> Result<Self, Fault> {
         let mut files = Files { highest: 0, users: BTreeMap::new() };
         directory.numbers(LAYER).await?.into_iter().for_each(|number| drop(files.hold(number)));
@@ -71,7 +71,7 @@ impl<M: Machine> Snapshots<M> {
             directory,
             member,
             log,
-            tuning,
+            config,
             current: Mutex::default(),
             layers: Default::default(),
             files: Mutex::new(files),
@@ -131,7 +131,7 @@ impl<M: Machine> Snapshots<M> {
         }
         let mut upper = upper.to_vec();
         upper.push(self.write_layer(machine, Some(earlier)).await?);
-        if upper.len() >= self.tuning.snapshot_layers {
+        if upper.len() >= self.config.snapshot_layers {
             runtime::probe("a snapshot's upper layers are merged");
             upper = match self.merge(&upper).await {
                 Ok(merged) => vec![merged],
@@ -171,7 +171,7 @@ impl<M: Machine> Snapshots<M> {
 
     pub async fn write_layer(&self, machine: &M, earlier: Option<&M>) -> io::Result<Layer> {
         let mut draft = self.draft().await?;
-        for piece in pieces(machine.parts(earlier), self.tuning.piece_bytes) {
+        for piece in pieces(machine.parts(earlier), self.config.piece_bytes) {
             draft.add(&piece).await?;
         }
         draft.finish().await
@@ -180,7 +180,7 @@ impl<M: Machine> Snapshots<M> {
     async fn merge(&self, layers: &[Layer]) -> Result<Layer, Fault> {
         let mut merge = Merge::open(&self.directory, self.member, layers).await?;
         let mut draft = self.draft().await?;
-        while let Some(piece) = merge.next_piece(self.tuning.piece_bytes).await? {
+        while let Some(piece) = merge.next_piece(self.config.piece_bytes).await? {
             draft.add(&piece).await?;
         }
         Ok(draft.finish().await?)

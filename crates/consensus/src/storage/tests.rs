@@ -62,9 +62,9 @@ fn on_a_disk<F: Future<Output = ()> + 'static>(test: impl FnOnce(Volume) -> F + 
 }
 
 async fn open() -> Result<Storage<Slots>, StartError> {
-    let tuning = Tuning { segment_bytes: 1000, piece_bytes: 3000, ..Tuning::default() };
+    let config = Config { segment_bytes: 1000, piece_bytes: 3000, ..Config::default() };
     let directory = Directory::lock(Path::new("/data")).await?;
-    let storage = Storage::open(&directory, &tuning).await?;
+    let storage = Storage::open(&directory, &config).await?;
     let badge = Badge { cluster: ClusterId(1), id: storage.id, addr: "a:1".into(), peers: Vec::new() };
     directory.write_badge(&badge).await.unwrap();
     Ok(storage)

@@ -8,13 +8,13 @@ use std::time::Duration;
 use protocol::messages::members::{Condition, ListMembers, Member, Role};
 use protocol::{Addr, Refusal, Request};
 use rpc::{CallError, Coordinators, Identity, Router};
-use tallyfs_consensus::{Config, Consensus, Leadership, StartError, Tuning};
+use tallyfs_consensus::{Config, Consensus, Leadership, StartError, StartOptions};
 use world::{Machine, World};
 
 use crate::tally::{Put, Tally};
 
 pub const DIR: &str = "/data";
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -95,20 +95,20 @@ impl Node {
 pub struct Cluster {
     pub world: World,
     pub nodes: Vec<Node>,
-    pub tuning: Tuning,
+    pub config: Config,
     pub referee: Rc<RefCell<Referee>>,
 }
 
 impl Cluster {
-    pub fn blank(world: &World, prefix: &str, size: usize, tuning: Tuning) -> Self {
+    pub fn blank(world: &World, prefix: &str, size: usize, config: Config) -> Self {
         let nodes = (0..size).map(|index| Node::new(world, &format!("{prefix}{index}"))).collect();
-        let cluster = Self { world: world.clone(), nodes, tuning, referee: Rc::default() };
+        let cluster = Self { world: world.clone(), nodes, config, referee: Rc::default() };
         cluster.start_all();
         cluster
     }
 
     pub async fn new(world: &World, size: usize) -> Self {
-        let cluster = Self::blank(world, "m", size, Tuning::default());
+        let cluster = Self::blank(world, "m", size, Config::default());
         cluster.init().await;
         cluster
     }
@@ -137,9 +137,9 @@ impl Cluster {
     async fn run(&self, node: &Node) -> Result<StartError, StartError> {
         let (identity, mut router) = (Identity::default(), Router::default());
         let listener = runtime::net::listen(&node.addr).await.unwrap();
-        let (addr, peers, tuning) = (node.addr.clone(), self.addrs(), self.tuning.clone());
-        let config = Config { addr, dir: DIR.into(), peers, identity: identity.clone(), tuning };
-        let consensus = Consensus::<Tally>::start(config, &mut router).await?;
+        let (addr, peers, config) = (node.addr.clone(), self.addrs(), self.config.clone());
+        let options = StartOptions { addr, dir: DIR.into(), peers, identity: identity.clone(), config };
+        let consensus = Consensus::<Tally>::start(options, &mut router).await?;
         runtime::spawn(rpc::serve(listener, identity, router));
         node.running.replace(Some(consensus.clone()));
         let _running = Running(node.running.clone());
@@ -233,7 +233,7 @@ impl Cluster {
     pub async fn until(&self, what: &str, mut holds: impl AsyncFnMut() -> bool) {
         let began = runtime::now();
         while !holds().await {
-            if began.elapsed() > PATIENCE {
+            if began.elapsed() > TIMEOUT {
                 panic!("waited in vain for {what}: {:#?}", self.call(&ListMembers).await);
             }
             runtime::sleep(millis(5).max(began.elapsed() / 50)).await;

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use protocol::Refusal;
-use tallyfs_consensus::{InitError, Tuning};
+use tallyfs_consensus::{Config, InitError};
 use world::Pace;
 
 use crate::cluster::{Cluster, millis, seconds};
@@ -11,7 +11,7 @@ use crate::tally::{Put, Tally};
 #[test]
 fn blank_members_wait_for_init_which_happens_once() {
     world::run(1, |world| async move {
-        let cluster = Cluster::blank(&world, "m", 3, Tuning::default());
+        let cluster = Cluster::blank(&world, "m", 3, Config::default());
         cluster.stays_leaderless().await;
         let addrs = cluster.addrs();
         let outcomes =
@@ -64,7 +64,7 @@ fn slow_disks_cause_no_election_and_prevent_none() {
     for seed in 0..10 {
         world::run(seed, |world| async move {
             let cluster =
-                Cluster::blank(&world, "m", 5, Tuning { snapshot_after_bytes: 2000, ..Tuning::default() });
+                Cluster::blank(&world, "m", 5, Config { snapshot_after_bytes: 2000, ..Config::default() });
             cluster.init().await;
             for node in &cluster.nodes {
                 node.machine.disk().set_pace(Pace { sync: millis(300)..=millis(900), ..Pace::default() });

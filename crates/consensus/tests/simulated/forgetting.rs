@@ -3,7 +3,7 @@
 use protocol::messages::members::{AddMember, Condition, ForgetMember, Role};
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{ClusterId, Refusal};
-use tallyfs_consensus::{Backup, StartError, Tuning};
+use tallyfs_consensus::{Backup, Config, StartError};
 use world::{Job, Machine, Pace, World};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
@@ -17,8 +17,8 @@ fn wipe(node: &Node) {
 #[test]
 fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
     world::run(1, |world| async move {
-        let tuning = Tuning { snapshot_after_bytes: 4000, piece_bytes: 1000, ..Tuning::default() };
-        let cluster = Cluster::blank(&world, "m", 3, tuning);
+        let config = Config { snapshot_after_bytes: 4000, piece_bytes: 1000, ..Config::default() };
+        let cluster = Cluster::blank(&world, "m", 3, config);
         cluster.init().await;
         cluster.commit(300).await;
         let [_, wiped, _] = cluster.roles().await;
@@ -34,7 +34,7 @@ fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
 fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
     world::run(1, |world| async move {
         let cluster =
-            Cluster::blank(&world, "m", 3, Tuning { snapshot_after_bytes: 400, ..Tuning::default() });
+            Cluster::blank(&world, "m", 3, Config { snapshot_after_bytes: 400, ..Config::default() });
         cluster.init().await;
         let [leader, wiped, _] = cluster.roles().await;
         let (leadership, put) =
@@ -56,8 +56,8 @@ fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
 fn a_member_that_stops_at_any_step_of_taking_a_snapshot_catches_up() {
     let stop_after = |steps, stop: fn(&Machine)| {
         world::run(steps, move |world| async move {
-            let tuning = Tuning { snapshot_after_bytes: 4000, ..Tuning::default() };
-            let cluster = Cluster::blank(&world, "m", 3, tuning);
+            let config = Config { snapshot_after_bytes: 4000, ..Config::default() };
+            let cluster = Cluster::blank(&world, "m", 3, config);
             cluster.init().await;
             cluster.commit(10).await;
             let [_, behind, _] = cluster.roles().await;
@@ -84,7 +84,7 @@ fn a_member_that_stops_at_any_step_of_taking_a_snapshot_catches_up() {
 fn a_deposed_leaders_work_never_sees_the_machine_go_back() {
     world::run(1, |world| async move {
         let cluster =
-            Cluster::blank(&world, "m", 3, Tuning { snapshot_after_bytes: 4000, ..Tuning::default() });
+            Cluster::blank(&world, "m", 3, Config { snapshot_after_bytes: 4000, ..Config::default() });
         cluster.init().await;
         let deposed = cluster.leader().await;
         let _still_held = deposed.leadership().unwrap();
@@ -118,8 +118,8 @@ fn a_damaged_member_sets_its_data_aside_and_rejoins() {
 #[test]
 fn rot_does_not_gather_on_running_members() {
     world::run(1, |world| async move {
-        let tuning = Tuning { snapshot_after_bytes: 4000, scrub_interval: seconds(10), ..Tuning::default() };
-        let cluster = Cluster::blank(&world, "m", 3, tuning);
+        let config = Config { snapshot_after_bytes: 4000, scrub_interval: seconds(10), ..Config::default() };
+        let cluster = Cluster::blank(&world, "m", 3, config);
         cluster.init().await;
         cluster.commit(100).await;
         runtime::sleep(seconds(1)).await;
@@ -275,7 +275,7 @@ fn an_old_image_of_a_lone_voter_does_not_elect_itself() {
 fn an_old_image_does_not_revive_a_deposed_leader() {
     world::run(1, |world| async move {
         let cluster =
-            Cluster::blank(&world, "m", 3, Tuning { cut_off_after: seconds(50), ..Tuning::default() });
+            Cluster::blank(&world, "m", 3, Config { check_quorum_timeout: seconds(50), ..Config::default() });
         cluster.init().await;
         let [deposed, one, other] = cluster.roles().await;
         let images = [&one, &other].map(|node| node.machine.disk().image());
@@ -305,14 +305,14 @@ fn an_old_image_does_not_revive_a_deposed_leader() {
 /// That member can't ask the leader. Gives the leader, a third member that it has yet to reach, and the proposal.
 async fn with_a_forgotten_answer(world: &World) -> (Cluster, Node, Node, Job<Result<(), Refusal>>) {
     // Without the cut-off, and with no elections, only the answer's expiry stands in the way.
-    let (shortest_election_wait, longest_election_wait) = (seconds(12), seconds(13));
-    let tuning = Tuning {
-        cut_off_after: seconds(50),
-        shortest_election_wait,
-        longest_election_wait,
-        ..Tuning::default()
+    let (election_timeout_min, election_timeout_max) = (seconds(12), seconds(13));
+    let config = Config {
+        check_quorum_timeout: seconds(50),
+        election_timeout_min,
+        election_timeout_max,
+        ..Config::default()
     };
-    let cluster = Cluster::blank(world, "m", 5, tuning);
+    let cluster = Cluster::blank(world, "m", 5, config);
     cluster.init().await;
     let [leader, forgetful, late, fourth, fifth] = cluster.roles().await;
     let (network, image) = (world.network(), forgetful.machine.disk().image());
@@ -378,7 +378,7 @@ fn four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_imag
     for old_images_tolerated in [1, 2] {
         world::run(1, move |world| async move {
             let cluster =
-                Cluster::blank(&world, "m", 5, Tuning { old_images_tolerated, ..Tuning::default() });
+                Cluster::blank(&world, "m", 5, Config { old_images_tolerated, ..Config::default() });
             cluster.init().await;
             cluster.nodes.iter().for_each(|node| node.machine.cut_power());
             cluster.nodes[1..].iter().for_each(|node| cluster.start(node));

@@ -3,7 +3,7 @@
 use protocol::Refusal;
 use protocol::messages::members::{AddMember, RemoveMember};
 use rpc::CallError;
-use tallyfs_consensus::{StartError, Tuning};
+use tallyfs_consensus::{Config, StartError};
 
 use crate::cluster::{Cluster, Node};
 
@@ -62,7 +62,7 @@ fn a_directory_of_another_member_or_cluster_is_refused() {
             node.machine.cut_power();
             node.machine.disk().wipe();
         }
-        Cluster::blank(&world, "m", 3, Tuning::default()).init().await;
+        Cluster::blank(&world, "m", 3, Config::default()).init().await;
         assert!(matches!(start_on(&own_image).await, StartError::OtherCluster { .. }));
     });
 }

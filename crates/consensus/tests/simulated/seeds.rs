@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use parking_lot::Mutex;
-use tallyfs_consensus::Tuning;
+use tallyfs_consensus::Config;
 use world::{Image, Pace, World};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
@@ -55,15 +55,15 @@ fn a_seed_replays_exactly() {
 /// Each era has faults of every kind, but only one member's disk forgets. Then there is calm until all is whole.
 async fn run(world: World) -> World {
     let random = world.random();
-    let tuning = Tuning {
-        demote_after: random.time(seconds(1)..=seconds(30)),
+    let config = Config {
+        demotion_timeout: random.time(seconds(1)..=seconds(30)),
         snapshot_after_bytes: random.spread(1000..=100_000) as u64,
         snapshot_layers: random.between(2..=4),
         segment_bytes: random.spread(200..=100_000) as u64,
         piece_bytes: random.spread(1000..=100_000),
-        ..Tuning::default()
+        ..Config::default()
     };
-    let cluster = Cluster::blank(&world, "m", *random.pick(&[1, 2, 3, 3, 3, 4, 5, 5, 5]), tuning);
+    let cluster = Cluster::blank(&world, "m", *random.pick(&[1, 2, 3, 3, 3, 4, 5, 5, 5]), config);
     cluster.nodes.iter().for_each(|node| node.machine.set_clock_drift(random.below(20_000) as i64 - 10_000));
     cluster.init().await;
     let mut images: Vec<_> = cluster.nodes.iter().map(|node| vec![node.machine.disk().image()]).collect();

@@ -46,17 +46,17 @@ pub use uptime::Uptime;
 pub struct Settings {
     pub chunk_size: ChunkSize,
     /// How long a lease lasts without a renewal (S3).
-    pub lease_time: Duration,
+    pub lease_duration: Duration,
     /// How long a server may be missing before its chunks are copied elsewhere.
     pub repair_delay: Duration,
     /// How long a removed file can be brought back (S20).
-    pub trash_time: Duration,
+    pub trash_retention: Duration,
 }
 
 impl Settings {
     /// How long a primary may take a renewal to last, if its clock runs slow (S3).
-    pub fn longest_lease_time(&self) -> Duration {
-        self.lease_time * 9 / 8
+    pub fn lease_duration_max(&self) -> Duration {
+        self.lease_duration * 9 / 8
     }
 }
 
@@ -64,9 +64,9 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             chunk_size: ChunkSize::DEFAULT,
-            lease_time: Duration::from_secs(10),
+            lease_duration: Duration::from_secs(10),
             repair_delay: Duration::from_secs(5 * 60),
-            trash_time: Duration::from_secs(24 * 60 * 60),
+            trash_retention: Duration::from_secs(24 * 60 * 60),
         }
     }
 }

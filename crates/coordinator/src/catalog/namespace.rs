@@ -283,7 +283,7 @@ impl Catalog {
 
     /// Looks through the open leases rather than the directory, which may hold a million files.
     fn throw_away(&mut self, id: FileId, path: &FilePath) -> Result<Answer, Refusal> {
-        let expires = self.uptime() + self.settings().trash_time;
+        let expires = self.uptime() + self.settings().trash_retention;
         let place = Place::Trash { path: path.clone(), removed: self.now(), expires };
         // Only a long path adds to what is used, and then whoever removes it is charged.
         if place.quota_units() > 1 {

@@ -13,7 +13,7 @@ use super::Leader;
 use crate::catalog::Catalog;
 
 /// An old catalog takes more memory the more that the live one changes, so it isn't kept for a caller that has gone.
-const READER_PATIENCE: Duration = Duration::from_secs(60);
+const READER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Outgoing {
     nonce: Nonce,
@@ -32,7 +32,7 @@ impl Leader {
         *self.backup.lock().await = Some(Outgoing { nonce: begin.nonce, blocks, given: 0, last: None });
         self.spawn(async move {
             for block in backup.blocks().map(Some).chain([None]) {
-                if runtime::timeout(READER_PATIENCE, sender.send(block)).await != Ok(Ok(())) {
+                if runtime::timeout(READER_TIMEOUT, sender.send(block)).await != Ok(Ok(())) {
                     return;
                 }
             }

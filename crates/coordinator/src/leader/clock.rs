@@ -30,7 +30,7 @@ impl Leader {
     /// Keeps the catalog's uptime and its record of who is down fresh, since an election loses what isn't in the log.
     pub(super) async fn mark_time(self: Arc<Self>) {
         loop {
-            runtime::sleep(self.tuning.heartbeat_interval / 4).await;
+            runtime::sleep(self.config.heartbeat_interval / 4).await;
             if let Some(command) = self.read(|catalog| self.next_mark(catalog)) {
                 let _ = self.propose(command).await;
             }
@@ -45,9 +45,9 @@ impl Leader {
         }
         let is_in_grace = |since: &Uptime| *since + catalog.settings().repair_delay > catalog.uptime();
         let interval = if catalog.down_since().values().any(is_in_grace) {
-            self.tuning.heartbeat_interval
+            self.config.heartbeat_interval
         } else {
-            self.tuning.uptime_interval
+            self.config.uptime_interval
         };
         // However short a leader's term is, most of it is recorded.
         let unrecorded = uptime.since(catalog.uptime())?;

@@ -14,7 +14,7 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::{HandOverCause, Leader};
-use crate::Tuning;
+use crate::Config;
 use crate::backoff::Backoff;
 use crate::catalog::{Command, Grant, ServerNumber, Stage};
 
@@ -46,19 +46,19 @@ impl Complaints {
         self.by_file.get(&file).map_or(&[], |history| &history.shunned)
     }
 
-    pub fn note_lateness(&mut self, file: FileId, now: Instant, tuning: &Tuning) {
-        self.by_file.entry(file).or_default().lateness.strike(now, tuning);
+    pub fn note_lateness(&mut self, file: FileId, now: Instant, config: &Config) {
+        self.by_file.entry(file).or_default().lateness.strike(now, config);
     }
 
-    pub fn notify_timeout(&self, file: FileId, now: Instant, tuning: &Tuning) -> Duration {
-        let strikes = self.by_file.get(&file).map_or(0, |history| history.lateness.strikes(now, tuning));
-        tuning.notify_timeout * (1 << strikes.saturating_sub(1).min(3))
+    pub fn notify_timeout(&self, file: FileId, now: Instant, config: &Config) -> Duration {
+        let strikes = self.by_file.get(&file).map_or(0, |history| history.lateness.strikes(now, config));
+        config.notify_timeout * (1 << strikes.saturating_sub(1).min(3))
     }
 
     /// Whether the file's back-off is over, or has lasted for `at_most`.
-    fn heeds_lateness(&self, file: FileId, at_most: Duration, now: Instant, tuning: &Tuning) -> bool {
+    fn heeds_lateness(&self, file: FileId, at_most: Duration, now: Instant, config: &Config) -> bool {
         let Some(History { lateness, .. }) = self.by_file.get(&file) else { return true };
-        lateness.has_waited(lateness.wait(LATENESS_FORGIVEN, tuning).min(at_most), now)
+        lateness.has_waited(lateness.wait(LATENESS_FORGIVEN, config).min(at_most), now)
     }
 
     /// Notes that a client can't reach `primary`, unless the file or the principal has moved leases too often lately.
@@ -68,7 +68,7 @@ impl Complaints {
         primary: ServerNumber,
         principal: Principal,
         now: Instant,
-        tuning: &Tuning,
+        config: &Config,
     ) -> bool {
         let refilled_at = self.moves_refilled_at.get(&principal).map_or(now, |at| now.max(*at));
         if refilled_at - now >= MOVE_BURST * MOVE_INTERVAL {
@@ -76,13 +76,12 @@ impl Complaints {
         }
         let History { moves, shunned, .. } = self.by_file.entry(file).or_default();
         // Hundreds of appenders may complain of one lease at once, and that is one complaint.
-        let wait =
-            moves.wait(MOVES_FORGIVEN, tuning).clamp(tuning.first_backoff / 2, tuning.first_backoff * 8);
+        let wait = moves.wait(MOVES_FORGIVEN, config).clamp(config.backoff_min / 2, config.backoff_min * 8);
         if !moves.has_waited(wait, now) {
             return false;
         }
         self.moves_refilled_at.insert(principal, refilled_at + MOVE_INTERVAL);
-        moves.strike(now, tuning);
+        moves.strike(now, config);
         shunned.retain(|server| *server != primary);
         shunned.drain(..shunned.len().saturating_sub(MOST_SHUNNED - 1));
         shunned.push(primary);
@@ -90,10 +89,11 @@ impl Complaints {
     }
 
     /// A shunned primary is remembered for many tenures, or each hand-over would stall the same client again.
-    pub fn forget_old(&mut self, now: Instant, tuning: &Tuning) {
+    pub fn forget_old(&mut self, now: Instant, config: &Config) {
         self.moves_refilled_at.retain(|_, at| *at > now);
         self.by_file.retain(|_, history| {
-            history.lateness.strikes(now, tuning) > 0 || !history.moves.has_waited(10 * tuning.tenure, now)
+            history.lateness.strikes(now, config) > 0
+                || !history.moves.has_waited(10 * config.rotation_interval, now)
         });
     }
 }
@@ -133,7 +133,7 @@ impl Leader {
         if is_slow && self.is_swamped(&grant, report_failure.suspect) {
             runtime::probe("a lease is handed over from a swamped disk");
             self.wards.lock().entry(report_failure.lease).and_modify(|ward| ward.swamped = true);
-            self.complaints.lock().note_lateness(report_failure.lease.file, runtime::now(), &self.tuning);
+            self.complaints.lock().note_lateness(report_failure.lease.file, runtime::now(), &self.config);
             self.blame(&grant, Some(report_failure.suspect));
             return self.move_on(self.hand_over(report_failure.lease, HandOverCause::Overloaded)).await;
         }
@@ -148,23 +148,23 @@ impl Leader {
         let roster = self.roster.read();
         replica.and_then(|replica| roster.report(grant.disks[replica])).is_some_and(|report| {
             let backlog_bytes = report.append_bytes_per_second as f64 * report.append_latency.as_secs_f64();
-            backlog_bytes >= self.tuning.swamped_bytes as f64
+            backlog_bytes >= self.config.overloaded_bytes as f64
         })
     }
 
     fn heeds(&self, ReportFailure { lease, suspect, cause, .. }: &ReportFailure) -> bool {
-        let (tuning, now) = (&self.tuning, runtime::now());
+        let (config, now) = (&self.config, runtime::now());
         let at_most = match cause {
             // The lease can't go on after any of these.
             Cause::Gone | Cause::DiskFailed | Cause::Refused => return true,
-            Cause::Silent => tuning.missing_time,
-            Cause::Slow => tuning.longest_backoff / 2,
+            Cause::Silent => config.heartbeat_timeout,
+            Cause::Slow => config.backoff_max / 2,
         };
         // When most servers are called slow it is the load, and a lease is as well off where it is.
         let server = self.read(|catalog| catalog.server_run_by(*suspect));
         let futile = *cause == Cause::Slow && server.is_some_and(|it| self.roster.read().cannot_spare(it));
         let young = self.wards.lock().get(lease).is_none_or(|ward| now - ward.since < at_most);
-        !(futile && young) && self.complaints.lock().heeds_lateness(lease.file, at_most, now, tuning)
+        !(futile && young) && self.complaints.lock().heeds_lateness(lease.file, at_most, now, config)
     }
 
     pub async fn cannot_reach(
@@ -180,7 +180,7 @@ impl Leader {
             catalog.server_run_by(grant.lease.primary().incarnation)
         });
         let heeded =
-            |it| self.complaints.lock().heeds_client(lease.file, it, principal, runtime::now(), &self.tuning);
+            |it| self.complaints.lock().heeds_client(lease.file, it, principal, runtime::now(), &self.config);
         if !primary.is_some_and(heeded) {
             return Ok(());
         }
@@ -214,7 +214,7 @@ impl Leader {
         let Stage::Ending { reason, suspect } = grant.stage else { return None };
         let (id, now) = (grant.lease.id, runtime::now());
         if matches!(reason, Reason::Reported(Cause::Silent | Cause::Slow) | Reason::LeaseUnacknowledged) {
-            self.complaints.lock().note_lateness(id.file, now, &self.tuning);
+            self.complaints.lock().note_lateness(id.file, now, &self.config);
         }
         if matches!(
             reason,

@@ -90,7 +90,7 @@ impl Leader {
                     hearing.expected[replica] = false;
                     if answer.is_some() {
                         (hearing.fence_reply[replica], hearing.given_by[replica]) = (answer, run_by(replica));
-                        hearing.wait_ends.get_or_insert(runtime::now() + self.tuning.witness_time);
+                        hearing.wait_ends.get_or_insert(runtime::now() + self.config.fence_reply_delay);
                     } else {
                         let delay = (2 * delay).clamp(FIRST_RETRY_TIME, LONGEST_RETRY_TIME);
                         fences.push(self.fence(grant, replica, delay));
@@ -175,7 +175,7 @@ impl Leader {
                 Some(presence) => presence.last_heard.unwrap_or(self.began),
                 None => runtime::now(),
             };
-            renewed + catalog.settings().longest_lease_time()
+            renewed + catalog.settings().lease_duration_max()
         })
     }
 

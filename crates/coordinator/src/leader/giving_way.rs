@@ -46,7 +46,7 @@ impl Drought {
 impl Leader {
     /// `count_calls` is what this member would answer to [`CountServerCalls`].
     pub async fn stay_within_reach(self: Arc<Self>, count_calls: impl Fn() -> u64) {
-        let (pool, interval) = (Pool::new(self.identity.to_coordinators()), self.tuning.heartbeat_interval);
+        let (pool, interval) = (Pool::new(self.identity.to_coordinators()), self.config.heartbeat_interval);
         let (mut ours, mut theirs) = (count_calls(), BTreeMap::<Addr, u64>::new());
         let mut drought = Drought::default();
         loop {

@@ -35,7 +35,7 @@ impl Leader {
                 // A server that turns healthy is no file's news, so this has to look again by itself.
                 Prospect::Unleased => match self.grant(file, token).await {
                     Err(Refusal::Full) => return Err(Refusal::Full),
-                    granted => (granted.map(|()| None), runtime::now() + self.tuning.progress_interval),
+                    granted => (granted.map(|()| None), runtime::now() + self.config.progress_interval),
                 },
             };
             let _ = runtime::timeout_at(look_again.min(deadline), news).await;
@@ -107,7 +107,7 @@ impl Leader {
     fn place(&self, file: FileId) -> Result<Terms, Refusal> {
         let shunned = self.complaints.lock().shunned(file).to_vec();
         let reach =
-            self.read(|catalog| catalog.live_file(file).map(|_| self.tuning.reach(catalog.chunk_size())))?;
+            self.read(|catalog| catalog.live_file(file).map(|_| self.config.reach(catalog.chunk_size())))?;
         Ok(Terms { replicas: self.roster.write().place(file, &shunned, runtime::now())?, reach })
     }
 

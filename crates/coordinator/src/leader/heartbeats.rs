@@ -31,7 +31,7 @@ impl Leader {
         }
         let known = |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
         let confirmed = if is_known && self.is_routine(&heartbeat) {
-            self.leadership.confirm_at_leisure(self.tuning.heartbeat_interval / ROUTINE_ROUNDS).await
+            self.leadership.confirm_at_leisure(self.config.heartbeat_interval / ROUTINE_ROUNDS).await
         } else {
             self.leadership.confirm().await
         };
@@ -52,8 +52,8 @@ impl Leader {
             Ok(HeartbeatReply {
                 log_position: catalog.log_position(),
                 assignments: catalog.assignments(heartbeat.incarnation),
-                lease_time: catalog.settings().lease_time,
-                interval: self.tuning.heartbeat_interval,
+                lease_duration: catalog.settings().lease_duration,
+                interval: self.config.heartbeat_interval,
                 file_tokens: self
                     .identity
                     .credentials()
@@ -103,7 +103,7 @@ impl Leader {
             let now = runtime::now();
             let missing = self.roster.write().tick(now);
             missing.into_iter().for_each(|number| self.read(|catalog| self.give_up_on(catalog, number)));
-            self.complaints.lock().forget_old(now, &self.tuning);
+            self.complaints.lock().forget_old(now, &self.config);
             self.news.forget_unawaited();
             runtime::sleep(interval).await;
         }

@@ -21,7 +21,7 @@ impl Leader {
         let request = Tail { lease, from, max_bytes: 0, wait };
         match self
             .tails
-            .call(&grant.lease.primary().addr, request, principal, self.tuning.heartbeat_interval)
+            .call(&grant.lease.primary().addr, request, principal, self.config.heartbeat_interval)
             .await
         {
             Ok(mark) => Ok(mark),
@@ -33,7 +33,7 @@ impl Leader {
     pub async fn locate(self: Arc<Self>, locate: Locate) -> Result<Layout, Refusal> {
         let turn = self.look_ups.acquire().await;
         self.confirm().await?;
-        let locate = Locate { limit: locate.limit.min(self.tuning.chunks_per_layout), ..locate };
+        let locate = Locate { limit: locate.limit.min(self.config.chunks_per_layout), ..locate };
         let mut layout = self.layout(&locate)?;
         drop(turn);
         // A reader would find that the primary hasn't heard of the lease. Its steward settles that within a notification.

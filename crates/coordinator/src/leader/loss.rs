@@ -76,7 +76,7 @@ impl Leader {
     /// The alarm lasts for as long as some server keeps raising it, and a while after.
     pub fn check_history(&self) -> Result<(), Refusal> {
         let mut alarm = self.alarm.lock();
-        let has_lapsed = |(_, shown): (_, Instant)| shown.elapsed() > self.tuning.longest_backoff;
+        let has_lapsed = |(_, shown): (_, Instant)| shown.elapsed() > self.config.backoff_max;
         alarm.take_if(|alarm| !alarm.is_latched && alarm.shown.is_some_and(has_lapsed));
         alarm.as_ref().map_or(Ok(()), |alarm| Err(alarm.refusal()))
     }
@@ -102,7 +102,7 @@ impl Leader {
         let _accepting = self.accepting_loss.lock().await;
         let Some(raised) = self.alarm.lock().as_ref().map(|alarm| alarm.raised) else { return Ok(()) };
         // Every lease has to run out first, those of the lost history too (S3).
-        runtime::sleep_until(raised + self.read(|catalog| catalog.settings().longest_lease_time())).await;
+        runtime::sleep_until(raised + self.read(|catalog| catalog.settings().lease_duration_max())).await;
         let Some(Loss { newest_shown, silent }) = self.loss() else { return Ok(()) };
         if silent.len() > SILENT_TOLERATED && !accept.without_silent {
             return Err(Refusal::Invalid(format!(

@@ -45,7 +45,7 @@ use self::complaints::Complaints;
 use self::failover_rate::FailoverRate;
 use self::lease_ends::HandOverCause;
 use self::news::News;
-use crate::Tuning;
+use crate::Config;
 use crate::catalog::{Answer, Catalog, Change, Command};
 use crate::relay::Relay;
 use crate::repair::{self, Repair};
@@ -56,7 +56,7 @@ use crate::traffic::Chronicle;
 const SEALS_QUEUED: usize = 4096;
 
 pub(crate) struct Leader {
-    pub tuning: Tuning,
+    pub config: Config,
     pub roster: RwLock<Roster>,
     /// Each lease that gets provisional chunks, as soon as its seal has committed.
     pub seals: broadcast::Sender<LeaseId>,
@@ -116,17 +116,17 @@ impl Leader {
         leadership: Leadership<Catalog>,
         addr: &Addr,
         identity: &Identity,
-        tuning: &Tuning,
+        config: &Config,
     ) -> Result<Arc<Self>, Refusal> {
         let clock = consensus.read(Clock::carry_on);
         open_epoch(&consensus, &leadership, &clock, identity).await?;
         let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
         let leader = Arc::new(Self {
-            tuning: tuning.clone(),
-            roster: RwLock::new(Roster::new(&catalog, tuning.clone(), began)),
+            config: config.clone(),
+            roster: RwLock::new(Roster::new(&catalog, config.clone(), began)),
             seals: broadcast::Sender::new(SEALS_QUEUED),
             identity: identity.clone(),
-            repair: Repair::new(identity.clone(), catalog.limits(), &tuning.repair),
+            repair: Repair::new(identity.clone(), catalog.limits(), &config.repair),
             began,
             clock,
             addr: addr.clone(),
@@ -137,7 +137,7 @@ impl Leader {
             last_clone: Mutex::default(),
             accepting_loss: Default::default(),
             backup: Default::default(),
-            look_ups: Semaphore::new(tuning.look_ups_at_once),
+            look_ups: Semaphore::new(config.look_ups_at_once),
             news: News::default(),
             wards: Mutex::default(),
             granting: Mutex::default(),

@@ -35,7 +35,7 @@ impl Leader {
 
     pub async fn list(self: Arc<Self>, list: List) -> Result<Page, Refusal> {
         self.confirm().await?;
-        self.read(Catalog::clone).list(&list, self.tuning.entries_per_page)
+        self.read(Catalog::clone).list(&list, self.config.entries_per_page)
     }
 
     pub async fn make_directory(

@@ -25,7 +25,7 @@ impl Leader {
 
     /// Records finished chunks and raises limits, for all leases together. What fails is reported again.
     pub(super) async fn record_progress(self: Arc<Self>) {
-        let reach = self.tuning.reach(self.read(Catalog::chunk_size));
+        let reach = self.config.reach(self.read(Catalog::chunk_size));
         loop {
             self.progress_arrived.notified().await;
             let mut waiting = std::mem::take(&mut *self.progress.lock()).into_values().peekable();
@@ -37,7 +37,7 @@ impl Leader {
                 }
                 let _ = self.propose(Command::Progress { reports, reach }).await;
             }
-            runtime::sleep(self.tuning.progress_interval).await;
+            runtime::sleep(self.config.progress_interval).await;
         }
     }
 }

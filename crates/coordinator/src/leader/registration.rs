@@ -67,7 +67,7 @@ impl Leader {
             let Some(rival) = rival.filter(|rival| rival.incarnation != register.incarnation) else {
                 continue;
             };
-            if self.fences.call(&rival.addr, &Ping, self.tuning.notify_timeout).await == Ok(rival.incarnation)
+            if self.fences.call(&rival.addr, &Ping, self.config.notify_timeout).await == Ok(rival.incarnation)
             {
                 let complaint = format!(
                     "{} can't join: its disk {id} is a copy of one that {} is running; empty its directory",
@@ -82,6 +82,6 @@ impl Leader {
 
     pub(super) fn clone_alarm(&self) -> Option<String> {
         let (refused, complaint) = self.last_clone.lock().clone()?;
-        (refused.elapsed() < self.tuning.missing_time).then_some(complaint)
+        (refused.elapsed() < self.config.heartbeat_timeout).then_some(complaint)
     }
 }

@@ -94,7 +94,8 @@ impl Leader {
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
         alarms.add_leases(catalog, roster, |grant| {
             let fenced = self.wards.lock().get(&grant.lease.id).and_then(|ward| ward.fenced);
-            grant.stage == Stage::Skipped || fenced.is_some_and(|at| now - at >= self.tuning.missing_time)
+            grant.stage == Stage::Skipped
+                || fenced.is_some_and(|at| now - at >= self.config.heartbeat_timeout)
         });
         alarms.add_chunks(replication);
         alarms.add_servers(catalog, roster, now, runtime::wall_time());

@@ -81,7 +81,7 @@ impl Leader {
     }
 
     async fn announce(self: &Arc<Self>, lease: &Lease) {
-        let time = self.complaints.lock().notify_timeout(lease.id.file, runtime::now(), &self.tuning);
+        let time = self.complaints.lock().notify_timeout(lease.id.file, runtime::now(), &self.config);
         match try_join_all(lease.replicas.iter().map(|replica| self.notify_lease(lease.id, replica, time)))
             .await
         {
@@ -107,7 +107,7 @@ impl Leader {
         replica: &ReplicaSlot,
         time: Duration,
     ) -> Result<(), Incarnation> {
-        let (order, at_most) = (NotifyLease { lease }, time.max(self.tuning.missing_time));
+        let (order, at_most) = (NotifyLease { lease }, time.max(self.config.heartbeat_timeout));
         tokio::select! {
             biased;
             notified = self.notifications.call(&replica.addr, &order, at_most) => notified
@@ -141,9 +141,9 @@ impl Leader {
         let first_finished =
             self.read(|it| Some(it.table().row(id.file, it.lease(id)?.lease.first)?.finished()));
         let age = first_finished.and_then(|finished| self.clock.uptime().since(finished)).unwrap_or_default();
-        let at_most = (2 * self.tuning.tenure).saturating_sub(age);
+        let at_most = (2 * self.config.rotation_interval).saturating_sub(age);
         for _ in 0..TENURES_OF_A_SLOW_FILE {
-            runtime::sleep(runtime::jitter(self.tuning.tenure).min(at_most)).await;
+            runtime::sleep(runtime::jitter(self.config.rotation_interval).min(at_most)).await;
             if self.grant_of(id).is_some_and(|grant| grant.lease.unrecorded > grant.lease.first) {
                 break;
             }
@@ -152,9 +152,9 @@ impl Leader {
     }
 
     async fn press_hand_over(self: &Arc<Self>, lease: &Lease) {
-        let deadline = runtime::now() + self.tuning.hand_over_time;
+        let deadline = runtime::now() + self.config.hand_over_timeout;
         // Without the notification, it hears at its next heartbeat.
-        let _ = self.notify_lease(lease.id, lease.primary(), self.tuning.hand_over_time).await;
+        let _ = self.notify_lease(lease.id, lease.primary(), self.config.hand_over_timeout).await;
         runtime::sleep_until(deadline).await;
         runtime::probe("a hand-over is overdue");
         self.insist(Command::End { lease: lease.id, reason: Reason::HandOverOverdue, suspect: None }).await;
@@ -163,7 +163,7 @@ impl Leader {
     /// Proposes a command that moves the lease to another stage. That the steward sees it move is what ends this.
     async fn insist(self: &Arc<Self>, command: Command) {
         while self.propose(command.clone()).await.is_err() {
-            runtime::sleep(self.tuning.progress_interval).await;
+            runtime::sleep(self.config.progress_interval).await;
         }
     }
 }

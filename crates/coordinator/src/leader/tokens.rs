@@ -44,7 +44,7 @@ impl Leader {
     ) -> Result<GrantedFileToken, Refusal> {
         self.check_secured()?;
         self.confirm().await?;
-        let lasts = self.tuning.file_token_lifetime;
+        let lasts = self.config.file_token_lifetime;
         let file_token =
             self.read(|catalog| catalog.file_token(&token, file, runtime::wall_time(), lasts))?;
         Ok(GrantedFileToken { file_token, lasts })

@@ -15,7 +15,7 @@ use runtime::Instant;
 
 use super::fleet::Fleet;
 use super::reconcile::{self, Differences};
-use super::{REST_FACTOR, Tuning, errands};
+use super::{Config, REST_FACTOR, errands};
 use crate::catalog::{Catalog, DiskNumber, Replica, Row};
 use crate::leader::Leader;
 
@@ -86,15 +86,15 @@ impl Audits {
     }
 
     /// Marks as busy those that have waited longest.
-    fn take_due(&mut self, routine: Duration, tuning: &Tuning, now: Instant) -> Vec<DiskNumber> {
+    fn take_due(&mut self, routine: Duration, config: &Config, now: Instant) -> Vec<DiskNumber> {
         let is_due = |it: &DiskAudit| {
-            let hurried = (tuning.tick * (1 << it.unclean.min(16))).min(tuning.retry_time * 2);
+            let hurried = (config.tick * (1 << it.unclean.min(16))).min(config.retry_interval * 2);
             let wait = if it.is_wanted || it.unclean > 0 { hurried } else { routine };
             !it.is_busy && (it.last == Instant::BOOT || now - it.last >= wait)
         };
         let mut due: Vec<_> = self.0.iter_mut().filter(|(_, audit)| is_due(audit)).collect();
         due.sort_by_key(|(_, audit)| audit.last);
-        due.truncate(tuning.audits_at_once);
+        due.truncate(config.audits_at_once);
         for (_, audit) in &mut due {
             (audit.is_busy, audit.is_wanted, audit.last) = (true, false, now);
         }
@@ -107,15 +107,15 @@ impl Audits {
 }
 
 pub async fn keep_auditing(leader: Arc<Leader>) {
-    let tuning = &leader.tuning.repair;
+    let config = &leader.config.repair;
     loop {
         let (catalog, _) = leader.repair.glance(&leader);
         let routine =
-            INTERVAL_PER_CHUNK.mul_f64(catalog.table().total().chunks as f64).max(tuning.audit_interval);
-        let due = leader.repair.audits.lock().take_due(routine, tuning, runtime::now());
+            INTERVAL_PER_CHUNK.mul_f64(catalog.table().total().chunks as f64).max(config.audit_interval);
+        let due = leader.repair.audits.lock().take_due(routine, config, runtime::now());
         drop(catalog);
         let scan_time = if due.is_empty() { Duration::ZERO } else { audit(&leader, due).await };
-        runtime::sleep(tuning.tick.max(scan_time * REST_FACTOR)).await;
+        runtime::sleep(config.tick.max(scan_time * REST_FACTOR)).await;
     }
 }
 
@@ -184,7 +184,7 @@ async fn ask(
         let order = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
         let asking = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO);
         // The whole cycle waits for this, and listing takes no disk access.
-        listing.extend(runtime::timeout(leader.tuning.missing_time, asking).await.ok()?.ok()?);
+        listing.extend(runtime::timeout(leader.config.heartbeat_timeout, asking).await.ok()?.ok()?);
         if !listing.more {
             break;
         }

@@ -10,7 +10,7 @@ use protocol::messages::housekeeping::Limits;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
-use super::Tuning;
+use super::Config;
 use super::fleet::Place;
 use crate::catalog::ServerNumber;
 
@@ -114,11 +114,11 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn new(limits: Limits, tuning: &Tuning, now: Instant) -> Self {
+    pub fn new(limits: Limits, config: &Config, now: Instant) -> Self {
         Self {
             limits,
-            least_rate: tuning.least_bytes_per_second as f64,
-            harmless_latency: tuning.harmless_latency,
+            least_rate: config.least_bytes_per_second as f64,
+            harmless_latency: config.harmless_latency,
             buckets: FxHashMap::default(),
             pulses: BTreeMap::new(),
             cluster: Throttle::default(),

@@ -105,7 +105,7 @@ impl Work {
         let mut jobs = Vec::new();
         for need in Need::ALL.into_iter().filter(|need| *need < Need::Spread || may_tidy) {
             for _ in 0..self.queues[need as usize].len().min(CHUNKS_PER_CYCLE) {
-                if self.copying.len() >= cycle.leader.tuning.repair.copies_at_once
+                if self.copying.len() >= cycle.leader.config.repair.copies_at_once
                     || !cycle.budget.allows_anything(need == Need::Rescue, cycle.now)
                 {
                     return jobs;
@@ -147,7 +147,7 @@ impl Work {
         }
 
         let copies = |disk| self.copies_by_disk.get(&disk).copied().unwrap_or(0);
-        let has_slot = |disk| copies(disk) < leader.tuning.repair.copies_per_disk;
+        let has_slot = |disk| copies(disk) < leader.config.repair.copies_per_disk;
         let to = if need == Need::Balance {
             // One at a time, or a taker would be overfilled before the table showed it.
             match plan::find_move(catalog, &condition, row, |taker| copies(taker) == 0) {
@@ -172,7 +172,7 @@ impl Work {
         Step::Start(Job { handle, row: *row, to, sources, pace })
     }
 
-    fn finish(&mut self, job: &Job, outcome: Result<(), String>, retry_time: Duration) {
+    fn finish(&mut self, job: &Job, outcome: Result<(), String>, retry_interval: Duration) {
         self.copying.remove(&job.handle);
         job.disks().for_each(|disk| *self.copies_by_disk.entry(disk).or_default() -= 1);
         let failures = self.setbacks.remove(&job.handle).map_or(0, |setback| setback.failures);
@@ -183,7 +183,7 @@ impl Work {
         if self.setbacks.len() >= SETBACKS_KEPT {
             self.setbacks.clear();
         }
-        let wait = (retry_time / 8 * (1 << failures.min(16))).min(retry_time * LONGEST_SETBACK);
+        let wait = (retry_interval / 8 * (1 << failures.min(16))).min(retry_interval * LONGEST_SETBACK);
         let setback = Setback {
             failures: failures + 1,
             retry_at: runtime::now() + wait,
@@ -206,7 +206,7 @@ impl Job {
             reconcile::collect(&leader, replaced, &[handle]).await;
         }
         let outcome = outcome.map_err(|error| error.to_string());
-        leader.repair.work.lock().finish(&self, outcome, leader.tuning.repair.retry_time);
+        leader.repair.work.lock().finish(&self, outcome, leader.config.repair.retry_interval);
         leader.repair.work_changed.notify_one();
     }
 }
@@ -229,6 +229,6 @@ pub async fn keep_dispatching(leader: Arc<Leader>) {
         };
         drop(catalog);
         jobs.into_iter().for_each(|job| leader.spawn(job.run(leader.clone())));
-        runtime::sleep(leader.tuning.repair.tick / CYCLES_PER_TICK).await;
+        runtime::sleep(leader.config.repair.tick / CYCLES_PER_TICK).await;
     }
 }

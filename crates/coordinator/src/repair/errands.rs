@@ -70,10 +70,10 @@ pub async fn call<R: Request>(
     extra_time: Duration,
 ) -> Result<R::Reply, CallError> {
     leader.check_history()?;
-    let tuning = &leader.tuning.repair;
+    let config = &leader.config.repair;
     let missing = async {
         loop {
-            runtime::sleep(tuning.tick).await;
+            runtime::sleep(config.tick).await;
             if !leader.roster.read().is_up(disk) {
                 return CallError::Lost { addr: addr.clone(), reason: "it has gone missing".to_owned() };
             }
@@ -81,7 +81,7 @@ pub async fn call<R: Request>(
     };
     tokio::select! {
         biased;
-        reply = leader.repair.orders.call(addr, order, tuning.order_time + extra_time) => reply,
+        reply = leader.repair.orders.call(addr, order, config.order_timeout + extra_time) => reply,
         error = missing => Err(error),
     }
 }

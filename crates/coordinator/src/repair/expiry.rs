@@ -31,12 +31,12 @@ pub async fn keep_expiring(leader: Arc<Leader>) {
             let _ = propose(&leader, Housekeeping::SetMode { addr, mode: Mode::InService }).await;
         }
         let _ = tokio::join!(trim(&leader, overgrown), purge(&leader, expired));
-        runtime::sleep(rest.max(leader.tuning.repair.tick * TICKS_PER_CYCLE)).await;
+        runtime::sleep(rest.max(leader.config.repair.tick * TICKS_PER_CYCLE)).await;
     }
 }
 
 async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusal> {
-    let at_most = leader.tuning.repair.chunks_per_entry;
+    let at_most = leader.config.repair.chunks_per_entry;
     let now = leader.clock.uptime();
     for batch in overgrown.chunks(at_most as usize) {
         let mut files = batch.to_vec();
@@ -53,7 +53,7 @@ async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusa
 
 /// Dooms these entries of the trash, and frees some of what is doomed. The next cycle goes on with it.
 pub async fn purge(leader: &Arc<Leader>, trash: Vec<(Uptime, FileId)>) -> Result<(), Refusal> {
-    let at_most = leader.tuning.repair.chunks_per_entry;
+    let at_most = leader.config.repair.chunks_per_entry;
     for batch in trash.chunks(at_most as usize) {
         errands::discard(leader, Housekeeping::Purge { trash: batch.to_vec(), at_most }).await?;
     }

@@ -73,7 +73,7 @@ pub struct Fleet {
 pub struct Clocks {
     pub now: runtime::Instant,
     pub wall: SystemTime,
-    pub roll_call_time: Duration,
+    pub rediscovery_timeout: Duration,
 }
 
 impl Fleet {
@@ -139,7 +139,7 @@ fn standing(catalog: &Catalog, roster: &Roster, disk: DiskNumber, clocks: &Clock
     let has_failed = roster.report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
     let silence = presence.silence(clocks.now);
     match mode {
-        _ if presence.last_heard.is_none() && silence < clocks.roll_call_time => Standing::Unheard,
+        _ if presence.last_heard.is_none() && silence < clocks.rediscovery_timeout => Standing::Unheard,
         Mode::Maintenance { until } if clocks.wall < until => Standing::Away,
         _ if has_failed || catalog.disk(disk).state == DiskState::Absent => Standing::Lost,
         _ if mode != Mode::Draining && silence < catalog.settings().repair_delay => Standing::Away,

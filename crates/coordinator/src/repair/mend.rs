@@ -56,10 +56,10 @@ impl Mending {
 }
 
 async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
-    let tuning = &leader.tuning.repair;
-    runtime::sleep(tuning.head_start).await;
+    let config = &leader.config.repair;
+    runtime::sleep(config.finalize_delay).await;
     let mut chunks = BTreeMap::<ChunkIndex, Case>::new();
-    let (mut patience, mut pause) = (tuning.adopt_patience, tuning.tick / 8);
+    let (mut timeout, mut pause) = (config.adopt_timeout, config.tick / 8);
     while let Some((originals, rows)) =
         leader.read(|catalog| Some((catalog.provisional(lease)?.disks, catalog.provisional_rows(lease))))
     {
@@ -71,7 +71,7 @@ async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
                 .entry(row.index)
                 .or_insert_with(|| Case::new(lease.handle(row.index), row.version, originals));
         }
-        join_all(chunks.values_mut().map(|chunk| chunk.ask_around(&leader, patience))).await;
+        join_all(chunks.values_mut().map(|chunk| chunk.ask_around(&leader, timeout))).await;
         let replenishing: Vec<_> = chunks.values_mut().map(|chunk| chunk.replenish(&leader)).collect();
         let outcomes: Vec<_> = stream::iter(replenishing).buffer_unordered(COPIES_PER_LEASE).collect().await;
         let hold_up = match outcomes.into_iter().collect() {
@@ -87,7 +87,8 @@ async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
         }
         leader.repair.mending.lock().0.insert(lease, hold_up);
         runtime::sleep(runtime::jitter(pause)).await;
-        (patience, pause) = ((patience * 2).min(tuning.order_time), (pause * 2).min(tuning.retry_time / 2));
+        (timeout, pause) =
+            ((timeout * 2).min(config.order_timeout), (pause * 2).min(config.retry_interval / 2));
     }
     leader.repair.mending.lock().0.remove(&lease);
 }
@@ -144,7 +145,7 @@ impl Case {
 
     /// Asks every disk that may have the chunk to adopt it. A late one that matches becomes a holder, and a holder
     /// that doesn't match stops being one.
-    async fn ask_around(&mut self, leader: &Arc<Leader>, patience: Duration) {
+    async fn ask_around(&mut self, leader: &Arc<Leader>, timeout: Duration) {
         let Ok(row) = self.row(leader) else { return };
         if !self.confirmed.is_empty() {
             // Nothing else repairs a provisional chunk, however long it stays one.
@@ -156,7 +157,7 @@ impl Case {
             return;
         }
         let pleas = leader.read(|catalog| self.pleas(catalog, &row));
-        let mut answers = gather(leader, &pleas, !self.confirmed.is_empty(), patience).await;
+        let mut answers = gather(leader, &pleas, !self.confirmed.is_empty(), timeout).await;
         // A holder with a bad sector says neither yes nor no, but its other frames can be copied.
         let is_damaged =
             |disk| leader.roster.read().report(disk).is_some_and(|it| it.damaged.contains(&self.handle));
@@ -227,7 +228,8 @@ impl Case {
         self.failed_target = Some(target);
         // A dead server leaves an open chunk in each of its leases, just when their writers have a backlog.
         let can_wait = self.confirmed.len() == 2;
-        let pace = if can_wait { Pace::GiveWayFor(leader.tuning.repair.order_time) } else { Pace::FLAT_OUT };
+        let pace =
+            if can_wait { Pace::GiveWayFor(leader.config.repair.order_timeout) } else { Pace::FLAT_OUT };
         let copied = errands::copy(leader, self.handle, self.version, to, &sources, pace).await;
         if matches!(copied, Err(CopyError::NoSource)) {
             // Those that confirmed it may have lost it since, and it can't be sealed again while they count.
@@ -283,21 +285,21 @@ async fn gather<'a>(
     leader: &Leader,
     pleas: &'a [Plea],
     has_source: bool,
-    patience: Duration,
+    timeout: Duration,
 ) -> Vec<(&'a Plea, bool)> {
     let began = runtime::now();
-    let mut deadline = has_source.then_some(began + patience);
+    let mut deadline = has_source.then_some(began + timeout);
     let mut asking = FuturesUnordered::new();
     for plea in pleas {
         asking.push(async move { (plea, plea.adopt(leader).await) });
     }
     let mut answers = Vec::new();
-    let longest = began + leader.tuning.repair.order_time;
+    let longest = began + leader.config.repair.order_timeout;
     while let Ok(Some((plea, answer))) = runtime::timeout_at(deadline.unwrap_or(longest), asking.next()).await
     {
         answers.extend(answer.map(|has_it| (plea, has_it)));
         if answer == Some(true) {
-            deadline.get_or_insert(runtime::now() + began.elapsed() + patience);
+            deadline.get_or_insert(runtime::now() + began.elapsed() + timeout);
         }
     }
     answers

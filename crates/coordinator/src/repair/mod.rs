@@ -15,6 +15,7 @@
 
 mod audit;
 mod budget;
+mod config;
 mod dispatch;
 mod errands;
 mod expiry;
@@ -28,7 +29,6 @@ mod scrub;
 mod survey;
 #[cfg(test)]
 mod tests;
-mod tuning;
 mod yielding;
 
 use std::sync::Arc;
@@ -42,12 +42,12 @@ use tokio::sync::{Notify, watch};
 
 use self::audit::Audits;
 use self::budget::{Budget, Flow};
+pub use self::config::Config;
 use self::dispatch::Work;
 use self::fleet::{Clocks, Fleet};
 use self::mend::Mending;
 pub use self::survey::Survey;
 pub(crate) use self::survey::replication;
-pub use self::tuning::Tuning;
 use crate::catalog::{Answer, Catalog, Command, Housekeeping};
 use crate::leader::Leader;
 
@@ -72,14 +72,14 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    pub fn new(identity: Identity, limits: Limits, tuning: &Tuning) -> Self {
+    pub fn new(identity: Identity, limits: Limits, config: &Config) -> Self {
         Self {
             orders: Pool::new(identity),
             fleet: Mutex::default(),
             mending: Mutex::default(),
             work: Mutex::default(),
             work_changed: Notify::new(),
-            budget: Mutex::new(Budget::new(limits, tuning, runtime::now())),
+            budget: Mutex::new(Budget::new(limits, config, runtime::now())),
             audits: Mutex::default(),
             totals: Mutex::default(),
             scan_turns: Turns::default(),
@@ -91,8 +91,8 @@ impl Repair {
     /// The catalog and the fleet as they are now.
     fn look(&self, leader: &Leader) -> (Catalog, Arc<Fleet>) {
         let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
-        let roll_call_time = leader.tuning.repair.roll_call_time;
-        let clocks = Clocks { now, wall: runtime::wall_time(), roll_call_time };
+        let rediscovery_timeout = leader.config.repair.rediscovery_timeout;
+        let clocks = Clocks { now, wall: runtime::wall_time(), rediscovery_timeout };
         let fleet = Arc::new(Fleet::new(&catalog, &leader.roster.read(), &clocks));
         *self.fleet.lock() = Some((now, fleet.clone()));
         self.audits.lock().follow(&catalog, &fleet);
@@ -101,7 +101,7 @@ impl Repair {
 
     /// Like [`look`](Self::look), but the fleet may be a tick old.
     fn glance(&self, leader: &Leader) -> (Catalog, Arc<Fleet>) {
-        let recent = self.fleet.lock().clone().filter(|(made, _)| made.elapsed() < leader.tuning.repair.tick);
+        let recent = self.fleet.lock().clone().filter(|(made, _)| made.elapsed() < leader.config.repair.tick);
         recent.map_or_else(|| self.look(leader), |(_, fleet)| (leader.read(Catalog::clone), fleet))
     }
 
@@ -116,13 +116,13 @@ impl Repair {
 
     /// `false` if the budget doesn't allow it for a long while.
     async fn wait_for_budget(&self, leader: &Leader, flow: &Flow, bytes: u64) -> bool {
-        let tuning = &leader.tuning.repair;
-        let deadline = runtime::now() + tuning.order_time;
+        let config = &leader.config.repair;
+        let deadline = runtime::now() + config.order_timeout;
         while !self.try_spend(flow, bytes) {
             if runtime::now() >= deadline {
                 return false;
             }
-            runtime::sleep(runtime::jitter(tuning.tick / 4)).await;
+            runtime::sleep(runtime::jitter(config.tick / 4)).await;
         }
         true
     }

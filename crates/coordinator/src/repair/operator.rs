@@ -95,16 +95,16 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
     }
     // One that was stopped a moment ago has yet to be missed.
     let is_working = || disks.iter().any(|disk| leader.roster.read().is_up(*disk));
-    let (asked, tuning) = (runtime::now(), &leader.tuning);
+    let (asked, config) = (runtime::now(), &leader.config);
     while is_working() {
         let number = catalog.disk(disks[0]).server;
         let last_heard = leader.roster.read().presence(number).and_then(|presence| presence.last_heard);
-        if last_heard > Some(asked + tuning.repair.tick) {
+        if last_heard > Some(asked + config.repair.tick) {
             return Err(Refusal::Invalid(format!(
                 "{addr} is running; drain it, stop it, and then forget it"
             )));
         }
-        runtime::sleep(tuning.repair.tick).await;
+        runtime::sleep(config.repair.tick).await;
     }
     propose(&leader, Housekeeping::Forget(disks.iter().map(|disk| catalog.disk(*disk).id).collect()))
         .await
@@ -170,9 +170,9 @@ async fn await_finished_chunks(leader: &Leader, file: FileId, keep: Keep) {
             Keep::Within(_) => true,
         })
     };
-    let deadline = runtime::now() + leader.tuning.heartbeat_interval * 3 / 2;
+    let deadline = runtime::now() + leader.config.heartbeat_interval * 3 / 2;
     while leader.read(is_behind) && runtime::now() < deadline {
-        runtime::sleep(leader.tuning.progress_interval).await;
+        runtime::sleep(leader.config.progress_interval).await;
     }
 }
 
@@ -194,7 +194,7 @@ pub async fn preview_drop(
 pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offset, Refusal> {
     let file = current_catalog(&leader).await?.resolve_file(&path)?;
     await_finished_chunks(&leader, file, keep).await;
-    let at_most = leader.tuning.repair.chunks_per_entry;
+    let at_most = leader.config.repair.chunks_per_entry;
     let count =
         |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
     for _ in 0..leader.read(count)?.div_ceil(at_most.into()) {
@@ -225,7 +225,7 @@ pub async fn list_trash(
     ListTrash { within }: ListTrash,
     token: Option<TokenId>,
 ) -> Result<Vec<Trashed>, Refusal> {
-    let (catalog, limit) = (current_catalog(&leader).await?, leader.tuning.entries_per_page);
+    let (catalog, limit) = (current_catalog(&leader).await?, leader.config.entries_per_page);
     let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
     scan(&leader, token, move || {
         let named = catalog.recoverable().rev().filter(|(_, path)| path.is_within(&within));

@@ -35,7 +35,7 @@ pub struct Differences {
 /// Stops counting on what the disk lacks. Returns whether there was nothing to do.
 pub async fn strike_missing(leader: &Arc<Leader>, disk: DiskNumber, missing: &[Item]) -> Result<bool, ()> {
     let mut is_clean = true;
-    for batch in missing.chunks(leader.tuning.repair.chunks_per_entry as usize) {
+    for batch in missing.chunks(leader.config.repair.chunks_per_entry as usize) {
         let mut strikes = Vec::new();
         leader.read(|catalog| {
             for &Item { handle, version, .. } in batch {
@@ -57,7 +57,7 @@ pub async fn strike_missing(leader: &Arc<Leader>, disk: DiskNumber, missing: &[I
 pub async fn settle_strays(leader: &Arc<Leader>, disk: DiskNumber, strays: &[Item]) -> bool {
     let incarnation = || leader.read(|catalog| catalog.incarnation_of(disk));
     let (audited, mut is_clean) = (incarnation(), true);
-    for batch in strays.chunks(leader.tuning.repair.chunks_per_entry as usize) {
+    for batch in strays.chunks(leader.config.repair.chunks_per_entry as usize) {
         let mut unwanted = Vec::new();
         for stray in batch {
             if incarnation() != audited || !leader.roster.read().is_up(disk) {

@@ -13,7 +13,7 @@ use runtime::Instant;
 
 use super::budget::Flow;
 use super::fleet::Fleet;
-use super::{Tuning, errands};
+use super::{Config, errands};
 use crate::catalog::{Catalog, DiskNumber, Holding};
 use crate::leader::Leader;
 
@@ -30,11 +30,11 @@ enum Turn {
 }
 
 pub async fn keep_scrubbing(leader: Arc<Leader>) {
-    let tuning = &leader.tuning.repair;
+    let config = &leader.config.repair;
     let turns = Arc::new(Mutex::new(BTreeMap::<DiskNumber, Turn>::new()));
     let (mut last_damage, mut damaged) = (runtime::now(), 0);
     loop {
-        runtime::sleep(tuning.tick).await;
+        runtime::sleep(config.tick).await;
         let ((catalog, fleet), now) = (leader.repair.glance(&leader), runtime::now());
         if std::mem::replace(&mut damaged, fleet.damaged.len()) < damaged {
             last_damage = now;
@@ -42,9 +42,9 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
         if leader.repair.work.lock().is_pressing() {
             continue;
         }
-        let shares = shares(&catalog, &fleet, tuning);
-        let least_rest = (tuning.retry_time / 2).max(REST_PER_DISK * shares.len() as u32);
-        let rest = ((now - last_damage) / REST_PART).max(least_rest).min(tuning.scrub_period / 8);
+        let shares = shares(&catalog, &fleet, config);
+        let least_rest = (config.retry_interval / 2).max(REST_PER_DISK * shares.len() as u32);
+        let rest = ((now - last_damage) / REST_PART).max(least_rest).min(config.scrub_period / 8);
         let mut due = Vec::new();
         for (disk, held, rate) in shares {
             let one_replica = Duration::from_secs_f64((held.bytes / held.chunks) as f64 / rate);
@@ -61,7 +61,7 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
         due.sort_by_key(|(since, ..)| *since);
         for (_, disk, rate) in due {
             let flow = Flow { from: fleet.site(disk).place, to: None, vital: false };
-            let bytes = (rate * tuning.tick.as_secs_f64() * 2.0) as u64;
+            let bytes = (rate * config.tick.as_secs_f64() * 2.0) as u64;
             if leader.repair.try_spend(&flow, bytes) {
                 turns.lock().insert(disk, Turn::Working);
                 let (task_leader, turns) = (leader.clone(), turns.clone());
@@ -75,11 +75,11 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
 }
 
 /// What each disk that is up holds, if anything, and the bytes a second at which it is to be scrubbed.
-fn shares(catalog: &Catalog, fleet: &Fleet, tuning: &Tuning) -> Vec<(DiskNumber, Holding, f64)> {
+fn shares(catalog: &Catalog, fleet: &Fleet, config: &Config) -> Vec<(DiskNumber, Holding, f64)> {
     let open = open_chunks(catalog);
     let all_bytes = 3 * catalog.table().total().bytes + open.values().map(|it| it.bytes).sum::<u64>();
-    let overall = (all_bytes as f64 / (tuning.scrub_period * 7 / 8).as_secs_f64())
-        .max(tuning.scrub_bytes_per_second as f64);
+    let overall = (all_bytes as f64 / (config.scrub_period * 7 / 8).as_secs_f64())
+        .max(config.scrub_bytes_per_second as f64);
     let share = |disk| {
         let (recorded, open) = (catalog.table().holding(disk), open.get(&disk).copied().unwrap_or_default());
         let held = Holding { chunks: recorded.chunks + open.chunks, bytes: recorded.bytes + open.bytes };
@@ -108,11 +108,11 @@ async fn scrub(leader: &Leader, disk: DiskNumber, flow: Flow, bytes: u64, rate: 
     let Some(holder) = leader.read(|catalog| catalog.holder(disk)) else { return Turn::RestingSince(began) };
     let order = Scrub { disk: holder.disk, bytes };
     let Ok(scrubbed) = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await else {
-        return Turn::After(runtime::now() + leader.tuning.repair.retry_time);
+        return Turn::After(runtime::now() + leader.config.repair.retry_interval);
     };
     leader.repair.budget.lock().spend(&flow, scrubbed.bytes.saturating_sub(bytes), runtime::now());
     leader.repair.totals.lock().scrubbed_bytes += scrubbed.bytes;
     let paced =
-        began + Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.tuning.repair.scrub_period);
+        began + Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.config.repair.scrub_period);
     if scrubbed.finished_pass { Turn::RestingSince(paced) } else { Turn::After(paced) }
 }

@@ -97,7 +97,7 @@ fn offer(queue: &mut VecDeque<Handle>, handle: Handle, offered: u64, most_queued
 }
 
 pub async fn keep_surveying(leader: Arc<Leader>) {
-    let (repair, tuning) = (&leader.repair, &leader.tuning.repair);
+    let (repair, config) = (&leader.repair, &leader.config.repair);
     // The racks that there were at the last scan, if it found nothing to do.
     let mut calm_with_racks = None;
     for cycle in 0.. {
@@ -119,7 +119,7 @@ pub async fn keep_surveying(leader: Arc<Leader>) {
                     .replication
                     .send_if_modified(|last| last.is_none() && last.replace((0, replication)).is_none());
             }
-            let (catalog, fleet, most_queued) = (catalog.clone(), fleet.clone(), tuning.queued_chunks);
+            let (catalog, fleet, most_queued) = (catalog.clone(), fleet.clone(), config.queued_chunks);
             runtime::on_disk_thread(async move { Survey::of(&catalog, &fleet, most_queued) }).await
         };
         let rest = began.elapsed() * REST_FACTOR;
@@ -136,7 +136,7 @@ pub async fn keep_surveying(leader: Arc<Leader>) {
 
         runtime::sleep(rest).await;
         let mut asking = repair.censuses_asked.subscribe();
-        let _ = runtime::timeout(tuning.tick * TICKS_PER_CYCLE, asking.wait_for(|now| *now > asked)).await;
+        let _ = runtime::timeout(config.tick * TICKS_PER_CYCLE, asking.wait_for(|now| *now > asked)).await;
     }
 }
 

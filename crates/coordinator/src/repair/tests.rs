@@ -5,7 +5,7 @@ use protocol::messages::housekeeping::Limits;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::Instant;
 
-use super::Tuning;
+use super::Config;
 use super::budget::{Budget, Flow};
 use super::fleet::Standing::{self, Away, Destroyed, Draining, Lost, Unheard, Up};
 use super::fleet::{Fleet, Place, Site};
@@ -100,7 +100,7 @@ struct Rig {
 
 impl Rig {
     fn new(limits: Limits) -> Self {
-        Self { budget: Budget::new(limits, &Tuning::default(), Instant::BOOT), now: Instant::BOOT }
+        Self { budget: Budget::new(limits, &Config::default(), Instant::BOOT), now: Instant::BOOT }
     }
 
     /// Gives the MB copied in a second, during which servers 1 and 2 report `latency_ms`, if any.

@@ -10,7 +10,7 @@ use crate::leader::Leader;
 /// Shows the budget how appends are faring, once in each heartbeat interval.
 pub async fn keep_yielding(leader: Arc<Leader>) {
     loop {
-        runtime::sleep(leader.tuning.heartbeat_interval).await;
+        runtime::sleep(leader.config.heartbeat_interval).await;
         let latencies = latencies(&leader);
         let limits = leader.read(Catalog::limits);
         let mut budget = leader.repair.budget.lock();

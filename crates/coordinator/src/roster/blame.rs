@@ -25,9 +25,9 @@ impl Roster {
             let Some(presence) = self.presences.get_mut(&number) else { continue };
             let mut bench = |strikes: &mut Backoff, forgiven| {
                 if strikes.last().is_none_or(|last| last <= granted) {
-                    strikes.strike(now, &self.tuning);
+                    strikes.strike(now, &self.config);
                     presence.benched_until =
-                        presence.benched_until.max(now + strikes.wait(forgiven, &self.tuning));
+                        presence.benched_until.max(now + strikes.wait(forgiven, &self.config));
                 }
             };
             bench(&mut presence.conduct.failures, FAILURES_FORGIVEN);
@@ -50,7 +50,7 @@ impl Roster {
     /// of them has falsely accused its peers. So the one that has failed the most leases in a row is left out instead.
     fn doubt_common_factor(&mut self, replicas: &[(ServerNumber, bool)], now: Instant) {
         let streak =
-            |number| Some((self.presences.get(&number)?.conduct.failures.strikes(now, &self.tuning), number));
+            |number| Some((self.presences.get(&number)?.conduct.failures.strikes(now, &self.config), number));
         let mut streaks: Vec<_> = replicas.iter().filter_map(|(number, _)| streak(*number)).collect();
         streaks.sort_unstable();
         let [.., (next_longest, _), (longest, culprit)] = streaks[..] else { return };

@@ -39,7 +39,7 @@ impl Roster {
         now: Instant,
         uptime: Uptime,
     ) -> Vec<(ServerNumber, Option<Uptime>)> {
-        let threshold = INTERVALS_BEFORE_RECORDING * self.tuning.heartbeat_interval;
+        let threshold = INTERVALS_BEFORE_RECORDING * self.config.heartbeat_interval;
         let is_silent = |presence: &Presence| presence.silence(now) > threshold;
         let are_most = |holds: &dyn Fn(&Presence) -> bool| {
             2 * self.presences.values().filter(|presence| holds(presence)).count() > self.presences.len()

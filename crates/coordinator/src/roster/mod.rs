@@ -21,11 +21,11 @@ use rustc_hash::FxHashMap;
 use self::blame::Conduct;
 use self::bookings::Bookings;
 use self::copysets::Copysets;
-use crate::Tuning;
+use crate::Config;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
 
 pub struct Roster {
-    tuning: Tuning,
+    config: Config,
     chunk_bytes: u64,
     presences: BTreeMap<ServerNumber, Presence>,
     /// The disks that are present.
@@ -79,12 +79,12 @@ struct Shelf {
 }
 
 impl Roster {
-    pub fn new(catalog: &Catalog, tuning: Tuning, now: Instant) -> Self {
+    pub fn new(catalog: &Catalog, config: Config, now: Instant) -> Self {
         let mut roster = Self {
             // Servers have to find the new leader before they can be heard.
-            listening_since: now + tuning.missing_time,
+            listening_since: now + config.heartbeat_timeout,
             last_tick: now,
-            tuning,
+            config,
             chunk_bytes: catalog.chunk_size().bytes().into(),
             presences: BTreeMap::new(),
             shelves: FxHashMap::default(),
@@ -201,8 +201,8 @@ impl Roster {
             let silence = now - self.listening_since.max(presence.last_heard.unwrap_or(presence.known_since));
             // The time to find a new leader is allowed once, and not again at each election.
             let was_silent = presence.last_heard.is_none() && !presence.inherited_silence.is_zero();
-            presence.missing = silence > self.tuning.missing_time
-                || (was_silent && presence.silence(now) > 2 * self.tuning.missing_time);
+            presence.missing = silence > self.config.heartbeat_timeout
+                || (was_silent && presence.silence(now) > 2 * self.config.heartbeat_timeout);
             gone.extend(presence.missing.then_some(*number));
         }
         for number in self.benched.iter().chain(&gone).copied().collect::<Vec<_>>() {
@@ -212,7 +212,7 @@ impl Roster {
     }
 
     pub fn tick_interval(&self) -> Duration {
-        self.tuning.missing_time / 12
+        self.config.heartbeat_timeout / 12
     }
 
     /// Whether a lease's replica should be handed over while that can still be done in peace.
@@ -229,7 +229,7 @@ impl Roster {
     }
 
     fn reserve(&self, report: &DiskReport) -> u64 {
-        (report.total_bytes / 20).min(self.tuning.reserve_bytes).max(2 * self.chunk_bytes)
+        (report.total_bytes / 20).min(self.config.reserve_bytes).max(2 * self.chunk_bytes)
     }
 
     /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a notification soon shows that.

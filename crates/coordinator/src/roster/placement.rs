@@ -113,7 +113,7 @@ impl Roster {
             let suspicion = |nth: &usize| {
                 let presence = &self.presences[&able[*nth]];
                 let same_rack = racks.contains(&&presence.server.rack);
-                let strikes = presence.conduct.failures.strikes(now, &self.tuning) + 2 * u32::from(same_rack);
+                let strikes = presence.conduct.failures.strikes(now, &self.config) + 2 * u32::from(same_rack);
                 (1 + u64::from(strikes)) * (1 + runtime::random_below(1000))
             };
             let chosen = able.swap_remove((0..able.len()).min_by_key(suspicion).expect("there are three"));
@@ -149,7 +149,7 @@ impl Roster {
     fn cost_of(&self, trio: &Trio, weight: u64, now: Instant) -> u64 {
         let replica_cost = |disk: &DiskNumber| {
             let failures =
-                self.presences[&self.shelves[disk].server].conduct.failures.strikes(now, &self.tuning);
+                self.presences[&self.shelves[disk].server].conduct.failures.strikes(now, &self.config);
             self.cost(*disk, weight * (1 + u64::from(failures.min(8))))
         };
         trio.iter().map(replica_cost).sum::<u64>() + self.led_by(self.shelves[&trio[0]].server)

@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat};
 use runtime::Instant;
-use tallyfs_coordinator::Tuning;
+use tallyfs_coordinator::Config;
 use tallyfs_coordinator::catalog::ServerNumber;
 use tallyfs_coordinator::roster::Roster;
 
@@ -22,7 +22,7 @@ fn with_fleet(servers: u64, racks: u64, test: impl Fn(&mut Fleet) + Copy + 'stat
     for seed in 0..5 {
         world::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
-            let roster = Roster::new(&log, Tuning::default(), Instant::BOOT);
+            let roster = Roster::new(&log, Config::default(), Instant::BOOT);
             test(&mut Fleet { log, roster, now: Instant::BOOT });
         });
     }

@@ -9,13 +9,13 @@ use client::{Appender, Client, ReadOptions};
 use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::{Addr, Lease, Offset};
 use tallyfs_coordinator::catalog::{Catalog, Grant};
-use tallyfs_coordinator::{Coordinator, Settings, Tuning};
+use tallyfs_coordinator::{Config, Coordinator, Settings};
 use world::{Machine, World};
 
 pub const FILE: &str = "/queue";
 const SEEDS: u64 = 8;
 /// In simulated time.
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Each member that has been started. A crash drops it.
 type Running = Rc<RefCell<Vec<(Machine, Weak<Coordinator>)>>>;
@@ -37,7 +37,7 @@ pub fn scripted<F: Future<Output = ()> + 'static>(servers: usize, script: fn(Rc<
         world::run(seed, move |world| async move {
             let cluster = Rc::new(Cluster::start(world, servers).await);
             cluster.append(20).await;
-            runtime::timeout(PATIENCE, script(cluster)).await.expect("the script is stuck");
+            runtime::timeout(TIMEOUT, script(cluster)).await.expect("the script is stuck");
         });
     }
 }
@@ -180,17 +180,17 @@ impl Cluster {
 
 fn start_member(machine: &Machine, peers: &[Addr], running: &Running) {
     let (listen, dir, peers) = (addr(machine), "/data".into(), peers.to_vec());
-    let config = tallyfs_coordinator::Config {
+    let options = tallyfs_coordinator::StartOptions {
         credentials: None,
         listen,
         advertise: None,
         dir,
         peers,
-        tuning: Tuning::default(),
+        config: Config::default(),
     };
     let (running, here) = (running.clone(), machine.clone());
     machine.spawn(async move {
-        let member = Rc::new(Coordinator::start(config).await.unwrap());
+        let member = Rc::new(Coordinator::start(options).await.unwrap());
         running.borrow_mut().push((here, Rc::downgrade(&member)));
         panic!("{}", member.failed().await);
     });
@@ -198,14 +198,14 @@ fn start_member(machine: &Machine, peers: &[Addr], running: &Running) {
 
 fn start_server(machine: &Machine, coordinators: &[Addr]) {
     let number: usize = machine.name().trim_start_matches("server").parse().unwrap();
-    let config = chunkserver::Config {
+    let options = chunkserver::StartOptions {
         credentials: None,
         listen: addr(machine),
         advertise: None,
         rack: format!("rack{}", number % 3),
         disks: vec!["/data".into()],
         coordinators: coordinators.to_vec(),
-        tuning: chunkserver::Tuning::default(),
+        config: chunkserver::Config::default(),
     };
-    machine.spawn(async move { panic!("{}", Chunkserver::start(config).await.unwrap().failed().await) });
+    machine.spawn(async move { panic!("{}", Chunkserver::start(options).await.unwrap().failed().await) });
 }

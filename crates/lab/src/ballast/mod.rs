@@ -36,7 +36,7 @@ const STAND_INS_PER_PROCESS: usize = 500;
 /// What a server holds when 4,000 share 47 million chunks.
 const REPLICAS_PER_STAND_IN: u64 = 35_000;
 const FILES_AT_ONCE: usize = 256;
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The processes that run the stand-ins. They die with this.
 #[derive(Default)]
@@ -120,7 +120,7 @@ impl Drop for Ballast {
 }
 
 pub async fn until_up(client: &Client, servers: usize) -> Result<()> {
-    let deadline = runtime::now() + PATIENCE;
+    let deadline = runtime::now() + TIMEOUT;
     loop {
         let up = client.call(&Status).await?.servers_up;
         if up == servers {

@@ -22,7 +22,7 @@ use super::manifest::Manifest;
 
 const FIRST_DISK: u64 = 0xba11_a570_0000_0000;
 const DISK_BYTES: u64 = 1 << 44;
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const LISTING_ITEMS: usize = 10_000;
 
 #[derive(Serialize, Deserialize)]
@@ -120,7 +120,7 @@ impl StandIn {
             (self.addr.clone(), format!("ballast{}", self.rack), *self.log_position.lock());
         let register =
             Register { addr, rack, incarnation: self.incarnation, disks: vec![self.disk], log_position };
-        let registered = self.coordinators.call(&register, PATIENCE).await?;
+        let registered = self.coordinators.call(&register, TIMEOUT).await?;
         self.chunk_size.get_or_init(|| registered.chunk_size);
         Ok(())
     }
@@ -149,7 +149,7 @@ impl StandIn {
             appends: None,
             failed_disks: Vec::new(),
         };
-        let heartbeat_reply = self.coordinators.call(&heartbeat, PATIENCE).await?;
+        let heartbeat_reply = self.coordinators.call(&heartbeat, TIMEOUT).await?;
         let mut log_position = self.log_position.lock();
         *log_position = log_position.max(Some(heartbeat_reply.log_position));
         Ok(heartbeat_reply)

@@ -20,7 +20,7 @@ use crate::scenario::{Scenario, Source};
 
 const POLL: Duration = Duration::from_millis(10);
 /// How long after the end a worker may take to exit.
-const PATIENCE_S: f64 = 20.0;
+const TIMEOUT_S: f64 = 20.0;
 
 pub struct Crew {
     cast: Cast,
@@ -144,7 +144,7 @@ impl Crew {
         for (index, worker) in self.workers.iter().enumerate() {
             let mut worker = worker.lock();
             if let Some(mut child) = worker.child.take() {
-                while child.try_wait()?.is_none() && clock.now() < end_s + PATIENCE_S {
+                while child.try_wait()?.is_none() && clock.now() < end_s + TIMEOUT_S {
                     std::thread::sleep(POLL);
                 }
                 _ = child.kill();

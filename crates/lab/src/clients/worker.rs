@@ -48,7 +48,7 @@ pub(super) struct Stage {
 
 impl Stage {
     pub fn new_client(&self) -> Client {
-        Client::new(self.orders.cluster.clone(), client::Tuning::default())
+        Client::new(self.orders.cluster.clone(), client::Config::default())
     }
 }
 

@@ -23,7 +23,7 @@ use crate::rig::{Needs, NodeId, Rig};
 use crate::scenario::Scenario;
 
 const POLL: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(clap::Subcommand)]
 pub enum Measurement {
@@ -99,8 +99,8 @@ impl Bench {
 
 /// One with nothing cached, that outwaits any outage.
 fn new_client(rig: &Rig) -> Client {
-    let tuning = client::Tuning { patience: PATIENCE, ..Default::default() };
-    Client::new(rig.addrs(rig.coordinators.clone()), tuning)
+    let config = client::Config { timeout: TIMEOUT, ..Default::default() };
+    Client::new(rig.addrs(rig.coordinators.clone()), config)
 }
 
 /// A figure means little without knowing what else the machine was doing.
@@ -112,7 +112,7 @@ fn show(what: &str, figure: impl Display) {
 /// Gives how long after `since` the condition held.
 async fn until(since: Instant, what: &str, holds: impl AsyncFn() -> Result<bool>) -> Result<Duration> {
     while !holds().await? {
-        ensure!(since.elapsed() < PATIENCE, "gave up waiting until {what}");
+        ensure!(since.elapsed() < TIMEOUT, "gave up waiting until {what}");
         runtime::sleep(POLL).await;
     }
     Ok(since.elapsed())

@@ -13,7 +13,7 @@ use crate::faults::Injuries;
 use crate::rig::{NodeId, Rig};
 
 /// Long enough for an election.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Census<'a> {
     pub rig: &'a Rig,
@@ -35,7 +35,7 @@ impl Census<'_> {
     }
 
     async fn count(&self, presence: impl Fn(NodeId) -> Presence) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
-        let deadline = runtime::now() + PATIENCE;
+        let deadline = runtime::now() + TIMEOUT;
         let placements = loop {
             match self.scout.placements(self.sets, Duration::from_secs(1)).await {
                 Err(_) if runtime::now() < deadline => runtime::sleep(Duration::from_millis(50)).await,

@@ -51,7 +51,7 @@ impl Placement {
 impl Scout {
     pub fn new(members: Vec<Addr>) -> Self {
         Self {
-            client: Client::new(members.clone(), client::Tuning::default()),
+            client: Client::new(members.clone(), client::Config::default()),
             members,
             leases: Mutex::default(),
         }

@@ -24,7 +24,7 @@ use crate::faults::Injuries;
 use crate::history::{Recorder, Tape};
 use crate::rig::Rig;
 
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const LANES: usize = 16;
 
 pub type Replicas = BTreeMap<(FileId, ChunkIndex), Vec<Replica>>;
@@ -37,7 +37,7 @@ pub async fn read_back(
     scratch: &Path,
     origin: Instant,
 ) -> Result<Vec<Tape>> {
-    let files = Arc::new(Mutex::new(scout.files(sets, PATIENCE).await.unwrap_or_default().into_iter()));
+    let files = Arc::new(Mutex::new(scout.files(sets, TIMEOUT).await.unwrap_or_default().into_iter()));
     let mut lanes = JoinSet::new();
     for lane in 0..LANES {
         let path = scratch.join(format!("read-back{lane}.tape"));
@@ -70,7 +70,7 @@ pub async fn from_disks(
     servers.iter().for_each(|&server| injuries.throttle.set_share(server, 0.0));
     let presences: BTreeMap<_, _> =
         servers.iter().map(|&server| (server, injuries.final_presence(server))).collect();
-    let placements = scout.placements(sets, PATIENCE).await.unwrap_or_default();
+    let placements = scout.placements(sets, TIMEOUT).await.unwrap_or_default();
     rig.kill(&Vec::from_iter(0..rig.servers.end));
     let shelved = servers.iter().flat_map(|&server| {
         let dir = &rig.nodes[server].dir;
@@ -130,7 +130,7 @@ pub async fn from_servers(scout: &Scout, sets: &[Names], payloads: &Payloads) ->
         })
     };
     let mut wanted = Vec::new();
-    for placement in scout.placements(sets, PATIENCE).await?.values() {
+    for placement in scout.placements(sets, TIMEOUT).await?.values() {
         wanted.extend(listed(placement, &scout.client).await);
     }
     let replicas: Vec<_> =
@@ -147,7 +147,7 @@ async fn listed(placement: &Placement, client: &Client) -> Vec<(Holder, Handle, 
     for handle in (lease.unrecorded.0..lease.limit.0).map(|index| lease.id.handle(ChunkIndex(index))) {
         let (primary, version) = (lease.primary(), lease.id.version);
         let peek = Read { disk: primary.disk, handle, version, position: 0, length: 1 };
-        if client.call_server(&primary.addr, &peek, PATIENCE).await.is_err() {
+        if client.call_server(&primary.addr, &peek, TIMEOUT).await.is_err() {
             break;
         }
         listed.extend(lease.replicas.iter().map(|slot| (slot.holder(), handle, version)));
@@ -160,7 +160,7 @@ async fn fetch(pool: &rpc::Pool, holder: &Holder, handle: Handle, version: Versi
     loop {
         let read =
             Read { disk: holder.disk, handle, version, position: bytes.len() as u32, length: MAX_READ_BYTES };
-        let ((), piece) = pool.get(&holder.addr).transfer(&read, &[], PATIENCE).await.ok()?;
+        let ((), piece) = pool.get(&holder.addr).transfer(&read, &[], TIMEOUT).await.ok()?;
         bytes.extend_from_slice(&piece);
         if piece.len() < MAX_READ_BYTES as usize {
             return Some(bytes);

@@ -117,7 +117,7 @@ pub struct HeartbeatReply {
     pub log_position: LogPosition,
     pub assignments: Vec<Assignment>,
     /// How long each lease that isn't `Ending` lasts, counted from when the heartbeat was *sent*.
-    pub lease_time: Duration,
+    pub lease_duration: Duration,
     /// When to send the next heartbeat.
     pub interval: Duration,
     /// `None` in a cluster without credentials.

@@ -4,13 +4,13 @@ use protocol::Refusal;
 use tallyfs_rpc::{CallError, Connection, Identity, Pool};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::node::{A_WHILE, Echo, Keep, PATIENCE, encode, greet};
+use crate::node::{A_WHILE, Echo, Keep, TIMEOUT, encode, greet};
 
 on_both_networks! {
     async fn a_closed_port_is_unreachable(node) {
         let connection = Connection::open(node.dead_addr(), Identity::client());
         for _ in 0..2 {
-            let error = connection.call(&Echo(1), PATIENCE).await.unwrap_err();
+            let error = connection.call(&Echo(1), TIMEOUT).await.unwrap_err();
             assert!(matches!(error, CallError::Unreachable { .. }) && !error.is_in_doubt());
         }
     }
@@ -18,7 +18,7 @@ on_both_networks! {
     async fn a_node_that_is_still_starting_turns_callers_away_at_once(node) {
         let listener = runtime::net::listen(node.listen).await.unwrap();
         let connection = Connection::open(listener.addr().into(), Identity::client());
-        let (answer, _) = tallyfs_rpc::turn_away_during(listener, connection.call(&Echo(1), PATIENCE)).await;
+        let (answer, _) = tallyfs_rpc::turn_away_during(listener, connection.call(&Echo(1), TIMEOUT)).await;
         assert!(matches!(answer, Err(CallError::Unreachable { reason, .. }) if !reason.contains("timed out")));
     }
 
@@ -49,10 +49,10 @@ on_both_networks! {
     async fn silence_is_lost_and_a_pool_then_opens_a_new_connection(node) {
         let pool = Pool::new(Identity::client());
         let connection = pool.get(&node.addr);
-        assert_eq!(connection.call(&Echo(1), PATIENCE).await, Ok(1));
+        assert_eq!(connection.call(&Echo(1), TIMEOUT).await, Ok(1));
         assert!(matches!(pool.call(&node.addr, &Keep(0), A_WHILE).await, Err(CallError::Lost { .. })));
         assert!(connection.is_closed());
-        assert_eq!(pool.call(&node.addr, &Echo(2), PATIENCE).await, Ok(2));
+        assert_eq!(pool.call(&node.addr, &Echo(2), TIMEOUT).await, Ok(2));
     }
 
     async fn a_request_that_is_dropped_unanswered_is_in_doubt(node) {
@@ -66,7 +66,7 @@ on_both_networks! {
 
     async fn a_refusal_is_not_in_doubt(node) {
         *node.service.refusal.lock() = Some(Refusal::NoLease);
-        let error = node.connect().call(&Echo(1), PATIENCE).await.unwrap_err();
+        let error = node.connect().call(&Echo(1), TIMEOUT).await.unwrap_err();
         assert!(error == CallError::Refused(Refusal::NoLease) && !error.is_in_doubt());
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::node::{A_WHILE, Echo, Fetch, Keep, PATIENCE, encode, until};
+use crate::node::{A_WHILE, Echo, Fetch, Keep, TIMEOUT, encode, until};
 
 fn payload(number: u64) -> [Bytes; 2] {
     // Either side of the sizes at which a piece is copied, and at which a buffer is kept.
@@ -31,7 +31,7 @@ on_both_networks! {
 
     async fn the_largest_payload_goes_both_ways(node) {
         let payload = [Bytes::from(vec![7; protocol::wire::MAX_PAYLOAD_BYTES])];
-        let (_, echoed) = node.connect().transfer(&Echo(1), &payload, PATIENCE).await.unwrap();
+        let (_, echoed) = node.connect().transfer(&Echo(1), &payload, TIMEOUT).await.unwrap();
         assert!(echoed == payload[0]);
     }
 
@@ -44,7 +44,7 @@ on_both_networks! {
             }
         });
         assert!(runtime::timeout(A_WHILE, &mut sending).await.is_err());
-        assert_eq!(node.connect().call(&Echo(1), PATIENCE).await, Ok(1));
+        assert_eq!(node.connect().call(&Echo(1), TIMEOUT).await, Ok(1));
         assert!(node.service.kept.lock().is_empty());
 
         node.service.permits.add_permits(64);
@@ -71,6 +71,6 @@ on_both_networks! {
         let connection = node.connect();
         let _held = connection.send(&Keep(0), &[]);
         let bytes = protocol::messages::data::MAX_READ_BYTES as usize;
-        assert_eq!(connection.transfer(&Fetch(bytes), &[], PATIENCE).await.unwrap().1.len(), bytes);
+        assert_eq!(connection.transfer(&Fetch(bytes), &[], TIMEOUT).await.unwrap().1.len(), bytes);
     }
 }

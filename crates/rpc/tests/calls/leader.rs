@@ -3,7 +3,7 @@
 use protocol::Refusal;
 use tallyfs_rpc::{CallError, Coordinators, Identity};
 
-use crate::node::{A_WHILE, Echo, Node, PATIENCE};
+use crate::node::{A_WHILE, Echo, Node, TIMEOUT};
 
 on_both_networks! {
     async fn one_live_follower_is_enough_to_find_the_leader(leader) {
@@ -11,7 +11,7 @@ on_both_networks! {
         for (hint, members) in [(Some(leader.addr.clone()), vec![]), (None, vec![leader.addr.clone()])] {
             *follower.service.refusal.lock() = Some(Refusal::NotLeader { leader: hint, members });
             let coordinators = Coordinators::new(vec![leader.dead_addr(), follower.addr.clone()], Identity::client());
-            assert_eq!(coordinators.call(&Echo(1), PATIENCE).await, Ok(1));
+            assert_eq!(coordinators.call(&Echo(1), TIMEOUT).await, Ok(1));
             assert_eq!(coordinators.likely_leader(), leader.addr);
         }
     }

@@ -15,7 +15,7 @@ use runtime::net::Stream;
 use tallyfs_rpc::{Call, CallError, Connection, Credentials, Identity, Limits, Router, Shield, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::node::{A_WHILE, Echo, PATIENCE, encode, greet};
+use crate::node::{A_WHILE, Echo, TIMEOUT, encode, greet};
 
 const MIB: usize = 1 << 20;
 const OPENING: [u8; 4] = [22; 4];
@@ -60,7 +60,7 @@ async fn start(limits: Limits, secured: bool) -> (Addr, Arc<AtomicUsize>, Task) 
 }
 
 fn simulated(test: impl Future<Output = ()> + 'static) {
-    world::run(0, async |world| world.machine("node").run(runtime::timeout(PATIENCE, test)).await.unwrap());
+    world::run(0, async |world| world.machine("node").run(runtime::timeout(TIMEOUT, test)).await.unwrap());
 }
 
 async fn connect(addr: &Addr, secured: bool) -> Stream {
@@ -86,13 +86,13 @@ fn clients_beyond_the_limit_are_refused_until_one_leaves() {
     simulated(async {
         let (addr, _, _serving) = start(Limits { clients: 1, ..Limits::default() }, false).await;
         let first = Connection::open(addr.clone(), Identity::client());
-        assert_eq!(first.call(&Echo(0), PATIENCE).await, Ok(0));
+        assert_eq!(first.call(&Echo(0), TIMEOUT).await, Ok(0));
         let second = Connection::open(addr, Identity::client());
-        let refused = second.call(&Echo(0), PATIENCE).await;
+        let refused = second.call(&Echo(0), TIMEOUT).await;
         assert!(matches!(refused, Err(CallError::Refused(Refusal::Unavailable(_)))));
         drop(first);
         runtime::sleep(A_WHILE).await;
-        assert_eq!(second.call(&Echo(0), PATIENCE).await, Ok(0));
+        assert_eq!(second.call(&Echo(0), TIMEOUT).await, Ok(0));
     });
 }
 
@@ -101,13 +101,13 @@ fn silent_strangers_make_way_for_a_client_and_never_put_one_out() {
     simulated(async {
         let (addr, _, _serving) = start(Limits { strangers: 2, ..Limits::default() }, false).await;
         let early = Connection::open(addr.clone(), Identity::client());
-        assert_eq!(early.call(&Echo(0), PATIENCE).await, Ok(0));
+        assert_eq!(early.call(&Echo(0), TIMEOUT).await, Ok(0));
         let mut oldest = runtime::net::connect(&addr).await.unwrap();
         let _other = runtime::net::connect(&addr).await.unwrap();
         let late = Connection::open(addr, Identity::client());
         assert_eq!(late.call(&Echo(0), Duration::from_secs(2)).await, Ok(0));
         assert_eq!(drain(&mut oldest).await, (0, true));
-        assert_eq!(early.call(&Echo(0), PATIENCE).await, Ok(0));
+        assert_eq!(early.call(&Echo(0), TIMEOUT).await, Ok(0));
     });
 }
 

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 
 pub const CLUSTER: ClusterId = ClusterId(1);
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for something that must not happen to have happened.
 pub const A_WHILE: Duration = Duration::from_millis(200);
 

@@ -23,7 +23,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use world::World;
 
-use crate::node::{A_WHILE, Echo, Fetch, Keep, PATIENCE, encode, greet};
+use crate::node::{A_WHILE, Echo, Fetch, Keep, TIMEOUT, encode, greet};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -243,7 +243,7 @@ fn slow_readers_that_want_more_than_their_share_all_get_their_replies() {
 #[test]
 fn three_thousand_clients_of_one_principal_are_all_served() {
     with_node(Limits::default(), async |_, _| {
-        let calls = (0..3000).map(async |_| fetch(80 * KIB, PATIENCE).await.unwrap());
+        let calls = (0..3000).map(async |_| fetch(80 * KIB, TIMEOUT).await.unwrap());
         join_all(calls).await;
     });
 }
@@ -301,9 +301,9 @@ fn hanging_up_cancels_what_only_reads_and_nothing_else() {
 fn a_reply_that_is_too_long_is_refused_and_the_connection_goes_on() {
     with_node(Limits::default(), async |_, _| {
         let connection = connect();
-        let refused = connection.call(&ReadBackup { nonce: Nonce(0), block: 0 }, PATIENCE).await;
+        let refused = connection.call(&ReadBackup { nonce: Nonce(0), block: 0 }, TIMEOUT).await;
         assert!(matches!(refused, Err(CallError::Refused(Refusal::Invalid(_)))));
-        assert_eq!(connection.call(&Echo(1), PATIENCE).await, Ok(1));
+        assert_eq!(connection.call(&Echo(1), TIMEOUT).await, Ok(1));
     });
 }
 

@@ -7,7 +7,7 @@ use runtime::net::Stream;
 use tallyfs_rpc::{CallError, Connection, Identity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::node::{CLUSTER, Echo, Keep, Node, PATIENCE, encode, member_of};
+use crate::node::{CLUSTER, Echo, Keep, Node, TIMEOUT, encode, member_of};
 
 /// Sends `bytes`, and gives all that comes back before the other end hangs up.
 async fn last_words(mut stream: Stream, bytes: &[u8]) -> Vec<u8> {
@@ -35,7 +35,7 @@ on_both_networks! {
             let heard = last_words(stream, &[&hello[..], &encode(&Echo(1), 0)].concat()).await;
             assert!(heard.len() <= Hello::BYTES);
         }
-        assert_eq!(node.connect().call(&Echo(1), PATIENCE).await, Ok(1));
+        assert_eq!(node.connect().call(&Echo(1), TIMEOUT).await, Ok(1));
     }
 
     async fn bad_bytes_cost_their_sender_its_connection_and_nothing_more(node) {
@@ -50,32 +50,32 @@ on_both_networks! {
         // A huge message, a huge payload, a wrong checksum, a damaged message, and two that make no sense.
         for bytes in [changed(7), changed(11), changed(0), changed(22), malformed.to_vec(), vec![0xff; 1000]] {
             assert_eq!(last_words(node.connect_raw().await, &bytes).await, []);
-            assert_eq!(bystander.call(&Echo(1), PATIENCE).await, Ok(1));
+            assert_eq!(bystander.call(&Echo(1), TIMEOUT).await, Ok(1));
         }
     }
 
     async fn an_unknown_method_is_refused_and_the_connection_goes_on(node) {
         let connection = node.connect();
-        let outcome = connection.transfer(&Ping, &[vec![0xff; 100_000].into()], PATIENCE).await;
+        let outcome = connection.transfer(&Ping, &[vec![0xff; 100_000].into()], TIMEOUT).await;
         assert!(matches!(outcome, Err(CallError::Refused(Refusal::Invalid(_)))));
-        assert_eq!(connection.call(&Echo(1), PATIENCE).await, Ok(1));
+        assert_eq!(connection.call(&Echo(1), TIMEOUT).await, Ok(1));
     }
 
     async fn a_caller_is_told_of_another_cluster(node) {
         let connection = Connection::open(node.addr.clone(), member_of(ClusterId(2)));
-        assert!(is_unreachable(connection.call(&Echo(1), PATIENCE).await, "another cluster"));
+        assert!(is_unreachable(connection.call(&Echo(1), TIMEOUT).await, "another cluster"));
     }
 
     async fn a_caller_is_told_of_another_version(node) {
         let mut listener = runtime::net::listen(node.listen).await.unwrap();
         let connection = Connection::open(listener.addr().into(), Identity::client());
         last_words(listener.accept().await.unwrap().0, &hello_of_version(9)).await;
-        assert!(is_unreachable(connection.call(&Echo(1), PATIENCE).await, "wire version 9"));
+        assert!(is_unreachable(connection.call(&Echo(1), TIMEOUT).await, "wire version 9"));
     }
 
     async fn a_client_takes_the_first_cluster_that_it_meets_but_a_new_node_does_not(node) {
         for (identity, cluster) in [(Identity::client(), Some(CLUSTER)), (Identity::default(), None)] {
-            Connection::open(node.addr.clone(), identity.clone()).call(&Echo(1), PATIENCE).await.unwrap();
+            Connection::open(node.addr.clone(), identity.clone()).call(&Echo(1), TIMEOUT).await.unwrap();
             assert_eq!(identity.cluster(), cluster);
         }
     }

@@ -97,10 +97,10 @@ impl Nemesis {
 
     /// From a blink to well past the end of a lease.
     fn any_time(&self) -> Duration {
-        let lease_time = self.cluster.settings.cluster.lease_time;
+        let lease_duration = self.cluster.settings.cluster.lease_duration;
         let shortest =
-            *self.random().pick(&[Duration::from_millis(1), Duration::from_millis(200), lease_time]);
-        self.random().time(shortest..=lease_time * 5 / 2)
+            *self.random().pick(&[Duration::from_millis(1), Duration::from_millis(200), lease_duration]);
+        self.random().time(shortest..=lease_duration * 5 / 2)
     }
 
     fn all_but(&self, node: &Rc<Node>) -> Vec<Rc<Node>> {

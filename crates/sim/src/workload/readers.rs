@@ -92,8 +92,8 @@ impl Visit<'_> {
         let reading = self.begin("tail", Some(from), None);
         let mut reader = self.open(options(Start::Offset(from))).await?;
         while !self.has_passed_closing_record(reading) {
-            let patience = self.cluster.random().time(Duration::from_millis(1)..=Duration::from_secs(5));
-            match runtime::timeout(patience, self.advance(reading, &mut reader)).await {
+            let timeout = self.cluster.random().time(Duration::from_millis(1)..=Duration::from_secs(5));
+            match runtime::timeout(timeout, self.advance(reading, &mut reader)).await {
                 Ok(Ok(more)) => assert!(more, "a reader that follows a file came to its end"),
                 Ok(Err(error)) if error.is_transient() => {
                     self.cluster.dawdle(10, 500).await;

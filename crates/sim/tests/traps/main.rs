@@ -26,7 +26,7 @@ fn set_trap(story: impl AsyncFn(&Cluster) + Copy + 'static) {
 
 fn set_trap_on(mut settings: Settings, story: impl AsyncFn(&Cluster) + Copy + 'static) {
     // A leader that loses its quorum soon resigns, but nothing may rest on that.
-    settings.coordinator.consensus.cut_off_after = 100 * SECOND;
+    settings.coordinator.consensus.check_quorum_timeout = 100 * SECOND;
     for seed in 0..5 {
         let settings = settings.clone();
         world::run(seed, move |world| async move {

@@ -51,7 +51,7 @@ fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rot
 fn disks_that_each_have_more_than_a_page_of_surplus_do_not_wait_for_each_other() {
     let mut settings = Settings { disks_by_server: vec![1; 4], racks: 4, files: 4, ..Settings::plain(1000) };
     settings.chunkserver.listing_items = 1;
-    settings.chunkserver.idle_time = SECOND;
+    settings.chunkserver.idle_timeout = SECOND;
     set_trap_on(settings, async |cluster| {
         let client = cluster.client();
         for file in cluster.files() {

@@ -69,7 +69,7 @@ fn a_primary_whose_lease_has_run_out_still_reports_what_it_acknowledged() {
 #[test]
 fn a_holder_that_goes_back_to_an_old_image_after_its_report_does_not_adopt_the_seal() {
     let mut settings = Settings::plain(1 << 20);
-    settings.coordinator.repair.head_start = SECOND;
+    settings.coordinator.repair.finalize_delay = SECOND;
     set_trap_on(settings, async |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;

@@ -14,7 +14,7 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::window::Window;
-use crate::{StoreError, Tuning};
+use crate::{Config, StoreError};
 
 const MAX_BUNDLE_BYTES: usize = 4 << 20;
 /// A replica syncs its own file once the journal has stood in for this much of it. Left to a checkpoint, it could
@@ -75,13 +75,13 @@ pub(super) struct Settled<W> {
 }
 
 impl<W> Backlog<W> {
-    pub fn new(tuning: &Tuning) -> Self {
+    pub fn new(config: &Config) -> Self {
         Self {
-            journal_below_bytes: tuning.journal_below_bytes,
+            journal_below_bytes: config.journal_below_bytes,
             queues: FxHashMap::default(),
             for_journal: VecDeque::new(),
             for_own_sync: Vec::new(),
-            window: Window::new(tuning),
+            window: Window::new(config),
             later_syncs: 0,
             quiet_credit_bytes: MAX_QUIET_CREDIT_BYTES,
         }

@@ -23,7 +23,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use self::backlog::{Append, Backlog};
 use crate::store::Shared;
-use crate::{StoreError, Tuning};
+use crate::{Config, StoreError};
 
 type Outcome = Result<(), StoreError>;
 type Waiter = Box<dyn FnOnce(Outcome) + Send>;
@@ -58,8 +58,8 @@ struct State {
 }
 
 impl WritePath {
-    pub fn new(tuning: &Tuning) -> Self {
-        let state = State { backlog: Backlog::new(tuning), is_journaling: false, has_called_syncer: false };
+    pub fn new(config: &Config) -> Self {
+        let state = State { backlog: Backlog::new(config), is_journaling: false, has_called_syncer: false };
         let (journal_calls, mut calls) = mpsc::channel::<Arc<Shared>>(1);
         // The pool's threads take turns, so each would come with cold caches, and grow a heap of bundles of its own.
         runtime::spawn_on_disk_thread(async move {

@@ -7,7 +7,7 @@ use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::Instant;
 
 use super::backlog::{Append, Backlog, Group};
-use crate::{StoreError, Tuning};
+use crate::{Config, StoreError};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -25,8 +25,8 @@ fn handle(replica: usize) -> Handle {
 
 impl Disk {
     fn new() -> Self {
-        let tuning = Tuning { least_window_bytes: 4 * MIB, ..Tuning::default() };
-        Self { backlog: Backlog::new(&tuning), ends: [0; 64], now: Instant::BOOT }
+        let config = Config { least_window_bytes: 4 * MIB, ..Config::default() };
+        Self { backlog: Backlog::new(&config), ends: [0; 64], now: Instant::BOOT }
     }
 
     fn append(&mut self, replica: usize, bytes: usize) {

@@ -1,7 +1,7 @@
 //! How much the disk is given at once.
 //!
 //! What it has been given stands ahead of every later sync, and can't be reordered or added to. So it gets only about
-//! what it syncs in `window_time`, and a flood waits in memory, where its groups grow and a quiet file can pass them.
+//! what it syncs in `window_duration`, and a flood waits in memory, where its groups grow and a quiet file can pass them.
 //!
 //! It gets few syncs, too. An append that waits in memory waits once, and then goes with its replica's next group.
 //! If an earlier group is in a long queue in the kernel, it waits for that, and then goes through the queue itself.
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use runtime::Instant;
 
-use crate::Tuning;
+use crate::Config;
 
 /// Syncs end in bursts. A window that remembered only the last would be as large as that was, however long it took.
 const MEMORY: f64 = 8.0;
@@ -34,12 +34,12 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn new(tuning: &Tuning) -> Self {
+    pub fn new(config: &Config) -> Self {
         Self {
-            least_syncs: tuning.least_window_syncs,
-            most_syncs: tuning.concurrent_syncs,
-            least_bytes: tuning.least_window_bytes,
-            time: tuning.window_time,
+            least_syncs: config.least_window_syncs,
+            most_syncs: config.concurrent_syncs,
+            least_bytes: config.least_window_bytes,
+            time: config.window_duration,
             syncs: 0,
             syncing_bytes: 0,
             synced_bytes: 0.0,

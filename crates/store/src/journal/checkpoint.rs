@@ -32,13 +32,13 @@ impl Shared {
             let news = self.journal.segment_begun.notified();
             if is_live {
                 if self.retire_what_is_due().await.is_ok() {
-                    let _ = runtime::timeout(self.tuning.journal_idle_time, news).await;
+                    let _ = runtime::timeout(self.config.journal_idle_timeout, news).await;
                 } else {
-                    runtime::sleep(self.tuning.check_interval).await;
+                    runtime::sleep(self.config.check_interval).await;
                 }
             } else if !has_files {
                 news.await;
-            } else if runtime::timeout(self.tuning.idle_file_time, news).await.is_err() {
+            } else if runtime::timeout(self.config.idle_file_timeout, news).await.is_err() {
                 self.remove_spare_segments().await;
             }
         }
@@ -112,12 +112,12 @@ impl Shared {
 
     fn is_head_due(&self) -> bool {
         let state = self.journal.state.lock();
-        let is_old = |head: &super::Segment| head.begun.elapsed() >= self.tuning.journal_segment_time;
+        let is_old = |head: &super::Segment| head.begun.elapsed() >= self.config.journal_segment_max_age;
         state.live.back().is_some_and(|head| !head.closed && (is_old(head) || self.is_idle(&state)))
     }
 
     fn is_idle(&self, state: &State) -> bool {
-        state.last_turn.is_none_or(|last| last.elapsed() >= self.tuning.journal_idle_time)
+        state.last_turn.is_none_or(|last| last.elapsed() >= self.config.journal_idle_timeout)
     }
 
     /// How much of the oldest segment's checkpoint should be done by now.
@@ -128,7 +128,7 @@ impl Shared {
             _ if self.is_idle(&state) => 1.0,
             None if state.live.front().is_some_and(|oldest| oldest.closed) => 0.0,
             Some(next) if !next.closed => {
-                let aged = next.begun.elapsed().div_duration_f64(self.tuning.journal_segment_time);
+                let aged = next.begun.elapsed().div_duration_f64(self.config.journal_segment_max_age);
                 aged.max(next.filled_bytes as f64 / segment_bytes as f64) / FINISH_BY
             }
             _ => 1.0,
@@ -138,7 +138,7 @@ impl Shared {
     async fn catch_up_all(self: &Arc<Self>, ends: BoxStream<'_, (Handle, u32)>) -> Result<(), StoreError> {
         let syncs = ends.map(|(handle, end)| self.catch_up(handle, end));
         // None is cut short by another's failure, or it might be the one that was told of its own.
-        let outcomes = syncs.buffer_unordered(self.tuning.concurrent_syncs).boxed();
+        let outcomes = syncs.buffer_unordered(self.config.concurrent_syncs).boxed();
         outcomes.fold(Ok(()), |so_far, outcome| std::future::ready(so_far.and(outcome))).await
     }
 

@@ -212,7 +212,7 @@ impl Shared {
 
     fn segment_bytes(&self) -> u64 {
         let share = (self.health.lock().space.total_bytes / 200).max(LEAST_SHARE_BYTES);
-        self.tuning.journal_segment_bytes.min(share)
+        self.config.journal_segment_bytes.min(share)
     }
 }
 
@@ -220,7 +220,7 @@ impl Turn<'_> {
     /// Whether the journal can keep this replica's file open, too.
     pub fn has_room_for(&self, handle: Handle) -> bool {
         let state = self.shared.journal.state.lock();
-        state.borrowers.len() < self.shared.tuning.open_files || state.borrowers.contains_key(&handle)
+        state.borrowers.len() < self.shared.config.open_files || state.borrowers.contains_key(&handle)
     }
 
     /// Writes to a replica's file, of which all before `position` is durable, and adds the same to the bundle.

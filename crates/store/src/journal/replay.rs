@@ -57,7 +57,7 @@ impl Shared {
             let replays = stream::iter(replicas)
                 .map(|(handle, entries)| runtime::on_disk_thread(self.clone().replay(handle, entries)));
             let incomplete: Vec<_> =
-                replays.buffer_unordered(self.tuning.concurrent_scans).try_collect().await?;
+                replays.buffer_unordered(self.config.concurrent_scans).try_collect().await?;
             let is_whole = incomplete.iter().all(Option::is_none);
             if !is_whole {
                 self.note_incomplete(incomplete.into_iter().flatten().collect()).await?;

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::{DiskId, LeaderEpoch, LogIndex, LogPosition, Version};
-use tallyfs_store::{Store, StoreError, Tuning, replica_path};
+use tallyfs_store::{Config, Store, StoreError, replica_path};
 use world::{Random, Volume, World};
 
 use crate::faults::DIR;
@@ -147,8 +147,8 @@ struct Record {
     log_position: u64,
 }
 
-fn tuning(random: &Random) -> Tuning {
-    Tuning {
+fn config(random: &Random) -> Config {
+    Config {
         concurrent_syncs: random.between(1..=4),
         open_files: random.between(0..=4),
         scan_piece_bytes: random.between(20..=4000),
@@ -157,14 +157,14 @@ fn tuning(random: &Random) -> Tuning {
         check_interval: Duration::from_millis(random.between(1..=20) as u64),
         journal_below_bytes: random.between(0..=4000),
         journal_segment_bytes: random.between(1..=20_000) as u64,
-        journal_idle_time: Duration::from_millis(random.between(1..=40) as u64),
-        ..Tuning::default()
+        journal_idle_timeout: Duration::from_millis(random.between(1..=40) as u64),
+        ..Config::default()
     }
 }
 
 /// One process: it writes new chunks, and does everything else to those and to the old ones.
 async fn live(record: Rc<RefCell<Record>>, random: Random) {
-    let Ok(store) = Store::open(Path::new(DIR), tuning(&random)).await else { return };
+    let Ok(store) = Store::open(Path::new(DIR), config(&random)).await else { return };
     assert_eq!(*record.borrow_mut().disk.get_or_insert(store.disk()), store.disk());
     let mut stories = record.borrow().stories.clone();
     let first_new = stories.len();
@@ -182,8 +182,8 @@ async fn live(record: Rc<RefCell<Record>>, random: Random) {
         for _ in 0..6 {
             pause(&random, 8).await;
             let story = &stories[stories.len() - 1 - random.below(stories.len().min(4))];
-            let patience = random.time(Duration::ZERO..=Duration::from_millis(40));
-            let _ = runtime::timeout(patience, story.act(&store, &random)).await;
+            let timeout = random.time(Duration::ZERO..=Duration::from_millis(40));
+            let _ = runtime::timeout(timeout, story.act(&store, &random)).await;
         }
     }));
     let remembering = async {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::{LeaderEpoch, LogIndex, LogPosition};
-use tallyfs_store::{Store, StoreError, Tuning, journal_entries, replica_path, segment_paths};
+use tallyfs_store::{Config, Store, StoreError, journal_entries, replica_path, segment_paths};
 use world::Volume;
 
 use crate::sample::{LEASED, SEALED, Sample, until};
@@ -14,7 +14,7 @@ use crate::sample::{LEASED, SEALED, Sample, until};
 pub const DIR: &str = "/disk";
 
 pub async fn open() -> Store {
-    Store::open(Path::new(DIR), Tuning::default()).await.unwrap()
+    Store::open(Path::new(DIR), Config::default()).await.unwrap()
 }
 
 fn path_of(sample: &Sample) -> PathBuf {
@@ -170,7 +170,7 @@ fn a_scrub_finds_rot_beneath_the_page_cache_of_a_cold_replica() {
         sample.write(&store, 5).await;
         disk.rot(path_of(&sample), 3000);
         assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()), "a hot replica stays cached");
-        runtime::sleep(Tuning::default().idle_file_time * 2).await;
+        runtime::sleep(Config::default().idle_file_timeout * 2).await;
         assert!(matches!(store.verify(sample.handle).await, Err(StoreError::Damaged { .. })));
     });
 }
@@ -190,12 +190,12 @@ fn any_one_rotten_byte_of_the_identity_is_mended() {
 #[test]
 fn quarantine_is_bounded_in_size_and_in_age() {
     in_a_process(async |disk| {
-        let tuning = Tuning {
+        let config = Config {
             quarantine_bytes: 12_000,
-            quarantine_time: Duration::from_secs(20),
-            ..Tuning::default()
+            quarantine_max_age: Duration::from_secs(20),
+            ..Config::default()
         };
-        let store = Store::open(Path::new(DIR), tuning).await.unwrap();
+        let store = Store::open(Path::new(DIR), config).await.unwrap();
         for sample in (0..4).map(Sample::small) {
             sample.write(&store, 5).await;
             store.quarantine(sample.handle).await.unwrap();

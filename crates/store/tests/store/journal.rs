@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
-use tallyfs_store::{Inspection, Store, Tuning, inspect, journal_entries, replica_path, segment_paths};
+use tallyfs_store::{Config, Inspection, Store, inspect, journal_entries, replica_path, segment_paths};
 use world::{Machine, Volume};
 
 use crate::faults::{DIR, open};
@@ -170,7 +170,7 @@ fn once_appends_stop_the_files_are_whole_and_the_journal_goes() {
     let append_and_wait = async |disk: Volume| {
         let (store, sample) = (open().await, Sample::small(0));
         append_each(&store, &sample).await;
-        runtime::sleep(3 * Tuning::default().journal_idle_time).await;
+        runtime::sleep(3 * Config::default().journal_idle_timeout).await;
         assert!(file_is_durable(&disk, &sample) && durable_entries(&disk) == 0);
         let has_journal = || disk.files().iter().any(|(path, _)| path.starts_with("/disk/journal"));
         until("the journal's files are removed", || !has_journal()).await;
@@ -196,8 +196,8 @@ fn a_journal_in_steady_use_stays_short_and_its_files_are_used_again() {
     }
     across_a_power_cut(
         async |disk| {
-            let tuning = Tuning { journal_segment_bytes: 40_000, ..Tuning::default() };
-            append_each(&Store::open(Path::new(DIR), tuning).await.unwrap(), &long()).await;
+            let config = Config { journal_segment_bytes: 40_000, ..Config::default() };
+            append_each(&Store::open(Path::new(DIR), config).await.unwrap(), &long()).await;
             assert!((1..=40).contains(&durable_entries(&disk)) || file_is_durable(&disk, &long()));
         },
         async |_| assert_eq!(open().await.examine(long().handle, u32::MAX).await, Ok(long().whole())),
@@ -299,8 +299,8 @@ fn bundles_left_from_a_files_earlier_use_do_not_count() {
 #[test]
 fn appends_after_a_failed_bundle_outlast_a_power_cut() {
     let fail_and_go_on = async |disk: Volume| {
-        let tuning = Tuning { journal_idle_time: Duration::from_secs(60), ..Tuning::default() };
-        let (store, unlucky) = (Store::open(Path::new(DIR), tuning).await.unwrap(), Sample::small(1));
+        let config = Config { journal_idle_timeout: Duration::from_secs(60), ..Config::default() };
+        let (store, unlucky) = (Store::open(Path::new(DIR), config).await.unwrap(), Sample::small(1));
         unlucky.append(&store, 0).await.unwrap();
         unlucky.append(&store, 1).await.unwrap();
         disk.fail_syncs(1);

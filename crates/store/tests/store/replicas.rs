@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::Bytes;
 use futures::future::join_all;
 use protocol::{ChunkDigest, Version};
-use tallyfs_store::{ReplicaInfo, Store, StoreError, Tuning, replica_path};
+use tallyfs_store::{Config, ReplicaInfo, Store, StoreError, replica_path};
 use tempfile::tempdir;
 
 use crate::sample::{LEASED, SEALED, Sample, until};
@@ -175,7 +175,7 @@ async fn deleting_frees_a_replica_and_quarantine_keeps_it_aside() {
 #[tokio::test(flavor = "multi_thread")]
 async fn many_open_replicas_share_a_few_file_descriptors() {
     let dir = tempdir().unwrap();
-    let store = Store::open(dir.path(), Tuning { open_files: 4, ..brisk() }).await.unwrap();
+    let store = Store::open(dir.path(), Config { open_files: 4, ..brisk() }).await.unwrap();
     let samples: Vec<_> = (0..100).map(Sample::small).collect();
     for frame in 0..5 {
         let syncing = samples.iter().map(|sample| sample.append(&store, frame));

@@ -8,17 +8,17 @@ use protocol::frame::{BadFrame, crc};
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::{ClusterId, DiskId, LeaderEpoch, LogIndex, LogPosition};
 use tallyfs_store::{
-    Inspection, OpenError, Store, StoreError, Tuning, inspect, inspect_frames, replica_path,
+    Config, Inspection, OpenError, Store, StoreError, inspect, inspect_frames, replica_path,
 };
 use tempfile::tempdir;
 
 use crate::sample::{LEASED, SEALED, Sample, until};
 
-pub fn brisk() -> Tuning {
-    Tuning {
+pub fn brisk() -> Config {
+    Config {
         check_interval: Duration::from_millis(10),
-        lock_patience: Duration::from_secs(30),
-        ..Tuning::default()
+        lock_timeout: Duration::from_secs(30),
+        ..Config::default()
     }
 }
 
@@ -74,7 +74,7 @@ async fn the_identity_file_is_as_documented() {
 async fn a_locked_directory_is_refused() {
     let dir = tempdir().unwrap();
     let _first = open(dir.path()).await;
-    let second = Store::open(dir.path(), Tuning { lock_patience: Duration::ZERO, ..brisk() }).await;
+    let second = Store::open(dir.path(), Config { lock_timeout: Duration::ZERO, ..brisk() }).await;
     assert!(matches!(second, Err(OpenError::Locked(_))));
 }
 

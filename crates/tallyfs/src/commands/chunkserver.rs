@@ -31,7 +31,7 @@ pub struct Chunkserver {
 
 impl Chunkserver {
     pub fn run(self, global: &Global) -> Result<()> {
-        let config = chunkserver::Config {
+        let options = chunkserver::StartOptions {
             advertise: self.callers.advertise(&self.listen)?,
             credentials: self
                 .node
@@ -41,18 +41,18 @@ impl Chunkserver {
             rack: self.rack,
             disks: self.dir,
             coordinators: global.cluster.addrs(),
-            tuning: chunkserver::Tuning { connections: self.callers.limits(), ..Default::default() },
+            config: chunkserver::Config { connections: self.callers.limits(), ..Default::default() },
         };
-        if config.disks.is_empty() {
+        if options.disks.is_empty() {
             return Err(Exit::Usage.because("say where to keep chunks, with --dir"));
         }
         let usual = std::thread::available_parallelism().map(|cores| cores.min(MOST_THREADS));
-        node::block_on(self.node.threads.or(usual.ok()), serve(config))
+        node::block_on(self.node.threads.or(usual.ok()), serve(options))
     }
 }
 
-async fn serve(config: chunkserver::Config) -> Result<()> {
-    let server = chunkserver::Chunkserver::start_watched(config, monitor::watch_chunkserver).await?;
+async fn serve(options: chunkserver::StartOptions) -> Result<()> {
+    let server = chunkserver::Chunkserver::start_watched(options, monitor::watch_chunkserver).await?;
     let stop = signals::stop_requested()?;
     tracing::info!(addr = %server.addr(), "the chunkserver is listening");
     tokio::select! {

@@ -34,11 +34,11 @@ pub struct Coordinator {
 
 impl Coordinator {
     pub fn run(self, global: &Global) -> Result<()> {
-        let mut tuning = coordinator::Tuning { connections: self.callers.limits(), ..Default::default() };
+        let mut config = coordinator::Config { connections: self.callers.limits(), ..Default::default() };
         if let Some(count) = self.old_images_tolerated {
-            tuning.consensus.old_images_tolerated = count.get();
+            config.consensus.old_images_tolerated = count.get();
         }
-        let config = coordinator::Config {
+        let options = coordinator::StartOptions {
             advertise: self.callers.advertise(&self.listen)?,
             credentials: self
                 .node
@@ -47,19 +47,19 @@ impl Coordinator {
             listen: self.listen,
             dir: self.dir.ok_or_else(|| Exit::Usage.because("say where to keep the log, with --dir"))?,
             peers: global.cluster.given().to_vec(),
-            tuning,
+            config,
         };
-        let hosts = self.hosts.allowed(config.advertise.iter().chain([&config.listen]));
-        let hosts = config.credentials.is_none().then_some(hosts);
-        node::block_on(self.node.threads, serve(config, hosts))
+        let hosts = self.hosts.allowed(options.advertise.iter().chain([&options.listen]));
+        let hosts = options.credentials.is_none().then_some(hosts);
+        node::block_on(self.node.threads, serve(options, hosts))
     }
 }
 
-async fn serve(config: coordinator::Config, hosts: Option<AllowedHosts>) -> Result<()> {
+async fn serve(options: coordinator::StartOptions, hosts: Option<AllowedHosts>) -> Result<()> {
     let watch: coordinator::Watcher = Box::new(|router, addr, identity, probe| {
         monitor::watch_coordinator(router, addr, identity, probe, hosts)
     });
-    let member = coordinator::Coordinator::start_watched(config, watch).await?;
+    let member = coordinator::Coordinator::start_watched(options, watch).await?;
     let stop = signals::stop_requested()?;
     tracing::info!(addr = %member.addr(), "the coordinator is listening");
     tokio::select! {

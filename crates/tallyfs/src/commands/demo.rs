@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use client::{Client, Tuning};
+use client::{Client, Config};
 use indicatif::{ProgressBar, ProgressStyle};
 use load::{Audit, Crowd, Figures, Offer, Window, Workload};
 use local::{LocalCluster, Plan, Shape};
@@ -58,7 +58,7 @@ impl Demo {
 
 async fn play(cluster: &mut LocalCluster) -> Result<Story> {
     let addrs = cluster::split(&cluster.addrs());
-    let new_client = || Client::new(addrs.clone(), Tuning::default());
+    let new_client = || Client::new(addrs.clone(), Config::default());
     let sizes = "loguniform:1024:262144".parse()?;
     let workload = Workload {
         directory: "/demo".into(),

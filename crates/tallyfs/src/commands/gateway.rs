@@ -1,7 +1,7 @@
 use std::num::NonZero;
 
 use anyhow::{Context, Result};
-use gateway::Tuning;
+use gateway::Config;
 use protocol::{Addr, Role};
 
 use crate::exit::Exit;
@@ -34,34 +34,34 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn run(self, global: &Global) -> Result<()> {
-        let usual = Tuning::default();
-        let tuning = Tuning {
+        let usual = Config::default();
+        let config = Config {
             body_bytes: self.max_body.map_or(usual.body_bytes, |bytes| bytes as usize),
             memory_bytes: self.memory.map_or(usual.memory_bytes, |bytes| bytes as usize),
             reads: self.max_reads.map_or(usual.reads, NonZero::get),
             connections: node::connection_limits(usual.connections, self.max_connections),
-            patience: global.cluster.timeout().unwrap_or(usual.patience),
+            timeout: global.cluster.timeout().unwrap_or(usual.timeout),
             ..usual
         };
-        if tuning.memory_bytes / 4 < tuning.body_bytes {
+        if config.memory_bytes / 4 < config.body_bytes {
             return Err(Exit::Usage.because("--memory must be at least four times --max-body"));
         }
         let certificate = self.node.certificate(Role::Gateway, &self.listen, global)?;
-        let config = gateway::Config {
+        let options = gateway::StartOptions {
             certificate,
             allowed_hosts: self.hosts.allowed([&self.listen]),
             listen: self.listen,
             coordinators: global.cluster.addrs(),
-            tuning,
+            config,
         };
-        node::block_on(self.node.threads, serve(config))
+        node::block_on(self.node.threads, serve(options))
     }
 }
 
-async fn serve(config: gateway::Config) -> Result<()> {
-    let (stop, listen) = (signals::stop_requested()?, config.listen.clone());
+async fn serve(options: gateway::StartOptions) -> Result<()> {
+    let (stop, listen) = (signals::stop_requested()?, options.listen.clone());
     let gateway =
-        gateway::Gateway::start(config).await.with_context(|| format!("can't listen on {listen}"))?;
+        gateway::Gateway::start(options).await.with_context(|| format!("can't listen on {listen}"))?;
     tracing::info!(addr = %gateway.addr(), "the gateway is listening");
     stop.await;
     node::leave_in_time(gateway.leave()).await;

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use client::{Client, Tuning};
+use client::{Client, Config};
 use protocol::Addr;
 use protocol::messages::members::{
     self, AddMember, Condition, ForgetMember, ListMembers, RemoveMember, Role,
@@ -14,7 +14,7 @@ use crate::output::{self, say};
 use crate::{Global, units};
 
 /// Long enough for an election.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(200);
 /// A newcomer may have gigabytes to copy.
 const CATCH_UP_TIME: Duration = Duration::from_secs(300);
@@ -54,8 +54,8 @@ enum Action {
 
 impl Member {
     pub async fn run(self, global: &Global) -> Result<()> {
-        let patience = global.cluster.timeout().unwrap_or(PATIENCE);
-        let client = global.cluster.client_with(Tuning { patience, ..Tuning::default() });
+        let timeout = global.cluster.timeout().unwrap_or(TIMEOUT);
+        let client = global.cluster.client_with(Config { timeout, ..Config::default() });
         match self.action {
             Action::List => list(&client.call(&ListMembers).await?, global.json)?,
             Action::Add { addr } => {
@@ -125,7 +125,7 @@ fn list(listed: &[members::Member], as_json: bool) -> Result<()> {
     Ok(())
 }
 
-async fn await_vote(client: &Client, addr: &Addr, patience: Duration) -> Result<()> {
+async fn await_vote(client: &Client, addr: &Addr, timeout: Duration) -> Result<()> {
     let began = runtime::now();
     let mut said = None;
     loop {
@@ -135,7 +135,7 @@ async fn await_vote(client: &Client, addr: &Addr, patience: Duration) -> Result<
             Some(member) if member.condition == Condition::Unreachable => "unreachable",
             _ => "catching up",
         };
-        if began.elapsed() > patience {
+        if began.elapsed() > timeout {
             return Err(Exit::Unhealthy
                 .because(format!("{addr} was added, but is still {progress}; it will vote once it can")));
         }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use client::{ErrorKind, Tuning};
+use client::{Config, ErrorKind};
 use protocol::messages::admin::{self, ClusterStatus, Failover};
 use serde_json::{Value, json};
 
@@ -11,7 +11,7 @@ use crate::output::{self, show};
 use crate::units::{show_bytes, show_count, show_time};
 
 /// Long enough for an election, and short enough for a glance.
-const PATIENCE: Duration = Duration::from_secs(4);
+const TIMEOUT: Duration = Duration::from_secs(4);
 const FAILOVERS_SHOWN: usize = 5;
 
 /// Show the cluster's health at a glance. Exits 0 if it is healthy, and 3 if not
@@ -20,8 +20,8 @@ pub struct Status;
 
 impl Status {
     pub async fn run(self, global: &Global) -> Result<()> {
-        let patience = global.cluster.timeout().unwrap_or(PATIENCE);
-        let client = global.cluster.client_with(Tuning { patience, ..Tuning::default() });
+        let timeout = global.cluster.timeout().unwrap_or(TIMEOUT);
+        let client = global.cluster.client_with(Config { timeout, ..Config::default() });
         let status = match client.call(&admin::Status).await {
             Ok(status) => status,
             Err(error) => {

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 
 use protocol::wire::Hello;
 
-use crate::harness::{Cluster, PATIENCE, tallyfs};
+use crate::harness::{Cluster, TIMEOUT, tallyfs};
 
 /// Nothing listens on this port, which is reserved.
 const NOBODY: &str = "127.0.0.1:1";
@@ -224,7 +224,7 @@ fn garbage_or_a_huge_length_on_any_port_costs_only_that_connection() {
         for greeting in [&[][..], &Hello { cluster: None }.encode()] {
             for bytes in &garbage {
                 let mut stream = TcpStream::connect(&node.addr).unwrap();
-                stream.set_read_timeout(Some(PATIENCE)).unwrap();
+                stream.set_read_timeout(Some(TIMEOUT)).unwrap();
                 _ = stream.write_all(&[greeting, bytes].concat());
                 _ = stream.shutdown(Shutdown::Write);
                 let ended = stream.read_to_end(&mut Vec::new());

@@ -10,7 +10,7 @@ use local::{Manifest, Role};
 use protocol::messages::admin::{ClusterStatus, Reason, Status};
 use protocol::messages::heartbeat::Cause;
 
-use crate::harness::{Cluster, PATIENCE, tallyfs};
+use crate::harness::{Cluster, TIMEOUT, tallyfs};
 use crate::trial::{MB, Trial, acknowledged};
 
 async fn everything_is_kept_through_a_stop_and_a_start(chunk_mib: u32, writers: usize, files: usize) {
@@ -94,7 +94,7 @@ async fn current_chunks(cluster: &Cluster, files: usize) -> BTreeMap<String, usi
             if located.iter().all(|chunk| chunk.holders.len() >= 3) {
                 break located;
             }
-            assert!(began.elapsed() < PATIENCE, "{located:?}");
+            assert!(began.elapsed() < TIMEOUT, "{located:?}");
             runtime::sleep(Duration::from_millis(50)).await;
         };
         let written = located.iter().filter(|chunk| chunk.length > 0);

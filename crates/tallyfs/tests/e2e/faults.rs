@@ -9,7 +9,7 @@ use protocol::Version;
 use protocol::messages::admin::Status;
 use protocol::messages::layout::AwaitLease;
 
-use crate::harness::{Cluster, PATIENCE};
+use crate::harness::{Cluster, TIMEOUT};
 use crate::trial::{MB, Trial, acknowledged};
 
 /// Which nodes a fault hits, as things stand when it comes.
@@ -57,7 +57,7 @@ impl Trial {
 
     async fn bring_back(&mut self, nodes: &[usize]) {
         restart(&mut self.cluster, nodes);
-        self.cluster.await_ready(PATIENCE).unwrap();
+        self.cluster.await_ready(TIMEOUT).unwrap();
         self.rush(1, async |_, window| acknowledged(window, MB).await).await;
         self.verify().await;
     }
@@ -108,7 +108,7 @@ async fn all_killed_and_restarted(mut trial: Trial) {
 }
 
 fn longer_than_a_lease() -> Duration {
-    coordinator::Settings::default().lease_time + Duration::from_secs(3)
+    coordinator::Settings::default().lease_duration + Duration::from_secs(3)
 }
 
 /// Large chunks matter too: a small one closes before a paused primary can wake with room to write.

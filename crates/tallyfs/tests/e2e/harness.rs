@@ -8,7 +8,7 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use client::{Client, Tuning};
+use client::{Client, Config};
 use local::process::{self, Signal};
 use local::{LocalCluster, Plan, Shape};
 use serde_json::Value;
@@ -16,11 +16,11 @@ use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyfs");
 /// Only a failing test waits this long.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[track_caller]
 pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(found) = attempt() {
             return found;
@@ -75,7 +75,7 @@ impl Ended {
     fn collect(child: Child) -> Self {
         let (pid, (ended, has_ended)) = (child.id(), mpsc::channel::<()>());
         std::thread::spawn(move || {
-            if has_ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+            if has_ended.recv_timeout(TIMEOUT) == Err(RecvTimeoutError::Timeout) {
                 _ = process::signal(pid, Signal::KILL);
             }
         });
@@ -139,7 +139,7 @@ impl Running {
         let stderr = BufReader::new(self.child.as_mut().unwrap().stderr.take().unwrap());
         let (said, lines) = mpsc::channel();
         std::thread::spawn(move || stderr.lines().map_while(Result::ok).try_for_each(|line| said.send(line)));
-        while !lines.recv_timeout(PATIENCE).expect("it never said so").contains(words) {}
+        while !lines.recv_timeout(TIMEOUT).expect("it never said so").contains(words) {}
     }
 
     pub fn close_stdout(&mut self) {
@@ -210,10 +210,7 @@ impl Cluster {
     }
 
     pub fn client(&self) -> Client {
-        Client::new(
-            self.addrs().split(',').map(Into::into),
-            Tuning { patience: PATIENCE, ..Tuning::default() },
-        )
+        Client::new(self.addrs().split(',').map(Into::into), Config { timeout: TIMEOUT, ..Config::default() })
     }
 }
 

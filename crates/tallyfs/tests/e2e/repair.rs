@@ -11,7 +11,7 @@ use std::time::Duration;
 use local::Shape;
 use serde_json::Value;
 
-use crate::harness::{Cluster, PATIENCE, eventually};
+use crate::harness::{Cluster, TIMEOUT, eventually};
 
 const FILES: usize = 6;
 /// Four chunks and a half.
@@ -110,7 +110,7 @@ impl Stocked {
 
     fn bring_back(&mut self, nodes: &[usize]) {
         nodes.iter().for_each(|node| self.restart(*node).unwrap());
-        self.await_ready(PATIENCE).unwrap();
+        self.await_ready(TIMEOUT).unwrap();
     }
 
     /// Every chunk ends up with three good replicas, in three racks, and no others.

@@ -3,7 +3,7 @@
 use local::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cluster, PATIENCE, eventually, is_healthy};
+use crate::harness::{Cluster, TIMEOUT, eventually, is_healthy};
 use crate::trial::{MB, Trial, acknowledged};
 
 fn restart_gently(cluster: &mut Cluster, index: usize) {
@@ -13,7 +13,7 @@ fn restart_gently(cluster: &mut Cluster, index: usize) {
     cluster.restart(index).unwrap();
     let addr = cluster.plan().nodes[index].addr.clone();
     eventually("the node is healthy", || is_healthy(&addr).then_some(()));
-    cluster.await_ready(PATIENCE).unwrap();
+    cluster.await_ready(TIMEOUT).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

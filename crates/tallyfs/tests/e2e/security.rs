@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use client::{AppendError, Client, Error, ReadOptions, Tuning};
+use client::{AppendError, Client, Config, Error, ReadOptions};
 use local::{Role as Kind, Shape};
 use protocol::frame::Header;
 use protocol::messages::data::{Append, Read, Tail};
@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tls::{Authority, Certificate};
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, PATIENCE, eventually, tallyfs};
+use crate::harness::{Cluster, TIMEOUT, eventually, tallyfs};
 
 const FILE: &str = "/logs/web";
 
@@ -97,8 +97,8 @@ impl Secured {
     }
 
     fn client(&self, token: &Token) -> Client {
-        let tuning = Tuning { patience: PATIENCE, ..Tuning::default() };
-        Client::with_token(self.addrs(Kind::Coordinator), tuning, token)
+        let config = Config { timeout: TIMEOUT, ..Config::default() };
+        Client::with_token(self.addrs(Kind::Coordinator), config, token)
     }
 
     fn addrs(&self, kind: Kind) -> Vec<Addr> {
@@ -116,7 +116,7 @@ impl Secured {
         let identity = Identity::client().with(who);
         let identity = if kind == Kind::Coordinator { identity.to_coordinators() } else { identity };
         let ask =
-            async |addr| Connection::open(addr, identity.clone()).call(request, PATIENCE).await.map(drop);
+            async |addr| Connection::open(addr, identity.clone()).call(request, TIMEOUT).await.map(drop);
         self.addrs(kind).into_iter().map(|addr| self.tokio.block_on(ask(addr))).collect()
     }
 
@@ -516,7 +516,7 @@ fn a_token_that_sends_another_writers_id_hides_none_of_its_records() {
         secured.tokio.block_on(async {
             let connection =
                 Connection::open(lease.primary().addr.clone(), Identity::client().with(nobody(&forger)));
-            connection.transfer(&request, std::slice::from_ref(&frame), PATIENCE).await.ok()
+            connection.transfer(&request, std::slice::from_ref(&frame), TIMEOUT).await.ok()
         })
     });
     append("after");

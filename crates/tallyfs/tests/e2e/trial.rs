@@ -7,7 +7,7 @@ use load::{Crowd, Offer, Window, Workload};
 use local::Shape;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::harness::{Cluster, PATIENCE};
+use crate::harness::{Cluster, TIMEOUT};
 
 /// A trial takes thousands of sockets and several cores, so only a few run at once.
 static TURNS: LazyLock<Semaphore> =
@@ -39,7 +39,7 @@ impl Trial {
     }
 
     pub async fn offer(&mut self, offer: Offer, meanwhile: impl AsyncFnOnce(&mut Cluster, &Window)) {
-        let window = Arc::new(Window::starting_now(Duration::ZERO, PATIENCE));
+        let window = Arc::new(Window::starting_now(Duration::ZERO, TIMEOUT));
         tokio::join!(biased; self.crowd.run(offer, &window), async {
             meanwhile(&mut self.cluster, &window).await;
             window.cut_short();

@@ -48,26 +48,26 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let (client, gateway, nodes) = runtime.block_on(async {
         let (dir, listen) = (tempfile::tempdir().unwrap(), || "127.0.0.1:0".into());
-        let config = cluster::coordinator_config(listen(), dir.path().join("coordinator"));
-        let (coordinator, mut servers) = (Coordinator::start(config).await.unwrap(), Vec::new());
+        let options = cluster::coordinator_config(listen(), dir.path().join("coordinator"));
+        let (coordinator, mut servers) = (Coordinator::start(options).await.unwrap(), Vec::new());
         let addr = coordinator.addr().clone();
         for nth in 0..3 {
-            let config = cluster::server_config(listen(), dir.path().join(nth.to_string()), addr.clone());
-            servers.push(Chunkserver::start(config).await.unwrap());
+            let options = cluster::server_config(listen(), dir.path().join(nth.to_string()), addr.clone());
+            servers.push(Chunkserver::start(options).await.unwrap());
         }
         let client = cluster::found(addr.clone(), CHUNK_BYTES, servers.len()).await;
         let retention = Some(Retention { age: None, bytes: Some(1 << 20) });
         client.call(&SetRetention { path: protocol::FilePath::root(), retention }).await.unwrap();
         client.appender("/small").await.unwrap().append("record").await.unwrap().await.unwrap();
-        let tuning = gateway::Tuning { body_bytes: BODY_BYTES_MAX, ..gateway::Tuning::default() };
-        let config = gateway::Config {
+        let config = gateway::Config { body_bytes: BODY_BYTES_MAX, ..gateway::Config::default() };
+        let options = gateway::StartOptions {
             listen: listen(),
             coordinators: vec![addr],
             certificate: None,
             allowed_hosts: monitor::AllowedHosts::new([]),
-            tuning,
+            config,
         };
-        (client, Gateway::start(config).await.unwrap(), (coordinator, servers, dir))
+        (client, Gateway::start(options).await.unwrap(), (coordinator, servers, dir))
     });
     Running { runtime, client, gateway, _nodes: nodes }
 });

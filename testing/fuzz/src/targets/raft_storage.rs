@@ -29,8 +29,8 @@ struct Written {
 /// A directory with several layers and several segments, and a backup of it.
 static WRITTEN: LazyLock<Written> = LazyLock::new(|| {
     simulate(&[], async |world, _| {
-        let tune = |tuning: &mut coordinator::Tuning| {
-            (tuning.consensus.snapshot_after_bytes, tuning.consensus.segment_bytes) = (600, 300);
+        let tune = |config: &mut coordinator::Config| {
+            (config.consensus.snapshot_after_bytes, config.consensus.segment_bytes) = (600, 300);
         };
         let cluster = Cluster::start(&world, tune).await;
         for nth in 0..4 {
@@ -94,10 +94,10 @@ pub fn run(input: &[u8]) {
                 Err(error) => assert!(!damage.is_empty(), "{error}"),
             }
             if starts {
-                let config = cluster::coordinator_config("driver:1".into(), DATA.into());
-                let _running = Coordinator::start(coordinator::Config {
+                let options = cluster::coordinator_config("driver:1".into(), DATA.into());
+                let _running = Coordinator::start(coordinator::StartOptions {
                     advertise: Some("coordinator:1".into()),
-                    ..config
+                    ..options
                 })
                 .await;
                 runtime::sleep(Duration::from_secs(1)).await;

@@ -53,13 +53,13 @@ pub fn run(input: &[u8]) {
         let all = cluster.read(FILE, ReadOptions::default()).await.unwrap();
         assert_eq!(all.len(), appended, "records were lost or repeated");
 
-        let tuning = client::Tuning {
+        let config = client::Config {
             read_bytes: 16 + 4 * u32::from(read_bytes),
             remembered_writers: 1 + usize::from(remembered_writers),
-            patience: Duration::from_secs(1),
-            ..client::Tuning::default()
+            timeout: Duration::from_secs(1),
+            ..client::Config::default()
         };
-        cluster.client = Client::new([cluster::addr(&cluster.coordinator)], tuning);
+        cluster.client = Client::new([cluster::addr(&cluster.coordinator)], config);
         let (opened, mut known) = (cluster.client.open(FILE, false).await.unwrap(), Known::default());
         known.add([opened.file]);
         known.add([opened.chunk_size]);
@@ -86,7 +86,7 @@ pub fn run(input: &[u8]) {
 
 /// Gives the number of records, all of which are acknowledged.
 async fn write(cluster: &Cluster, input: &mut Input<'_>) -> usize {
-    let other = Client::new([cluster::addr(&cluster.coordinator)], client::Tuning::default());
+    let other = Client::new([cluster::addr(&cluster.coordinator)], client::Config::default());
     let appenders = [cluster.client.appender(FILE).await.unwrap(), other.appender(FILE).await.unwrap()];
     let mut appended = 0;
     for step in std::iter::from_fn(|| input.next(&Known::default())).take(STEPS_MAX) {

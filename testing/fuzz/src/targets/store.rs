@@ -9,7 +9,7 @@ use protocol::{
     ChunkDigest, ChunkIndex, ClusterId, DiskId, FileId, Handle, LeaderEpoch, LeaseId, LogIndex, LogPosition,
     Sequence, Version, WriterId,
 };
-use store::{Store, Tuning};
+use store::{Config, Store};
 
 use super::frames;
 use crate::cluster::{DATA, simulate};
@@ -27,7 +27,7 @@ static WRITTEN: LazyLock<(DiskId, Files)> = LazyLock::new(|| {
     simulate(&[], async |world, _| {
         let machine = world.machine("server");
         let disk = machine.run(async {
-            let store = Store::open(DATA.as_ref(), tuning()).await.unwrap();
+            let store = Store::open(DATA.as_ref(), config()).await.unwrap();
             store.join(CLUSTER).await.unwrap();
             store.remember(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
             for handle in (0..4).map(|index| LEASE.handle(ChunkIndex(index))) {
@@ -59,8 +59,8 @@ static WRITTEN: LazyLock<(DiskId, Files)> = LazyLock::new(|| {
     })
 });
 
-fn tuning() -> Tuning {
-    Tuning { reserve_bytes: 64, scan_piece_bytes: 100, journal_segment_bytes: 64 << 10, ..Tuning::default() }
+fn config() -> Config {
+    Config { reserve_bytes: 64, scan_piece_bytes: 100, journal_segment_bytes: 64 << 10, ..Config::default() }
 }
 
 fn contents(handle: Handle) -> Vec<u8> {
@@ -109,7 +109,7 @@ pub fn run(input: &[u8]) {
         world.machine("driver").disk().set_capacity(Some(1 << 20));
         files.write().await;
         _ = store::inspect(DATA.as_ref()).await;
-        let store = match Store::open(DATA.as_ref(), tuning()).await {
+        let store = match Store::open(DATA.as_ref(), config()).await {
             Ok(store) => store,
             Err(error) => return assert!(!damage.is_empty(), "{error}"),
         };

@@ -140,7 +140,7 @@ impl Report {
     }
 
     fn read_mb_s(&self) -> f64 {
-        self.audit.read_bytes as f64 / 1e6 / self.audit.read_time.as_secs_f64()
+        self.audit.read_bytes as f64 / 1e6 / self.audit.read_timeout.as_secs_f64()
     }
 
     fn sum(&self, count: impl Fn(&Figures) -> u64) -> u64 {

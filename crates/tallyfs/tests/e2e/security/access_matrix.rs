@@ -171,9 +171,9 @@ impl Sweep<'_> {
         let pool = if kind == Kind::Coordinator { &self.coordinators } else { &self.chunkservers };
         let ask = async |addr| match self.principal.authorization.clone() {
             Some(authorization) => {
-                pool.call(&addr, &Shown(request.clone(), authorization), PATIENCE).await.map(drop)
+                pool.call(&addr, &Shown(request.clone(), authorization), TIMEOUT).await.map(drop)
             }
-            None => pool.call(&addr, request, PATIENCE).await.map(drop),
+            None => pool.call(&addr, request, TIMEOUT).await.map(drop),
         };
         self.secured.tokio.block_on(futures::future::join_all(self.secured.addrs(kind).into_iter().map(ask)))
     }

@@ -5,31 +5,31 @@ use std::time::Duration;
 use protocol::ChunkSize;
 
 #[derive(Clone, Debug)]
-pub struct Tuning {
+pub struct Config {
     pub heartbeat_interval: Duration,
     /// A server is missing after this much silence, and its leases end.
-    pub missing_time: Duration,
+    pub heartbeat_timeout: Duration,
     /// Progress is gathered for this long, and proposed as one entry.
     pub progress_interval: Duration,
     /// An idle log gets an entry at least this often, so an election sets ages back by no more than this.
     pub uptime_interval: Duration,
 
     /// How far a lease's limit is kept beyond its finished chunks, so that appends outlast an election.
-    pub reach_bytes: u64,
+    pub chunk_allowance_bytes: u64,
     /// About how long a lease that has finished a chunk stays put. One that hasn't stays ten times as long.
-    pub tenure: Duration,
+    pub rotation_interval: Duration,
     /// How long a server has to take up a new lease, or more if the file's leases have been failing.
     pub notify_timeout: Duration,
     /// How long a primary has to hand over, before it is fenced.
-    pub hand_over_time: Duration,
+    pub hand_over_timeout: Duration,
     /// A slow disk that syncs this much while its slower appends wait is taken for overworked, rather than sick.
-    pub swamped_bytes: u64,
+    pub overloaded_bytes: u64,
     /// How long the other witnesses are waited for, once a live one has answered (S10).
-    pub witness_time: Duration,
+    pub fence_reply_delay: Duration,
 
     /// The first time out for a server that fails a lease, or for a file that keeps moving. Each next one doubles.
-    pub first_backoff: Duration,
-    pub longest_backoff: Duration,
+    pub backoff_min: Duration,
+    pub backoff_max: Duration,
 
     /// The most room that a disk must have to be given a lease. It is a twentieth of the disk if that is less.
     pub reserve_bytes: u64,
@@ -41,40 +41,40 @@ pub struct Tuning {
     /// How long a file token lasts: how long clients outlast an election, and keep a file that has left their scope.
     pub file_token_lifetime: Duration,
     pub connections: rpc::Limits,
-    pub repair: crate::RepairTuning,
-    pub consensus: consensus::Tuning,
+    pub repair: crate::RepairConfig,
+    pub consensus: consensus::Config,
 }
 
-impl Default for Tuning {
+impl Default for Config {
     fn default() -> Self {
         Self {
             heartbeat_interval: Duration::from_secs(1),
-            missing_time: Duration::from_secs(3),
+            heartbeat_timeout: Duration::from_secs(3),
             progress_interval: Duration::from_millis(100),
             uptime_interval: Duration::from_secs(30),
-            reach_bytes: 32 << 30,
-            tenure: Duration::from_secs(60),
+            chunk_allowance_bytes: 32 << 30,
+            rotation_interval: Duration::from_secs(60),
             notify_timeout: Duration::from_millis(300),
-            hand_over_time: Duration::from_secs(5),
-            swamped_bytes: 20 << 20,
-            witness_time: Duration::from_millis(100),
-            first_backoff: Duration::from_secs(1),
-            longest_backoff: Duration::from_secs(60),
+            hand_over_timeout: Duration::from_secs(5),
+            overloaded_bytes: 20 << 20,
+            fence_reply_delay: Duration::from_millis(100),
+            backoff_min: Duration::from_secs(1),
+            backoff_max: Duration::from_secs(60),
             reserve_bytes: 2 << 30,
             entries_per_page: 1000,
             chunks_per_layout: 1024,
             look_ups_at_once: 256,
             file_token_lifetime: Duration::from_secs(60),
             connections: rpc::Limits::default(),
-            repair: crate::RepairTuning::default(),
-            consensus: consensus::Tuning::default(),
+            repair: crate::RepairConfig::default(),
+            consensus: consensus::Config::default(),
         }
     }
 }
 
-impl Tuning {
+impl Config {
     /// Skipping a lease uses up this many of a file's four billion indices (S12), hence the cap.
     pub(crate) fn reach(&self, chunk_size: ChunkSize) -> u32 {
-        (self.reach_bytes / u64::from(chunk_size.bytes())).clamp(2, 1 << 15) as u32
+        (self.chunk_allowance_bytes / u64::from(chunk_size.bytes())).clamp(2, 1 << 15) as u32
     }
 }

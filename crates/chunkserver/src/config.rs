@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
-pub struct Tuning {
+pub struct Config {
     /// A batch stops growing at this size.
     pub batch_bytes: usize,
     /// With this many batches in flight, a primary sends only full ones.
@@ -24,18 +24,18 @@ pub struct Tuning {
     pub own_writer_table_entries: usize,
     pub server_writer_table_entries: usize,
     /// A lease with no appends for this long is given back.
-    pub idle_time: Duration,
+    pub idle_timeout: Duration,
     /// A hand-over after this long with no appends grants no successor, whose idle time would start afresh.
-    pub lull_time: Duration,
+    pub successor_idle_timeout: Duration,
 
     /// How often the replicas of a lease check on each other.
     pub keepalive_interval: Duration,
     /// A peer is suspected after this much silence: half if it is busy, and more if replies have lately been slow.
-    pub silence_time: Duration,
+    pub silence_timeout: Duration,
     /// A replica is suspected once it has held the other two up for this long, batch after batch.
-    pub slow_time: Duration,
+    pub slow_timeout: Duration,
     /// A lease that has batches out, and commits none for this long, is ended whoever is at fault.
-    pub stuck_time: Duration,
+    pub commit_timeout: Duration,
 
     /// This many that keep to a pace, and as many again that go flat out.
     pub copies_at_once: usize,
@@ -46,10 +46,10 @@ pub struct Tuning {
     pub listing_items: usize,
 
     pub connections: rpc::Limits,
-    pub store: store::Tuning,
+    pub store: store::Config,
 }
 
-impl Default for Tuning {
+impl Default for Config {
     fn default() -> Self {
         Self {
             batch_bytes: 1 << 20,
@@ -62,18 +62,18 @@ impl Default for Tuning {
             writer_table_entries: 1 << 18,
             own_writer_table_entries: 1 << 14,
             server_writer_table_entries: 1 << 22,
-            idle_time: Duration::from_secs(60),
-            lull_time: Duration::from_secs(30),
+            idle_timeout: Duration::from_secs(60),
+            successor_idle_timeout: Duration::from_secs(30),
             keepalive_interval: Duration::from_millis(100),
-            silence_time: Duration::from_millis(250),
-            slow_time: Duration::from_millis(700),
-            stuck_time: Duration::from_secs(10),
+            silence_timeout: Duration::from_millis(250),
+            slow_timeout: Duration::from_millis(700),
+            commit_timeout: Duration::from_secs(10),
             copies_at_once: 16,
             copy_piece_bytes: 1 << 20,
             claims_remembered: 4096,
             listing_items: 100_000,
             connections: rpc::Limits::default(),
-            store: store::Tuning::default(),
+            store: store::Config::default(),
         }
     }
 }

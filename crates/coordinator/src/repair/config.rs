@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
-pub struct Tuning {
+pub struct Config {
     /// How often the servers are looked over for anything to do.
     pub tick: Duration,
     /// How long a server has to carry out an order, beyond any time that it is told to take.
-    pub order_time: Duration,
+    pub order_timeout: Duration,
     /// How long a failed lease's writers have the disks to themselves, before its chunks are mended.
-    pub head_start: Duration,
+    pub finalize_delay: Duration,
     /// How long the other disks are waited for once one has adopted a sealed chunk, before it is copied instead.
-    pub adopt_patience: Duration,
+    pub adopt_timeout: Duration,
     /// What keeps failing is tried again sooner than this at first, and later on no more often.
-    pub retry_time: Duration,
+    pub retry_interval: Duration,
     /// A server that a new leader hasn't heard from may just be finding it, for this long.
-    pub roll_call_time: Duration,
+    pub rediscovery_timeout: Duration,
 
     /// Into and out of one disk, together.
     pub copies_per_disk: u32,
@@ -39,15 +39,15 @@ pub struct Tuning {
     pub scrub_bytes_per_second: u64,
 }
 
-impl Default for Tuning {
+impl Default for Config {
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(250),
-            order_time: Duration::from_secs(20),
-            head_start: Duration::from_millis(100),
-            adopt_patience: Duration::from_millis(200),
-            retry_time: Duration::from_secs(2),
-            roll_call_time: Duration::from_secs(15),
+            order_timeout: Duration::from_secs(20),
+            finalize_delay: Duration::from_millis(100),
+            adopt_timeout: Duration::from_millis(200),
+            retry_interval: Duration::from_secs(2),
+            rediscovery_timeout: Duration::from_secs(15),
             copies_per_disk: 4,
             copies_at_once: 4096,
             queued_chunks: 1 << 18,
