@@ -127,7 +127,7 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<O
     if disk.store.get().is_none() {
         match server.disks.admit(nth, keep_opening(&server, disk, opening).await, &server.identity) {
             Ok(store) => {
-                runtime::probe("a disk that failed to open comes back");
+                runtime::cover("a disk that failed to open comes back");
                 tracing::info!(dir = %disk.dir.display(), "this disk works again");
                 store.log_position().inspect(|log_position| server.note(*log_position));
             }

@@ -27,7 +27,7 @@ pub(crate) async fn fence(server: Arc<Server>, order: Fence) -> Result<FenceRepl
 
 async fn from_memory(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
     let Some(held) = server.leases.fence(order.lease, order.log_position.index)? else {
-        runtime::probe("a lease is fenced before it was heard of");
+        runtime::cover("a lease is fenced before it was heard of");
         return Ok(FenceReply::Live { commit: Default::default(), chunks: Vec::new() });
     };
     let fence_reply = runtime::timeout(SETTLE_TIME, held.replica.handle_fence(order.from)).await;
@@ -37,7 +37,7 @@ async fn from_memory(server: &Server, order: &Fence) -> Result<FenceReply, Refus
 }
 
 async fn from_disk(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
-    runtime::probe("a restarted witness testifies");
+    runtime::cover("a restarted witness testifies");
     let store = server.disk(order.replica.disk)?;
     // After lost history, even the process that had the replica is asked in this way (S19).
     server.settle_lease(order.lease).await;

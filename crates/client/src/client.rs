@@ -208,7 +208,7 @@ impl Client {
         let primary = lease.primary();
         let answers = self.call_server(&primary.addr, &Ping, limit).await == Ok(primary.incarnation);
         if !answers {
-            runtime::probe("a client can't reach a primary");
+            runtime::cover("a client can't reach a primary");
             let _ = self.call_within(&CannotReach { lease: lease.id }, limit).await;
         }
         answers

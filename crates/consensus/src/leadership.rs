@@ -246,7 +246,7 @@ impl<M: Machine> Member<M> {
             biased;
             () = term.deposed() => {}
             () = term.cut_off() => {
-                runtime::probe("a leader is cut off from its quorum");
+                runtime::cover("a leader is cut off from its quorum");
                 tracing::warn!(term = ballot.term, "this coordinator can't reach a quorum, and stops leading");
             }
             never = term.run_rounds() => match never {},

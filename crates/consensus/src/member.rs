@@ -157,7 +157,7 @@ impl<M: Machine> Member<M> {
             let mut synced = std::pin::pin!(self.peers.log.sync());
             while runtime::timeout(timeout, &mut synced).await.is_err() {
                 if !self.is_disk_hung.swap(true, Ordering::Relaxed) {
-                    runtime::probe("a coordinator's disk hung");
+                    runtime::cover("a coordinator's disk hung");
                     tracing::error!(dir = %self.options.dir.display(), "this coordinator's disk is hung");
                 }
                 self.step_down(None).await;

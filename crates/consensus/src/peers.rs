@@ -113,7 +113,7 @@ impl Peers {
     /// Why this member may not make or consider this request, if it may not.
     pub fn objection_to(&self, canvass: &Canvass) -> Option<&'static str> {
         if canvass.last < *self.floor.lock() {
-            runtime::probe("a restarted coordinator won't back an older log than it heard of");
+            runtime::cover("a restarted coordinator won't back an older log than it heard of");
             Some("a newer log was heard of after the restart")
         } else if canvass.trial && runtime::now() < *self.voting_until.lock() {
             Some("an election is under way")
@@ -147,7 +147,7 @@ impl Peers {
         let Some(stand_ins) = self.stand_ins_for(target.id) else {
             return self.send_entries(target, lane, append).await;
         };
-        runtime::probe("the surviving coordinators stand in for one whose disk is gone");
+        runtime::cover("the surviving coordinators stand in for one whose disk is gone");
         let replies =
             try_join_all(stand_ins.iter().map(|voter| self.send_entries(voter, lane, append.clone())))
                 .await?;
@@ -166,7 +166,7 @@ impl Peers {
         if let Appended::UpTo(last) = appended
             && !self.admit(vote, target.id, Answer { asked, up_to: last.map(|id| id.index) })
         {
-            runtime::probe("a leader gives up its term rather than count an expired answer");
+            runtime::cover("a leader gives up its term rather than count an expired answer");
             return Ok(Appended::Outvoted(vote.ballot.end_of_term()));
         }
         Ok(appended)

@@ -148,10 +148,10 @@ fn report(old: &Membership, new: &Membership, info: &Info) {
             if to.contains(id) {
                 tracing::info!(%addr, "a coordinator has caught up, and now votes");
             } else if info.gone.contains(id) {
-                runtime::probe("a coordinator whose disk is gone loses its vote");
+                runtime::cover("a coordinator whose disk is gone loses its vote");
                 tracing::warn!(%addr, "a coordinator's disk is gone; it will rejoin as a learner");
             } else {
-                runtime::probe("an absent coordinator is demoted");
+                runtime::cover("an absent coordinator is demoted");
                 tracing::warn!(%addr, "a coordinator has stayed away, and won't vote until it is back");
             }
         }

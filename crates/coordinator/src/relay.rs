@@ -68,7 +68,7 @@ impl Relay {
         if !follows() {
             return Err(not_leader());
         }
-        runtime::probe("a follower relays a call");
+        runtime::cover("a follower relays a call");
         let relayed = Relayed { hop: Hop::ToLeader { principal }, request };
         let deposed = async {
             while follows() {

@@ -229,7 +229,7 @@ impl Coordinators {
             asked = match answer {
                 // By any other name, it might be the silent one itself.
                 Ok(Ok((leader, _))) if leader == member => {
-                    runtime::probe("a caller leaves a silent leader for its successor");
+                    runtime::cover("a caller leaves a silent leader for its successor");
                     self.members.lock().move_on(silent.addr(), Some(&leader));
                     silent.close(&format!("it is silent, so the call was taken to the leader, {leader}"));
                     break;

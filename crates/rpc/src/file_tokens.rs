@@ -63,14 +63,14 @@ impl FileTokens {
 
     /// A chunkserver has refused the file's file token, perhaps because the coordinator's clock has stepped.
     pub(crate) fn doubt(&self, file: FileId) {
-        runtime::probe("a chunkserver refuses a file token");
+        runtime::cover("a chunkserver refuses a file token");
         if let Some(held) = self.held.lock().get_mut(&file) {
             held.renew_at = held.renew_at.map(|time| time.min(held.asked + ASK_INTERVAL));
         }
     }
 
     async fn renew(&self, file: FileId) {
-        runtime::probe("a client renews a file token");
+        runtime::cover("a client renews a file token");
         if self.ask(file, RENEWAL_TIMEOUT).await.is_err()
             && let Some(held) = self.held.lock().get_mut(&file)
         {

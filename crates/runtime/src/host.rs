@@ -26,7 +26,7 @@ pub trait Host: Clock + Net + Disk {
 
     fn random(&self) -> u64;
 
-    fn probe(&self, name: &'static str);
+    fn cover(&self, name: &'static str);
 }
 
 thread_local! {
@@ -72,6 +72,6 @@ pub fn jitter(mean: Duration) -> Duration {
 }
 
 /// Marks a rare branch, so that the simulator can show that it ran.
-pub fn probe(name: &'static str) {
-    with(|host| host.probe(name));
+pub fn cover(name: &'static str) {
+    with(|host| host.cover(name));
 }

@@ -11,5 +11,5 @@ pub mod net;
 mod task;
 
 pub use clock::{Clock, Elapsed, Instant, now, sleep, sleep_until, timeout, timeout_at, wall_time};
-pub use host::{Entered, Host, enter, jitter, probe, random, random_below};
+pub use host::{Entered, Host, cover, enter, jitter, random, random_below};
 pub use task::{Task, give_way, on_disk_thread, spawn, spawn_on_disk_thread};

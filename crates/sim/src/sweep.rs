@@ -116,7 +116,7 @@ impl Totals {
 fn find_probes(path: &Path, probes: &mut BTreeSet<String>) {
     fs::read_dir(path).into_iter().flatten().flatten().for_each(|entry| find_probes(&entry.path(), probes));
     let source = fs::read_to_string(path).unwrap_or_default();
-    let calls = source.split(concat!("runtime::", "probe(")).skip(1);
+    let calls = source.split(concat!("runtime::", "cover(")).skip(1);
     probes.extend(
         calls.filter_map(|call| Some(call.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned())),
     );

@@ -93,7 +93,7 @@ impl Shared {
 
     pub fn read_failed(&self, handle: Handle, error: &io::Error) -> StoreError {
         if !is_shortage(error) {
-            runtime::probe("a replica was unreadable");
+            runtime::cover("a replica was unreadable");
             self.health.lock().doubted = true;
             if self.table.lock().note_damage(handle, Damage::Unreadable) {
                 tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read a replica");
@@ -227,7 +227,7 @@ impl Shared {
         }
         health.doubted = false;
         if health.trouble.take().is_some() {
-            runtime::probe("a disk recovered");
+            runtime::cover("a disk recovered");
             tracing::info!(dir = %self.dir.display(), "the disk takes writes again");
         }
         Ok(())

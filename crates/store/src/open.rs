@@ -87,7 +87,7 @@ async fn establish_identity(dir: &Path, has_chunks: bool) -> Result<Identity, Op
         Some((old, _)) if !has_chunks => Identity { disk: new_disk, ..old },
         Some((identity, true)) => return Ok(identity),
         Some((identity, false)) => {
-            runtime::probe("one copy of a disk's identity was damaged");
+            runtime::cover("one copy of a disk's identity was damaged");
             tracing::warn!(dir = %dir.display(), "one of the two copies in the identity file is damaged");
             // The good copy will do if the file can't be mended now.
             let _ = identity.save(dir).await;
@@ -120,7 +120,7 @@ impl Shared {
                 self.table.lock().insert(handle, version, length).trusted = false;
             }
             if let Some(other) = other {
-                runtime::probe("a crash left two versions of a replica");
+                runtime::cover("a crash left two versions of a replica");
                 if let Err(error) = self.quarantine_file(handle, other.min(version)).await {
                     self.write_failed(&error);
                 }

@@ -105,7 +105,7 @@ impl Shared {
         if !is_out_of_space(&error) {
             return Err(error);
         }
-        runtime::probe("no room to quarantine a tail");
+        runtime::cover("no room to quarantine a tail");
         tracing::warn!(%handle, position, "the disk is full, so what a seal cuts off isn't kept in quarantine");
         Ok(())
     }

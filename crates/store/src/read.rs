@@ -35,7 +35,7 @@ impl Shared {
                 }
                 // Its name may be changing. Under a claim, the table and the directory agree.
                 Err(error) if error.kind() == io::ErrorKind::NotFound && claim.is_none() => {
-                    runtime::probe("a read raced with a rename");
+                    runtime::cover("a read raced with a rename");
                     claim = Some(self.claims.claim(handle).await);
                 }
                 Err(error) => return Err(self.read_failed(handle, &error)),

@@ -89,7 +89,7 @@ impl Incoming {
         while let Some(relief) =
             { shared.meter.lock().strained_until() }.filter(|relief| runtime::now() < deadline.min(*relief))
         {
-            runtime::probe("a copy waits for slow appends");
+            runtime::cover("a copy waits for slow appends");
             runtime::sleep_until(relief.min(deadline)).await;
         }
         self.write(piece).await?;

@@ -26,7 +26,7 @@ impl Shared {
             return Ok(false);
         }
         if !self.begins_with(handle, replica, sealed).await? {
-            runtime::probe("a replica didn't match its seal");
+            runtime::cover("a replica didn't match its seal");
             if version == replica.version {
                 // It claims the very version that it doesn't match.
                 self.table.lock().note_damage(handle, Damage::Mismatched);
@@ -100,7 +100,7 @@ impl Shared {
     async fn cut(&self, handle: Handle, named: Version, length: u32) -> io::Result<()> {
         let file = disk::open(&self.path_of(handle, named), Mode::Update).await?;
         if file.length().await? > length.into() {
-            runtime::probe("a seal cut a replica short");
+            runtime::cover("a seal cut a replica short");
             self.quarantine_tail(&*file, handle, named, length).await?;
             file.set_length(length.into()).await?;
         }

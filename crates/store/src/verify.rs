@@ -145,7 +145,7 @@ impl Shared {
         let disk_bytes = at_most.min(replica.length);
         let recent = self.table.lock().recent_scan(handle);
         if let Some(recent) = recent.filter(|recent| recent.disk_bytes == disk_bytes && disk_bytes > 0) {
-            runtime::probe("a seal shares an earlier scan");
+            runtime::cover("a seal shares an earlier scan");
             return Ok(recent.verified);
         }
         let verified =
@@ -195,7 +195,7 @@ impl Shared {
             }
             return Ok(digest);
         };
-        runtime::probe("a replica failed verification");
+        runtime::cover("a replica failed verification");
         let error = StoreError::Damaged { handle, position: digest.length, fault };
         if self.table.lock().note_damage(handle, Damage::Unverifiable) {
             tracing::warn!(dir = %self.dir.display(), "{error}");

@@ -125,7 +125,7 @@ impl Shared {
             if state != before {
                 watchdog.state.send_replace(state);
                 if state == State::Hung {
-                    runtime::probe("a disk hung");
+                    runtime::cover("a disk hung");
                     self.fail_waiting_appends(&self.write_failed(&self.hang()), |_| true);
                 }
             }

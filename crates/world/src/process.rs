@@ -113,7 +113,7 @@ impl Host for Process {
         self.world.random().number()
     }
 
-    fn probe(&self, name: &'static str) {
+    fn cover(&self, name: &'static str) {
         if self.is_alive() {
             self.world.count_probe(name, self.hardware.id);
         }

@@ -141,7 +141,7 @@ impl World {
         self.0.timeline.trace()
     }
 
-    /// How often each `runtime::probe` has been reached.
+    /// How often each `runtime::cover` has been reached.
     pub fn probes(&self) -> BTreeMap<&'static str, u64> {
         self.0.probes.borrow().clone()
     }

@@ -41,7 +41,7 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
     let turn = runtime::timeout_at(deadline, turn).await.map_err(busy)?;
     match adopt_in_turn(server, chunk, &turn).await {
         Ok(true) => {
-            runtime::probe("a copy's target had the chunk already");
+            runtime::cover("a copy's target had the chunk already");
             return Ok(());
         }
         // A replica that can't even be read is replaced like any other that doesn't match.
@@ -120,7 +120,7 @@ impl<'a> Gatherer<'a> {
                 Ok(frames) => return Ok(frames),
                 Err(reason) => failures.push(format!("{}: {reason}", source.addr)),
             }
-            runtime::probe("a copy turned to another source");
+            runtime::cover("a copy turned to another source");
             self.unverified.clear();
             self.current = (self.current + 1) % self.sources.len();
         }

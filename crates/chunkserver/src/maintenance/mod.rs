@@ -105,7 +105,7 @@ async fn examine_rest(server: Arc<Server>, order: ExamineRest) -> Result<ChunkDi
 
 async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
     if order.incarnation != server.incarnation {
-        runtime::probe("a discard reached a later process");
+        runtime::cover("a discard reached a later process");
         return Err(Refusal::Unavailable("the order is for another process at this address".to_owned()));
     }
     let (server, store) = (&server, server.disk(order.disk)?);
@@ -113,7 +113,7 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
     let discard_one = |(handle, fate)| async move {
         let turn = server.maintenance.claims.turn(order.disk, handle).await;
         if !turn.may_discard(order.log_position.index) {
-            runtime::probe("a late discard spared a newer copy");
+            runtime::cover("a late discard spared a newer copy");
             return Ok(());
         }
         server.settle(handle).await;

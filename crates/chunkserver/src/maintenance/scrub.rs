@@ -26,7 +26,7 @@ pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusa
     for nth in (first..first + replicas.len()).map(|nth| nth % replicas.len()) {
         if store.is_sealing() {
             // Writers and readers are waiting for the seal, and each of its syncs would queue behind a scrub's read.
-            runtime::probe("a scrub gives way to a seal");
+            runtime::cover("a scrub gives way to a seal");
             let busy = || Refusal::Unavailable("the disk is busy with a seal".to_owned());
             return (scrubbed.bytes > 0).then_some(scrubbed).ok_or_else(busy);
         }

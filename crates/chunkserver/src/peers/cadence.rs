@@ -56,7 +56,7 @@ impl Cadence {
         if Arc::strong_count(&self.always_needed) > 1 || self.last_needed.lock().elapsed() < self.lull() {
             return runtime::sleep(self.interval).await;
         }
-        runtime::probe("keepalives slow down for an unused lease");
+        runtime::cover("keepalives slow down for an unused lease");
         let _ = runtime::timeout(self.interval * LULL_SLOWDOWN, self.needed_again.notified()).await;
     }
 

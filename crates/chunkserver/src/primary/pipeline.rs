@@ -145,7 +145,7 @@ impl Pipeline {
     fn choose_lane(&mut self, next: &Batch) {
         let lane = Lane::of(self.lease, next.follows_small_records());
         if lane != self.lane && self.primary.state.lock().flights.len() == 1 {
-            runtime::probe("a lease changes lanes");
+            runtime::cover("a lease changes lanes");
             (self.lane, self.connections) = (lane, self.secondaries.each_ref().map(|peer| peer.lane(lane)));
         }
     }
@@ -166,7 +166,7 @@ impl Pipeline {
             self.primary.state.lock().flights.confirmed(self.last_confirm);
             self.primary.news.notify_waiters();
         } else {
-            runtime::probe("a read's round fails");
+            runtime::cover("a read's round fails");
         }
     }
 
@@ -182,7 +182,7 @@ impl Pipeline {
         }
         let report_failure = state.flights.tick(config, &mut overload, now);
         if let Some(slot) = report_failure {
-            runtime::probe("a slow replica is suspected");
+            runtime::cover("a slow replica is suspected");
             let (server, lease, suspect) = (self.server.clone(), self.lease, self.replicas[slot]);
             runtime::spawn(async move { drop(server.accuse(lease, suspect, Cause::Slow).await) });
         }

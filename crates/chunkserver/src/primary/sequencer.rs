@@ -108,14 +108,14 @@ impl Sequencer {
     pub fn place(&mut self, request: &Append, records: Records) -> Result<Vec<Offset>, Rejection> {
         let Records { headers, mut frames } = records;
         if !self.writers.make_room() {
-            runtime::probe("a table of writers fills up");
+            runtime::cover("a table of writers fills up");
             return Err(Rejection::Exhausted);
         }
         let repeats = self.writers.repeats(request.oldest_outstanding, &headers);
         let mut offsets = repeats.map_err(Rejection::Refused)?;
         let (repeated, fresh) = headers.split_at(offsets.len());
         if self.last_chunk_needed_by(fresh) >= self.limit {
-            runtime::probe("a lease reaches its limit");
+            runtime::cover("a lease reaches its limit");
             return Err(Rejection::Exhausted);
         }
         frames.advance(repeated.iter().map(Header::frame_bytes).sum());

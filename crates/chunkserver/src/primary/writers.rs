@@ -89,7 +89,7 @@ impl Writers {
                     record.sequence
                 )));
             }
-            runtime::probe("a primary recognises a repeat");
+            runtime::cover("a primary recognises a repeat");
             offsets.push(taken.offset);
         }
         Ok(offsets)

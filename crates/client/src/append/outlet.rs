@@ -158,7 +158,7 @@ impl Outlet {
             if state.wire_bytes > 0 {
                 return;
             }
-            runtime::probe("a flooded file changes connections");
+            runtime::cover("a flooded file changes connections");
             (state.connection, state.set_apart) = (None, !state.set_apart);
         }
         let pool = if state.set_apart { &self.client.shared.floods } else { &self.client.shared.appends };

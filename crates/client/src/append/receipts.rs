@@ -70,7 +70,7 @@ impl Receipts {
         if let Err(error) = &outcome
             && !matches!(self.failure, Some(AppendError::Unknown(_)))
         {
-            runtime::probe("an appender gives up on a record");
+            runtime::cover("an appender gives up on a record");
             self.failure = Some(error.clone());
         }
         self.settled += 1;

@@ -64,7 +64,7 @@ async fn seek_lease(outlet: &Outlet) {
 async fn close_if_silent(connection: Connection, answered: u64, deadline: Instant) {
     runtime::sleep_until(deadline).await;
     if connection.answered() == answered {
-        runtime::probe("an appender leaves a silent primary");
+        runtime::cover("an appender leaves a silent primary");
         connection.close("its server fell silent");
     }
 }
@@ -75,7 +75,7 @@ async fn hear_out(outlet: &Outlet) {
     let config = outlet.client.config();
     let deadline = runtime::now() + config.ping_interval;
     while outlet.awaits_answers() && runtime::now() < deadline {
-        runtime::probe("an appender waits for a former primary's answers");
+        runtime::cover("an appender waits for a former primary's answers");
         runtime::sleep(config.backoff_min / 4).await;
     }
 }
@@ -92,7 +92,7 @@ async fn check_primary(outlet: &Outlet) {
         if let Some((_, connection)) = silent
             && (!answers || began.elapsed() >= config.silence_timeout)
         {
-            runtime::probe("an appender replaces a silent connection");
+            runtime::cover("an appender replaces a silent connection");
             connection.close("timed out");
         }
         runtime::sleep(config.ping_interval).await;

@@ -225,7 +225,7 @@ impl Duplicates {
 
     /// Forgets the writers heard from longest ago, and with them that part of the covered range.
     fn forget_half(&mut self) {
-        runtime::probe("a reader forgets writers");
+        runtime::cover("a reader forgets writers");
         let mut offsets: Vec<_> = self.writers.values().map(|seen| seen.last_offset).collect();
         let middle = (offsets.len() - 1) / 2;
         let forgotten_to = *offsets.select_nth_unstable(middle).1;

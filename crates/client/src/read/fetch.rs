@@ -122,7 +122,7 @@ impl Client {
             }
             let limit = if untried.len() > 0 { hedge_delay } else { self.config().read_timeout };
             match runtime::timeout(limit, running.next()).await {
-                Err(_) => runtime::probe("a reader hedges a slow read"),
+                Err(_) => runtime::cover("a reader hedges a slow read"),
                 Ok(None) => return Err(explain(replicas, position, misses)),
                 Ok(Some((rank, Err(miss)))) => misses.push((rank, miss)),
                 Ok(Some((winner, Ok(found)))) => {
@@ -169,7 +169,7 @@ impl Client {
 
     /// The server checks for itself, so a mistaken report costs only that.
     pub(super) fn report_damage(&self, handle: Handle, holder: &Holder) {
-        runtime::probe("a reader reports damage");
+        runtime::cover("a reader reports damage");
         tracing::warn!(%handle, server = %holder.addr, "a replica's bytes didn't verify; reading another");
         self.shun(&holder.addr);
         let (connection, limit) = (self.shared.probes.get(&holder.addr), self.config().read_timeout);

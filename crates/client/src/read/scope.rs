@@ -92,7 +92,7 @@ impl Scope {
             LayoutTail::Unsealed { indices, verified, .. } => {
                 stretch.skip_to(indices.start);
                 if self.purpose != Purpose::LookBack && !self.holds_back && !verified.is_empty() {
-                    runtime::probe("a reader reads what witnesses have verified");
+                    runtime::cover("a reader reads what witnesses have verified");
                     stretch.add_verified(verified);
                 }
                 return Stop::Unsettled;

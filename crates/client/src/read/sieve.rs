@@ -171,7 +171,7 @@ impl Sieve {
     /// Shows the filter the frames in `range`, so that it can judge a record that `writer` has resent at `at`. If
     /// that is too much to read, it moves the horizon instead.
     async fn look_back(&mut self, range: Range<Offset>, at: Offset, writer: WriterId) -> Result<(), Error> {
-        runtime::probe("a reader looks back");
+        runtime::cover("a reader looks back");
         let range = match self.plan_look_back(range.start, at).await {
             Ok(Some(start)) if start < range.end => start..range.end,
             Ok(_) => return Ok(()),
@@ -213,11 +213,11 @@ async fn scan_into(
             Ok(None) => return Ok(()),
             Err(error) if purpose == Purpose::OtherSplits => return Err(error),
             Err(Error::Trimmed { start }) => {
-                runtime::probe("a look-back meets a trim");
+                runtime::cover("a look-back meets a trim");
                 scan.skip_to(start);
             }
             Err(error @ Error::Damaged { .. }) => {
-                runtime::probe("a look-back passes over a damaged chunk");
+                runtime::cover("a look-back passes over a damaged chunk");
                 tracing::warn!(%error, "can't look for a record's earlier copy; it may be delivered twice");
                 scan.skip_to(source.chunk_start(scan.at()) + u64::from(source.chunk_size.bytes()));
             }

@@ -144,7 +144,7 @@ impl Survey {
             biased;
             reply = asking => reply,
             () = replaced => {
-                runtime::probe("a reader leaves a primary that hasn't answered");
+                runtime::cover("a reader leaves a primary that hasn't answered");
                 return Err(Error::Unavailable(format!("the primary, {}, was replaced", primary.addr)));
             }
         };
@@ -197,7 +197,7 @@ impl Survey {
             self.trouble = Some((since, failures.saturating_add(1)));
             let _ = runtime::timeout(runtime::jitter(config.backoff(failures)), self.changed()).await;
         } else if may_skip {
-            runtime::probe("a look-back stops waiting for a provisional chunk");
+            runtime::cover("a look-back stops waiting for a provisional chunk");
             self.skips_provisional = true;
         } else {
             return Err(error);
@@ -210,7 +210,7 @@ async fn tail_via_leader(
     client: &Client,
     &Tail { lease, from, wait, .. }: &Tail,
 ) -> Result<(CommitMark, Bytes), CallError> {
-    runtime::probe("a reader asks the leader for a commit mark");
+    runtime::cover("a reader asks the leader for a commit mark");
     let request = TailViaLeader { lease, from, wait };
     Ok((client.shared.coordinators.call(&request, client.config().ping_interval).await?, Bytes::new()))
 }

@@ -113,7 +113,7 @@ impl<M: Machine> Receiver<M> {
     pub async fn end(&self, raft: &Raft<M>, end: SnapshotEnd) -> Result<Vote, Refusal> {
         let draft = take(&mut *self.incoming.lock().await, end.transfer, end.pieces)?.draft;
         let layer = draft.finish().await.map_err(disk_failed)?;
-        runtime::probe("a coordinator receives a snapshot");
+        runtime::cover("a coordinator receives a snapshot");
         let snapshot = Snapshot { meta: end.mark.into(), snapshot: Source::Received(layer) };
         let installed = raft.install_full_snapshot(end.vote.into(), snapshot).await;
         Ok(installed.map_err(|_| Refusal::InDoubt)?.vote.into())

@@ -102,7 +102,7 @@ impl Log {
             self.write(vec![Change::Vote(Vote { ballot: last.ballot, won: false })], drop).await;
         }
         if self.contents.lock().entries.get(&last.index).is_none_or(|entry| entry.id != last) {
-            runtime::probe("a coordinator's snapshot is ahead of its log");
+            runtime::cover("a coordinator's snapshot is ahead of its log");
             self.write(vec![Change::Truncate(0), Change::Purge(last)], drop).await;
         }
         Ok(())

@@ -61,12 +61,12 @@ impl<M: Machine> Storage<M> {
             if matches!(loaded, Err(Fault::Io(_)))
                 && let Ok(Some(name)) = directory.find_bad_sector().await
             {
-                runtime::probe("a coordinator starts on a bad sector");
+                runtime::cover("a coordinator starts on a bad sector");
                 loaded = Err(Fault::Damaged(format!("a sector of the {name} file can't be read")));
             }
             match loaded {
                 Err(Fault::Damaged(damage)) => {
-                    runtime::probe("a coordinator's damaged data is set aside");
+                    runtime::cover("a coordinator's damaged data is set aside");
                     let kept_in = directory.set_aside().await?;
                     tracing::error!(
                         %damage, kept_in = %kept_in.display(),

@@ -56,7 +56,7 @@ pub async fn scrub<M: Machine>(
 }
 
 fn report(what: &str) {
-    runtime::probe("a coordinator rewrites a rotten file from memory");
+    runtime::cover("a coordinator rewrites a rotten file from memory");
     tracing::warn!(
         what,
         "the coordinator's disk has damaged a file, which is being rewritten; check the disk"

@@ -97,7 +97,7 @@ impl Segments {
             {
                 return Err(Fault::Damaged(format!("log segment {number} is damaged at byte {end}")));
             }
-            runtime::probe("a coordinator's log has a torn tail");
+            runtime::cover("a coordinator's log has a torn tail");
         }
         if is_last {
             // After a failed sync, even the file's length may be only in memory. Writing again makes it all dirty.

@@ -132,7 +132,7 @@ impl<M: Machine> Snapshots<M> {
         let mut upper = upper.to_vec();
         upper.push(self.write_layer(machine, Some(earlier)).await?);
         if upper.len() >= self.config.snapshot_layers {
-            runtime::probe("a snapshot's upper layers are merged");
+            runtime::cover("a snapshot's upper layers are merged");
             upper = match self.merge(&upper).await {
                 Ok(merged) => vec![merged],
                 Err(Fault::Damaged(damage)) => {

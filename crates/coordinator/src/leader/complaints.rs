@@ -127,11 +127,11 @@ impl Leader {
             return self.move_on(self.hand_over(report_failure.lease, HandOverCause::Overloaded)).await;
         }
         if !self.heeds(&report_failure) {
-            runtime::probe("a suspicion is met with patience");
+            runtime::cover("a suspicion is met with patience");
             return Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()));
         }
         if is_slow && self.is_swamped(&grant, report_failure.suspect) {
-            runtime::probe("a lease is handed over from a swamped disk");
+            runtime::cover("a lease is handed over from a swamped disk");
             self.wards.lock().entry(report_failure.lease).and_modify(|ward| ward.swamped = true);
             self.complaints.lock().note_lateness(report_failure.lease.file, runtime::now(), &self.config);
             self.blame(&grant, Some(report_failure.suspect));
@@ -184,7 +184,7 @@ impl Leader {
         if !primary.is_some_and(heeded) {
             return Ok(());
         }
-        runtime::probe("a lease moves for a client that can't reach it");
+        runtime::cover("a lease moves for a client that can't reach it");
         self.end(lease, Reason::ClientCannotReach, None).await
     }
 

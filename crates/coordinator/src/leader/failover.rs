@@ -99,7 +99,7 @@ impl Leader {
                 () = runtime::sleep_until(hearing.next_look(runtime::now())) => {}
             }
             for replica in (0..3).filter(|replica| hearing.withdraw_if_outdated(*replica, run_by(*replica))) {
-                runtime::probe("a witness that restarts again is asked again");
+                runtime::cover("a witness that restarts again is asked again");
                 fences.push(self.fence(grant, replica, Duration::ZERO));
             }
             if self.try_to_seal(grant, &hearing, runs_out).await {
@@ -123,7 +123,7 @@ impl Leader {
             }
             None if stage == Stage::Skipped => self.offer_verified(grant, &evidence),
             None if runtime::now() >= runs_out => {
-                runtime::probe("a lease that can't be sealed is skipped");
+                runtime::cover("a lease that can't be sealed is skipped");
                 tracing::warn!(lease = %id, "a lease can't be sealed until more of its servers are back");
                 let _ = self.propose_placed(id.file, Command::Skip(id)).await;
             }

@@ -64,7 +64,7 @@ impl Leader {
                 .iter()
                 .filter_map(|(member, now)| Some((member.clone(), now.saturating_sub(*before.get(member)?))));
             if let Some(member) = drought.note(ours - ours_before, turned_away) {
-                runtime::probe("a leader that is out of reach gives way");
+                runtime::cover("a leader that is out of reach gives way");
                 tracing::warn!(%member, "servers can't reach this leader, so it is handing over");
                 self.consensus.hand_over_to(&member).await;
             }

@@ -55,7 +55,7 @@ impl Leader {
         has_seen: Option<LogPosition>,
     ) -> Result<(), Refusal> {
         if let Some(log_position) = has_seen.filter(|it| !self.read(|catalog| catalog.has_made(*it))) {
-            runtime::probe("a server shows a decision that the leader never made");
+            runtime::cover("a server shows a decision that the leader never made");
             let mut alarm = self.alarm.lock();
             let is_news = alarm.is_none();
             let alarm = alarm.get_or_insert_with(|| Alarm::new(false));

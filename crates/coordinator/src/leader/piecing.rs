@@ -37,7 +37,7 @@ impl Leader {
             if longer == prefix {
                 break;
             }
-            runtime::probe("a chunk is pieced together from rotten replicas");
+            runtime::cover("a chunk is pieced together from rotten replicas");
             prefix = longer;
         }
         Some(prefix)

@@ -90,7 +90,7 @@ impl Leader {
                 self.news.tell(lease.id.file);
             }
             Err(suspect) => {
-                runtime::probe("a server doesn't take up a new lease");
+                runtime::cover("a server doesn't take up a new lease");
                 let end = Command::End {
                     lease: lease.id,
                     reason: Reason::LeaseUnacknowledged,
@@ -131,7 +131,7 @@ impl Leader {
             if last_heard() == before {
                 return;
             }
-            runtime::probe("a busy server is given longer to take up a lease");
+            runtime::cover("a busy server is given longer to take up a lease");
         }
     }
 
@@ -156,7 +156,7 @@ impl Leader {
         // Without the notification, it hears at its next heartbeat.
         let _ = self.notify_lease(lease.id, lease.primary(), self.config.hand_over_timeout).await;
         runtime::sleep_until(deadline).await;
-        runtime::probe("a hand-over is overdue");
+        runtime::cover("a hand-over is overdue");
         self.insist(Command::End { lease: lease.id, reason: Reason::HandOverOverdue, suspect: None }).await;
     }
 

@@ -104,7 +104,7 @@ pub async fn copy(
         let plea = plea.ok_or(CopyError::Gone)?;
         let order = MakeCopy { adopt: plea.adopt.clone(), sources, pace };
         if let Err(error) = call(leader, &plea.addr, to.target, &order, pace.delay()).await {
-            runtime::probe("a copy failed");
+            runtime::cover("a copy failed");
             tracing::debug!(%handle, to = %plea.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;
             return Err(match error {
@@ -121,7 +121,7 @@ pub async fn copy(
         if outcome.is_ok() {
             return Ok(());
         }
-        runtime::probe("a copy was overtaken before it was committed");
+        runtime::cover("a copy was overtaken before it was committed");
     }
     leader.repair.audits.lock().recheck(to.target);
     outcome.map_err(CopyError::NotCommitted)

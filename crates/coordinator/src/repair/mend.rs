@@ -170,11 +170,11 @@ impl Case {
             let revision = match (has_it, row.holders.contains(disk)) {
                 (true, true) => None,
                 (true, false) => {
-                    runtime::probe("a late replica matched its seal");
+                    runtime::cover("a late replica matched its seal");
                     Some(plea.enlisting(self.displaced_by(leader, disk, &row)))
                 }
                 (false, true) => {
-                    runtime::probe("a holder lost a chunk between its report and the seal");
+                    runtime::cover("a holder lost a chunk between its report and the seal");
                     Some(Revision::Strike { handle, version, disk })
                 }
                 (false, false) => None,
@@ -264,7 +264,7 @@ impl Case {
         if let Err(refusal) = leader.read(|catalog| catalog.choose_new_end(&reseal)) {
             return refusal.to_string();
         }
-        runtime::probe("a chunk is sealed again");
+        runtime::cover("a chunk is sealed again");
         tracing::warn!(handle = %self.handle, "a chunk lost all its holders, and is sealed again");
         let outcome = propose(leader, Housekeeping::Reseal(reseal)).await;
         outcome

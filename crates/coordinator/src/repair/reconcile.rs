@@ -45,7 +45,7 @@ pub async fn strike_missing(leader: &Arc<Leader>, disk: DiskNumber, missing: &[I
             }
         });
         if !strikes.is_empty() {
-            runtime::probe("a disk lacks replicas that it was counted on for");
+            runtime::cover("a disk lacks replicas that it was counted on for");
             is_clean = false;
             propose(leader, Housekeeping::Revise(strikes)).await.map_err(drop)?;
         }
@@ -127,7 +127,7 @@ async fn question_holder(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle,
     match plea.adopt(leader).await {
         Some(true) => return Stray::Settled,
         Some(false) => {
-            runtime::probe("a holder came back with an old replica");
+            runtime::cover("a holder came back with an old replica");
             let _ =
                 propose(leader, Housekeeping::Revise(vec![Revision::Strike { handle, version, disk }])).await;
         }
@@ -159,7 +159,7 @@ async fn offer_spare(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, row
         Some(true)
             if propose(leader, Housekeeping::Revise(vec![plea.enlisting(instead_of)])).await.is_ok() =>
         {
-            runtime::probe("a spare replica was put to use");
+            runtime::cover("a spare replica was put to use");
             leader.repair.totals.lock().adopted += 1;
             instead_of.inspect(|replaced| leader.repair.audits.lock().recheck(*replaced));
             Stray::Settled

@@ -76,7 +76,7 @@ impl Roster {
         if in_doubt < 2 || self.copysets.racks() <= 2 {
             return;
         }
-        runtime::probe("a whole rack is suspected");
+        runtime::cover("a whole rack is suspected");
         for number in mates.into_iter().map(|(number, _)| *number).collect::<Vec<_>>() {
             self.presences.get_mut(&number).expect("it was just listed").in_failed_rack = true;
             self.review(number, now);

@@ -192,7 +192,7 @@ impl Roster {
     /// Gives the servers that have just gone missing. Due every [`tick_interval`](Self::tick_interval).
     pub fn tick(&mut self, now: Instant) -> Vec<ServerNumber> {
         if now - self.last_tick > 3 * self.tick_interval() {
-            runtime::probe("a leader finds that it was paused");
+            runtime::cover("a leader finds that it was paused");
             self.listening_since = self.listening_since.max(now);
         }
         self.last_tick = now;

@@ -50,7 +50,7 @@ impl Roster {
             let rank = |trio: &Trio| (complaint(&trio[0]), self.cost_of(trio, weight, now));
             copysets.map(arrange).min_by_key(rank).expect("three servers make a copyset")
         } else {
-            runtime::probe("a lease is placed on a benched server");
+            runtime::cover("a lease is placed on a benched server");
             let mut trio = arrange(self.least_suspect(now));
             // Which of them leads can be what makes the difference.
             trio.rotate_left(runtime::random_below(3) as usize);

@@ -36,7 +36,7 @@ impl Host for Machine {
         rand::rngs::SysRng.try_next_u64().expect("the kernel gives random bytes")
     }
 
-    fn probe(&self, _name: &'static str) {}
+    fn cover(&self, _name: &'static str) {}
 }
 
 impl Clock for Machine {

@@ -82,7 +82,7 @@ impl Attacker {
         let Some(RecordId { writer, .. }) = recent.filter(|_| self.cluster.settings.secured) else {
             return Ok(());
         };
-        runtime::probe("a hostile client forges a writer id");
+        runtime::cover("a hostile client forges a writer id");
         let sequence = Sequence((1 << 40) + self.cluster.world.steps());
         self.append_to_victim(&lease, writer, sequence, [Kind::Record]).await?;
         // The next primary has never heard of the forgery, and takes the honest writer's records again.
@@ -93,7 +93,7 @@ impl Attacker {
         let (random, writer) = (self.cluster.random(), WriterId(runtime::random()));
         let lease = self.queues.lease(self.victim.id).await?;
         let end = self.cluster.ledger.borrow_mut().file(self.victim.id).frontier_before(Duration::MAX).end.0;
-        runtime::probe("a hostile client poisons look-backs");
+        runtime::cover("a hostile client poisons look-backs");
         // Each points further back than the one before, so that no look-back serves the next.
         let mut offset = *random.pick(&[end, end, end / 2, end + 1000, u64::MAX]);
         let kinds = (0..random.spread(1..=64)).map(|_| {
@@ -131,7 +131,7 @@ impl Attacker {
         let create = async |number| self.create(&format!("{top}/0/{number}")).await;
         let files = try_join_all((0..32).map(create)).await?;
         let name = format!("/{}", "x".repeat(*self.cluster.random().pick(&[1, 255, 255])));
-        runtime::probe("a hostile client moves files ever deeper");
+        runtime::cover("a hostile client moves files ever deeper");
         for depth in 1..=40 {
             let mut path = format!("{top}/{depth}");
             while format!("{path}{name}/n").parse::<FilePath>().is_ok() {
@@ -151,7 +151,7 @@ impl Attacker {
     }
 
     async fn report_false_failures(&self) -> Result<(), Error> {
-        runtime::probe("a hostile client reports failures that didn't happen");
+        runtime::cover("a hostile client reports failures that didn't happen");
         loop {
             let lease = self.queues.lease(self.victim.id).await?;
             let (replica, handle) = (self.cluster.random().pick(&lease.replicas), first_chunk(&lease));
@@ -172,7 +172,7 @@ impl Attacker {
             self.cluster.coordinator_addrs().into_iter().filter(|it| *it != leader).collect();
         let mut socket =
             self.to_coordinator(self.cluster.random().pick(&followers)).await?.discarding_replies();
-        runtime::probe("a hostile client pesters a follower");
+        runtime::cover("a hostile client pesters a follower");
         while self.cluster.leader().addr == leader {
             for _ in 0..20 {
                 socket.send(&Stat { path: HOME.parse()? }, &[]).await?;
@@ -193,7 +193,7 @@ impl Attacker {
             Ok::<_, Error>(socket)
         };
         let _sockets = join_all((0..64).map(stall)).await;
-        runtime::probe("a hostile client leaves payloads unfinished");
+        runtime::cover("a hostile client leaves payloads unfinished");
         self.hold_while_current(&lease).await;
         Ok(())
     }
@@ -214,7 +214,7 @@ impl Attacker {
             let mut to_leader = self.to_coordinator(&leader).await?;
             for _ in 0..100 {
                 let (_, _) = futures::join!(to_server.send(&read, &[]), to_leader.send(&list, &[]));
-                runtime::probe("a hostile client leaves replies unread");
+                runtime::cover("a hostile client leaves replies unread");
             }
             std::future::pending::<Result<(), Error>>().await
         };
@@ -227,7 +227,7 @@ impl Attacker {
         let addr = *self.cluster.random().pick(&[&lease.primary().addr, &self.cluster.leader().addr]);
         let sockets = try_join_all((0..2000).map(|_| runtime::net::connect(addr))).await;
         let _sockets = sockets.map_err(broken)?;
-        runtime::probe("a hostile client opens silent sockets");
+        runtime::cover("a hostile client opens silent sockets");
         sleep(HOLD_TIME).await;
         Ok(())
     }

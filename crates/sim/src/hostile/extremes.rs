@@ -33,7 +33,7 @@ impl Attacker {
         let mut primary =
             self.to_chunkserver(&self.home, &lease.primary().addr, file).await?.discarding_replies();
         let mut sequence = Sequence(1);
-        runtime::probe("a hostile client sends extreme numbers");
+        runtime::cover("a hostile client sends extreme numbers");
         for _ in 0..100 {
             let (path, nonce, past) = (path.clone(), Nonce(random.number()), id.version);
             match random.below(18) {

@@ -105,7 +105,7 @@ impl Nemesis {
                 node.machine.resume();
             }
             Fault::Starve => {
-                runtime::probe("a process is starved");
+                runtime::cover("a process is starved");
                 let quota =
                     CpuQuota { steps: random.spread(5..=200) as u64, period: Duration::from_millis(100) };
                 tracing::info!("{} gets {quota:?}", node.name());
@@ -206,7 +206,7 @@ impl Nemesis {
     }
 
     async fn hang_disk(&self, node: &Node, time: Duration) {
-        runtime::probe("a disk hangs");
+        runtime::cover("a disk hangs");
         let ((dir, disk), hang) =
             (self.random().pick(&node.disks), *self.random().pick(&[Hang::Syncs, Hang::AllCalls]));
         tracing::info!("{hang:?} hang in {} of {}", dir.display(), node.name());
@@ -281,7 +281,7 @@ impl Nemesis {
                 places.push((store::identity_path(dir), 0));
             }
             for (path, position) in places.into_iter().filter(|(path, at)| disk.make_bad_sector(path, *at)) {
-                runtime::probe("a sector goes bad");
+                runtime::cover("a sector goes bad");
                 tracing::info!("{} can't read {position} of {}", node.name(), path.display());
             }
         };

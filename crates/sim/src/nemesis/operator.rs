@@ -46,7 +46,7 @@ async fn remove(cluster: &Cluster, client: &Client, file: &QueueFile, time: Dura
     wind_down(cluster, client, file, time).await;
     let undeletes_done = cluster.ledger.borrow_mut().file(file.id).undeletes_done;
     if client.remove(&file.path, false).await.is_ok() {
-        runtime::probe("a file is removed under its writers");
+        runtime::cover("a file is removed under its writers");
         if cluster.ledger.borrow_mut().file(file.id).undeletes_begun == undeletes_done {
             cluster.ledger.borrow_mut().file(file.id).removed_at.get_or_insert(cluster.world.now());
         }

@@ -29,7 +29,7 @@ impl Cluster {
             let Some(node) = self.find(victim) else { return };
             self.dawdle(1, 500).await;
             nemesis.stir().await;
-            runtime::probe("a fault stands through the calm");
+            runtime::cover("a fault stands through the calm");
             self.standing.borrow_mut().push((fault, node.clone()));
             nemesis.inflict(fault, &node, NEVER).await;
         };

@@ -69,7 +69,7 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     } else if let Some((locate, layout)) = exchange.granted::<Locate>() {
         same_bytes::on_layout(cluster, exchange, &locate, &layout);
     } else if let Some((relayed, layout)) = exchange.granted::<Relayed<Locate>>() {
-        runtime::probe("a relayed layout is judged");
+        runtime::cover("a relayed layout is judged");
         same_bytes::on_layout(cluster, exchange, &relayed.request, &layout);
     } else if let Some((adopt, true)) = exchange.granted::<Adopt>() {
         same_bytes::on_adoption(cluster, exchange, &adopt);

@@ -31,7 +31,7 @@ pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
                 "{record} is out of order at {offset} of file {file}"
             );
         } else {
-            runtime::probe("a file holds a duplicate");
+            runtime::cover("a file holds a duplicate");
         }
     }
     for reading in cluster.history.borrow().readings.iter().filter(|reading| reading.file == file) {

@@ -105,7 +105,7 @@ impl Visit<'_> {
                 Err(runtime::Elapsed) => {}
             }
         }
-        runtime::probe("a tail lasts to the end of the storm");
+        runtime::cover("a tail lasts to the end of the storm");
         Ok(())
     }
 

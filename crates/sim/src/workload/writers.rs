@@ -79,8 +79,8 @@ impl Cluster {
             tracing::trace!(%file, ?outcome, "{record}");
             match outcome {
                 Ok(offset) => never_false::on_outcome(self, file, record, offset),
-                Err(AppendError::Refused(_)) => runtime::probe("an append is refused"),
-                Err(AppendError::Unknown(_)) => runtime::probe("an append's outcome is unknown"),
+                Err(AppendError::Refused(_)) => runtime::cover("an append is refused"),
+                Err(AppendError::Unknown(_)) => runtime::cover("an append's outcome is unknown"),
             }
             let mut history = self.history.borrow_mut();
             history.appends.get_mut(&record).expect("it was queued").outcome = Some(outcome.clone());

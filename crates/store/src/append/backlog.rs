@@ -235,7 +235,7 @@ impl<W> Backlog<W> {
         let queue = self.queues.get_mut(&handle).expect("a replica stays open while it is busy");
         if let Err(error) = outcome {
             // A later sync could succeed, and leave a hole where this group was (S6).
-            runtime::probe("an append failed at the disk");
+            runtime::cover("an append failed at the disk");
             queue.failure = Some(error.clone());
             appends.extend(queue.waiting.drain(..));
         }

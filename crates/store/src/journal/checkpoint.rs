@@ -59,7 +59,7 @@ impl Shared {
     /// version. This must come before any other way of shortening or replacing a replica.
     pub async fn rule_out_replay(self: &Arc<Self>, handle: Handle) -> Result<(), StoreError> {
         if self.journal.mentions(handle) {
-            runtime::probe("the journal is emptied for one replica");
+            runtime::cover("the journal is emptied for one replica");
             self.clone().checkpoint().await?;
         }
         Ok(())
@@ -78,7 +78,7 @@ impl Shared {
         }
         if progress.failed {
             // The kernel has dropped what it couldn't write, so that must be written again (S6).
-            runtime::probe("a replica is rewritten from the journal");
+            runtime::cover("a replica is rewritten from the journal");
             drop(progress);
             self.drain(handle).await;
             progress = borrower.progress.lock().await;

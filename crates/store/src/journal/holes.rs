@@ -22,7 +22,7 @@ impl Shared {
                 file => file?.length().await?,
             };
             if leaves_hole(length, ranges) {
-                runtime::probe("a replay leaves a hole in a replica");
+                runtime::cover("a replay leaves a hole in a replica");
                 let (dir, name) = (self.dir.join(JOURNAL), replica_name(handle, handle.lease.version));
                 disk::open(&dir.join(format!("{HOLE}{name}")), Mode::Create).await?;
                 disk::sync_dir(&dir).await?;

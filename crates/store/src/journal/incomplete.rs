@@ -28,7 +28,7 @@ impl Shared {
             };
             let length = file.length().await? as usize;
             let Some(readable) = self.find_bad_sector(&*file, 0, length).await? else { continue };
-            runtime::probe("the journal has a bad sector");
+            runtime::cover("the journal has a bad sector");
             tracing::error!(path = %path.display(), position = readable.len(), "the journal has a bad sector");
             if is_cut_short(&readable) {
                 // Which replicas the rest had bytes for can't be known.

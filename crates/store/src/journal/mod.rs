@@ -199,7 +199,7 @@ impl Shared {
             (0..SEGMENTS).find(|number| state.live.iter().all(|live| live.file.number != *number))
         };
         let Some(number) = number else {
-            runtime::probe("the journal is full");
+            runtime::cover("the journal is full");
             return None;
         };
         let creating = async {

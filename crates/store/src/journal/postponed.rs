@@ -26,7 +26,7 @@ impl Shared {
         }
         match self.replay_journal().await {
             Err(error) if is_out_of_space(&error) => {
-                runtime::probe("a replay waits for room");
+                runtime::cover("a replay waits for room");
                 self.write_failed(&error);
                 tracing::error!(dir = %self.dir.display(), "the latest appends can't be read until some space is freed");
                 self.journal.state.lock().is_replay_postponed = true;

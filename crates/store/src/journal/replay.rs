@@ -93,7 +93,7 @@ impl Shared {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             other => other?,
         };
-        runtime::probe("a start replays the journal");
+        runtime::cover("a start replays the journal");
         let run = last_run(&entries);
         let (start, pieces) =
             (run[0].0 as usize, run.iter().map(|(_, bytes)| bytes.clone()).collect::<Vec<_>>());
@@ -109,7 +109,7 @@ impl Shared {
         {
             return Err(error);
         }
-        runtime::probe("a replay meets a bad sector in a replica");
+        runtime::cover("a replay meets a bad sector in a replica");
         while !rest.is_empty() {
             let position = end - rest.len();
             let sector = rest.split_to(rest.len().min(SECTOR_BYTES - position % SECTOR_BYTES));

@@ -50,7 +50,7 @@ impl Shared {
         if entries.iter().all(|entry| end_of(entry) <= verified) {
             return Ok(unreadable);
         }
-        runtime::probe("a replay is tried again");
+        runtime::cover("a replay is tried again");
         let writing = async {
             let file = disk::open(&self.path_of(handle, handle.lease.version), Mode::Update).await?;
             let mut end = 0;
