@@ -1,4 +1,4 @@
-# Alert rules for Prometheus. docs/operations.md has a section for each, under the same name.
+# Alert rules for Prometheus. docs/guide/operations.md has a section for each, under the same name.
 # They expect one cluster to a Prometheus, in jobs whose names begin with "tallyfs".
 groups:
   - name: tallyfs-cluster

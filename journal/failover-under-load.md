@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 50 MB/s, or on tmpfs, a killed primary stalled its writers for 23 to 121 ms. But `scenarios/speed/kill.toml` and `pause.toml` offer a real disk
+At 50 MB/s, or on tmpfs, a killed primary stalled its writers for 23 to 121 ms. But `testing/lab/scenarios/speed/kill.toml` and `pause.toml` offer a real disk
 250 MB/s over 300 files, and there a kill cost 409 ms and a pause 792. The aims are 200 and 600, with the p99 back under 50 ms in two seconds.
 
 We had guessed that the coordinators were slow, since their log shares that disk. Timestamps at each step, for the 123 leases that one kill ended, said not:

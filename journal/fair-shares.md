@@ -79,4 +79,4 @@ runnable threads as cores, so these can show only that nothing large changed.
 | `small`, three pairs at 179568c, which also binds writer ids and watches disks | 36.8 (34.8 to 38.8) | 38.8 (37.6 to 39.5) |
 | `orchard`, the same | 6.3 (6.0 to 6.4) | 6.2 (6.1 to 9.3) |
 
-`scenarios/overload.toml` acknowledged 75.5 MB/s, against 76.1, in one run each. The floods in `scenarios/speed` have yet to be run on a quiet machine.
+`testing/lab/scenarios/overload.toml` acknowledged 75.5 MB/s, against 76.1, in one run each. The floods in `testing/lab/scenarios/speed` have yet to be run on a quiet machine.

@@ -7,7 +7,7 @@ belief about a real power cut.
 
 ## On separate machines
 
-`scenarios/large/many-machines.toml`, played by `tallyfs-lab load` and judged by `tallyfs-lab check` and `fsck`, with the faults
+`testing/lab/scenarios/large/many-machines.toml`, played by `tallyfs-lab load` and judged by `tallyfs-lab check` and `fsck`, with the faults
 made from outside the VMs. A power cut there drops unsynced writes, and closes no connection. Cuts of several machines came
 one after another, not in the same instant.
 
@@ -33,7 +33,7 @@ The longest appends span the time that the power was off.
 only two good replicas. No reader had met it, and the scrubber passed over open replicas, on the guess that a chunk isn't open for
 long. A quiet file's stays open for up to ten minutes, and a disk that held nothing else was never scrubbed at all.
 
-The scrubber now takes open replicas too. `scenarios/rot-in-open-chunks.toml` fails before that change, and passes after it.
+The scrubber now takes open replicas too. `testing/lab/scenarios/rot-in-open-chunks.toml` fails before that change, and passes after it.
 
 **The second soak failed two mixes of 321.** In seeds 4010 and 9013, faults had left the healthy servers all in one rack for a moment, and
 leases were rightly placed there. But 12 s after the last fault, some chunks still had all three replicas in that rack. Nothing moved such a

@@ -11,7 +11,7 @@ on a 120 MB/s disk, and a quiet file's sync waits for all of it.
 A primary took only what it had committed in the last 50 ms, plus 2 MiB, and quiet files skipped the line (`chunkserver/src/primary/intake.rs`, as of
 2238b8b). A fixed limit wouldn't do, since one that suits a cheap disk is a few milliseconds of a fast one.
 
-`scenarios/speed/flood-slow-disks.toml` cut to 8 s, on a quiet 32-core VM, before the store had a journal. The disks can take 250 MB/s. Medians of three, but one
+`testing/lab/scenarios/speed/flood-slow-disks.toml` cut to 8 s, on a quiet 32-core VM, before the store had a journal. The disks can take 250 MB/s. Medians of three, but one
 run for the first row:
 
 | The window | Throughput | The quiet file's p99 | orchard's closed loop on such disks |

@@ -39,7 +39,7 @@ The same run, on a machine at a load of about 130:
 | The server's threads, after 10 s and 36 s | | 24, 24 |
 | A clean stop, and a start, with the disk still hung | | 1.1 s, 1.4 s |
 
-No disk was called hung in `scenarios/speed/swamped-disk.toml` or `flood-slow-disks.toml`.
+No disk was called hung in `testing/lab/scenarios/speed/swamped-disk.toml` or `flood-slow-disks.toml`.
 
 **Missed.** In a flood a primary excuses lag for longer, and doesn't know that the disk has stalled. Offered 300 MB/s, which that busy
 machine couldn't carry, the eight leases of a hung disk ended after about 0.9 to 1.9 s.

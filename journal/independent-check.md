@@ -33,7 +33,7 @@ Sealing it as empty would let a reader pass over acknowledged records and exit 0
 A reader delivers a provisional chunk's records at once. If that chunk loses its only holder, an unacknowledged record can drop out
 after being delivered, and its resent copy is then the only one in the file. A reader that has run all along remembers it. A new one had
 only an offset, and would sooner repeat than lose. Avoiding that takes either every writer's sequence in the cursor, or tails that wait
-for three holders after each failover. `docs/client.md` listed most of these cases, and `docs/commands.md` claimed there were none.
+for three holders after each failover. `docs/guide/client.md` listed most of these cases, and `docs/reference/commands.md` claimed there were none.
 At first we only corrected the documents, and the check went on failing: 82 repeats at `--seed 1 --duration 30`. Now
 [the cursor carries what was delivered](duplicates.md#what-a-cursor-has-to-know), and the gateway's tails wait. The check is unchanged.
 That seed has since passed twice, and `--partitions --seed 11 --only lose_witness` went from 102 repeats to none.

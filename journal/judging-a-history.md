@@ -27,7 +27,7 @@ read, would make `corrupt` a fault that can't fail.
 
 The only safety violation in the first 150 random mixes was the lab's own. Seed 107 reported stale reads, and records that were never sent. A spot reader
 read by name, and remembered which file the name had meant. The lab had removed that generation, and a producer that woke from a pause had
-made the name again. `scenarios/late-producers.toml` was written to provoke just that, and gave the same false reports in two runs of two. A spot read is now
+made the name again. `testing/lab/scenarios/late-producers.toml` was written to provoke just that, and gave the same false reports in two runs of two. A spot read is now
 tied to the file that acknowledged, and is excused only if the name no longer leads there.
 
 That scenario then failed rule 5 in three runs of three, with thousands of records unacknowledged. A producer had one lock for all its files, so
@@ -38,10 +38,10 @@ machine was also less busy by then, so the lock may not have been the whole caus
 
 - With 47 million chunks, a restarted coordinator took about 5 s to load its table, with its port already open. Callers that tried it waited for
   their time-outs, and a few appends stalled for 2 s although another member was leading. It now hangs up on them until it is ready.
-- On a machine that is short of CPU, repair yields to a latency that it didn't cause, down to its least rate. `scenarios/rack-loss.toml` then
+- On a machine that is short of CPU, repair yields to a latency that it didn't cause, down to its least rate. `testing/lab/scenarios/rack-loss.toml` then
   isn't repaired in the ten seconds that it allows; with more to spare it took 5.5 s and 6.2 s. This is still so.
 - When a rack dies, its servers are known to be gone only one by one, so some new leases are placed on them and fail over again: 5 of 34 with 25
   racks. This is still so.
 - When a rack of 40 returns on its old disks, appends stall for a moment: 0.4 s in one run, and 2.3 s in one on a busier machine. Deleting the surplus
   isn't paced, and all 200 servers share one disk here, but deleting a gigabyte of plain files beside a syncing writer didn't slow it. The cause isn't known.
-- In `scenarios/overload.toml` the quiet file gets no share of its own: it was offered 0.2 MB/s beside the flood, and got 0.04. This is still so.
+- In `testing/lab/scenarios/overload.toml` the quiet file gets no share of its own: it was offered 0.2 MB/s beside the flood, and got 0.04. This is still so.

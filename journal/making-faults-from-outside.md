@@ -42,7 +42,7 @@ One closed-loop writer of 4 KiB records, on three servers with their data in mem
 | `lossy` clients, `delay_ms = 15`, both ways | 31.3 ms |
 | The same, `direction = "in"` | 16.1 ms |
 
-Six disks of 40 MiB/s can take 84 MB/s of records in three copies, and `scenarios/overload.toml` got 77. A coordinator stepped back a day
+Six disks of 40 MiB/s can take 84 MB/s of records in three copies, and `testing/lab/scenarios/overload.toml` got 77. A coordinator stepped back a day
 dates its log so.
 
 `power_loss` has to catch a build that skips its syncs. We first made that build by emptying the runtime's `sync`. It was caught, but for
@@ -50,7 +50,7 @@ the wrong reason: its disks lost their identity files and the servers refused to
 takes effect only once the cluster is up. The servers come back, and the run fails on lost records. That is a test:
 
 ```
-tallyfs-lab run scenarios/power-loss.toml --skip-syncs
+tallyfs-lab run testing/lab/scenarios/power-loss.toml --skip-syncs
 ```
 
 ## Leaving nothing behind

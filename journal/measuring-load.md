@@ -1,6 +1,6 @@
 # How load is generated and measured
 
-`bench`, `demo`, the end-to-end tests and the fault lab all drive the cluster through `crates/load`. Its figures are put
+`bench`, `demo`, the end-to-end tests and the fault lab all drive the cluster through `crates/devtools/load`. Its figures are put
 beside Kafka's and BookKeeper's, so it has to measure what their harness measures, and add as little of its own as it can.
 
 ## The timer

@@ -3,7 +3,7 @@
 ## The problem
 
 The state is about 2 GB. It must be saved without stalling commits or doubling memory, load in seconds, and reach a wiped
-member within a minute. All of it has to run on the simulated disk. [The format](../docs/coordinator-format.md) has the result.
+member within a minute. All of it has to run on the simulated disk. [The format](../docs/reference/coordinator-format.md) has the result.
 
 ## The log
 

@@ -11,7 +11,7 @@ was also why the leader drives scrubbing: a modest 8 MB/s chosen by each of 1,00
 
 ## Each server with a disk of its own
 
-`tallyfs-lab run scenarios/large/repair-on-slow-disks.toml --dir /dev/shm`: 15 servers whose disks flush 50 MiB/s, 10 MB/s of
+`tallyfs-lab run testing/lab/scenarios/large/repair-on-slow-disks.toml --dir /dev/shm`: 15 servers whose disks flush 50 MiB/s, 10 MB/s of
 appends, and about 1.1 GB to copy. The p99 before was 10 to 18 ms. The time includes 4 s of grace, and the p99 is over the 16 s
 after that, so it flatters the quicker repairs.
 
@@ -34,7 +34,7 @@ could help, so the budget went on falling. Smaller flushes made repair both gent
 **Halving from the limit is too slow.** From 100 MB/s it took seconds to get below what the disk could do, and those seconds were
 the p99. Each server now starts low and grows.
 
-**A fixed floor is too low.** With the machine so busy that p99 was 181 ms before any fault, `scenarios/rack-loss.toml` failed: 148 MB
+**A fixed floor is too low.** With the machine so busy that p99 was 181 ms before any fault, `testing/lab/scenarios/rack-loss.toml` failed: 148 MB
 took 12.9 s, which is about what the cluster's floor of 8 MB/s allows. The floor now grows with the square root of the servers. The
 scenario has passed twice since, in 4.5 and 4.9 s, but the machine wasn't as bad either time.
 
@@ -48,7 +48,7 @@ A rack of 40 is killed under 20 MB/s of appends.
 
 | | p99 before | p99 during | Repair |
 |---|---|---|---|
-| `scenarios/large/rack-of-40.toml`, on the real disk | 29 ms | 30 ms | 1,243 MB, done 8.6 s after the kill |
+| `testing/lab/scenarios/large/rack-of-40.toml`, on the real disk | 29 ms | 30 ms | 1,243 MB, done 8.6 s after the kill |
 | `scripts/repair-drill rack` | 69, 32 ms | 44, 101 ms | 998 MB at 169 MB/s |
 | `scripts/repair-drill unthrottled` | 13, 25 ms | 206, 362 ms | 570 MB at 950 MB/s |
 | `scripts/repair-drill idle`, in memory, with a budget of 200 MB/s | | | 716 MB at 199 MB/s |
@@ -62,8 +62,8 @@ held exactly three replicas of each chunk, and `fsck` was clean.
 
 ## Restarts, rot and a soak
 
-- `scenarios/rolling-restart.toml` copied 30 MB, with 200 MB preloaded. An end-to-end test checks that no finished chunk moves.
-- `scenarios/rot.toml`: no flipped bit reached a reader, and all were repaired within 14 to 17 s, most of it spent finding them.
+- `testing/lab/scenarios/rolling-restart.toml` copied 30 MB, with 200 MB preloaded. An end-to-end test checks that no finished chunk moves.
+- `testing/lab/scenarios/rot.toml`: no flipped bit reached a reader, and all were repaired within 14 to 17 s, most of it spent finding them.
 - `scripts/repair-drill soak`, 30 minutes of 6 MB/s with retention by size and by age, and a file purged each second:
 
 | Minute | Disk, MB | Chunkservers' heap, MB | Their descriptors | Coordinators' heap, MB | Their descriptors |
@@ -93,12 +93,12 @@ With no changes to names it is flat after half an hour, and with the table of an
 a follower went from 12 MB at 25,000 answers to 29 at 100,000, and stayed between 31 and 41 from 125,000 to 300,000. So **it is bounded, at about
 30 MB a coordinator** more than an empty one takes. The soak alone would get there in about 14 hours.
 
-On a quiet machine, `scenarios/large/rack-of-40.toml` at b997701 had a p99 of 3.9 ms before the kill, and 11 ms over the 23 s from 2 s after it.
+On a quiet machine, `testing/lab/scenarios/large/rack-of-40.toml` at b997701 had a p99 of 3.9 ms before the kill, and 11 ms over the 23 s from 2 s after it.
 Every chunk was back at three copies 6.3 s after the kill, so most of that window is after the repair.
 
 ## A returning rack stalled appends
 
-For 0.4 to 2.3 s in `scenarios/large/rack-of-40.toml`, with no failover. With the data in memory it didn't happen. A small test that
+For 0.4 to 2.3 s in `testing/lab/scenarios/large/rack-of-40.toml`, with no failover. With the data in memory it didn't happen. A small test that
 deleted 1.2 GB beside a syncing writer showed only 40 ms, which seemed to clear deletion, wrongly. The disk's own counters, read every
 100 ms, showed it: the 40 servers deleted their surplus at once, the file system sent 900 MB of discards in 0.3 s, and flushes fell from
 about 280 in each sample to 6.

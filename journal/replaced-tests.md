@@ -17,7 +17,7 @@ were never committed, and are judged from their authors' accounts.
 | `a_cursor_from_the_lost_history_carries_on…`, 30f2fd5 | A draft took its backup before the chunk was in the table | It waits for that, and for the trimmed replicas to go. The assertions are the same |
 
 Two tests failed and were left untouched. `a_full_cluster_says_so…` did when a longer handshake moved its timing, and the store was fixed.
-`scenarios/rack-loss.toml` did once, on a machine at a load of 125, and repair's least budget was raised (5620e79). Its two passes since were on a
+`testing/lab/scenarios/rack-loss.toml` did once, on a machine at a load of 125, and repair's least budget was raised (5620e79). Its two passes since were on a
 quieter machine, so they don't show that this was the cure: its p99 was 181 ms *before* the fault, against a limit of 50.
 
 ## Wrong, but the replacement was weaker, and has been tightened
@@ -42,7 +42,7 @@ remember, and isn't a small change. As shipped a reader remembers 131,072 writer
 
 **`test_ctrl_c_ends_any_wait`, for pyarrow and polars** (bb9f0c7). It expected death by SIGINT, but an engine wraps a stream's error in its own exception.
 It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The other four cases are unchanged. The gap is real, and
-[documented](../docs/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream might close it, and hasn't been tried.
+[documented](../docs/guide/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream might close it, and hasn't been tried.
 
 **What the nemesis may destroy of the coordinators** (`losses.rs`). It had destroyed a minority of the *members*, and the promise is of *voters*, so it was
 wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all
@@ -183,7 +183,7 @@ That harness isn't in this repository either. Its author kept each earlier form,
 
 | Change | Was the old form wrong? | Is the new one as strict? |
 |---|---|---|
-| **names** accepts `NotFound` from an append to a removed file | Yes. An appender that has learned of the removal doesn't queue the record, and says so at once. The API's own text allowed that, though `docs/python.md` didn't mention it until now | **Yes.** It is accepted for that one append only. An acknowledgement still fails the rule, and so does finding the record after `undelete` |
+| **names** accepts `NotFound` from an append to a removed file | Yes. An appender that has learned of the removal doesn't queue the record, and says so at once. The API's own text allowed that, though `docs/guide/python.md` didn't mention it until now | **Yes.** It is accepted for that one append only. An acknowledgement still fails the rule, and so does finding the record after `undelete` |
 | Its disks are mounted without `discard`, and trimmed between faults. With it, a power cut left a server's identity file damaged | Yes: the imitated power cut lost *synced* data. With no Tallyfs at all, a loop of write, fsync, rename and directory sync was damaged by 119 of 711 such cuts under `discard,data=writeback`. Under the other three pairs of options it was 0 of 2,136. The reader ran that control again, and these are the reader's numbers | **Yes.** The faults, their timing and every rule are the same, and a canary still shows that each cut drops what wasn't synced |
 | One fault idles the client that reads `tail`'s output, and no longer freezes it | Yes. It froze the pipe's reader during a SIGTERM, and `tail` then said, as it is meant to, that it would repeat records | **Yes.** No rule changed, and the disks go as quiet |
 | The README's probe has a list of `dev` clusters to itself, and stops `dev` if a line fails. It had hung once | Probably. It could pick up someone else's cluster, which its author reproduced. But that run's output wasn't kept, so **the cause isn't proven**: the race between `dev &` and `append` would have hung it too. That has been fixed in the system | **Yes.** The same commands, with no wait added, must give the same output |
@@ -287,7 +287,7 @@ It read each change to an existing test, probe, checker, scenario and plant, up 
 It judged from the code, and reran neither the lab's scenarios nor the plants.
 
 Three were weaker, and are mended below. One more is not: `restart-with-open-chunks.toml` landed where CI runs it, and was moved to `large/`, where CI doesn't, with a
-breach of rule 5 untraced. It belongs back in `scenarios/` once the system passes it.
+breach of rule 5 untraced. It belongs back in `testing/lab/scenarios/` once the system passes it.
 
 | Change | How it was weaker | Now |
 |---|---|---|
@@ -315,7 +315,7 @@ The rest stand:
 
 ## A journal's bad sector is silence first
 
-These have yet to be checked independently. All are in `crates/sim/tests`.
+These have yet to be checked independently. All are in `testing/sim/tests`.
 
 | Test | What was wrong | Now |
 |---|---|---|
@@ -332,7 +332,7 @@ This has yet to be checked independently.
 
 **`restart-with-open-chunks.toml`: the first limit of 14 s was right, and the system was wrong.** This is the verdict of someone who wrote neither the scenario nor
 its looser limit. The slow disk only magnified a queue that any disk had: eight scans, each with the kernel's readahead. With [that mended](rereading-after-a-restart.md) the stall is
-12.2 to 12.4 s. The scenario is back in `scenarios/`, with its first load, faults, seed and limits, and takes about 75 s. CI runs it at a quarter of the load, and so judges its safety but not its stall.
+12.2 to 12.4 s. The scenario is back in `testing/lab/scenarios/`, with its first load, faults, seed and limits, and takes about 75 s. CI runs it at a quarter of the load, and so judges its safety but not its stall.
 
 **`mix 7`: the lab's census was wrong.** This change has yet to be checked independently. The lab knows a bad sector by inode and position, and the census called a replica damaged if its
 inode had one *anywhere*. Repair replaces a damaged file, ext4 gives the inode to the next new chunk, and if that is sealed short of the sector, no read of it can fail. So the census

@@ -8,7 +8,7 @@ could take. A version has to change in one step, and an operator should be able 
 ## The choice
 
 A replica is a file that holds its frames and nothing else. Its handle and version are its name
-([the format](../docs/chunk-format.md)). Taking a version is a rename, start-up is one directory listing, and `cmp`
+([the format](../docs/reference/chunk-format.md)). Taking a version is a rename, start-up is one directory listing, and `cmp`
 compares two replicas.
 
 Two others were thought through and not built. A header in the file would make start-up open 35,000 files, and make a

@@ -4,7 +4,7 @@
 
 ## The problem
 
-In `scenarios/restart-with-open-chunks.toml` every server must reread 105 MB at 4 MiB/s. Appends should go on in new leases after about 10 s, but waited 29 s or more.
+In `testing/lab/scenarios/restart-with-open-chunks.toml` every server must reread 105 MB at 4 MiB/s. Appends should go on in new leases after about 10 s, but waited 29 s or more.
 In one run of seven, a chunk still lacked its third replica at the end. That run's logs weren't kept, and five traced runs all passed, so its cause is inferred from what they showed:
 
 - Eight scans each had a read of 1 MiB on the drive, and the loop device's readahead was 2.5 MiB. Every sync waited behind them all.

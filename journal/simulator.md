@@ -4,7 +4,7 @@
 
 The failures that matter need three or four faults in the right order, within milliseconds. Real processes give a few
 such runs a minute, and none can be repeated. We wanted 100,000 runs of the real code, each repeatable from a number.
-[docs/simulator.md](../docs/simulator.md) describes what was built.
+[docs/internals/simulator.md](../docs/internals/simulator.md) describes what was built.
 
 ## Why not turmoil
 
@@ -12,7 +12,7 @@ The design named turmoil. We didn't build on it, and so have no measurement of i
 
 | We need | turmoil 0.7 |
 |---|---|
-| A paused process whose kernel goes on accepting, as in `scenarios/paused-primary.toml` | No pause |
+| A paused process whose kernel goes on accepting, as in `testing/lab/scenarios/paused-primary.toml` | No pause |
 | Clocks at different rates, since a lease's margin is for that | No skew |
 | TCP that holds bytes through a partition and delivers them late | Its partitions drop them |
 | Data durable only when the sync returns | Durable before it returns, which hides an early acknowledgement |

@@ -1,7 +1,7 @@
 # Faults that never end, and a hostile client
 
 Some seeds of the simulator run a second round after the calm: the workload starts again on a cluster that is whole, under a fault that never ends or under
-a hostile client, and a second calm judges it. [docs/simulator.md](../docs/simulator.md#faults-that-never-end) lists the faults and attacks.
+a hostile client, and a second calm judges it. [docs/internals/simulator.md](../docs/internals/simulator.md#faults-that-never-end) lists the faults and attacks.
 
 ## The problem
 
@@ -22,7 +22,7 @@ Bad sectors do stand through the first calm, since they count as losses, just as
 
 ## Do they bite?
 
-These are the tests of `crates/sim/tests/endurance.rs`, on the code before its fixes.
+These are the tests of `testing/sim/tests/endurance.rs`, on the code before its fixes.
 
 | Fault or attack | What failed |
 |---|---|

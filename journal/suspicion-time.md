@@ -10,7 +10,7 @@ gives up on it. Giving up too soon ends sound leases just when the cluster is bu
 `silence_timeout` and `keepalive_interval`, in the chunkserver's `Config`, were varied. Whatever they are, a server adds twice its slowest
 recent reply to the silence that it allows.
 
-False alarms are from 12 s of `scenarios/speed/flood-slow-disks.toml`, which has no faults, on a 32-core VM with a load average of about 120
+False alarms are from 12 s of `testing/lab/scenarios/speed/flood-slow-disks.toml`, which has no faults, on a 32-core VM with a load average of about 120
 from other work. That is harsh, and meant to be. One run each:
 
 | Silence, and keepalives every | Leases ended | Throughput |
@@ -28,10 +28,10 @@ The stall is the longest append when the hottest file's primary is paused, under
 | 1 s, 100 ms | 1,089 ms |
 
 A kill needs no timer. Under the same load it ends 120 to 150 leases at once, and the longest append took 83, 98 and 121 ms. On the busy VM,
-`scenarios/speed/kill.toml` on tmpfs missed its 200 ms in three runs of four (110, 232, 232 and 260 ms), though most successors were announced within 75 ms.
+`testing/lab/scenarios/speed/kill.toml` on tmpfs missed its 200 ms in three runs of four (110, 232, 232 and 260 ms), though most successors were announced within 75 ms.
 [failover-under-load.md](failover-under-load.md) has both faults on a real disk, and where that time went.
 
-`scenarios/speed/long-overload.toml` offers slow disks twice what they can take for ten minutes. On the same busy VM, with the shipped times,
+`testing/lab/scenarios/speed/long-overload.toml` offers slow disks twice what they can take for ten minutes. On the same busy VM, with the shipped times,
 12 leases were ended, all for a slow replica and none for silence. 0.02% of the bytes were stored twice, and throughput was 90% of the disks'
 bandwidth. There was no storm.
 

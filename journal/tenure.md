@@ -17,7 +17,7 @@ times as long. One run of five seconds each, on a quiet 32-core VM:
 | 2 s | 3.0 ms | 20 s/GB | 76 ms | 115 ms |
 | 60 s, so no hand-over | 2.3 ms | 18 s/GB | 67 ms | 90 ms |
 
-`scenarios/speed/hand-overs.toml` runs the shipped minute, in which every lease moves once between 45 and 75 s. On a busy VM its p99 was
+`testing/lab/scenarios/speed/hand-overs.toml` runs the shipped minute, in which every lease moves once between 45 and 75 s. On a busy VM its p99 was
 24.6 ms before that time and 25.1 ms during it, and no record was stored twice.
 
 ## The choice

@@ -17,7 +17,7 @@ confirmed by its quorum, says that it does.
 At first that began after 400 ms for everyone, and a seed still took 1.5 s: the new leader gives a server 300 ms to take up a lease,
 and accused two whose heartbeats were still waiting on the old one. Servers now ask after 100 ms.
 
-With both changes, the longest stall in `scenarios/partitions.toml` went from about 2 s to 1.1 s.
+With both changes, the longest stall in `testing/lab/scenarios/partitions.toml` went from about 2 s to 1.1 s.
 
 ## A leader that only its quorum can reach
 

@@ -1,4 +1,4 @@
-//! The Rust API of Tallyfs. It runs under any tokio runtime. `docs/client.md` says how it behaves when things fail.
+//! The Rust API of Tallyfs. It runs under any tokio runtime. `docs/guide/client.md` says how it behaves when things fail.
 //!
 //! # Appending
 //!

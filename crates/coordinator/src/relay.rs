@@ -97,7 +97,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_abandoned_calls_takes_one_share_and_holds_nobody_else_up() {
-        world::run(0, |world| async move {
+        sim_runtime::run(0, |world| async move {
             let (arrived, mut router) = (Arc::new(Mutex::new(Vec::new())), Router::default());
             router.call(&arrived, |arrived, Watch { file, .. }| async move {
                 arrived.lock().push(file);

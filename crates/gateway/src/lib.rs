@@ -1,4 +1,4 @@
-//! Appends and reads over HTTP, for programs that can't link the client. `docs/gateway.md` is the contract.
+//! Appends and reads over HTTP, for programs that can't link the client. `docs/guide/gateway.md` is the contract.
 //!
 //! A gateway keeps nothing that it needs: any number can serve one cluster, and any can be killed.
 

@@ -1,7 +1,7 @@
 //! What a node shows over HTTP on its own port: `/health`, `/metrics`, and at a coordinator the status page.
 //!
 //! Nodes know nothing of this crate, and the simulator never runs it. They only give their
-//! [stats](protocol::stats) when asked, so metrics take no memory between scrapes. `docs/monitoring.md` is the guide.
+//! [stats](protocol::stats) when asked, so metrics take no memory between scrapes. `docs/guide/monitoring.md` is the guide.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 

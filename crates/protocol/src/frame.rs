@@ -1,4 +1,4 @@
-//! Frames: what a chunk is made of, on the wire and on disk alike. `docs/chunk-format.md` has the layout.
+//! Frames: what a chunk is made of, on the wire and on disk alike. `docs/reference/chunk-format.md` has the layout.
 //!
 //! A writer builds a frame, the primary [stamps](Header::stamp) it with its place, and from there the same
 //! bytes travel to three disks and on to every reader.

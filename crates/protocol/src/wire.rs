@@ -1,4 +1,4 @@
-//! How requests and replies travel over a connection. `docs/wire-format.md` has the layout.
+//! How requests and replies travel over a connection. `docs/reference/wire-format.md` has the layout.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The native half of the Python package. `tallyfs/__init__.py` is what users see, and `docs/python.md` describes it.
+//! The native half of the Python package. `tallyfs/__init__.py` is what users see, and `docs/guide/python.md` describes it.
 
 #![cfg(feature = "extension")]
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]

@@ -1,4 +1,4 @@
-//! The replicas on one disk. `docs/chunk-format.md` has the layout.
+//! The replicas on one disk. `docs/reference/chunk-format.md` has the layout.
 //!
 //! A replica is one file that holds exactly its chunk's frames, with its handle and version in its name. The
 //! store knows nothing of leases or of other servers: it is told what to append, which version to take and what

@@ -12,7 +12,7 @@ use coordinator::catalog::Catalog;
 use coordinator::{Coordinator, Settings};
 use protocol::Addr;
 use protocol::messages::admin::Status;
-use world::{Machine, World};
+use sim_runtime::{Machine, World};
 
 pub const CHUNK_BYTES: u32 = 1000;
 pub const DATA: &str = "/data";
@@ -28,7 +28,7 @@ pub struct Cluster {
 /// Runs `script` in a fresh world, with the input. Simulated time is limited, so a hang is a failure too.
 pub fn simulate<T: 'static>(input: &[u8], script: impl AsyncFnOnce(World, &[u8]) -> T + 'static) -> T {
     let input = input.to_vec();
-    world::run(0, async move |world| {
+    sim_runtime::run(0, async move |world| {
         runtime::timeout(Duration::from_secs(3600), script(world, &input)).await.expect("it is stuck")
     })
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use serde::Deserialize;
-use world::Machine;
+use sim_runtime::Machine;
 
 /// A place in some bytes, however many there are.
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use chunkserver::Chunkserver;
 use coordinator::Coordinator;
+use sim_runtime::{Machine, World};
 use tallyfs_client::*;
-use world::{Machine, World};
 
 pub const FILE: &str = "/queues/clicks";
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ pub fn on_cluster(test: impl AsyncFn(Cluster) + Copy + 'static) {
 
 pub fn with_chunks_of(chunk_bytes: u32, test: impl AsyncFn(Cluster) + Copy + 'static) {
     for seed in 0..4 {
-        world::run(seed, move |world| async move {
+        sim_runtime::run(seed, move |world| async move {
             let running = world
                 .machine("here")
                 .spawn(async move { test(Cluster::start(world, chunk_bytes).await).await });

@@ -6,8 +6,8 @@ use protocol::messages::housekeeping::EmptyTrash;
 use protocol::messages::orders::{Discard, DiscardMode};
 use protocol::{FilePath, Handle};
 use runtime::disk::{self, Mode};
+use sim_runtime::Machine;
 use tallyfs_client::*;
-use world::Machine;
 
 use crate::cluster::{Cluster, FILE, SECOND, append, on_cluster};
 

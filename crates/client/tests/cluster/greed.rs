@@ -67,7 +67,7 @@ fn a_primary_answers_tails_that_go_unread_without_their_bytes() {
 }
 
 /// A server with a slow disk, and a check of one of its full chunks.
-async fn slow_replica(cluster: &Cluster) -> (world::Machine, Addr, Check) {
+async fn slow_replica(cluster: &Cluster) -> (sim_runtime::Machine, Addr, Check) {
     append(&cluster.appender(20 * SECOND).await, 20).await;
     runtime::sleep(3 * SECOND).await;
     let server = cluster.replicas().await.remove(0);

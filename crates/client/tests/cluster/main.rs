@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use cluster::{FILE, SECOND, append, on_cluster, queue};
 use runtime::Task;
+use sim_runtime::Machine;
 use tallyfs_client::*;
-use world::Machine;
 
 const FOREVER: Duration = Duration::MAX;
 

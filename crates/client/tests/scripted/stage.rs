@@ -11,8 +11,8 @@ use protocol::messages::layout::{Layout, LayoutTail, Locate, Watch};
 use protocol::messages::namespace::Open;
 use protocol::{Chunk, ChunkDigest, ChunkIndex, DiskId, Handle, Holder, LeaseId, Refusal, Version};
 use rpc::{Identity, Router};
+use sim_runtime::{Machine, World};
 use tallyfs_client::*;
-use world::{Machine, World};
 
 pub const CHUNK_BYTES: u64 = 4096;
 const FILE: FileId = FileId(1);
@@ -35,7 +35,7 @@ pub struct Stage {
 /// Runs a test on enough seeds that each replica gets to be tried first.
 pub fn on_stage(test: impl AsyncFn(Stage) + Copy + 'static) {
     for seed in 0..12 {
-        world::run(seed, move |world| async move { test(Stage::new(&world)).await });
+        sim_runtime::run(seed, move |world| async move { test(Stage::new(&world)).await });
     }
 }
 

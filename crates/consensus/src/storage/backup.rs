@@ -1,4 +1,4 @@
-//! A machine as one file, and a data directory made from one. `docs/coordinator-format.md` has the layout.
+//! A machine as one file, and a data directory made from one. `docs/reference/coordinator-format.md` has the layout.
 
 use std::path::Path;
 use std::sync::Arc;

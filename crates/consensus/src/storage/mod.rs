@@ -1,4 +1,4 @@
-//! A member's data directory. `docs/coordinator-format.md` has the layout.
+//! A member's data directory. `docs/reference/coordinator-format.md` has the layout.
 
 mod backup;
 mod block;

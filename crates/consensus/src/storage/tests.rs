@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use protocol::{ClusterId, LogIndex};
 use runtime::disk::{self, Mode};
-use world::Volume;
+use sim_runtime::Volume;
 
 use super::*;
 use crate::history::{Ballot, Content, Entry, EntryId, Mark, Vote};
@@ -55,7 +55,7 @@ fn image(index: u64, machine: &Slots) -> Image<Slots> {
 }
 
 fn on_a_disk<F: Future<Output = ()> + 'static>(test: impl FnOnce(Volume) -> F + 'static) {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let machine = world.machine("a");
         machine.run(test(machine.disk())).await;
     });
@@ -238,7 +238,7 @@ fn a_failed_write_is_reported_though_nobody_waits_for_it() {
 #[test]
 fn what_is_recovered_after_a_failed_sync_outlasts_a_power_cut() {
     for seed in 0..300 {
-        world::run(seed, |world| async move {
+        sim_runtime::run(seed, |world| async move {
             let machine = world.machine("a");
             let disk = machine.disk();
             // The block ends in zeros, which read back just the same if the disk never got them.

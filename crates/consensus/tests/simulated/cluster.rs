@@ -8,8 +8,8 @@ use std::time::Duration;
 use protocol::messages::members::{Condition, ListMembers, Member, Role};
 use protocol::{Addr, Refusal, Request};
 use rpc::{CallError, Coordinators, Identity, Router};
+use sim_runtime::{Machine, World};
 use tallyfs_consensus::{Config, Consensus, Leadership, StartError, StartOptions};
-use world::{Machine, World};
 
 use crate::tally::{Put, Tally};
 

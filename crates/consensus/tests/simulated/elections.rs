@@ -2,15 +2,15 @@
 
 use futures::future::join_all;
 use protocol::Refusal;
+use sim_runtime::Pace;
 use tallyfs_consensus::{Config, InitError};
-use world::Pace;
 
 use crate::cluster::{Cluster, millis, seconds};
 use crate::tally::{Put, Tally};
 
 #[test]
 fn blank_members_wait_for_init_which_happens_once() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::blank(&world, "m", 3, Config::default());
         cluster.stays_leaderless().await;
         let addrs = cluster.addrs();
@@ -26,7 +26,7 @@ fn blank_members_wait_for_init_which_happens_once() {
 #[test]
 fn a_killed_leader_is_replaced_within_a_second() {
     for seed in 0..30 {
-        world::run(seed, |world| async move {
+        sim_runtime::run(seed, |world| async move {
             let cluster = Cluster::new(&world, 5).await;
             cluster.commit(3).await;
             cluster.leader().await.machine.cut_power();
@@ -39,7 +39,7 @@ fn a_killed_leader_is_replaced_within_a_second() {
 
 #[test]
 fn a_commit_takes_one_sync_and_a_confirmation_none() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;
         cluster.settle().await;
         for node in &cluster.nodes {
@@ -62,7 +62,7 @@ fn a_commit_takes_one_sync_and_a_confirmation_none() {
 #[test]
 fn slow_disks_cause_no_election_and_prevent_none() {
     for seed in 0..10 {
-        world::run(seed, |world| async move {
+        sim_runtime::run(seed, |world| async move {
             let cluster =
                 Cluster::blank(&world, "m", 5, Config { snapshot_after_bytes: 2000, ..Config::default() });
             cluster.init().await;
@@ -81,7 +81,7 @@ fn slow_disks_cause_no_election_and_prevent_none() {
 
 #[test]
 fn a_cut_off_leader_fails_its_calls_and_does_not_disturb_its_successor() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let old = cluster.leader().await;
         let leadership = old.leadership().unwrap();
@@ -108,7 +108,7 @@ fn a_cut_off_leader_fails_its_calls_and_does_not_disturb_its_successor() {
 
 #[test]
 fn a_leader_that_steps_down_is_succeeded_at_once() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;
         cluster.settle().await;
         let old = cluster.leader().await;
@@ -123,7 +123,7 @@ fn a_leader_that_steps_down_is_succeeded_at_once() {
 #[test]
 fn a_cluster_of_any_size_comes_back_from_a_power_cut_by_itself() {
     for size in 1..=5 {
-        world::run(1, move |world| async move {
+        sim_runtime::run(1, move |world| async move {
             let cluster = Cluster::new(&world, size).await;
             cluster.commit(10).await;
             cluster.nodes.iter().for_each(|node| node.machine.cut_power());

@@ -3,8 +3,8 @@
 use protocol::messages::members::{AddMember, Condition, ForgetMember, Role};
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{ClusterId, Refusal};
+use sim_runtime::{Job, Machine, Pace, World};
 use tallyfs_consensus::{Backup, Config, StartError};
-use world::{Job, Machine, Pace, World};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
 use crate::tally::Put;
@@ -16,7 +16,7 @@ fn wipe(node: &Node) {
 
 #[test]
 fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let config = Config { snapshot_after_bytes: 4000, piece_bytes: 1000, ..Config::default() };
         let cluster = Cluster::blank(&world, "m", 3, config);
         cluster.init().await;
@@ -32,7 +32,7 @@ fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
 
 #[test]
 fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster =
             Cluster::blank(&world, "m", 3, Config { snapshot_after_bytes: 400, ..Config::default() });
         cluster.init().await;
@@ -55,7 +55,7 @@ fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
 #[test]
 fn a_member_that_stops_at_any_step_of_taking_a_snapshot_catches_up() {
     let stop_after = |steps, stop: fn(&Machine)| {
-        world::run(steps, move |world| async move {
+        sim_runtime::run(steps, move |world| async move {
             let config = Config { snapshot_after_bytes: 4000, ..Config::default() };
             let cluster = Cluster::blank(&world, "m", 3, config);
             cluster.init().await;
@@ -82,7 +82,7 @@ fn a_member_that_stops_at_any_step_of_taking_a_snapshot_catches_up() {
 
 #[test]
 fn a_deposed_leaders_work_never_sees_the_machine_go_back() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster =
             Cluster::blank(&world, "m", 3, Config { snapshot_after_bytes: 4000, ..Config::default() });
         cluster.init().await;
@@ -102,7 +102,7 @@ fn a_deposed_leaders_work_never_sees_the_machine_go_back() {
 
 #[test]
 fn a_damaged_member_sets_its_data_aside_and_rejoins() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         cluster.commit(20).await;
         let damaged = cluster.leader().await;
@@ -117,7 +117,7 @@ fn a_damaged_member_sets_its_data_aside_and_rejoins() {
 
 #[test]
 fn rot_does_not_gather_on_running_members() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let config = Config { snapshot_after_bytes: 4000, scrub_interval: seconds(10), ..Config::default() };
         let cluster = Cluster::blank(&world, "m", 3, config);
         cluster.init().await;
@@ -137,7 +137,7 @@ fn rot_does_not_gather_on_running_members() {
 #[test]
 fn a_wiped_minority_rejoins_though_all_the_others_restart() {
     for size in [3, 5] {
-        world::run(1, move |world| async move {
+        sim_runtime::run(1, move |world| async move {
             let cluster = Cluster::new(&world, size).await;
             cluster.commit(10).await;
             cluster.nodes.iter().for_each(|node| node.machine.cut_power());
@@ -150,7 +150,7 @@ fn a_wiped_minority_rejoins_though_all_the_others_restart() {
 
 #[test]
 fn a_wiped_majority_never_goes_on_without_what_it_committed() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let [leader, second, behind] = cluster.roles().await;
         cluster.isolate(&behind);
@@ -165,7 +165,7 @@ fn a_wiped_majority_never_goes_on_without_what_it_committed() {
 #[test]
 fn the_survivors_of_a_destroyed_majority_go_on_only_when_the_loss_is_accepted() {
     for size in [3, 5] {
-        world::run(1, move |world| async move {
+        sim_runtime::run(1, move |world| async move {
             let cluster = Cluster::new(&world, size).await;
             cluster.commit(10).await;
             cluster.settle().await;
@@ -189,7 +189,7 @@ fn the_survivors_of_a_destroyed_majority_go_on_only_when_the_loss_is_accepted() 
 
 #[test]
 fn an_old_image_does_not_help_a_stale_member_to_win() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let [leader, forgetful, behind] = cluster.roles().await;
         let image = forgetful.machine.disk().image();
@@ -228,7 +228,7 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
 
 #[test]
 fn an_old_image_does_not_go_back_to_its_old_membership_when_the_others_fall_silent() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 2).await;
         let [forgetful, other] = cluster.roles().await;
         let image = forgetful.machine.disk().image();
@@ -253,7 +253,7 @@ fn an_old_image_does_not_go_back_to_its_old_membership_when_the_others_fall_sile
 
 #[test]
 fn an_old_image_of_a_lone_voter_does_not_elect_itself() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let mut cluster = Cluster::new(&world, 1).await;
         let (founder, newcomer) = (cluster.leader().await, Node::new(&world, "b"));
         cluster.commit(1).await;
@@ -273,7 +273,7 @@ fn an_old_image_of_a_lone_voter_does_not_elect_itself() {
 
 #[test]
 fn an_old_image_does_not_revive_a_deposed_leader() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster =
             Cluster::blank(&world, "m", 3, Config { check_quorum_timeout: seconds(50), ..Config::default() });
         cluster.init().await;
@@ -332,7 +332,7 @@ async fn with_a_forgotten_answer(world: &World) -> (Cluster, Node, Node, Job<Res
 
 #[test]
 fn a_restarted_member_waits_while_a_silent_leader_could_count_its_answer() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let (cluster, leader, late, proposal) = with_a_forgotten_answer(&world).await;
         runtime::sleep(millis(1500)).await;
         world.network().lower_firewall(&leader.machine, &late.machine);
@@ -348,7 +348,7 @@ fn a_restarted_member_waits_while_a_silent_leader_could_count_its_answer() {
 
 #[test]
 fn a_leader_does_not_count_an_answer_that_its_giver_may_have_forgotten() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let (cluster, leader, late, proposal) = with_a_forgotten_answer(&world).await;
         let network = world.network();
         runtime::sleep(seconds(6)).await;
@@ -362,7 +362,7 @@ fn a_leader_does_not_count_an_answer_that_its_giver_may_have_forgotten() {
 
 #[test]
 fn five_members_ride_out_a_restart_while_another_is_down() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;
         cluster.nodes[..2].iter().for_each(|node| node.machine.cut_power());
         cluster.start(&cluster.nodes[1]);
@@ -376,7 +376,7 @@ fn five_members_ride_out_a_restart_while_another_is_down() {
 #[test]
 fn four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_image() {
     for old_images_tolerated in [1, 2] {
-        world::run(1, move |world| async move {
+        sim_runtime::run(1, move |world| async move {
             let cluster =
                 Cluster::blank(&world, "m", 5, Config { old_images_tolerated, ..Config::default() });
             cluster.init().await;
@@ -396,7 +396,7 @@ fn four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_imag
 
 #[test]
 fn three_members_wait_for_a_silent_one_until_it_is_declared_destroyed() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let [destroyed, second, third] = cluster.roles().await;
         cluster.commit(5).await;
@@ -418,7 +418,7 @@ fn three_members_wait_for_a_silent_one_until_it_is_declared_destroyed() {
 
 #[test]
 fn a_voter_that_stays_away_is_demoted_so_that_the_others_can_restart() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let [leader, second, away] = cluster.roles().await;
         away.machine.cut_power();
@@ -437,7 +437,7 @@ fn a_voter_that_stays_away_is_demoted_so_that_the_others_can_restart() {
 
 #[test]
 fn a_demotion_does_not_make_one_wipe_fatal() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let [leader, _, away] = cluster.roles().await;
         away.machine.cut_power();
@@ -454,7 +454,7 @@ fn a_demotion_does_not_make_one_wipe_fatal() {
 
 #[test]
 fn a_failed_sync_stops_the_member() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let failing = cluster.leader().await;
         failing.machine.disk().fail_syncs(1);

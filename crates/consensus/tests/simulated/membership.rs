@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, Node};
 
 #[test]
 fn a_cluster_grows_from_one_member_and_sheds_its_leader() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let mut cluster = Cluster::new(&world, 1).await;
         for name in ["b", "c", "d"] {
             let node = Node::new(&world, name);
@@ -33,7 +33,7 @@ fn a_cluster_grows_from_one_member_and_sheds_its_leader() {
 
 #[test]
 fn a_removal_that_would_leave_no_quorum_is_refused() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let [_, up, down] = cluster.roles().await;
         down.machine.crash();
@@ -45,7 +45,7 @@ fn a_removal_that_would_leave_no_quorum_is_refused() {
 
 #[test]
 fn a_directory_of_another_member_or_cluster_is_refused() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
         let [first, second, _] = cluster.roles().await;
         let (own_image, neighbours_image) = (first.machine.disk().image(), second.machine.disk().image());
@@ -69,7 +69,7 @@ fn a_directory_of_another_member_or_cluster_is_refused() {
 
 #[test]
 fn a_member_that_is_still_starting_can_be_added() {
-    world::run(1, |world| async move {
+    sim_runtime::run(1, |world| async move {
         let mut cluster = Cluster::new(&world, 3).await;
         let node = Node::new(&world, "late");
         cluster.nodes.push(node.clone());

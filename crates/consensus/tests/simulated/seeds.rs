@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use parking_lot::Mutex;
+use sim_runtime::{Image, Pace, World};
 use tallyfs_consensus::Config;
-use world::{Image, Pace, World};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
 
@@ -34,7 +34,7 @@ fn nothing_committed_is_lost_and_no_confirmed_read_is_stale() {
     let (remaining, reached) = (Mutex::new(seeds.clone()), Mutex::new(BTreeSet::new()));
     let run_some = || {
         for seed in std::iter::from_fn(|| remaining.lock().next()) {
-            let probes = world::run(seed, run).probes();
+            let probes = sim_runtime::run(seed, run).probes();
             reached.lock().extend(probes.into_keys());
         }
     };
@@ -48,7 +48,7 @@ fn nothing_committed_is_lost_and_no_confirmed_read_is_stale() {
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
-        assert_eq!(world::run(seed, run).trace(), world::run(seed, run).trace());
+        assert_eq!(sim_runtime::run(seed, run).trace(), sim_runtime::run(seed, run).trace());
     }
 }
 

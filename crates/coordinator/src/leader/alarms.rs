@@ -154,7 +154,7 @@ fn describe_unsealed(catalog: &Catalog, roster: &Roster, grant: &Grant) -> Strin
     let advice = if disks.all(|disk| is_destroyed(catalog, disk)) {
         format!("nothing before that is left, and `tallyfs trim {path} --before {end}` clears this alarm")
     } else {
-        "see TallyfsLeaseUnsealed in docs/operations.md".to_owned()
+        "see TallyfsLeaseUnsealed in docs/guide/operations.md".to_owned()
     };
     format!("part of {path} {trouble}; what follows it can be read with `--from {end}`; {advice}")
 }

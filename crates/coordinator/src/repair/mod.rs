@@ -1,4 +1,4 @@
-//! The leader's work of keeping three good replicas of every chunk, and no others. `docs/repair.md` is the guide.
+//! The leader's work of keeping three good replicas of every chunk, and no others. `docs/guide/repair.md` is the guide.
 //!
 //! | Task | Does |
 //! |---|---|

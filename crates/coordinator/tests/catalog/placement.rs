@@ -20,7 +20,7 @@ struct Fleet {
 /// Placement draws at random, so each test runs on a few fixed seeds.
 fn with_fleet(servers: u64, racks: u64, test: impl Fn(&mut Fleet) + Copy + 'static) {
     for seed in 0..5 {
-        world::run(seed, move |_| async move {
+        sim_runtime::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
             let roster = Roster::new(&log, Config::default(), Instant::BOOT);
             test(&mut Fleet { log, roster, now: Instant::BOOT });

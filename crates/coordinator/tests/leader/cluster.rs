@@ -8,9 +8,9 @@ use chunkserver::Chunkserver;
 use client::{Appender, Client, ReadOptions};
 use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::{Addr, Lease, Offset};
+use sim_runtime::{Machine, World};
 use tallyfs_coordinator::catalog::{Catalog, Grant};
 use tallyfs_coordinator::{Config, Coordinator, Settings};
-use world::{Machine, World};
 
 pub const FILE: &str = "/queue";
 const SEEDS: u64 = 8;
@@ -34,7 +34,7 @@ pub struct Cluster {
 /// Runs `script` on a few seeds, each with a fresh cluster whose file has had some appends.
 pub fn scripted<F: Future<Output = ()> + 'static>(servers: usize, script: fn(Rc<Cluster>) -> F) {
     for seed in 0..SEEDS {
-        world::run(seed, move |world| async move {
+        sim_runtime::run(seed, move |world| async move {
             let cluster = Rc::new(Cluster::start(world, servers).await);
             cluster.append(20).await;
             runtime::timeout(TIMEOUT, script(cluster)).await.expect("the script is stuck");

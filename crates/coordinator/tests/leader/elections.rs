@@ -5,9 +5,9 @@ use std::time::Duration;
 use protocol::messages::members::ListMembers;
 use protocol::messages::namespace::Stat;
 use rpc::{Connection, Identity};
+use sim_runtime::Machine;
 use tallyfs_coordinator::Settings;
 use tallyfs_coordinator::catalog::Catalog;
-use world::Machine;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, FILE, addr, scripted};

@@ -6,7 +6,7 @@ use client::ReadOptions;
 use protocol::ChunkIndex;
 use protocol::messages::housekeeping::{Keep, Trim};
 use runtime::disk::Mode;
-use world::Pace;
+use sim_runtime::Pace;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, FILE, scripted};

@@ -16,8 +16,8 @@ use cluster::{FILE, addr, scripted};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::housekeeping::AskRepair;
+use sim_runtime::Pace;
 use tallyfs_coordinator::catalog::Stage;
-use world::Pace;
 
 const SECOND: Duration = Duration::from_secs(1);
 

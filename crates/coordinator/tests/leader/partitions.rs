@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use world::Machine;
+use sim_runtime::Machine;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, FILE, scripted};

@@ -2,7 +2,7 @@
 
 use protocol::Lease;
 use protocol::messages::layout::CannotReach;
-use world::Machine;
+use sim_runtime::Machine;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, scripted};

@@ -2,8 +2,8 @@
 
 use protocol::messages::housekeeping::{Limits, Mode, SetLimits, SetMode};
 use protocol::messages::layout::CannotReach;
+use sim_runtime::Machine;
 use tallyfs_coordinator::Settings;
-use world::Machine;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, addr, scripted};

@@ -1,4 +1,4 @@
-//! The formats of `docs/chunk-format.md` and `docs/wire-format.md`, edge by edge.
+//! The formats of `docs/reference/chunk-format.md` and `docs/reference/wire-format.md`, edge by edge.
 //!
 //! The golden bytes were worked out from those pages by a separate program. If one of them has to change, so
 //! does a format's version.

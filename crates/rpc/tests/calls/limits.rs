@@ -60,7 +60,9 @@ async fn start(limits: Limits, secured: bool) -> (Addr, Arc<AtomicUsize>, Task) 
 }
 
 fn simulated(test: impl Future<Output = ()> + 'static) {
-    world::run(0, async |world| world.machine("node").run(runtime::timeout(TIMEOUT, test)).await.unwrap());
+    sim_runtime::run(0, async |world| {
+        world.machine("node").run(runtime::timeout(TIMEOUT, test)).await.unwrap()
+    });
 }
 
 async fn connect(addr: &Addr, secured: bool) -> Stream {

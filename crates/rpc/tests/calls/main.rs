@@ -10,7 +10,7 @@ macro_rules! on_both_networks {
             };
             tokio::runtime::Runtime::new().unwrap().block_on(test("127.0.0.1:0"));
             for seed in 0..3 {
-                world::run(seed, async move |world| world.machine("node").run(test("node:0")).await);
+                sim_runtime::run(seed, async move |world| world.machine("node").run(test("node:0")).await);
             }
         }
     )*};

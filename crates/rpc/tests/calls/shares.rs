@@ -18,10 +18,10 @@ use protocol::{
     Addr, ChunkIndex, DiskId, FileId, FilePath, LeaseId, Nonce, Offset, Refusal, Sequence, Version, WriterId,
 };
 use runtime::net::Stream;
+use sim_runtime::World;
 use tallyfs_rpc::{CallError, Connection, Identity, InOrder, Limits, Responder, Router, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use world::World;
 
 use crate::node::{A_WHILE, Echo, Fetch, Keep, TIMEOUT, encode, greet};
 
@@ -82,7 +82,7 @@ impl Service {
 
 /// Runs `test` on one machine, against a node on another.
 fn with_node(limits: Limits, test: impl AsyncFnOnce(World, Arc<Service>) + 'static) {
-    world::run(0, async move |world| {
+    sim_runtime::run(0, async move |world| {
         let queue = Arc::new(Semaphore::new(16 * MIB));
         let service = Arc::new(Service { queue, fetched_bytes: 0.into(), polls: Arc::default() });
         let mut router = Router::default();

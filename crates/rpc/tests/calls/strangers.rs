@@ -83,7 +83,7 @@ on_both_networks! {
 
 #[test]
 fn a_caller_that_stalls_in_its_hello_or_its_payload_is_cut_off() {
-    world::run(0, async |world| {
+    sim_runtime::run(0, async |world| {
         let stalling = async {
             let node = Node::start("node:0").await;
             node.service.permits.add_permits(1);

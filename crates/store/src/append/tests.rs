@@ -158,7 +158,7 @@ fn a_failure_takes_the_later_appends_with_it() {
 #[test]
 fn every_append_is_settled_once_and_in_order_whatever_becomes_of_its_group() {
     for seed in 0..200 {
-        world::run(seed, async |world| {
+        sim_runtime::run(seed, async |world| {
             let (random, mut disk, mut at_disk) = (world.random(), Disk::new(), Vec::<Group<u32>>::new());
             let mut unsettled = vec![VecDeque::new(); 8];
             let mut has_failed = [false; 8];

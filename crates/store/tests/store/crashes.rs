@@ -13,8 +13,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::{DiskId, LeaderEpoch, LogIndex, LogPosition, Version};
+use sim_runtime::{Random, Volume, World};
 use tallyfs_store::{Config, Store, StoreError, replica_path};
-use world::{Random, Volume, World};
 
 use crate::faults::DIR;
 use crate::sample::{LEASED, SEALED, Sample};
@@ -244,7 +244,7 @@ async fn lives(world: World) -> BTreeSet<&'static str> {
 #[test]
 fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
     let seeds = std::env::var("STORE_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
-    let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| world::run(seed, lives)).collect();
+    let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| sim_runtime::run(seed, lives)).collect();
     // No read is made to fail here, so this would be a file that isn't where the table has it.
     assert!(!reached.contains("a replica was unreadable"));
     for probe in [

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::{LeaderEpoch, LogIndex, LogPosition};
+use sim_runtime::Volume;
 use tallyfs_store::{Config, Store, StoreError, journal_entries, replica_path, segment_paths};
-use world::Volume;
 
 use crate::sample::{LEASED, SEALED, Sample, until};
 
@@ -24,7 +24,7 @@ fn path_of(sample: &Sample) -> PathBuf {
 /// Runs `test` in one process, under several seeds.
 fn in_a_process(test: impl AsyncFn(Volume) + Copy + 'static) {
     for seed in 0..20 {
-        world::run(seed, async move |world| {
+        sim_runtime::run(seed, async move |world| {
             let (machine, disk) = (world.machine("a"), world.machine("a").disk());
             machine.run(async move { test(disk).await }).await;
         });
@@ -233,7 +233,7 @@ fn the_report_shows_the_load_and_an_idle_disk_is_only_pinged() {
 
 #[test]
 fn a_copy_stops_giving_way_to_appends_at_its_deadline() {
-    world::run(0, async |world| {
+    sim_runtime::run(0, async |world| {
         let machine = world.machine("a");
         let disk = machine.disk();
         let work = async move {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use protocol::messages::heartbeat::DiskHealth;
 use runtime::disk::{self, Mode};
+use sim_runtime::Machine;
 use tallyfs_store::{Store, StoreError, replica_path};
-use world::Machine;
 
 use crate::faults::{DIR, open};
 use crate::sample::{LEASED, SEALED, Sample, until};
@@ -46,7 +46,7 @@ async fn cut_power_and_fill(machine: &Machine, frames: usize) {
 
 fn after_a_power_cut(frames: usize, test: impl AsyncFn(Machine) + Copy + 'static) {
     for seed in 0..10 {
-        world::run(seed, async move |world| {
+        sim_runtime::run(seed, async move |world| {
             let machine = world.machine("a");
             cut_power_and_fill(&machine, frames).await;
             test(machine).await;
@@ -112,7 +112,7 @@ fn a_deletion_lets_the_replay_finish_wherever_the_power_is_cut_again() {
         assert_eq!(store.damaged(), []);
     };
     for steps in 0..200 {
-        world::run(steps, async move |world| {
+        sim_runtime::run(steps, async move |world| {
             let machine = world.machine("a");
             cut_power_and_fill(&machine, NEEDS_MORE).await;
             let _first_try = machine.spawn(recovering());

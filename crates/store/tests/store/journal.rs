@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
+use sim_runtime::{Machine, Volume};
 use tallyfs_store::{Config, Inspection, Store, inspect, journal_entries, replica_path, segment_paths};
-use world::{Machine, Volume};
 
 use crate::faults::{DIR, open};
 use crate::sample::{LEASED, SEALED, Sample, until};
@@ -21,7 +21,7 @@ fn across_a_power_cut(
     after: impl AsyncFn(Volume) + Copy + 'static,
 ) {
     for seed in 0..20 {
-        world::run(seed, async move |world| {
+        sim_runtime::run(seed, async move |world| {
             let machine = world.machine("a");
             let (disk, same_disk) = (machine.disk(), machine.disk());
             machine.run(async move { before(disk).await }).await;
@@ -115,7 +115,7 @@ async fn cut_short_under_the_journal(machine: &Machine) -> Sample {
 #[test]
 fn a_hole_is_not_forgotten_wherever_the_start_that_made_it_is_cut_off() {
     for steps in 0..100 {
-        world::run(steps, async move |world| {
+        sim_runtime::run(steps, async move |world| {
             let machine = world.machine("a");
             let handle = cut_short_under_the_journal(&machine).await.handle;
             let _starting = machine.spawn(async { drop(open().await) });
@@ -135,7 +135,7 @@ fn a_hole_is_not_forgotten_wherever_the_start_that_made_it_is_cut_off() {
 #[test]
 fn a_hole_is_forgotten_once_its_replica_is_mended_or_gone() {
     for is_mended in [true, false] {
-        world::run(0, async move |world| {
+        sim_runtime::run(0, async move |world| {
             let machine = world.machine("a");
             let sample = cut_short_under_the_journal(&machine).await;
             let dealing_with_it = async move {

@@ -1,4 +1,4 @@
-//! An upgrade, as docs/operations.md describes it.
+//! An upgrade, as docs/guide/operations.md describes it.
 
 use local::process::Signal;
 use serde_json::Value;

@@ -1,4 +1,4 @@
-//! A secured cluster, from the side of those whom it must keep out. `tests/test_security.py` has the gateway's port.
+//! A secured cluster, from the side of those whom it must keep out. `testing/interop/test_security.py` has the gateway's port.
 
 mod access_matrix;
 

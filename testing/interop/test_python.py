@@ -1,0 +1,205 @@
+"""The promises of docs/guide/python.md, with the package as `pip` installed it."""
+
+import multiprocessing
+import os
+import pickle
+import re
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import duckdb
+import polars
+import pyarrow
+import pytest
+import tallyfs
+from harness import TIMEOUT, ROOT, Cluster, eventually, running
+
+
+@pytest.fixture
+def fs(cluster):
+    return tallyfs.connect(cluster.addrs, timeout=TIMEOUT)
+
+
+def contents(fs, source, **options):
+    return [record.data for record in fs.read(source, **options)]
+
+
+def test_records_come_back_at_their_offsets_from_any_starting_point(fs, path):
+    with fs.appender(path) as out:
+        acks = [out.append(data) for data in [b"a", "é", bytearray(b"c"), memoryview(b"d-d")[::2]]]
+    assert all(ack.done() for ack in acks)
+    offsets, data = [ack.result() for ack in acks], [b"a", "é".encode(), b"c", b"dd"]
+    assert [(record.offset, record.data) for record in fs.read(path, follow=False)] == list(zip(offsets, data))
+    assert contents(fs, path, start=offsets[1], stop=offsets[3]) == data[1:3]
+    assert contents(fs, path, last=1) == data[3:]
+    reader = fs.read(path)
+    assert pickle.loads(pickle.dumps(next(reader))) == fs.read_at(path, offsets[0])
+    assert contents(fs, path, cursor=reader.cursor) == data[1:]
+
+
+def test_the_namespace_and_its_errors(fs, path):
+    fs.mkdir(f"{path}/directory")
+    with fs.appender(f"{path}/a") as out:
+        for bad in [b"", bytes((256 << 10) + 1)]:
+            pytest.raises(tallyfs.Invalid, out.append, bad)
+        pytest.raises(TypeError, out.append, 5)
+    pytest.raises(ValueError, out.append, b"closed")
+    fs.mv(f"{path}/a", f"{path}/b")
+    assert [(entry.name, entry.is_directory) for entry in fs.ls(path)] == [("b", False), ("directory", True)]
+    assert pyarrow.table(fs.scan(f"{path}/b")).num_rows == 0
+    pytest.raises(FileNotFoundError, fs.appender, f"{path}/a", create=False)
+    pytest.raises(ValueError, fs.read, "/a/../b")
+    fs.rm(path, recursive=True)
+    pytest.raises(tallyfs.NotFound, fs.stat, path)
+    pytest.raises(tallyfs.Unreachable, tallyfs.connect, "127.0.0.1:1", timeout=0.1)
+
+
+def test_leaving_the_block_raises_if_a_record_was_not_acknowledged(doomed, path):
+    out = tallyfs.connect(doomed.addrs, timeout=3).appender(path)
+    out.append(b"first").result()
+    with doomed.paused(*doomed.addrs_of("chunkserver")), pytest.raises(tallyfs.Unknown), out:
+        ack = out.append(b"second")
+        pytest.raises(TimeoutError, ack.result, timeout=0.01)
+    pytest.raises(tallyfs.Unknown, ack.result)
+
+
+def test_threads_share_an_appender_while_another_waits_on_a_tail(fs, path):
+    with fs.appender(path) as out, ThreadPoolExecutor(9) as pool:
+        tail = pool.submit(lambda: [record.offset for _, record in zip(range(400), fs.read(path, follow=True))])
+        offsets = list(pool.map(lambda number: out.append(str(number)).result(), range(400)))
+        assert tail.result(TIMEOUT) == sorted(offsets)
+
+
+@pytest.fixture(scope="module")
+def failed_over():
+    """A file of the numbers below 30,000, in which a failover has left some twice."""
+    with Cluster.start(servers=5) as cluster:
+        fs, path = tallyfs.connect(cluster.addrs, timeout=TIMEOUT), "/numbers"
+        with fs.appender(path) as out:
+            for number in range(10_000):
+                out.append(b"%0100d" % number)
+            out.flush()
+            # The other two store what follows, but can't acknowledge it, so it is sent again under the next lease.
+            secondary = cluster.replicas(path)[1]
+            with cluster.paused(secondary):
+                for number in range(10_000, 30_000):
+                    out.append(b"%0100d" % number)
+                out.flush()
+        frames = list(fs.read(path, frames=True))
+        first = {frame.seq: frame.offset for frame in frames if frame.kind == "record"}
+        duplicates = [frame for frame in frames if frame.kind == "duplicate"]
+        assert any(first[frame.seq] >> 20 != frame.offset >> 20 for frame in duplicates), "none crosses a split"
+        yield fs, path
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_process_pool_over_splits_sees_each_record_once(failed_over, method):
+    fs, path = failed_over
+    splits = fs.splits(path, target_bytes=1)
+    assert len(splits) >= 4
+    with ProcessPoolExecutor(4, multiprocessing.get_context(method)) as pool:
+        parts = pool.map(contents, [fs] * len(splits), splits, timeout=TIMEOUT)
+        assert [int(data) for part in parts for data in part] == list(range(30_000))
+
+
+def test_duckdb_polars_and_pyarrow_query_a_scan(failed_over):
+    fs, path = failed_over
+    batches, expected = fs.scan(path), (30_000, sum(range(30_000)))
+    assert duckdb.sql("SELECT count(*), sum(decode(data)::INT) FROM batches").fetchall() == [expected]
+    assert duckdb.sql("SELECT count(*) FROM batches a JOIN batches b ON a.seq = b.seq + 1").fetchall() == [(29_999,)]
+    number = polars.col("data").cast(polars.String).cast(polars.Int64)
+    assert polars.DataFrame(batches).select(polars.len(), number.sum()).row(0) == expected
+    fields = ["offset", "writer", "seq", "data"]
+    records = [{field: getattr(record, field) for field in fields} for record in fs.read(path)]
+    assert pyarrow.table(batches).to_pylist() == records
+    assert sum(pyarrow.table(fs.scan(split)).num_rows for split in fs.splits(path, 1)) == 30_000
+
+
+def test_a_scan_is_of_the_file_as_it_was_and_fails_rather_than_ending_early(fs, path):
+    with fs.appender(path) as out:
+        out.append(b"before").result()
+        batches = fs.scan(path)
+        out.append(b"after")
+    assert pyarrow.table(batches)["data"].to_pylist() == [b"before"]
+    fs.rm(path)
+    for engine in [pyarrow.table, polars.DataFrame, lambda batches: duckdb.sql("FROM batches").fetchall()]:
+        with pytest.raises(Exception, match="removed"):
+            engine(batches)
+
+
+def test_children_forked_under_load_are_writers_of_their_own(fs, path):
+    def child(name):
+        pytest.raises(RuntimeError, next, reader)
+        pytest.raises(RuntimeError, ack.result)
+        with out:
+            for _ in range(100):
+                out.append(name)
+        assert contents(fs, path).count(name) == 100
+
+    def parent():
+        count = 0
+        while not stop.is_set():
+            [out.append(b"parent") for _ in range(20)][-1].result()
+            count += 20
+        return count
+
+    stop, names = threading.Event(), [b"child %d" % number for number in range(20)]
+    with fs.appender(path) as out, ThreadPoolExecutor() as pool:
+        ack, reader, load = out.append(b"first"), fs.read(path, follow=True), pool.submit(parent)
+        children = [multiprocessing.get_context("fork").Process(target=child, args=[name], daemon=True) for name in names]
+        for step in [lambda child: child.start(), lambda child: child.join(TIMEOUT)]:
+            list(map(step, children))
+        stop.set()
+    assert [child.exitcode for child in children] == [0] * 20
+    records = list(fs.read(path))
+    assert next(reader) == records[0]
+    assert [record.data for record in records if record.data not in names][0] == b"first"
+    assert (len(records), len({record.writer for record in records})) == (1 + load.result() + 2000, 21)
+
+
+@pytest.mark.parametrize(
+    "wait",
+    [
+        "next(tail)",
+        "out.append(b'a').result()",
+        "with out: out.append(b'a')",
+        "with out: [out.append(bytes(1 << 18)) for _ in range(1000)]",
+        "pyarrow.table(batches)",
+        "polars.DataFrame(batches)",
+    ],
+)
+def test_ctrl_c_ends_any_wait(doomed, wait):
+    script = f"""
+import signal, sys, polars, pyarrow, tallyfs
+signal.signal(signal.SIGINT, signal.default_int_handler)
+fs = tallyfs.connect(timeout=float("inf"))
+out = fs.appender("/file")
+out.append(b"a").result()
+tail, batches = fs.read("/file", follow=True, last=0), fs.scan("/file")
+input("ready\\n")
+print("waiting", flush=True)
+{wait}
+"""
+    options = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env={"TALLYFS_CLUSTER": doomed.addrs})
+    with running([sys.executable, "-c", script], **options) as python:
+        assert python.stdout.readline() == b"ready\n"
+        with doomed.paused(*doomed.addrs_of("chunkserver")):
+            os.write(python.stdin.fileno(), b"\n")
+            assert python.stdout.readline() == b"waiting\n"
+            eventually("it sleeps", lambda: ") S " in Path(f"/proc/{python.pid}/stat").read_text())
+            python.send_signal(signal.SIGINT)
+            # An engine wraps whatever ends its stream in an exception of its own.
+            assert python.wait(TIMEOUT) == (1 if "batches" in wait else -signal.SIGINT)
+            assert python.stderr.read().rstrip().endswith(b"KeyboardInterrupt")
+
+
+def test_the_documented_examples_run_and_the_types_are_true(doomed, tmp_path):
+    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs/guide/python.md").read_text(), re.S)
+    (tmp_path / "examples.py").write_text("\n".join(examples))
+    environment = {**os.environ, "TALLYFS_CLUSTER": doomed.addrs}
+    for arguments in ["examples.py", "-m mypy --strict -p tallyfs", "-m mypy.stubtest tallyfs"]:
+        subprocess.run([sys.executable, *arguments.split()], cwd=tmp_path, env=environment, check=True)

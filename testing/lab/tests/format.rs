@@ -1,0 +1,209 @@
+//! Scenario files, how their clients are dealt out, and the metrics that they ask for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use load::Label;
+use protocol::{ChunkSize, FileId, Offset, WriterId};
+use tallyfs_lab::check::{self, Evidence};
+use tallyfs_lab::clients::{Cast, Names, Share};
+use tallyfs_lab::history::{Event, Tape};
+use tallyfs_lab::metrics::{Measures, Repairs, Samples};
+use tallyfs_lab::mix;
+use tallyfs_lab::scenario::{Metric, Place, Scenario};
+
+const BASE: &str = r#"
+name = "test"
+duration_s = 10
+files = [{ name = "q", count = 8, reshuffle_at_s = [3], rotate_every_s = 4 }]
+producers = [{ name = "p", count = 3000, files = "q", mode = "open", mb_s = 10, steps = [[4, 2], [8, 3]], sizes = [{ w = 1, dist = "fixed", kib = 1 }] }]
+"#;
+
+fn with(more: &str) -> Scenario {
+    Scenario::parse(&format!("{BASE}{more}")).unwrap()
+}
+
+#[test]
+fn refuses_whatever_it_cannot_honour() {
+    for (more, complaint) in [
+        ("colour = 1", "unknown field `colour`"),
+        ("cluster = { servers = 7, racks = 3 }", "don't divide equally"),
+        ("faults = [{ at_s = 1, do = 'flood', target = 'leader' }]", "unknown variant `flood`"),
+        ("faults = [{ at_s = 1, do = 'kill', target = 'king' }]", "is no target"),
+        ("faults = [{ at_s = 1, do = 'kill', target = 'primary:q:9' }]", "only 8 files"),
+        (
+            "faults = [{ at_s = 1, do = 'kill', target = 'leader', sync_ms = 5 }]",
+            "only goes with `slow_disk`",
+        ),
+        ("faults = [{ at_s = 1, do = 'kill', target = '@me', label = 'me' }]", "comes later"),
+        (
+            "faults = [{ at_s = 9, do = 'kill', target = 'leader', times = 3, every_s = 1 }]",
+            "must strike between",
+        ),
+        ("faults = [{ at_s = 1, do = 'wipe', target = 'clients' }]", "clients have no disk"),
+        ("faults = [{ at_s = 1, do = 'restore', target = 'leader' }]", "no `snapshot`"),
+        ("readers = [{ name = 'r', kind = 'tail', files = 'q', loop = true }]", "`loop` only goes with"),
+        (
+            "faults = [{ at_s = 1, do = 'kill', target = 'leader', for_s = 1, forever = true }]",
+            "isn't `forever`",
+        ),
+        ("faults = [{ at_s = 1, do = 'starve', target = 'leader' }]", "needs `cpu_pct`"),
+        ("faults = [{ at_s = 1, do = 'starve', target = 'leader', cpu_pct = 101 }]", "from 0 to 100"),
+        ("faults = [{ at_s = 1, do = 'hang_disk', target = 'clients' }]", "clients have no disk"),
+        ("cluster = { seek_ms = 8 }", "unknown field `seek_ms`"),
+        ("readers = [{ name = 'r', kind = 'resume', files = 'q' }]", "unknown variant `resume`"),
+        ("expect = [{ metric = 'stored_pct' }]", "unknown variant `stored_pct`"),
+        ("expect = [{ metric = 'failovers', of = ['p'] }]", "`of` only goes with"),
+        ("expect = [{ metric = 'p99_ms', of = ['nobody'] }]", "isn't a group"),
+    ] {
+        let error = format!("{:#}", Scenario::parse(&format!("{BASE}{more}")).unwrap_err());
+        assert!(error.contains(complaint), "{more}: {error}");
+    }
+}
+
+fn shipped() -> Vec<Scenario> {
+    let dirs = ["", "/large", "/speed"].map(|dir| format!("{}/scenarios{dir}", env!("CARGO_MANIFEST_DIR")));
+    let paths = dirs.iter().flat_map(|dir| std::fs::read_dir(dir).unwrap()).map(|file| file.unwrap().path());
+    paths.filter(|path| path.is_file()).map(|path| Scenario::read(&path).unwrap()).collect()
+}
+
+/// The windows in which a scenario sets an upper limit on a metric.
+fn limited_windows(scenario: &Scenario, metric: Metric) -> Vec<Range<f64>> {
+    let limits =
+        scenario.expects.iter().filter(|it| it.metric == metric && it.max.is_some_and(f64::is_finite));
+    limits.map(|limit| limit.window_s(scenario)).collect()
+}
+
+#[test]
+fn every_fault_and_attack_begins_under_a_limit_on_the_stall() {
+    for scenario in shipped() {
+        let windows = limited_windows(&scenario, Metric::MaxStallMs);
+        let attacks = scenario.attackers.iter().map(|group| group.start_s);
+        for at_s in scenario.firings().iter().map(|firing| firing.at_s).chain(attacks) {
+            let is_limited = windows.iter().any(|window_s| window_s.contains(&at_s));
+            assert!(is_limited, "{} has no limit on `max_stall_ms` at {at_s} s", scenario.name);
+        }
+    }
+}
+
+#[test]
+fn every_scenario_without_faults_limits_its_failovers() {
+    // Those for separate machines are broken by hand.
+    for scenario in shipped().iter().filter(|it| it.faults.is_empty() && it.place == Place::Machine) {
+        assert!(!limited_windows(scenario, Metric::Failovers).is_empty(), "{}", scenario.name);
+    }
+}
+
+#[test]
+fn the_mixes_draw_every_kind_of_fault() {
+    let texts: String = (0..100).map(|seed| mix::scenario(seed, 20.0)).collect();
+    for drawn in ["hang_disk", "bad_sector", "starve", "forever"] {
+        assert!(texts.contains(drawn), "{drawn}");
+    }
+}
+
+#[test]
+fn every_mix_is_valid() {
+    (0..300).for_each(|seed| _ = Scenario::parse(&mix::scenario(seed, 6.0 + seed as f64 / 5.0)).unwrap());
+}
+
+#[test]
+fn a_reshuffle_moves_every_rank_and_a_rotation_renames_every_file() {
+    let names = &Names::of_every_set(&with(""), "/lab")[0];
+    assert!((0..8).all(|rank| names.file_at(rank, 2.9) != names.file_at(rank, 3.0)));
+    assert_eq!([0.0, 3.9, 4.0, 9.0, 99.0].map(|at| names.generation_at(at)), [0, 0, 1, 2, 2]);
+    assert_eq!(names.parse(&names.path(5, 2)), Some((5, 2)));
+}
+
+#[test]
+fn every_rank_gets_a_reader_and_every_reader_a_rank() {
+    let dealt = |count: usize| {
+        let scenario = with(&format!(
+            "readers = [{{ name = 'r', kind = 'tail', files = 'q', count = {count}, ranks = [2, 4] }}]"
+        ));
+        (0..count).map(|reader| scenario.readers[0].ranks_of(reader, &scenario)).collect::<Vec<_>>()
+    };
+    assert_eq!(dealt(2), [vec![1, 3], vec![2]]);
+    assert_eq!(dealt(4), [[1], [2], [3], [1]]);
+}
+
+#[test]
+fn shares_play_each_producer_once_and_victims_have_processes_of_their_own() {
+    let scenario =
+        with("faults = [{ at_s = 1, do = 'kill', target = 'producers:p:50', times = 2, every_s = 1 }]");
+    let (mut played, mut struck) = (Vec::new(), [0, 0]);
+    for part in (0..3).flat_map(|index| Cast::new(&scenario, Share { index, count: 3 }, 2, 4096).parts) {
+        assert!(part.teams.len() < 200, "too many clients for the file limit");
+        played.extend(part.teams.iter().flat_map(|team| team.members.clone()));
+        part.victim_of.iter().for_each(|&(firing, _)| struck[firing] += part.teams.len());
+    }
+    played.sort_unstable();
+    assert_eq!((played, struck), (Vec::from_iter(0..3000), [50, 50]));
+}
+
+/// A megabyte is due every 10 ms, and each takes as long as `latency_ms` says of its time.
+fn measure(
+    expect: &str,
+    repairs: &Repairs,
+    disturbed_at: Option<f64>,
+    latency_ms: fn(f64) -> Option<f64>,
+) -> f64 {
+    let (scenario, mut events) = (with(&format!("expect = [{{ {expect} }}]")), Vec::new());
+    for sequence in 0..1000 {
+        let (due, label) = (f64::from(sequence) / 100.0 + 0.001, Label { producer: 0, sequence });
+        events.push((due + 0.001, Event::Due { group: 0, label, bytes: 1_000_000, late_us: 1000 }));
+        events.push((due + 0.001, Event::Sent { label, writer: WriterId(1), file: FileId(1) }));
+        let acked = Event::Acked { label, offset: Offset(u64::from(sequence) << 21) };
+        events.extend(latency_ms(due).map(|ms| (due + ms / 1e3, acked)));
+    }
+    let mut tape = Tape::of(&events);
+    tape.disturbed_at = disturbed_at;
+    let evidence = Evidence {
+        chunk_size: ChunkSize::DEFAULT,
+        racks: 2,
+        replicas: BTreeMap::new(),
+        lacking_in_time: BTreeSet::new(),
+    };
+    let findings = check::check(&[tape], &evidence, 0.0);
+    Measures { scenario: &scenario, findings: &findings, repairs, samples: &Samples::default() }
+        .value(&scenario.expects[0])
+        .round()
+}
+
+#[test]
+fn latency_counts_from_the_intended_time_within_the_window() {
+    let of =
+        |expect| measure(expect, &Repairs::default(), None, |due| Some(if due < 3.0 { 70.0 } else { 5.0 }));
+    assert_eq!(of("metric = 'p99_ms'"), 5.0);
+    assert_eq!(of("metric = 'worst_file_p99_ms', window = [0, 10]"), 70.0);
+    assert_eq!(of("metric = 'acked_mb_s', window = [4, 9]"), 100.0);
+    assert!(of("metric = 'worst_file_p99_ms', window = [0, 1]").is_nan());
+}
+
+#[test]
+fn an_append_never_acknowledged_is_infinite_unless_its_producer_was_struck() {
+    let stall = |disturbed_at| {
+        measure("metric = 'max_stall_ms'", &Repairs::default(), disturbed_at, |due| {
+            (due < 9.0).then_some(5.0)
+        })
+    };
+    assert_eq!([stall(None), stall(Some(9.5))], [f64::INFINITY, 5.0]);
+}
+
+#[test]
+fn the_best_step_is_the_last_before_any_misses() {
+    let best = |latency_ms| measure("metric = 'best_step_mb_s'", &Repairs::default(), None, latency_ms);
+    assert_eq!(best(|due| Some(if due < 8.0 { 5.0 } else { 51.0 })), 20.0);
+    assert_eq!(best(|due| Some(if (4.0..8.0).contains(&due) { 51.0 } else { 5.0 })), 10.0);
+}
+
+#[test]
+fn repair_lasts_until_the_last_shortage_ends() {
+    let seconds = |lacking: &[(f64, usize)]| {
+        let repairs = Repairs { lacking: lacking.to_vec(), copies: Vec::new() };
+        measure("metric = 'repair_s', window = [2, 10]", &repairs, None, |_| Some(1.0))
+    };
+    assert_eq!(seconds(&[(2.0, 0), (3.0, 9), (4.0, 0), (5.0, 1), (12.0, 0)]), 10.0);
+    assert_eq!(seconds(&[(1.0, 4), (3.0, 0)]), 0.0);
+    assert_eq!(seconds(&[(3.0, 9), (20.0, 1)]), f64::INFINITY);
+}

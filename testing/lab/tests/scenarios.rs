@@ -1,0 +1,216 @@
+//! Runs every scenario on real processes, at a quarter of its rates and judged on safety and memory alone.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod bites;
+
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use local::process::Signal;
+use local::{LocalCluster, Plan, Shape};
+use parking_lot::{Condvar, Mutex};
+use serde_json::Value;
+use tallyfs_lab::rig::Needs;
+use tallyfs_lab::scenario::{Metric, Scenario};
+
+const LAB: &str = env!("CARGO_BIN_EXE_tallyfs-lab");
+
+static TALLYFS: LazyLock<PathBuf> = LazyLock::new(|| {
+    let built = Command::new(LAB).arg("build").stderr(Stdio::inherit()).output().unwrap();
+    assert!(built.status.success());
+    String::from_utf8(built.stdout).unwrap().trim().into()
+});
+
+fn scenario(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("scenarios/{name}.toml"))
+}
+
+fn lab() -> Command {
+    let mut command = Command::new(LAB);
+    command.env("TALLYFS_BINARY", &*TALLYFS);
+    command
+}
+
+/// A share of the machine, so that clusters don't starve each other.
+struct Turn;
+
+static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+impl Turn {
+    fn take() -> Self {
+        let most = (std::thread::available_parallelism().unwrap().get() / 4).max(2);
+        let mut taken = TURNS.0.lock();
+        TURNS.1.wait_while(&mut taken, |taken| *taken >= most);
+        *taken += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *TURNS.0.lock() -= 1;
+        TURNS.1.notify_one();
+    }
+}
+
+fn can_run(path: &Path) -> bool {
+    if !Needs::of(&Scenario::read(path).unwrap(), None).namespaces || rustix::process::geteuid().is_root() {
+        return true;
+    }
+    assert!(std::env::var_os("CI").is_none(), "{} needs root", path.display());
+    // Not `eprintln!`, which the test harness would swallow.
+    _ = std::io::Write::write_all(
+        &mut std::io::stderr(),
+        format!("SKIPPED: {} needs root\n", path.display()).as_bytes(),
+    );
+    false
+}
+
+fn verdict(command: &mut Command) -> Value {
+    output_of(command).0
+}
+
+/// The last line and the whole report, having shown them.
+fn output_of(command: &mut Command) -> (Value, String) {
+    let output = command.arg("--json").output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    println!("{}{text}", String::from_utf8_lossy(&output.stderr));
+    let verdict: Value = serde_json::from_str(text.lines().last().expect("it ends with JSON")).unwrap();
+    assert_eq!(verdict["passed"], output.status.success());
+    (verdict, text)
+}
+
+fn is_safe(path: &Path) {
+    if can_run(path) {
+        let _turn = Turn::take();
+        let verdict = verdict(lab().arg("run").arg(path).args(["--scale", "0.25"]));
+        assert!(verdict["passed"] == true && verdict["acked_records"].as_u64() > Some(100));
+        // Of all the limits, only that on memory holds however slow the machine is.
+        let expects = Scenario::read(path).unwrap().expects;
+        for (expect, found) in expects.iter().zip(verdict["expects"].as_array().unwrap()) {
+            let is_met = found["value"].as_f64().is_some_and(|value| expect.is_met_by(value));
+            assert!(expect.metric != Metric::PeakMemoryMib || is_met, "{found}");
+        }
+    }
+}
+
+macro_rules! scenarios {
+    ($($name:ident)*) => {
+        $(#[test]
+        fn $name() {
+            is_safe(&scenario(&stringify!($name).replace('_', "-")));
+        })*
+
+        #[test]
+        fn no_scenario_is_left_out() {
+            let files = scenario("any").parent().unwrap().read_dir().unwrap();
+            assert_eq!(files.filter(|file| file.as_ref().unwrap().path().is_file()).count(), [$(stringify!($name)),*].len());
+        }
+    };
+}
+
+scenarios! {
+    paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss sick_disks stepped_clocks
+    coordinator_faults rolling_restart rotation late_producers overload ballast
+    hung_disk bad_sectors starvation endless_faults hostile_clients restart_with_open_chunks
+}
+
+#[test]
+fn a_random_mix() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("mix.toml"), tallyfs_lab::mix::scenario(1, 15.0)).unwrap();
+    is_safe(&dir.path().join("mix.toml"));
+}
+
+fn power_loss_loses_records_with(flags: &[&str]) {
+    if can_run(&scenario("power-loss")) {
+        let _turn = Turn::take();
+        let verdict =
+            verdict(lab().arg("run").arg(scenario("power-loss")).args(["--scale", "0.25"]).args(flags));
+        assert!(verdict["violations"].to_string().contains("rule 1, lost record"));
+    }
+}
+
+#[test]
+fn power_loss_catches_servers_that_skip_their_syncs() {
+    power_loss_loses_records_with(&["--skip-syncs"]);
+}
+
+#[test]
+fn power_loss_catches_servers_that_skip_the_sync_of_their_chunks_directory() {
+    power_loss_loses_records_with(&["--skip-syncs-of", store::CHUNKS]);
+}
+
+#[test]
+fn a_lab_that_is_interrupted_has_cleaned_up_when_it_returns() {
+    leaves_nothing_behind(Signal::TERM, Duration::ZERO);
+}
+
+#[test]
+fn a_lab_that_is_killed_is_cleaned_up_after() {
+    leaves_nothing_behind(Signal::KILL, Duration::from_secs(60));
+}
+
+fn leaves_nothing_behind(signal: Signal, timeout: Duration) {
+    if !can_run(&scenario("power-loss")) {
+        return;
+    }
+    let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+    let mut run = lab();
+    run.arg("run").arg(scenario("power-loss")).arg("--dir").arg(dir.path()).stderr(Stdio::piped());
+    let mut run = run.spawn().unwrap();
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("power_loss")));
+    let traces = || {
+        let mentions = |under: &str, file: &str| {
+            let texts = Path::new(under)
+                .read_dir()
+                .unwrap()
+                .filter_map(|entry| std::fs::read(entry.ok()?.path().join(file)).ok());
+            texts.filter(|text| String::from_utf8_lossy(text).contains(dir.path().to_str().unwrap())).count()
+        };
+        [
+            mentions("/proc", "cmdline"),
+            mentions("/sys/block", "loop/backing_file"),
+            dir.path().read_dir().unwrap().count(),
+        ]
+    };
+    assert!(traces().iter().all(|&count| count > 0));
+    local::process::signal(run.id(), signal).unwrap();
+    run.wait().unwrap();
+    let deadline = Instant::now() + timeout;
+    while traces() != [0; 3] {
+        assert!(
+            Instant::now() < deadline,
+            "processes, loop devices and directories are left: {:?}",
+            traces()
+        );
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn shares_loaded_apart_are_checked_together() {
+    let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+    let shape = Shape { coordinators: 3, chunk_bytes: 4 << 20, ..Shape::default() };
+    let cluster =
+        LocalCluster::start(Plan::new(&TALLYFS, &dir.path().join("cluster"), shape).unwrap()).unwrap();
+    let histories = ["a", "b"].map(|name| dir.path().join(name));
+    let load = |(history, share)| {
+        let mut load = lab();
+        load.arg("load").arg(scenario("rotation")).args(["--scale", "0.25", "--share", share]);
+        load.args(["--cluster", &cluster.addrs(), "--out"]).arg(history).spawn().unwrap()
+    };
+    for mut load in [(&histories[0], "0/2"), (&histories[1], "1/2")].map(load) {
+        assert!(load.wait().unwrap().success());
+    }
+    let check = |histories| {
+        verdict(lab().args(["check", "--skew-ms", "5000", "--cluster", &cluster.addrs()]).args(histories))
+    };
+    assert!(check(&histories[..1])["violations"].to_string().contains("each of the 2 shares"));
+    assert_eq!(check(&histories)["passed"], true);
+}

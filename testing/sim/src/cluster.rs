@@ -1,0 +1,257 @@
+//! The nodes of one run, and all that is recorded about them.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use chunkserver::Chunkserver;
+use client::Client;
+use coordinator::Coordinator;
+use futures::FutureExt;
+use protocol::messages::tokens::CreateToken;
+use protocol::{Addr, ChunkSize, FileId, Lease, Rights, Secret, TokenId, TokenKey};
+use rpc::Credentials;
+use sim_runtime::{Image, Machine, Random, World};
+use tokio::sync::{Notify, oneshot};
+
+use crate::history::History;
+use crate::ledger::Ledger;
+use crate::losses::Losses;
+use crate::node::{Node, Program, Role, Stop};
+use crate::wiretap::{Exchange, Wiretap};
+use crate::{Fault, Settings, promises, secured};
+
+/// How long a node that was asked to stop may take over it.
+const LEAVE_TIME: Duration = Duration::from_secs(3);
+
+pub struct Cluster {
+    pub world: World,
+    pub settings: Settings,
+    pub coordinators: Vec<Rc<Node>>,
+    pub servers: Vec<Rc<Node>>,
+    pub clients: Vec<Rc<Node>>,
+    /// A machine that no fault touches, for the checks that need a client.
+    pub operator: Machine,
+    pub(crate) files: RefCell<Vec<QueueFile>>,
+    pub(crate) ledger: RefCell<Ledger>,
+    pub(crate) history: RefCell<History>,
+    pub(crate) losses: RefCell<Losses>,
+    /// The faults that never end, and their victims.
+    pub(crate) standing: RefCell<Vec<(Fault, Rc<Node>)>>,
+    pub(crate) is_calm: Cell<bool>,
+    /// Has every writer append at once, so that a fault finds work under way.
+    pub(crate) flurry: Notify,
+    /// The workload's, in a secured cluster.
+    token: Cell<Option<TokenKey>>,
+    eavesdroppers: RefCell<Vec<(u16, oneshot::Sender<Exchange>)>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct QueueFile {
+    pub path: String,
+    pub id: FileId,
+}
+
+impl Cluster {
+    /// Starts every node, forms the cluster, and creates its files.
+    pub async fn start(world: &World, settings: Settings) -> Rc<Self> {
+        tracing::info!("{settings:#?}");
+        let nodes = |name: &str, role, disks: &[usize]| {
+            let node = |(number, &disks)| Node::new(world, &format!("{name}{number}"), role, disks);
+            disks.iter().enumerate().map(node).collect()
+        };
+        let cluster = Rc::new(Self {
+            world: world.clone(),
+            coordinators: nodes("coordinator", Role::Coordinator, &vec![1; settings.coordinators]),
+            servers: nodes("server", Role::Chunkserver, &settings.disks_by_server),
+            clients: nodes("client", Role::Client, &vec![0; settings.clients]),
+            operator: world.machine("operator"),
+            files: RefCell::default(),
+            ledger: RefCell::new(Ledger::new(settings.cluster.chunk_size)),
+            history: RefCell::default(),
+            losses: RefCell::default(),
+            standing: RefCell::default(),
+            is_calm: Cell::new(false),
+            flurry: Notify::new(),
+            token: Cell::new(None),
+            eavesdroppers: RefCell::default(),
+            settings,
+        });
+        world.network().set_conditions(cluster.settings.network.clone());
+        cluster
+            .nodes()
+            .flat_map(|node| node.volumes())
+            .for_each(|disk| disk.set_pace(cluster.settings.disk.clone()));
+        world.spawn(cluster.clone().listen_in(Wiretap::new(world)));
+        for node in &cluster.coordinators {
+            node.install(cluster.coordinator_program(node));
+        }
+        for (number, node) in cluster.servers.iter().enumerate() {
+            node.install(cluster.chunkserver_program(node, number % cluster.settings.racks));
+        }
+        cluster.operator.run(cluster.clone().found()).await;
+        cluster
+    }
+
+    async fn found(self: Rc<Self>) {
+        runtime::sleep(Duration::from_millis(100)).await;
+        coordinator::init(
+            &self.coordinator_addrs(),
+            self.settings.cluster.clone(),
+            self.credentials(protocol::Role::Operator),
+        )
+        .await
+        .expect("a cluster forms");
+        if self.settings.secured {
+            self.token.set(Some(self.create_token(Rights::ADMIN, "/").await));
+        }
+        let client = self.patient_client();
+        for number in 0..self.settings.files {
+            let path = format!("/queues/{number}");
+            let id = client.open(&path, true).await.expect("a file can be created").file;
+            self.files.borrow_mut().push(QueueFile { path, id });
+        }
+    }
+
+    fn coordinator_program(&self, node: &Node) -> Program {
+        let options = coordinator::StartOptions {
+            credentials: self.credentials(protocol::Role::Coordinator),
+            listen: node.addr.clone(),
+            advertise: None,
+            dir: node.disks[0].0.clone(),
+            peers: self.coordinator_addrs(),
+            config: self.settings.coordinator.clone(),
+        };
+        let run = async |options, node: Rc<Node>| match Coordinator::start(options).await {
+            Ok(coordinator) => serve(&node, coordinator.failed(), async || coordinator.leave().await).await,
+            Err(error) => tracing::warn!(%error, "can't start"),
+        };
+        Box::new(move |node| run(options.clone(), node).boxed_local())
+    }
+
+    fn chunkserver_program(&self, node: &Node, rack: usize) -> Program {
+        let options = chunkserver::StartOptions {
+            credentials: self.credentials(protocol::Role::Chunkserver),
+            listen: node.addr.clone(),
+            advertise: None,
+            rack: format!("rack{rack}"),
+            disks: node.disks.iter().map(|(dir, _)| dir.clone()).collect(),
+            coordinators: self.coordinator_addrs(),
+            config: self.settings.chunkserver.clone(),
+        };
+        let run = async |options, node: Rc<Node>| match Chunkserver::start(options).await {
+            Ok(server) => serve(&node, server.failed(), async || server.leave().await).await,
+            Err(error) => tracing::warn!(%error, "can't start"),
+        };
+        Box::new(move |node| run(options.clone(), node).boxed_local())
+    }
+
+    /// Puts every coordinator on an image of its disk, which no storm does, since no promise survives it.
+    pub fn restore_coordinators(&self, images: &[Vec<Image>]) {
+        self.ledger.borrow_mut().epochs.clear();
+        for (node, images) in self.coordinators.iter().zip(images) {
+            node.stop(Stop::PowerCut);
+            node.restore(images);
+            node.restart();
+        }
+    }
+
+    async fn listen_in(self: Rc<Self>, mut wiretap: Wiretap) {
+        loop {
+            let exchange = wiretap.next().await;
+            promises::judge_exchange(&self, &exchange);
+            let mut eavesdroppers = self.eavesdroppers.borrow_mut();
+            for (_, eavesdropper) in eavesdroppers.extract_if(.., |(method, _)| *method == exchange.method) {
+                let _ = eavesdropper.send(exchange.clone());
+            }
+        }
+    }
+
+    /// Waits until some node answers a request of this kind, and goes on before the answer arrives.
+    pub(crate) async fn next_exchange(&self, method: u16) -> Exchange {
+        let (eavesdropper, exchange) = oneshot::channel();
+        self.eavesdroppers.borrow_mut().push((method, eavesdropper));
+        exchange.await.expect("eavesdroppers are kept until they are told")
+    }
+
+    pub fn random(&self) -> &Random {
+        self.world.random()
+    }
+
+    pub fn chunk_size(&self) -> ChunkSize {
+        self.settings.cluster.chunk_size
+    }
+
+    pub fn files(&self) -> Vec<QueueFile> {
+        self.files.borrow().clone()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Rc<Node>> {
+        self.coordinators.iter().chain(&self.servers).chain(&self.clients)
+    }
+
+    /// By its name, or by an address on it.
+    pub fn node(&self, name: &str) -> Option<&Rc<Node>> {
+        self.nodes().find(|node| Some(node.name()) == name.split(':').next())
+    }
+
+    /// The coordinator that last answered a heartbeat.
+    pub fn leader(&self) -> &Rc<Node> {
+        self.node(&self.ledger.borrow().leader).unwrap_or(&self.coordinators[0])
+    }
+
+    /// The newest that any server has been told of.
+    pub fn lease(&self, file: FileId) -> Option<Lease> {
+        self.ledger.borrow().leases_of(file).next_back().cloned()
+    }
+
+    /// The primary, then the secondaries.
+    pub fn replicas(&self, lease: &Lease) -> [Rc<Node>; 3] {
+        lease
+            .replicas
+            .each_ref()
+            .map(|replica| self.node(&replica.addr).expect("a replica is on a server").clone())
+    }
+
+    pub fn coordinator_addrs(&self) -> Vec<Addr> {
+        self.coordinators.iter().map(|node| node.addr.clone()).collect()
+    }
+
+    pub fn client(&self) -> Client {
+        let mut addrs = self.coordinator_addrs();
+        self.random().shuffle(&mut addrs);
+        let credentials = self.token.get().map(|token| secured::credentials(None, Some(token)));
+        Client::with_credentials(addrs, self.settings.client.clone(), credentials)
+    }
+
+    pub fn patient_client(&self) -> Client {
+        let credentials = self.credentials(protocol::Role::Operator);
+        Client::with_credentials(self.coordinator_addrs(), client::Config::default(), credentials)
+    }
+
+    pub fn client_of(&self, token: TokenKey) -> Client {
+        let credentials = Some(secured::credentials(None, Some(token)));
+        Client::with_credentials(self.coordinator_addrs(), client::Config::default(), credentials)
+    }
+
+    pub async fn create_token(&self, rights: Rights, scope: &str) -> TokenKey {
+        let (id, secret) = (TokenId(runtime::random()), Secret::draw(runtime::random));
+        let (name, scope) = (String::new(), scope.parse().expect("it is a path"));
+        let request = CreateToken { id, secret: secret.fingerprint(), name, rights, scope, lasts: None };
+        self.patient_client().change(&request).await.expect("a token can be created");
+        TokenKey { id, secret }
+    }
+
+    pub(crate) fn credentials(&self, role: protocol::Role) -> Option<Credentials> {
+        self.settings.secured.then(|| secured::credentials(Some(role), None))
+    }
+}
+
+/// What the `tallyfs` binary does with a node once it has started.
+async fn serve(node: &Node, failed: impl Future<Output: std::error::Error>, leave: impl AsyncFnOnce()) {
+    tokio::select! {
+        biased;
+        error = failed => tracing::warn!(%error, "stopping"),
+        () = node.terminate.notified() => drop(runtime::timeout(LEAVE_TIME, leave()).await),
+    }
+}

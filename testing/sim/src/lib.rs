@@ -1,0 +1,80 @@
+//! The whole cluster in one thread, under faults drawn from a seed. `docs/internals/simulator.md` is the guide.
+//!
+//! A run starts the real coordinators, chunkservers and clients in a simulated `world`. In the *storm*, a
+//! [`workload`] appends and reads while a [`nemesis`] does its worst. In the [`calm`] that follows, everything
+//! must finish and mend. Some runs then go through a second calm, under a fault that never ends or after a
+//! [`hostile`] client's attacks. The [`promises`] are judged throughout, from what clients were told, from what a
+//! [`wiretap`] overhears, and from the disks.
+
+mod calm;
+mod cluster;
+mod durable;
+mod history;
+mod hostile;
+mod ledger;
+mod losses;
+mod nemesis;
+mod node;
+mod promises;
+mod secured;
+mod settings;
+pub mod sweep;
+mod wiretap;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use crate::cluster::{Cluster, QueueFile};
+pub use crate::hostile::Attack;
+pub use crate::nemesis::{Fault, Victim};
+pub use crate::node::{Node, Stop};
+pub use crate::secured::FIRST_SECURED_SEED;
+pub use crate::settings::Settings;
+
+/// What a run that kept every promise did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Differs if any task ran at another time, or sent or wrote another byte.
+    pub trace: u64,
+    pub time: Duration,
+    pub steps: u64,
+    pub acknowledged: u64,
+    pub probes: BTreeMap<&'static str, u64>,
+}
+
+/// Runs one seed, and panics if a promise or an invariant is broken. `logs` is a filter such as `debug`.
+pub fn run(seed: u64, logs: Option<&str>) -> Report {
+    let logs = logs.map(str::to_owned);
+    sim_runtime::run(seed, move |world| async move {
+        if let Some(filter) = logs {
+            world.show_logs(&filter);
+        }
+        let mut settings = Settings::draw(world.random());
+        if seed >= FIRST_SECURED_SEED || seed % 16 == 15 {
+            settings.secure(world.random());
+        }
+        let cluster = Cluster::start(&world, settings).await;
+        workload::start(&cluster);
+        nemesis::storm(&cluster).await;
+        cluster.calm_down().await;
+        let random = world.random();
+        if random.one_in(if cluster.settings.secured { 2 } else { 8 }) {
+            let mut attacks = Attack::ALL.to_vec();
+            random.shuffle(&mut attacks);
+            attacks.truncate(random.spread(1..=4));
+            cluster.withstand(attacks).await;
+        } else if random.one_in(4) {
+            cluster.outlast(nemesis::standing::draw(&cluster)).await;
+        }
+        cluster.expect_no_alarm();
+        let acknowledged = cluster.history.borrow().acknowledged() as u64;
+        Report {
+            trace: world.trace(),
+            time: world.now(),
+            steps: world.steps(),
+            acknowledged,
+            probes: world.probes(),
+        }
+    })
+}

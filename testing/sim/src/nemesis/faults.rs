@@ -1,0 +1,335 @@
+//! What can befall one node. Each fault lasts for a time, and then undoes what can be undone.
+
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+use sim_runtime::{CpuQuota, Hang, Pace, Volume};
+
+use super::Nemesis;
+use crate::node::{Node, Role, Stop};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    PowerCut,
+    Terminate,
+    Pause,
+    /// It runs for only a little of each 100 ms.
+    Starve,
+
+    Isolate,
+    /// Cut off from some nodes, both ways.
+    Estrange,
+    /// Some nodes don't hear it.
+    Mute,
+    /// It doesn't hear some nodes.
+    Deafen,
+    /// Some nodes can't call it, though it can call them. Or the other way about.
+    Firewall,
+    Delay,
+    ResetConnections,
+
+    DriftClock,
+    StepWallTime,
+
+    SlowDisk,
+    /// No sync returns, or no call at all.
+    HangDisk,
+    FailSyncs,
+    FailWrites,
+    FailReads,
+    FillDisk,
+
+    Rot,
+    /// Rot that is found only on restarting.
+    RotWhileDown,
+    /// Sectors that can't be read until they are written again. Some recover by themselves.
+    BadSector,
+    BadSectorWhileDown,
+    Wipe,
+    OldImage,
+    /// Gone for good, until the operator says so in the calm.
+    Destroy,
+}
+
+impl Fault {
+    pub const ALL: [Self; 27] = {
+        use Fault::*;
+        [
+            Crash,
+            PowerCut,
+            Terminate,
+            Pause,
+            Starve,
+            Isolate,
+            Estrange,
+            Mute,
+            Deafen,
+            Firewall,
+            Delay,
+            ResetConnections,
+            DriftClock,
+            StepWallTime,
+            SlowDisk,
+            HangDisk,
+            FailSyncs,
+            FailWrites,
+            FailReads,
+            FillDisk,
+            Rot,
+            RotWhileDown,
+            BadSector,
+            BadSectorWhileDown,
+            Wipe,
+            OldImage,
+            Destroy,
+        ]
+    };
+}
+
+/// The lease's margin is for clocks whose rates are each within this of true (S3).
+const MOST_DRIFT_PPM: i64 = 10_000;
+
+impl Nemesis {
+    pub(super) async fn inflict(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
+        tracing::info!("{fault:?} {} for {time:?}", node.name());
+        let (random, network) = (self.random(), self.cluster.world.network());
+        match fault {
+            Fault::Crash => self.keep_down(node, Stop::Crash, time, || ()).await,
+            Fault::PowerCut => self.keep_down(node, Stop::PowerCut, time, || ()).await,
+            Fault::Terminate => node.terminate.notify_waiters(),
+            Fault::Pause => {
+                node.machine.pause();
+                runtime::sleep(time).await;
+                node.machine.resume();
+            }
+            Fault::Starve => {
+                runtime::cover("a process is starved");
+                let quota =
+                    CpuQuota { steps: random.spread(5..=200) as u64, period: Duration::from_millis(100) };
+                tracing::info!("{} gets {quota:?}", node.name());
+                node.machine.set_cpu_quota(Some(quota));
+                runtime::sleep(time).await;
+                node.machine.set_cpu_quota(None);
+            }
+            Fault::Isolate => self.partition(std::slice::from_ref(node), &self.all_but(node), time).await,
+            Fault::Estrange => self.partition(std::slice::from_ref(node), &self.some_but(node), time).await,
+            Fault::Mute => self.cut(std::slice::from_ref(node), &self.some_but(node), time).await,
+            Fault::Deafen => self.cut(&self.some_but(node), std::slice::from_ref(node), time).await,
+            Fault::Firewall => self.firewall(node, time).await,
+            Fault::Delay => {
+                network
+                    .set_delay(&node.machine, random.time(Duration::from_millis(5)..=Duration::from_secs(1)));
+                runtime::sleep(time).await;
+                network.set_delay(&node.machine, Duration::ZERO);
+            }
+            Fault::ResetConnections => network.reset_connections(&node.machine, random.spread(1..=8)),
+            Fault::DriftClock => {
+                node.machine.set_clock_drift(*random.pick(&[-MOST_DRIFT_PPM, MOST_DRIFT_PPM]))
+            }
+            Fault::StepWallTime => {
+                node.machine.step_wall_time(random.spread(1..=1_000_000) as i64 * random.pick(&[-1, 1]));
+            }
+            _ if node.role == Role::Client => {}
+            Fault::SlowDisk | Fault::FailSyncs | Fault::FailWrites | Fault::FailReads | Fault::FillDisk => {
+                self.ail_disk(fault, node, time).await;
+            }
+            Fault::HangDisk => self.hang_disk(node, time).await,
+            Fault::Rot => self.rot(node),
+            Fault::RotWhileDown => self.keep_down(node, self.any_stop(), time, || self.rot(node)).await,
+            Fault::BadSector | Fault::BadSectorWhileDown => self.make_bad_sectors(fault, node, time).await,
+            Fault::Wipe | Fault::OldImage => {
+                self.keep_down(node, self.any_stop(), time, || self.lose_disks(fault, node)).await;
+            }
+            Fault::Destroy => self.destroy(node),
+        }
+    }
+
+    async fn keep_down(&self, node: &Rc<Node>, how: Stop, time: Duration, meanwhile: impl FnOnce()) {
+        node.stop(how);
+        meanwhile();
+        runtime::sleep(time).await;
+        node.restart();
+    }
+
+    fn any_stop(&self) -> Stop {
+        *self.random().pick(&[Stop::Crash, Stop::PowerCut])
+    }
+
+    pub(super) async fn partition(&self, one_side: &[Rc<Node>], other_side: &[Rc<Node>], time: Duration) {
+        futures::join!(self.cut(one_side, other_side, time), self.cut(other_side, one_side, time));
+    }
+
+    pub(super) async fn cut(&self, from: &[Rc<Node>], to: &[Rc<Node>], time: Duration) {
+        tracing::debug!("cutting {:?} to {:?} for {time:?}", names(from), names(to));
+        let network = self.cluster.world.network();
+        let pairs = || from.iter().flat_map(|from| to.iter().map(move |to| (&from.machine, &to.machine)));
+        pairs().for_each(|(from, to)| network.cut(from, to));
+        runtime::sleep(time).await;
+        pairs().for_each(|(from, to)| network.mend(from, to));
+    }
+
+    async fn firewall(&self, node: &Rc<Node>, time: Duration) {
+        let (network, others, inward) =
+            (self.cluster.world.network(), self.some_but(node), self.random().one_in(2));
+        tracing::debug!(inward, "walling off {:?}", names(&others));
+        let pairs = || others.iter().map(|other| if inward { (other, node) } else { (node, other) });
+        pairs().for_each(|(caller, callee)| network.raise_firewall(&caller.machine, &callee.machine));
+        runtime::sleep(time).await;
+        pairs().for_each(|(caller, callee)| network.lower_firewall(&caller.machine, &callee.machine));
+    }
+
+    async fn ail_disk(&self, fault: Fault, node: &Node, time: Duration) {
+        let random = self.random();
+        let (_, disk) = random.pick(&node.disks);
+        let count = *random.pick(&[1, 1, 3, u64::MAX]);
+        match fault {
+            Fault::SlowDisk => {
+                let slowest = random.time(Duration::from_millis(20)..=Duration::from_secs(4));
+                disk.set_pace(Pace { call: slowest / 1000..=slowest / 10, sync: slowest / 4..=slowest });
+            }
+            Fault::FailSyncs => disk.fail_syncs(count),
+            Fault::FailWrites => disk.fail_writes(count),
+            Fault::FailReads => disk.fail_reads(count),
+            _ => disk.set_capacity(Some(disk.used_bytes() + random.spread(0..=4096) as u64)),
+        }
+        runtime::sleep(time).await;
+        disk.set_pace(self.cluster.settings.disk.clone());
+        disk.fail_syncs(0);
+        disk.fail_writes(0);
+        disk.fail_reads(0);
+        disk.set_capacity(None);
+        if random.one_in(2) {
+            disk.evict();
+        }
+    }
+
+    async fn hang_disk(&self, node: &Node, time: Duration) {
+        runtime::cover("a disk hangs");
+        let ((dir, disk), hang) =
+            (self.random().pick(&node.disks), *self.random().pick(&[Hang::Syncs, Hang::AllCalls]));
+        tracing::info!("{hang:?} hang in {} of {}", dir.display(), node.name());
+        disk.hang(hang);
+        runtime::sleep(time).await;
+        disk.end_hang();
+    }
+
+    fn try_lose(&self, fault: Fault, node: &Node) -> bool {
+        let mut losses = self.cluster.losses.borrow_mut();
+        match node.role {
+            Role::Coordinator => {
+                losses.try_lose_coordinator(&node.addr, fault != Fault::Wipe, &self.cluster.settings)
+            }
+            Role::Chunkserver => losses.try_lose_server(&node.addr),
+            Role::Client => false,
+        }
+    }
+
+    fn lose_disks(&self, fault: Fault, node: &Node) {
+        if !self.try_lose(fault, node) {
+            return;
+        }
+        let (random, albums) = (self.random(), self.albums.borrow());
+        let album = &albums[&node.addr];
+        let images = &album[album.len() - random.spread(1..=album.len())];
+        let spared = random.below(2 * node.disks.len());
+        for (number, (disk, image)) in node.volumes().zip(images).enumerate() {
+            if number != spared || node.disks.len() == 1 {
+                tracing::info!("{} loses disk {number}", node.name());
+                if fault == Fault::Wipe || self.cluster.losses.borrow().destroyed.contains(&node.addr) {
+                    disk.wipe()
+                } else {
+                    disk.restore(image)
+                }
+            }
+        }
+    }
+
+    /// Flips a bit in each of a few files.
+    fn rot(&self, node: &Node) {
+        let random = self.random();
+        let (dir, disk) = random.pick(&node.disks);
+        let is_prone = |path: &Path| node.role == Role::Coordinator || store::replica_at(path).is_some();
+        for (path, position) in self.places_to_damage(node, disk, is_prone) {
+            if disk.rot(&path, position) {
+                tracing::info!("{} rots at {position} of {}", node.name(), path.display());
+            }
+        }
+        // A disk's identity is written twice over, so that it survives this.
+        if node.role == Role::Chunkserver && random.one_in(4) {
+            disk.rot(store::identity_path(dir), random.below(store::IDENTITY_RECORD_BYTES));
+        }
+        if !random.one_in(3) {
+            disk.evict();
+        }
+    }
+
+    /// Spoils a sector in each of a few files: replicas, the journal, the identity or a coordinator's. Half the
+    /// time they stay so.
+    async fn make_bad_sectors(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
+        let random = self.random();
+        let ((dir, disk), journal_too) = (random.pick(&node.disks), random.one_in(4));
+        let is_prone = |path: &Path| {
+            node.role == Role::Coordinator
+                || store::replica_at(path).is_some()
+                || journal_too && store::segment_paths(dir).iter().any(|segment| segment == path)
+        };
+        let spoil = || {
+            let mut places = self.places_to_damage(node, disk, is_prone);
+            if node.role == Role::Chunkserver && random.one_in(8) {
+                places.push((store::identity_path(dir), 0));
+            }
+            for (path, position) in places.into_iter().filter(|(path, at)| disk.make_bad_sector(path, *at)) {
+                runtime::cover("a sector goes bad");
+                tracing::info!("{} can't read {position} of {}", node.name(), path.display());
+            }
+        };
+        if fault == Fault::BadSectorWhileDown {
+            self.keep_down(node, self.any_stop(), time, spoil).await;
+        } else {
+            spoil();
+        }
+        if random.one_in(2) {
+            runtime::sleep(time).await;
+            disk.clear_bad_sectors();
+        }
+    }
+
+    /// A byte in each of a few files, the newest chunks being the likeliest. What is there is counted as lost, and
+    /// left out if that would be more than is tolerated.
+    fn places_to_damage(
+        &self,
+        node: &Node,
+        disk: &Volume,
+        is_prone: impl Fn(&Path) -> bool,
+    ) -> Vec<(PathBuf, usize)> {
+        let (random, mut files, mut places) = (self.random(), disk.files(), Vec::new());
+        files.retain(|(path, length)| *length > 0 && is_prone(path));
+        files.sort_by_key(|(path, _)| store::replica_at(path).map_or(u32::MAX, |(handle, _)| handle.index.0));
+        for _ in 0..random.spread(1..=4).min(files.len()) {
+            let (path, length) = &files[files.len() - random.spread(1..=files.len())];
+            let tolerated = match store::replica_at(path) {
+                Some((handle, _)) => self.cluster.losses.borrow_mut().try_lose_replica(&node.addr, handle),
+                None => self.try_lose(Fault::Rot, node),
+            };
+            let position = random.below(*length);
+            places.extend(tolerated.then(|| (path.clone(), position)));
+        }
+        places
+    }
+
+    fn destroy(&self, node: &Node) {
+        let survivors = self.cluster.servers.len() - self.cluster.losses.borrow().destroyed.len() - 1;
+        if node.role == Role::Chunkserver && survivors >= 3 && self.try_lose(Fault::Destroy, node) {
+            tracing::info!("{} is destroyed", node.name());
+            node.stop(Stop::PowerCut);
+            node.volumes().for_each(|disk| disk.wipe());
+            self.cluster.losses.borrow_mut().destroyed.insert(node.addr.clone());
+        }
+    }
+}
+
+fn names(nodes: &[Rc<Node>]) -> Vec<&str> {
+    nodes.iter().map(|node| node.name()).collect()
+}

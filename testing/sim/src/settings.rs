@@ -1,0 +1,251 @@
+//! The shape of a run. Limits shrink at random, so that a few kilobytes reach what terabytes would.
+
+use std::time::Duration;
+
+use protocol::ChunkSize;
+use sim_runtime::{Conditions, Pace, Random};
+
+/// Longer than any run.
+pub(crate) const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub coordinators: usize,
+    pub disks_by_server: Vec<usize>,
+    pub racks: usize,
+    pub clients: usize,
+    pub files: usize,
+
+    pub cluster: coordinator::Settings,
+    pub coordinator: coordinator::Config,
+    pub chunkserver: chunkserver::Config,
+    pub client: client::Config,
+    pub network: Conditions,
+    pub disk: Pace,
+
+    pub writers_per_client: usize,
+    pub readers_per_client: usize,
+    /// The most in a record, and in a burst.
+    pub record_bytes: usize,
+    pub burst_records: usize,
+    /// Between a writer's bursts, on average.
+    pub rest_time: Duration,
+
+    pub storm_time: Duration,
+    pub troublemakers: usize,
+    /// Nodes have roles, and the workload has a token.
+    pub secured: bool,
+}
+
+impl Settings {
+    /// Six servers and three coordinators as they are shipped, with one file and no workload, for a script.
+    pub fn plain(chunk_bytes: u32) -> Self {
+        let chunk_size = ChunkSize::try_from(chunk_bytes).expect("it is a chunk size");
+        Self {
+            coordinators: 3,
+            disks_by_server: vec![1; 6],
+            racks: 3,
+            clients: 0,
+            files: 1,
+            cluster: coordinator::Settings { chunk_size, ..coordinator::Settings::default() },
+            coordinator: coordinator::Config::default(),
+            chunkserver: chunkserver::Config::default(),
+            client: client::Config::default(),
+            network: Conditions::default(),
+            disk: Pace::default(),
+            writers_per_client: 0,
+            readers_per_client: 0,
+            record_bytes: 1,
+            burst_records: 1,
+            rest_time: Duration::ZERO,
+            storm_time: Duration::ZERO,
+            troublemakers: 0,
+            secured: false,
+        }
+    }
+
+    pub fn draw(random: &Random) -> Self {
+        let dice = Dice(random);
+        let chunk_bytes = random.spread(256..=32 << 10);
+        let mut settings = Self {
+            coordinators: *random.pick(&[3, 3, 5]),
+            disks_by_server: (0..random.between(3..=8)).map(|_| *random.pick(&[1, 1, 1, 2])).collect(),
+            racks: random.between(1..=4),
+            clients: random.between(1..=3),
+            files: *random.pick(&[1, 1, 2, 3]),
+            network: Conditions {
+                latency: Duration::from_micros(20)..=dice.time_us(100, 10_000),
+                window_bytes: random.spread(2 << 10..=1 << 20),
+                partial_one_in: random.spread(4..=1000),
+            },
+            disk: Pace {
+                call: Duration::from_micros(2)..=dice.time_us(10, 1000),
+                sync: Duration::from_micros(50)..=dice.time_us(500, 30_000),
+            },
+            writers_per_client: random.between(1..=3),
+            readers_per_client: random.between(1..=2),
+            burst_records: random.spread(1..=12),
+            rest_time: dice.time_ms(150, 1500),
+            storm_time: dice.time_ms(4000, 16_000),
+            troublemakers: random.between(1..=3),
+            ..Self::plain(chunk_bytes as u32)
+        };
+        let most_record_bytes = settings.cluster.chunk_size.max_record_bytes();
+        settings.record_bytes = (most_record_bytes / *random.pick(&[1, 4, 16, 64])).max(1);
+        settings.cluster.lease_duration = dice.time_ms(1500, 5000);
+        settings.cluster.repair_delay = dice.time_ms(200, 10_000);
+        settings.cluster.trash_retention = dice.time_ms(200, 10_000);
+        dice.tune_coordinator(&mut settings.coordinator, settings.cluster.lease_duration, chunk_bytes);
+        dice.tune_repair(&mut settings.coordinator.repair);
+        dice.tune_consensus(&mut settings.coordinator.consensus);
+        dice.tune_chunkserver(&mut settings.chunkserver, chunk_bytes);
+        dice.tune_store(&mut settings.chunkserver.store, chunk_bytes);
+        dice.tune_client(&mut settings.client, chunk_bytes);
+        settings
+    }
+
+    pub fn secure(&mut self, random: &Random) {
+        self.secured = true;
+        self.coordinator.file_token_lifetime = Dice(random).time_ms(1000, 20_000);
+    }
+}
+
+struct Dice<'a>(&'a Random);
+
+impl Dice<'_> {
+    fn tune_coordinator(
+        &self,
+        config: &mut coordinator::Config,
+        lease_duration: Duration,
+        chunk_bytes: usize,
+    ) {
+        config.heartbeat_interval = lease_duration / self.0.between(4..=8) as u32;
+        config.heartbeat_timeout = config.heartbeat_interval * self.0.between(3..=6) as u32;
+        config.backoff_max = self.time_ms(2000, 10_000);
+        self.vary_ms(&mut config.progress_interval, 10, 1000);
+        self.vary(&mut config.chunk_allowance_bytes, chunk_bytes, 64 * chunk_bytes);
+        self.vary_ms(&mut config.rotation_interval, 300, 10_000);
+        self.vary_ms(&mut config.notify_timeout, 100, 1000);
+        self.vary_ms(&mut config.hand_over_timeout, 100, 5000);
+        self.vary(&mut config.overloaded_bytes, 1, 1000);
+        self.vary_ms(&mut config.fence_reply_delay, 1, 500);
+        self.vary_ms(&mut config.backoff_min, 100, 1000);
+        self.vary(&mut config.reserve_bytes, 1, 4096);
+        self.vary(&mut config.entries_per_page, 1, 4);
+        self.vary(&mut config.chunks_per_layout, 1, 16);
+        self.vary(&mut config.look_ups_at_once, 2, 16);
+    }
+
+    fn tune_repair(&self, config: &mut coordinator::RepairConfig) {
+        config.audit_interval = self.time_ms(2000, 30_000);
+        // Small replicas count as 64 KiB each, and scrubbing them at the usual pace would be most of a run.
+        config.scrub_bytes_per_second = self.0.spread(4 << 20..=64 << 20) as u64;
+        self.vary_ms(&mut config.tick, 100, 1000);
+        self.vary_ms(&mut config.order_timeout, 1000, 20_000);
+        self.vary_ms(&mut config.finalize_delay, 1, 300);
+        self.vary_ms(&mut config.adopt_timeout, 1, 1000);
+        self.vary_ms(&mut config.retry_interval, 1000, 4000);
+        self.vary_ms(&mut config.rediscovery_timeout, 500, 15_000);
+        self.vary(&mut config.copies_per_disk, 1, 4);
+        self.vary(&mut config.copies_at_once, 1, 8);
+        self.vary(&mut config.queued_chunks, 8, 64);
+        self.vary(&mut config.audits_at_once, 1, 8);
+        self.vary(&mut config.chunks_per_entry, 1, 8);
+    }
+
+    fn tune_consensus(&self, config: &mut consensus::Config) {
+        self.vary(&mut config.old_images_tolerated, 1, 1);
+        self.vary_ms(&mut config.reply_lifetime, 1000, 4000);
+        config.demotion_timeout = if self.0.one_in(2) { self.time_ms(2000, 10_000) } else { NEVER };
+        self.vary(&mut config.snapshot_after_bytes, 500, 20_000);
+        self.vary_ms(&mut config.scrub_interval, 1000, 10_000);
+        self.vary(&mut config.snapshot_layers, 1, 4);
+        self.vary(&mut config.segment_bytes, 200, 10_000);
+        self.vary(&mut config.piece_bytes, 200, 4000);
+    }
+
+    fn tune_chunkserver(&self, config: &mut chunkserver::Config, chunk_bytes: usize) {
+        config.idle_timeout = self.time_ms(300, 5000);
+        self.vary_ms(&mut config.successor_idle_timeout, 10, config.idle_timeout.as_millis() as u64);
+        self.vary(&mut config.batch_bytes, 1, chunk_bytes);
+        self.vary(&mut config.batches_in_flight, 1, 8);
+        self.vary(&mut config.eager_bytes, 1, chunk_bytes / 8);
+        self.vary(&mut config.lease_queue_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut config.primary_queue_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut config.own_queue_bytes, 1, chunk_bytes);
+        self.vary(&mut config.secondary_queue_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut config.writer_table_entries, 8, 200);
+        self.vary_ms(&mut config.keepalive_interval, 100, 500);
+        self.vary_ms(&mut config.silence_timeout, 100, 2000);
+        self.vary_ms(&mut config.slow_timeout, 100, 2000);
+        self.vary_ms(&mut config.commit_timeout, 1000, 10_000);
+        self.vary(&mut config.copies_at_once, 1, 4);
+        self.vary(&mut config.copy_piece_bytes, chunk_bytes / 8, chunk_bytes);
+        self.vary(&mut config.claims_remembered, 1, 16);
+        self.vary(&mut config.listing_items, 1, 16);
+    }
+
+    fn tune_store(&self, config: &mut store::Config, chunk_bytes: usize) {
+        config.reserve_bytes = self.0.spread(1..=2048) as u64;
+        config.bad_sector_timeout = Duration::from_secs(20);
+        self.vary(&mut config.concurrent_syncs, 1, 4);
+        self.vary(&mut config.least_window_syncs, 1, 2);
+        self.vary_ms(&mut config.window_duration, 1, 200);
+        self.vary(&mut config.least_window_bytes, 100, 4 * chunk_bytes);
+        self.vary(&mut config.journal_below_bytes, 1, chunk_bytes);
+        config.journal_segment_bytes = self.0.spread(4096..=65_536) as u64;
+        self.vary_ms(&mut config.journal_segment_max_age, 50, 5000);
+        self.vary_ms(&mut config.journal_idle_timeout, 10, 2000);
+        self.vary(&mut config.concurrent_reads, 1, 4);
+        self.vary(&mut config.concurrent_scans, 1, 4);
+        self.vary(&mut config.open_files, 1, 8);
+        self.vary_ms(&mut config.idle_file_timeout, 100, 5000);
+        self.vary(&mut config.scan_piece_bytes, chunk_bytes / 8, chunk_bytes);
+        self.vary(&mut config.copy_sync_bytes, chunk_bytes / 8, chunk_bytes);
+        self.vary(&mut config.quarantine_bytes, 1, 4 * chunk_bytes);
+        self.vary_ms(&mut config.quarantine_max_age, 100, 10_000);
+        self.vary_ms(&mut config.check_interval, 200, 2000);
+    }
+
+    fn tune_client(&self, config: &mut client::Config, chunk_bytes: usize) {
+        self.vary_ms(&mut config.timeout, 500, 20_000);
+        self.vary_ms(&mut config.stall_timeout, 50, 2000);
+        self.vary_ms(&mut config.ping_delay, 150, 1500);
+        self.vary_ms(&mut config.ping_interval, 300, 3000);
+        self.vary_ms(&mut config.silence_timeout, 1000, 8000);
+        self.vary(&mut config.wire_bytes, 1, 4 * chunk_bytes);
+        self.vary(&mut config.batch_bytes, 1, chunk_bytes);
+        self.vary(&mut config.eager_requests, 1, 4);
+        self.vary(&mut config.flood_bytes, 1, chunk_bytes);
+        self.vary_ms(&mut config.commit_mark_max_age, 100, 10_000);
+        self.vary(&mut config.read_bytes, chunk_bytes / 8, chunk_bytes);
+        self.vary(&mut config.reads_ahead, 1, 8);
+        self.vary_ms(&mut config.read_timeout, 500, 10_000);
+        self.vary_ms(&mut config.hedge_delay, 1, 500);
+        self.vary_ms(&mut config.deprioritize_duration, 100, 10_000);
+        self.vary(&mut config.locate_chunks, 1, 16);
+        self.vary_ms(&mut config.finalize_timeout, 100, 3000);
+        self.vary(&mut config.remembered_writers, 1, 16);
+    }
+
+    /// Half the time, a limit stays as it is shipped.
+    fn vary<T: TryFrom<usize, Error: std::fmt::Debug>>(&self, limit: &mut T, least: usize, most: usize) {
+        if self.0.one_in(2) {
+            *limit = self.0.spread(least..=most).try_into().expect("it is small");
+        }
+    }
+
+    fn vary_ms(&self, time: &mut Duration, shortest: u64, longest: u64) {
+        if self.0.one_in(2) {
+            *time = self.time_ms(shortest, longest);
+        }
+    }
+
+    fn time_ms(&self, shortest: u64, longest: u64) -> Duration {
+        self.time_us(shortest * 1000, longest * 1000)
+    }
+
+    fn time_us(&self, shortest: u64, longest: u64) -> Duration {
+        self.0.time(Duration::from_micros(shortest)..=Duration::from_micros(longest))
+    }
+}

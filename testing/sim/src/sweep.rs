@@ -1,0 +1,125 @@
+//! Many seeds, on many cores.
+
+#![allow(clippy::disallowed_methods)]
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::{Mutex, Once};
+use std::time::Duration;
+use std::{fmt, fs, panic, thread};
+
+/// A simulated process's futures nest as deeply as a real one's, and some of them live on the stack.
+const STACK_BYTES: usize = 16 << 20;
+
+#[derive(Debug, Default)]
+pub struct Totals {
+    pub passed: u64,
+    pub failures: Vec<Failure>,
+    pub time: Duration,
+    pub steps: u64,
+    pub acknowledged: u64,
+    /// How many runs reached each probe.
+    pub probes: BTreeMap<&'static str, u64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub seed: u64,
+    pub complaint: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, complaint } = self;
+        write!(f, "seed {seed} failed: {complaint}\n  cargo run --release -p tallyfs-sim -- replay {seed}")
+    }
+}
+
+thread_local! {
+    /// On a sweep's threads, a panic is kept here instead of being printed.
+    static COMPLAINT: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// Runs seeds until they are used up or `most_failures` have failed, telling `on_failure` of each at once.
+pub fn sweep(
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+    most_failures: usize,
+    on_failure: impl Fn(&Failure) + Sync,
+) -> Totals {
+    keep_complaints();
+    let shared = Mutex::new((seeds, Totals::default()));
+    let lock = || shared.lock().expect("nothing panics under the lock");
+    let next_seed = || {
+        let (seeds, totals) = &mut *lock();
+        seeds.next().filter(|_| totals.failures.len() < most_failures)
+    };
+    let work = || {
+        while let Some(seed) = next_seed() {
+            COMPLAINT.set(Some(String::new()));
+            let outcome = panic::catch_unwind(|| crate::run(seed, None));
+            let failure = Failure { seed, complaint: COMPLAINT.take().unwrap_or_default() };
+            lock().1.add(outcome.map_err(|_| failure).inspect_err(&on_failure));
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..threads {
+            thread::Builder::new()
+                .stack_size(STACK_BYTES)
+                .spawn_scoped(scope, work)
+                .expect("a thread starts");
+        }
+    });
+    std::mem::take(&mut lock().1)
+}
+
+fn keep_complaints() {
+    static HOOKED: Once = Once::new();
+    HOOKED.call_once(|| {
+        let print = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            COMPLAINT.with_borrow_mut(|complaint| match (complaint, panic.location()) {
+                (Some(complaint), Some(place)) if complaint.is_empty() => {
+                    *complaint = format!("{} ({place})", panic.payload_as_str().unwrap_or_default());
+                }
+                _ => print(panic),
+            });
+        }));
+    });
+}
+
+impl Totals {
+    fn add(&mut self, outcome: Result<crate::Report, Failure>) {
+        let report = match outcome {
+            Ok(report) => report,
+            Err(failure) => return self.failures.push(failure),
+        };
+        self.passed += 1;
+        self.time += report.time;
+        self.steps += report.steps;
+        self.acknowledged += report.acknowledged;
+        report.probes.into_keys().for_each(|probe| *self.probes.entry(probe).or_default() += 1);
+    }
+
+    /// The probes that no run reached, out of all those in the source that this was built from.
+    pub fn unreached_probes(&self) -> BTreeSet<String> {
+        let mut probes = BTreeSet::new();
+        for part in
+            fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates")).into_iter().flatten().flatten()
+        {
+            find_probes(&part.path().join("src"), &mut probes);
+        }
+        probes.retain(|probe| !self.probes.contains_key(probe.as_str()));
+        probes
+    }
+}
+
+fn find_probes(path: &Path, probes: &mut BTreeSet<String>) {
+    fs::read_dir(path).into_iter().flatten().flatten().for_each(|entry| find_probes(&entry.path(), probes));
+    let source = fs::read_to_string(path).unwrap_or_default();
+    let calls = source.split(concat!("runtime::", "cover(")).skip(1);
+    probes.extend(
+        calls.filter_map(|call| Some(call.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned())),
+    );
+}

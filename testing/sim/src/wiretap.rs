@@ -1,0 +1,137 @@
+//! Turns the bytes on the simulated network back into requests and their replies.
+//!
+//! So a check can run at the very moment that a node gives its word, with no hook in the node.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use protocol::wire::{Envelope, Hello, decode_message, decode_request};
+use protocol::{Refusal, Request, TokenId};
+use rustc_hash::FxHashMap;
+use sim_runtime::{Overheard, World};
+use tokio::sync::mpsc;
+
+use crate::secured::{BADGE_BYTES, BADGE_FIRST_BYTE};
+
+/// A request whose reply has just been sent.
+#[derive(Clone)]
+pub(crate) struct Exchange {
+    pub caller: Arc<str>,
+    pub callee: Arc<str>,
+    pub method: u16,
+    /// When the request had been sent in full. The callee can't have had it sooner.
+    pub asked_at: Duration,
+    pub request: Message,
+    pub reply: Message,
+}
+
+#[derive(Clone)]
+pub(crate) struct Message {
+    body: Bytes,
+    pub payload: Bytes,
+}
+
+impl Exchange {
+    /// The request and its reply, if it is an `R` and wasn't refused.
+    pub fn granted<R: Request>(&self) -> Option<(R, R::Reply)> {
+        let (request, reply) = self.decode::<R>()?;
+        Some((request, reply.ok()?))
+    }
+
+    /// The token that an `R` was sent under, if any.
+    pub fn token<R: Request>(&self) -> Option<TokenId> {
+        decode_request::<R>(&self.request.body).ok()?.1.map(|authorization| authorization.token())
+    }
+
+    pub fn refusal<R: Request>(&self) -> Option<Refusal> {
+        self.decode::<R>()?.1.err()
+    }
+
+    fn decode<R: Request>(&self) -> Option<(R, Result<R::Reply, Refusal>)> {
+        (self.method == R::METHOD).then(|| {
+            let (request, _) = decode_request(&self.request.body).expect("nodes send sound requests");
+            (request, decode_message(&self.reply.body).expect("nodes send sound replies"))
+        })
+    }
+}
+
+pub(crate) struct Wiretap {
+    world: World,
+    overheard: mpsc::UnboundedReceiver<Overheard>,
+    /// By connection, and whether it is the caller's side.
+    streams: FxHashMap<(u64, bool), Stream>,
+    /// By connection and call.
+    unanswered: FxHashMap<(u64, u64), (Duration, Message)>,
+    answered: VecDeque<Exchange>,
+}
+
+#[derive(Default)]
+struct Stream {
+    greeted: bool,
+    buffer: BytesMut,
+}
+
+impl Stream {
+    fn next(&mut self) -> Option<(Envelope, Message)> {
+        if !self.greeted {
+            let badge_bytes = if *self.buffer.first()? == BADGE_FIRST_BYTE { BADGE_BYTES } else { 0 };
+            let hello = self.buffer.get(badge_bytes..)?.first_chunk()?;
+            Hello::decode(hello).expect("a connection starts with a hello");
+            self.buffer.advance(badge_bytes + Hello::BYTES);
+            self.greeted = true;
+        }
+        let envelope = Envelope::decode(self.buffer.first_chunk()?).expect("nodes send sound envelopes");
+        if self.buffer.len() < Envelope::BYTES + envelope.message_bytes + envelope.payload_bytes {
+            return None;
+        }
+        self.buffer.advance(Envelope::BYTES);
+        let body = self.buffer.split_to(envelope.message_bytes).freeze();
+        Some((envelope, Message { body, payload: self.buffer.split_to(envelope.payload_bytes).freeze() }))
+    }
+}
+
+impl Wiretap {
+    pub fn new(world: &World) -> Self {
+        Self {
+            world: world.clone(),
+            overheard: world.network().tap(),
+            streams: FxHashMap::default(),
+            unanswered: FxHashMap::default(),
+            answered: VecDeque::new(),
+        }
+    }
+
+    pub async fn next(&mut self) -> Exchange {
+        loop {
+            if let Some(exchange) = self.answered.pop_front() {
+                return exchange;
+            }
+            let overheard = self.overheard.recv().await.expect("the network outlasts its tap");
+            self.hear(overheard);
+        }
+    }
+
+    fn hear(&mut self, Overheard { connection, caller, callee, from_caller, bytes }: Overheard) {
+        let stream = self.streams.entry((connection, from_caller)).or_default();
+        stream.buffer.extend_from_slice(&bytes);
+        while let Some((Envelope { call, method, .. }, message)) = stream.next() {
+            if from_caller {
+                self.unanswered.insert((connection, call), (self.world.now(), message));
+            } else {
+                let (asked_at, request) =
+                    self.unanswered.remove(&(connection, call)).expect("a reply has a request");
+                let (caller, callee) = (caller.clone(), callee.clone());
+                self.answered.push_back(Exchange {
+                    caller,
+                    callee,
+                    method,
+                    asked_at,
+                    request,
+                    reply: message,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! How many leases a client can end by saying that it can't reach their primaries, and what is relayed instead.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, Error, ReadOptions};
+use protocol::messages::admin::{FailOver, Status};
+use protocol::messages::layout::{AwaitLease, CannotReach};
+use protocol::messages::relay::{Hop, Relayed};
+use protocol::{FileId, Lease, Principal, Rights, Role, Version};
+use tallyfs_sim::{Cluster, Settings};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn story(tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
+    story_with(Settings { secured: true, ..Settings::plain(1 << 20) }, tell);
+}
+
+fn story_with(settings: Settings, tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
+    sim_runtime::run(0, move |world| async move {
+        let cluster = Cluster::start(&world, settings).await;
+        runtime::sleep(3 * SECOND).await;
+        cluster.operator.clone().run(async move { tell(cluster).await }).await;
+    });
+}
+
+/// For 30 s, keeps giving the files leases as `owner`, and complaining of each as `complainer`. Gives the failovers.
+async fn complain(owner: &Client, complainer: &Client, file_count: usize) -> u64 {
+    let mut files = Vec::<FileId>::new();
+    for nth in 0..file_count {
+        files.push(owner.open(&format!("/logs/{nth}"), true).await.unwrap().file);
+    }
+    let began = runtime::now();
+    while began.elapsed() < 30 * SECOND {
+        for &file in &files {
+            if let Some(lease) = owner.call(&AwaitLease { file, past: Version(0) }).await.unwrap() {
+                let _ = complainer.call(&CannotReach { lease: lease.id }).await;
+            }
+        }
+        runtime::sleep(SECOND / 2).await;
+    }
+    owner.call(&Status).await.unwrap().failover_count
+}
+
+#[test]
+fn a_read_token_ends_no_lease() {
+    story(async |cluster| {
+        let reader = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
+        assert_eq!(complain(&cluster.patient_client(), &reader, 3).await, 0);
+    });
+}
+
+#[test]
+fn an_append_token_ends_only_so_many_leases_however_many_files_it_has() {
+    story(async |cluster| {
+        let writer = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
+        let failovers = complain(&cluster.patient_client(), &writer, 60).await;
+        assert!((100..=165).contains(&failovers), "{failovers}");
+
+        // It has used up nobody else's allowance.
+        let other = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
+        assert!(complain(&cluster.patient_client(), &other, 30).await >= failovers + 90);
+    });
+}
+
+#[test]
+fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_and_disturbs_nothing() {
+    story(async |cluster| {
+        let token = cluster.create_token(Rights::READ, "/logs").await;
+        let owner = cluster.patient_client();
+        let appender = owner.appender("/logs/web").await.unwrap();
+        appender.append("first").await.unwrap().await.unwrap();
+        let lease = cluster.lease(owner.open("/logs/web", false).await.unwrap().file).unwrap();
+        let (here, leader) = (cluster.world.machine("reader"), cluster.leader().clone());
+        let out_of_reach = [cluster.replicas(&lease)[0].machine.clone(), leader.machine.clone()];
+        cluster.world.network().partition(std::slice::from_ref(&here), &out_of_reach);
+
+        let there = cluster.clone();
+        let following = here.run(async move {
+            let options = ReadOptions { follow: true, ..ReadOptions::default() };
+            let mut reader = there.client_of(token).reader("/logs/web", options).await.unwrap();
+            while reader.next().await.unwrap().unwrap().data != "last" {}
+        });
+        let appending = async {
+            runtime::sleep(15 * SECOND).await;
+            appender.append("last").await.unwrap().await.unwrap();
+        };
+        runtime::timeout(20 * SECOND, futures::future::join(following, appending)).await.unwrap();
+        assert_eq!(owner.call(&Status).await.unwrap().lease_move_count, 0);
+        assert_eq!(cluster.leader().addr, leader.addr);
+    });
+}
+
+#[test]
+fn a_token_gains_no_rights_by_being_relayed_or_by_posing_as_a_follower() {
+    story(async |cluster| {
+        let client = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
+        let as_follower = Hop::ToLeader { principal: Principal::Role(Role::Operator) };
+        for hop in [Hop::ToFollower { leader: cluster.leader().addr.clone() }, as_follower] {
+            let outcome = client.call(&Relayed { hop, request: Status }).await;
+            assert!(matches!(outcome, Err(Error::Forbidden(_))), "{outcome:?}");
+        }
+    });
+}
+
+#[test]
+fn an_address_in_an_open_cluster_ends_only_so_many_leases_and_an_operator_any_number() {
+    story_with(Settings::plain(1 << 20), async |cluster| {
+        let complain_from = async |machine, file_count| {
+            let there = cluster.clone();
+            let complaining =
+                async move { complain(&there.patient_client(), &there.client(), file_count).await };
+            cluster.world.machine(machine).run(complaining).await
+        };
+        let failovers = complain_from("complainer", 60).await;
+        assert!((100..=165).contains(&failovers), "{failovers}");
+        let failovers_by_both = complain_from("other", 30).await;
+        assert!(failovers_by_both >= failovers + 90);
+
+        let operator = cluster.patient_client();
+        let file = operator.open("/moved", true).await.unwrap().file;
+        for _ in 0..200 {
+            fail_over(&operator, file).await;
+        }
+        assert_eq!(operator.call(&Status).await.unwrap().failover_count, failovers_by_both + 200);
+    });
+}
+
+/// Ends the file's lease, and gives the next.
+async fn fail_over(operator: &Client, file: FileId) -> Lease {
+    let lease_after = async |past| loop {
+        let lease = operator.call(&AwaitLease { file, past }).await.unwrap();
+        if let Some(lease) = lease.filter(|lease| lease.id.version > past) {
+            break lease;
+        }
+    };
+    let lease = lease_after(Version(0)).await.id;
+    operator.call(&FailOver { lease }).await.unwrap();
+    lease_after(lease.version).await
+}
+
+#[test]
+fn a_lease_that_returns_to_a_server_after_a_partition_does_not_wait_for_tcps_back_off() {
+    story_with(Settings::plain(1 << 20), async |cluster| {
+        let (operator, network) = (cluster.patient_client(), cluster.world.network());
+        let appender = operator.appender("/queue").await.unwrap();
+        let append = async || appender.append("record").await.unwrap().await.unwrap();
+        append().await;
+        let file = operator.open("/queue", false).await.unwrap().file;
+        let lease = cluster.lease(file).unwrap();
+        let server = cluster.replicas(&lease)[0].machine.clone();
+
+        // The successor is ready before the appender misses its answer.
+        network.cut(&cluster.operator, &server);
+        while fail_over(&operator, file).await.primary().addr == lease.primary().addr {}
+        append().await;
+        runtime::sleep(SECOND).await;
+        network.mend_with_back_off(&cluster.operator, &server, 60 * SECOND);
+
+        while fail_over(&operator, file).await.primary().addr != lease.primary().addr {}
+        assert!(runtime::timeout(SECOND / 2, append()).await.is_ok());
+    });
+}

@@ -1,0 +1,429 @@
+//! Sealing after every server has restarted, from disks that are slow or have bad sectors (S10).
+
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, ReadOptions};
+use futures::future::join_all;
+use protocol::Lease;
+use protocol::messages::admin::Status;
+use runtime::{now, sleep};
+use sim_runtime::Volume;
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
+
+const PATH: &str = "/queues/0";
+const SECOND: Duration = Duration::from_secs(1);
+/// With its header, a record fills two sectors.
+const FRAME_BYTES: usize = 1024;
+const RECORD_BYTES: usize = FRAME_BYTES - protocol::frame::HEADER_BYTES;
+
+fn tell_on(settings: fn() -> Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
+    for seed in 0..2 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster = Cluster::start(&world, settings()).await;
+            let operator = cluster.operator.clone();
+            operator.run(async move { story(&cluster, cluster.client()).await }).await;
+        });
+    }
+}
+
+fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
+    tell_on(|| Settings::plain(1 << 20), story);
+}
+
+const BAD_SECTOR_TIMEOUT: Duration = Duration::from_secs(20);
+
+fn with_short_timeout() -> Settings {
+    let mut settings = Settings::plain(1 << 20);
+    settings.chunkserver.store.bad_sector_timeout = BAD_SECTOR_TIMEOUT;
+    settings
+}
+
+/// Appends a record for each letter, one at a time.
+async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [Rc<Node>; 3]) {
+    let appender = client.appender(PATH).await.unwrap();
+    for letter in letters.bytes() {
+        cluster.append(&appender, vec![letter; RECORD_BYTES].into()).await.unwrap().await.unwrap();
+    }
+    let lease = cluster.lease(cluster.files()[0].id).unwrap();
+    let replicas = cluster.replicas(&lease);
+    (lease, replicas)
+}
+
+async fn read(client: &Client) -> String {
+    let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+    let mut letters = String::new();
+    while let Some(record) = reader.next().await.unwrap() {
+        letters.push(record.data[0].into());
+    }
+    letters
+}
+
+fn disk(server: &Node) -> &Volume {
+    &server.disks[0].1
+}
+
+fn replica(server: &Node, lease: &Lease) -> PathBuf {
+    let handle = lease.id.handle(lease.first);
+    store::replica_path(&server.disks[0].0, handle, lease.id.version)
+}
+
+fn spoil_frame(server: &Node, lease: &Lease, frame: usize) {
+    assert!(disk(server).make_bad_sector(replica(server, lease), frame * FRAME_BYTES + 600));
+}
+
+/// The journal's bundles are a page each, and the first holds the second record.
+fn spoil_journal(server: &Node, frame: usize) {
+    let segment = store::segment_paths(&server.disks[0].0).remove(0);
+    assert!(disk(server).make_bad_sector(segment, (frame - 1) * 4096));
+}
+
+fn while_down(servers: &[Rc<Node>], damage: impl FnOnce()) {
+    servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+    damage();
+    servers.iter().for_each(|server| server.restart());
+}
+
+async fn is_sealed_within(client: &Client, time: Duration) -> bool {
+    let deadline = now() + time;
+    // The leader has to notice the restart first.
+    sleep(2 * SECOND).await;
+    while client.call(&Status).await.unwrap().unsealed_leases > 0 {
+        if now() >= deadline {
+            return false;
+        }
+        sleep(SECOND / 4).await;
+    }
+    true
+}
+
+/// Long enough for the journal to be checkpointed, so that no replay writes over a bad sector.
+async fn rest() {
+    sleep(4 * SECOND).await;
+}
+
+#[test]
+fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
+    const FILES: usize = 30;
+    const CHUNK_BYTES: usize = 100_000;
+    const READ_TIME: Duration = Duration::from_secs(40);
+    let settings = || {
+        let mut settings = Settings { disks_by_server: vec![1; 3], files: FILES, ..Settings::plain(1 << 20) };
+        // Pieces take as long here as whole ones do on a real disk. The scrubber's reads aren't the subject.
+        settings.chunkserver.store.scan_piece_bytes = 4096;
+        settings.coordinator.repair.scrub_bytes_per_second = 1;
+        settings
+    };
+    tell_on(settings, async |cluster, client| {
+        let fill = async |path: String| {
+            let appender = client.appender(&path).await.unwrap();
+            cluster.append(&appender, vec![b'a'; CHUNK_BYTES].into()).await.unwrap().await.unwrap();
+        };
+        join_all(cluster.files().into_iter().map(|file| fill(file.path))).await;
+        let (slow, open_bytes) = (disk(&cluster.servers[0]), (FILES * CHUNK_BYTES) as u64);
+        while_down(&cluster.servers, || slow.set_read_rate(Some(open_bytes / READ_TIME.as_secs())));
+        let before = slow.bytes_read();
+
+        assert!(is_sealed_within(&client, READ_TIME * 3 / 2).await);
+        sleep(10 * SECOND).await;
+        assert!(client.call(&Status).await.unwrap().healthy);
+        let read_bytes = slow.bytes_read() - before;
+        assert!(read_bytes < open_bytes * 11 / 10, "it read {read_bytes} bytes, and holds {open_bytes}");
+    });
+}
+
+const PIECE_BYTES: u64 = 10_000;
+
+/// Three servers, whose disks will read five pieces a second after [`restart_slowly`].
+fn small_pieces() -> Settings {
+    let mut settings = Settings { disks_by_server: vec![1; 3], files: 30, ..Settings::plain(1 << 20) };
+    settings.chunkserver.store.scan_piece_bytes = PIECE_BYTES as usize;
+    settings
+}
+
+async fn fill(cluster: &Cluster, client: &Client, files: usize, pieces: u64) {
+    let fill_one = async |path: String| {
+        let appender = client.appender(&path).await.unwrap();
+        let record = vec![b'a'; (pieces * PIECE_BYTES) as usize];
+        cluster.append(&appender, record.into()).await.unwrap().await.unwrap();
+    };
+    join_all(cluster.files().into_iter().take(files).map(|file| fill_one(file.path))).await;
+}
+
+fn restart_slowly(cluster: &Cluster) {
+    let slow_down = || cluster.servers.iter().for_each(|it| disk(it).set_read_rate(Some(5 * PIECE_BYTES)));
+    while_down(&cluster.servers, slow_down);
+}
+
+#[test]
+fn rereading_after_a_restart_queues_one_piece_at_a_time() {
+    tell_on(small_pieces, async |cluster, client| {
+        fill(cluster, &client, 30, 10).await;
+        restart_slowly(cluster);
+        sleep(10 * SECOND).await;
+        let (server, slow) = (&cluster.servers[0], disk(&cluster.servers[0]));
+        let (before, identity) = (slow.bytes_read(), store::identity_path(&server.disks[0].0));
+        let read_a_byte = async move {
+            let file = runtime::disk::open(&identity, runtime::disk::Mode::Read).await.unwrap();
+            file.read_at(0, 1).await.unwrap();
+        };
+        server.machine.run(read_a_byte).await;
+        let pieces_ahead = (slow.bytes_read() - before).div_ceil(PIECE_BYTES);
+        assert!(pieces_ahead <= 3, "a read waited behind {pieces_ahead} pieces");
+        assert!(client.call(&Status).await.unwrap().unsealed_leases > 0);
+    });
+}
+
+#[test]
+fn the_scrubber_leaves_a_disk_to_its_seals() {
+    tell_on(small_pieces, async |cluster, client| {
+        fill(cluster, &client, 30, 2).await;
+        while_down(&cluster.servers, || {});
+        assert!(is_sealed_within(&client, 20 * SECOND).await);
+        rest().await;
+        fill(cluster, &client, 1, 20).await;
+        fill(cluster, &client, 1, 20).await;
+        rest().await;
+        restart_slowly(cluster);
+        let slow = disk(&cluster.servers[0]);
+        let before = slow.bytes_read();
+        assert!(is_sealed_within(&client, 60 * SECOND).await);
+        let pieces = (slow.bytes_read() - before) / PIECE_BYTES;
+        assert!(pieces <= 50, "it read {pieces} pieces to seal 40");
+    });
+}
+
+#[test]
+fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
+    tell(async |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abcde").await;
+        rest().await;
+        while_down(&replicas, || spoil_frame(&replicas[0], &lease, 2));
+        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        assert_eq!(read(&client).await, "abcde");
+        cluster.calm_down().await;
+    });
+}
+
+#[test]
+fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
+    for restart_all in [true, false] {
+        tell(async move |cluster, client| {
+            let (lease, replicas) = append(cluster, &client, "abcde").await;
+            rest().await;
+            let down = if restart_all { &replicas[..] } else { &replicas[..1] };
+            while_down(down, || (0..3).for_each(|slot| spoil_frame(&replicas[slot], &lease, 2 * slot)));
+            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            rest().await;
+            assert_eq!(read(&client).await, "abcde");
+        });
+    }
+}
+
+#[test]
+fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
+    // The others are old images, or rotten in that frame, or gone.
+    for loss in 0..3 {
+        tell(async move |cluster, client| {
+            let (_, replicas) = append(cluster, &client, "ab").await;
+            rest().await;
+            let images = [replicas[1].images(), replicas[2].images()];
+            // No heartbeat gets to report these as committed.
+            let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
+            cluster.world.network().partition(&[replicas[0].machine.clone()], &coordinators);
+            let appender = client.appender(PATH).await.unwrap();
+            let large = vec![b'c'; 100_000];
+            cluster.append(&appender, large.into()).await.unwrap().await.unwrap();
+            let lease = cluster.lease(cluster.files()[0].id).unwrap();
+            while_down(&replicas, || {
+                spoil_frame(&replicas[0], &lease, 2);
+                for (slot, image) in replicas[1..].iter().zip(&images) {
+                    match loss {
+                        0 => slot.restore(image),
+                        1 => assert!(disk(slot).rot(replica(slot, &lease), 3 * FRAME_BYTES)),
+                        _ => disk(slot).wipe(),
+                    }
+                }
+            });
+            cluster.world.network().heal();
+            assert!(!is_sealed_within(&client, 60 * SECOND).await);
+
+            disk(&replicas[0]).clear_bad_sectors();
+            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            rest().await;
+            assert_eq!(read(&client).await, "abc");
+        });
+    }
+}
+
+#[test]
+fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on() {
+    // If it stays up, the primary is a live witness, and becomes the only holder.
+    for first_down in [0, 1] {
+        tell_on(with_short_timeout, async move |cluster, client| {
+            let (lease, replicas) = append(cluster, &client, "ab").await;
+            rest().await;
+            replicas[1..].iter().for_each(|slot| slot.machine.pause());
+            let appender = client.appender(PATH).await.unwrap();
+            let _unacknowledged = cluster.append(&appender, vec![b'c'; 100_000].into()).await.unwrap();
+            sleep(SECOND / 20).await;
+            while_down(&replicas[first_down..], || spoil_frame(&replicas[0], &lease, 2));
+            sleep(30 * SECOND).await;
+            assert!(client.call(&Status).await.unwrap().healthy);
+            assert_eq!(read(&client).await, "abc");
+        });
+    }
+}
+
+/// Leaves "ab" on all three disks and "cdef" on the first alone, and restarts them all.
+async fn restart_with_two_old_images(
+    cluster: &Cluster,
+    client: &Client,
+    is_checkpointed: bool,
+    damage: impl FnOnce(&Node, &Lease),
+) -> (Lease, Rc<Node>) {
+    let (_, replicas) = append(cluster, client, "ab").await;
+    rest().await;
+    let images = [replicas[1].images(), replicas[2].images()];
+    // No heartbeat gets to report these as committed.
+    let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
+    cluster.world.network().partition(&[replicas[0].machine.clone()], &coordinators);
+    let (lease, _) = append(cluster, client, "cdef").await;
+    if is_checkpointed {
+        replicas[1..].iter().for_each(|slot| slot.machine.pause());
+        cluster.coordinators.iter().for_each(|node| node.machine.pause());
+        rest().await;
+    }
+    while_down(&replicas, || {
+        damage(&replicas[0], &lease);
+        replicas[1..].iter().zip(&images).for_each(|(slot, image)| slot.restore(image));
+    });
+    if is_checkpointed {
+        cluster.coordinators.iter().for_each(|node| node.machine.resume());
+    }
+    cluster.world.network().heal();
+    (lease, replicas[0].clone())
+}
+
+#[test]
+fn each_unreadable_frame_has_a_timeout_of_its_own() {
+    tell_on(with_short_timeout, async |cluster, client| {
+        let spoil = |server: &Node, lease: &Lease| spoil_frame(server, lease, 2);
+        let (lease, server) = restart_with_two_old_images(cluster, &client, true, spoil).await;
+        assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT * 3 / 4).await);
+        disk(&server).clear_bad_sectors();
+        spoil_frame(&server, &lease, 4);
+        assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT * 3 / 4).await);
+        disk(&server).clear_bad_sectors();
+        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        rest().await;
+        assert_eq!(read(&client).await, "abcdef");
+    });
+}
+
+#[test]
+fn a_read_error_in_the_journal_that_passes_loses_nothing() {
+    for restarts_again in [false, true] {
+        tell(async move |cluster, client| {
+            let spoil = |server: &Node, _: &Lease| spoil_journal(server, 1);
+            let (_, server) = restart_with_two_old_images(cluster, &client, false, spoil).await;
+            assert!(!is_sealed_within(&client, 60 * SECOND).await);
+            if restarts_again {
+                while_down(std::slice::from_ref(&server), || {});
+                assert!(!is_sealed_within(&client, 10 * SECOND).await);
+            }
+            disk(&server).clear_bad_sectors();
+            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            rest().await;
+            assert_eq!(read(&client).await, "abcdef");
+        });
+    }
+}
+
+#[test]
+fn a_replay_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
+    tell(async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+        let (lease, replicas) = append(cluster, &client, "bcde").await;
+        while_down(&replicas, || {
+            assert!(disk(&replicas[0]).make_bad_sector(replica(&replicas[0], &lease), 0));
+            replicas[1..].iter().for_each(|slot| disk(slot).wipe());
+        });
+        assert!(!is_sealed_within(&client, 10 * SECOND).await);
+        disk(&replicas[0]).clear_bad_sectors();
+        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        rest().await;
+        assert_eq!(read(&client).await, "abcde");
+    });
+}
+
+#[test]
+fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
+    // Three disks, so that no append can do without the one that has the bad sector.
+    let settings = || Settings { disks_by_server: vec![1; 3], files: 2, ..with_short_timeout() };
+    for frame in [1, 3] {
+        tell_on(settings, async move |cluster, client| {
+            let (_, replicas) = append(cluster, &client, "abcde").await;
+            while_down(&replicas, || spoil_journal(&replicas[0], frame));
+            let restarted = now();
+            let other = client.appender("/queues/1").await.unwrap();
+            cluster.append(&other, "x".into()).await.unwrap().await.unwrap();
+            assert!(restarted.elapsed() <= 5 * SECOND);
+            assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT / 2).await);
+            assert!(is_sealed_within(&client, BAD_SECTOR_TIMEOUT + 5 * SECOND - restarted.elapsed()).await);
+            assert_eq!(read(&client).await, "abcde");
+            cluster.calm_down().await;
+        });
+    }
+}
+
+#[test]
+fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening() {
+    tell(async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+        let (lease, replicas) = append(cluster, &client, "bcde").await;
+        while_down(&replicas, || {
+            assert!(disk(&replicas[0]).make_bad_sector(replica(&replicas[0], &lease), 0))
+        });
+        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        assert_eq!(read(&client).await, "abcde");
+        cluster.calm_down().await;
+    });
+}
+
+#[test]
+fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
+    let story = async |cluster: &Rc<Cluster>, client: Client| {
+        let (_, replicas) = append(cluster, &client, "abcde").await;
+        while_down(&replicas, || {
+            spoil_journal(&replicas[0], 3);
+            replicas[1..].iter().for_each(|slot| disk(slot).wipe());
+        });
+        assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
+        // The doubt outlasts a restart.
+        while_down(&replicas[..1], || {});
+        assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
+    };
+    // Before the sector is given up on, and after.
+    tell(story);
+    tell_on(with_short_timeout, story);
+}
+
+#[test]
+fn a_bad_sector_in_the_identity_file_is_mended() {
+    for (position, restarts) in [(0, true), (0, false), (4096, true)] {
+        tell(async move |cluster, client| {
+            let (_, replicas) = append(cluster, &client, "ab").await;
+            rest().await;
+            let identity = store::identity_path(&replicas[0].disks[0].0);
+            let down = if restarts { &replicas[..] } else { &[] };
+            while_down(down, || assert!(disk(&replicas[0]).make_bad_sector(&identity, position)));
+            sleep(10 * SECOND).await;
+            assert!(!disk(&replicas[0]).has_bad_sector(&identity));
+            cluster.calm_down().await;
+        });
+    }
+}

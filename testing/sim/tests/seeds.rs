@@ -1,0 +1,50 @@
+//! Random runs. `docs/internals/simulator.md` says what to do when one fails.
+
+use std::num::NonZero;
+
+use tallyfs_sim::FIRST_SECURED_SEED;
+use tallyfs_sim::sweep::{Totals, sweep};
+
+/// So the time that this takes is the same on any machine.
+const SEEDS_PER_CORE: u64 = 100;
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+fn all_pass(seeds: impl Iterator<Item = u64> + Send) -> Totals {
+    let totals = sweep(seeds, cores(), 5, |_| {});
+    let failures: Vec<_> = totals.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    totals
+}
+
+#[test]
+fn a_seed_run_twice_gives_the_same_trace() {
+    for seed in (0..10).chain([FIRST_SECURED_SEED]) {
+        assert_eq!(tallyfs_sim::run(seed, None), tallyfs_sim::run(seed, None), "seed {seed}");
+    }
+    assert_ne!(tallyfs_sim::run(0, None).trace, tallyfs_sim::run(1, None).trace);
+}
+
+#[test]
+fn every_promise_is_kept_through_storms_that_reach_the_rare_branches() {
+    let totals = all_pass(0..SEEDS_PER_CORE * cores().max(2) as u64);
+    for probe in [
+        "a restarted witness testifies",
+        "a lease that can't be sealed is skipped",
+        "a seal cut a replica short",
+        "a file holds a duplicate",
+        "a reader looks back",
+    ] {
+        assert!(totals.probes.contains_key(probe), "no run got as far as: {probe}");
+    }
+}
+
+#[test]
+fn every_promise_is_kept_in_a_secured_cluster() {
+    let totals = all_pass((FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * cores().max(2)));
+    for probe in ["a client renews a pass", "a chunkserver refuses a pass"] {
+        assert!(totals.probes.contains_key(probe), "no run got as far as: {probe}");
+    }
+}

@@ -1,0 +1,98 @@
+//! Tokens and passes over time: renewal, renames, revocation, and clocks.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{AppendError, Appender, Error, Offset, ReadOptions, Start};
+use protocol::Rights;
+use protocol::messages::tokens::RevokeToken;
+use tallyfs_sim::{Cluster, Settings, Stop};
+
+const SECOND: Duration = Duration::from_secs(1);
+const FILE: &str = "/logs/web";
+
+fn story(tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
+    for seed in 0..3 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster =
+                Cluster::start(&world, Settings { secured: true, ..Settings::plain(1 << 20) }).await;
+            runtime::sleep(3 * SECOND).await;
+            cluster.operator.clone().run(async move { tell(cluster).await }).await;
+        });
+    }
+}
+
+async fn append(appender: &Appender) -> Result<Offset, AppendError> {
+    appender.append("record").await.map_err(AppendError::Refused)?.await
+}
+
+/// Keeps appending. Gives the first refusal, if one comes in time.
+async fn append_for(appender: &Appender, time: Duration) -> Option<AppendError> {
+    let began = runtime::now();
+    while began.elapsed() < time {
+        if let Err(refusal) = append(appender).await {
+            return Some(refusal);
+        }
+        runtime::sleep(SECOND / 10).await;
+    }
+    None
+}
+
+#[test]
+fn a_writer_follows_a_file_within_its_scope_and_loses_one_that_leaves_it() {
+    story(async |cluster| {
+        let (operator, file_token_lifetime) =
+            (cluster.patient_client(), cluster.settings.coordinator.file_token_lifetime);
+        let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
+        let appender = client.appender(FILE).await.unwrap();
+        operator.rename(FILE, "/logs/web.1", false).await.unwrap();
+        assert_eq!(append_for(&appender, 3 * file_token_lifetime).await, None);
+        assert!(!cluster.world.probes().contains_key("a chunkserver refuses a file token"));
+
+        operator.rename("/logs", "/archive", false).await.unwrap();
+        let refusal = append_for(&appender, file_token_lifetime + SECOND).await;
+        assert!(matches!(refusal, Some(AppendError::Refused(Error::Forbidden(_)))), "{refusal:?}");
+    });
+}
+
+#[test]
+fn a_revocation_stops_a_busy_writer_within_two_heartbeats() {
+    story(async |cluster| {
+        let token = cluster.create_token(Rights::APPEND, "/").await;
+        let appender = cluster.client_of(token).appender(FILE).await.unwrap();
+        assert_eq!(append_for(&appender, SECOND).await, None);
+        cluster.patient_client().change(&RevokeToken { id: token.id }).await.unwrap();
+        let refusal = append_for(&appender, 2 * cluster.settings.coordinator.heartbeat_interval).await;
+        assert!(matches!(refusal, Some(AppendError::Refused(Error::Unauthenticated(_)))), "{refusal:?}");
+    });
+}
+
+#[test]
+fn appends_need_no_coordinator_while_their_lease_and_their_pass_last() {
+    story(async |cluster| {
+        let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/").await);
+        let appender = client.appender(FILE).await.unwrap();
+        for _ in 0..12 {
+            assert_eq!(append_for(&appender, 5 * SECOND).await, None);
+            cluster.coordinators.iter().for_each(|node| node.stop(Stop::PowerCut));
+            let appending = runtime::timeout(4 * SECOND, append_for(&appender, 3 * SECOND));
+            assert_eq!(appending.await, Ok(None));
+            cluster.coordinators.iter().for_each(|node| node.restart());
+        }
+    });
+}
+
+#[test]
+fn a_writer_and_a_reader_that_rest_for_longer_than_a_pass_carry_on() {
+    story(async |cluster| {
+        let client = cluster.client_of(cluster.create_token(Rights::READ | Rights::APPEND, "/").await);
+        let appender = client.appender(FILE).await.unwrap();
+        let first = append(&appender).await.unwrap();
+        let options = ReadOptions { from: Start::Beginning, follow: true, ..ReadOptions::default() };
+        let mut reader = client.reader(FILE, options).await.unwrap();
+        assert_eq!(reader.next().await.unwrap().unwrap().offset, first);
+        runtime::sleep(3 * cluster.settings.coordinator.file_token_lifetime).await;
+        let second = append(&appender).await.unwrap();
+        assert_eq!(reader.next().await.unwrap().unwrap().offset, second);
+    });
+}

@@ -1,0 +1,205 @@
+//! Orders of events that a shortcut in `plants.toml` wouldn't survive. Unlike a seed's, they don't drift as the code
+//! changes.
+//!
+//! A story only sets the trap. What happens then is for the promises' own checkers to judge.
+
+mod recoveries;
+mod seals;
+
+use std::time::Duration;
+
+use protocol::frame::Header;
+use protocol::messages::data::{Append, Tail};
+use protocol::messages::layout::{AwaitLease, Locate};
+use protocol::{ChunkIndex, Lease, Offset, Request, Sequence, Version, WriterId};
+use rpc::{Connection, Identity, Pending};
+use runtime::sleep;
+use sim_runtime::Pace;
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Tells a story several times over, on a cluster with one empty file.
+fn set_trap(story: impl AsyncFn(&Cluster) + Copy + 'static) {
+    set_trap_on(Settings::plain(1 << 20), story);
+}
+
+fn set_trap_on(mut settings: Settings, story: impl AsyncFn(&Cluster) + Copy + 'static) {
+    // A leader that loses its quorum soon resigns, but nothing may rest on that.
+    settings.coordinator.consensus.check_quorum_timeout = 100 * SECOND;
+    for seed in 0..5 {
+        let settings = settings.clone();
+        sim_runtime::run(seed, move |world| async move {
+            let cluster = Cluster::start(&world, settings).await;
+            let operator = cluster.operator.clone();
+            let telling = async move {
+                sleep(2 * SECOND).await;
+                story(&cluster).await;
+                cluster.expect_no_alarm();
+                cluster.world.network().heal();
+                cluster.calm_down().await;
+            };
+            operator.run(telling).await;
+        });
+    }
+}
+
+async fn lease_after(cluster: &Cluster, past: Version) -> Lease {
+    loop {
+        let lease = cluster.client().call(&AwaitLease { file: cluster.files()[0].id, past }).await.unwrap();
+        if let Some(lease) = lease.filter(|lease| lease.id.version > past) {
+            return lease;
+        }
+    }
+}
+
+async fn append(cluster: &Cluster) {
+    let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
+    cluster.append(&appender, "new".into()).await.unwrap().await.unwrap();
+}
+
+/// The wiretap judges the answer, if there is one.
+async fn ask(node: &Node, request: &impl Request) {
+    let _ = Connection::open(node.addr.clone(), Identity::client()).call(request, 5 * SECOND).await;
+}
+
+fn end_of_file(lease: &Lease) -> Tail {
+    Tail { lease: lease.id, from: Offset(0), max_bytes: 0, wait: false }
+}
+
+/// Sends the primary a record that is never resent, and gives it time to reach the replicas that it can.
+async fn append_by_hand(cluster: &Cluster, lease: &Lease) -> Pending<Append> {
+    cluster.note_append(lease.id.file, WriterId(1), Sequence(0), "late".into());
+    let writer = Connection::open(lease.primary().addr.clone(), Identity::client());
+    let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let frame = [&Header::record(WriterId(1), Sequence(0), b"late").encode()[..], b"late"].concat();
+    let appended = writer.send(&append, &[frame.into()]);
+    sleep(SECOND / 10).await;
+    appended
+}
+
+/// No server can call another.
+fn stop_copies(cluster: &Cluster) {
+    for caller in &cluster.servers {
+        for callee in &cluster.servers {
+            cluster.world.network().raise_firewall(&caller.machine, &callee.machine);
+        }
+    }
+}
+
+/// Keeps these replicas from the coordinators, and returns once their lease has been replaced.
+async fn depose_unawares(cluster: &Cluster, old: &Lease, replicas: &[&Node]) {
+    wall_off(cluster, replicas);
+    lease_after(cluster, old.id.version).await;
+}
+
+/// No call gets through between these replicas and the coordinators.
+fn wall_off(cluster: &Cluster, replicas: &[&Node]) {
+    for (replica, coordinator) in pairs(cluster, replicas) {
+        cluster.world.network().raise_firewall(&replica.machine, &coordinator.machine);
+        cluster.world.network().raise_firewall(&coordinator.machine, &replica.machine);
+    }
+}
+
+fn pairs<'a>(cluster: &'a Cluster, replicas: &'a [&Node]) -> impl Iterator<Item = (&'a Node, &'a Node)> {
+    replicas
+        .iter()
+        .flat_map(|replica| cluster.coordinators.iter().map(move |coordinator| (*replica, &**coordinator)))
+}
+
+#[test]
+fn a_restarted_secondary_does_not_vouch_for_a_deposed_primary() {
+    set_trap(async |cluster| {
+        // One secondary is fenced. The other two replicas hear nothing, and the lease has seconds left to run.
+        let old = lease_after(cluster, Version(0)).await;
+        let [primary, fenced, unaware] = cluster.replicas(&old);
+        depose_unawares(cluster, &old, &[&primary, &unaware]).await;
+
+        // It restarts, and so forgets the fence. The file grows under its next lease.
+        fenced.stop(Stop::Crash);
+        fenced.restart();
+        append(cluster).await;
+        sleep(SECOND).await;
+        ask(&primary, &end_of_file(&old)).await;
+    });
+}
+
+#[test]
+fn a_trio_that_is_cut_off_together_stops_answering_when_its_lease_runs_out() {
+    set_trap(async |cluster| {
+        // Nobody can be fenced, so the file goes on past the lease, while its replicas still answer each other.
+        let old = lease_after(cluster, Version(0)).await;
+        let [primary, near, far] = cluster.replicas(&old);
+        depose_unawares(cluster, &old, &[&primary, &near, &far]).await;
+        append(cluster).await;
+        ask(&primary, &end_of_file(&old)).await;
+    });
+}
+
+#[test]
+fn an_old_image_does_not_give_a_deposed_leader_its_quorum_back() {
+    set_trap(async |cluster| {
+        // The leader is cut off. The other two elect another, and the file gets its first record.
+        let (deposed, network) = (cluster.leader().clone(), cluster.world.network());
+        let turncoat = cluster.coordinators.iter().find(|member| member.addr != deposed.addr).unwrap();
+        let images = turncoat.images();
+        let others = cluster.nodes().filter(|node| node.addr != deposed.addr);
+        network.partition(
+            std::slice::from_ref(&deposed.machine),
+            &others.map(|it| it.machine.clone()).collect::<Vec<_>>(),
+        );
+        while cluster.leader().addr == deposed.addr {
+            sleep(SECOND / 10).await;
+        }
+        append(cluster).await;
+
+        // One of them goes back to before all that, and can reach only the old leader.
+        turncoat.stop(Stop::PowerCut);
+        turncoat.restore(&images);
+        for loyal in
+            cluster.coordinators.iter().filter(|it| ![&deposed.addr, &turncoat.addr].contains(&&it.addr))
+        {
+            network.partition(std::slice::from_ref(&turncoat.machine), std::slice::from_ref(&loyal.machine));
+        }
+        network.mend(&deposed.machine, &turncoat.machine);
+        network.mend(&turncoat.machine, &deposed.machine);
+        turncoat.restart();
+        sleep(10 * SECOND).await;
+        ask(&deposed, &Locate { file: cluster.files()[0].id, from: ChunkIndex(0), limit: 1 }).await;
+    });
+}
+
+#[test]
+fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
+    set_trap(async |cluster| {
+        let old = lease_after(cluster, Version(0)).await;
+        // A record is synced on two replicas, and held up on its way to the third.
+        let ([primary, witness, late], network) = (cluster.replicas(&old), cluster.world.network());
+        network.cut(&primary.machine, &late.machine);
+        let appended = append_by_hand(cluster, &old).await;
+
+        // One witness seals the lease with that record. Before it can pass it on, both copies are lost.
+        witness.disks[0].1.set_pace(Pace { sync: 9 * SECOND..=9 * SECOND, ..Pace::default() });
+        depose_unawares(cluster, &old, &[&primary, &late]).await;
+        cluster.rot(&primary, old.id.handle(old.first), |_| 0);
+        witness.disks[0].1.set_pace(Pace::default());
+        cluster.wipe(&witness);
+
+        // The first fences never arrive: those still waiting for a connection go when the attempt is given up.
+        sleep(6 * SECOND).await;
+
+        // The coordinator reaches the other two, and seals the chunk again, empty.
+        for (replica, coordinator) in pairs(cluster, &[&primary, &late]) {
+            network.reset_connections(&coordinator.machine, 1);
+            network.lower_firewall(&coordinator.machine, &replica.machine);
+        }
+        while !cluster.world.probes().contains_key("a chunk is sealed again") {
+            sleep(SECOND / 100).await;
+        }
+
+        // Only now does the batch arrive.
+        sleep(SECOND / 10).await;
+        network.mend(&primary.machine, &late.machine);
+        drop(appended.await);
+    });
+}

@@ -1,0 +1,119 @@
+//! States that the cluster was once stuck in. The calm fails if it doesn't get out of them by itself.
+
+use protocol::messages::housekeeping::ListServers;
+use protocol::messages::orders::{Adopt, MakeCopy, Pace};
+use protocol::{LeaderEpoch, LogIndex, LogPosition};
+use sim_runtime::Hang;
+
+use super::*;
+
+#[test]
+fn a_disk_that_fails_to_open_is_tried_again_for_its_testimony() {
+    let settings = Settings { disks_by_server: vec![2; 6], ..Settings::plain(1 << 20) };
+    set_trap_on(settings, async |cluster| {
+        append(cluster).await;
+        let lease = lease_after(cluster, Version(0)).await;
+        let replicas = cluster.replicas(&lease);
+        let (_, disk) = replicas[0].disk_named(lease.primary().disk).unwrap();
+
+        // With no live witness the seal needs all three disks. One can't be read while its server starts.
+        disk.fail_reads(u64::MAX);
+        replicas.iter().for_each(|replica| replica.stop(Stop::Crash));
+        replicas.iter().for_each(|replica| replica.restart());
+        sleep(2 * SECOND).await;
+        disk.fail_reads(0);
+    });
+}
+
+#[test]
+fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rotted() {
+    set_trap(async |cluster| {
+        append(cluster).await;
+        let old = lease_after(cluster, Version(0)).await;
+        let [primary, holder, far] = cluster.replicas(&old);
+
+        // A second record reaches only one disk. That replica seals the lease alone, and confirms the seal.
+        primary.disks[0].1.hang(Hang::AllCalls);
+        cluster.world.network().cut(&primary.machine, &far.machine);
+        let _unacknowledged = append_by_hand(cluster, &old).await;
+        [&primary, &far].iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        primary.disks[0].1.end_hang();
+        stop_copies(cluster);
+        sleep(5 * SECOND).await;
+
+        // The record rots before it can be copied.
+        cluster.rot(&holder, old.id.handle(old.first), |length| length - 1);
+        [&primary, &far].iter().for_each(|replica| replica.restart());
+    });
+}
+
+#[test]
+fn disks_that_each_have_more_than_a_page_of_surplus_do_not_wait_for_each_other() {
+    let mut settings = Settings { disks_by_server: vec![1; 4], racks: 4, files: 4, ..Settings::plain(1000) };
+    settings.chunkserver.listing_items = 1;
+    settings.chunkserver.idle_timeout = SECOND;
+    set_trap_on(settings, async |cluster| {
+        let client = cluster.client();
+        for file in cluster.files() {
+            let appender = client.appender(&file.path).await.unwrap();
+            for _ in 0..6 {
+                cluster.append(&appender, vec![1; 800].into()).await.unwrap().await.unwrap();
+            }
+        }
+        sleep(5 * SECOND).await;
+
+        // Every chunk gets a fourth replica, behind the coordinator's back.
+        let servers = client.call(&ListServers).await.unwrap();
+        for file in cluster.files() {
+            let locate = Locate { file: file.id, from: ChunkIndex(0), limit: 100 };
+            for chunk in client.call(&locate).await.unwrap().chunks {
+                let fourth = servers
+                    .iter()
+                    .find(|it| chunk.holders.iter().all(|holder| holder.addr != it.addr))
+                    .unwrap();
+                let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
+                let (handle, version, digest) = (chunk.handle, chunk.version, chunk.digest);
+                let adopt = Adopt { log_position, disk: fourth.disks[0].disk, handle, version, digest };
+                let order = MakeCopy { adopt, sources: chunk.holders, pace: Pace::FLAT_OUT };
+                client.call_server(&fourth.addr, &order, 5 * SECOND).await.unwrap();
+            }
+        }
+
+        // A surplus goes only once its holders have been audited in full since they started.
+        cluster.servers.iter().for_each(|server| server.stop(Stop::Crash));
+        cluster.servers.iter().for_each(|server| server.restart());
+    });
+}
+
+#[test]
+fn a_coordinator_that_cannot_read_a_sector_of_its_log_rejoins_by_itself() {
+    set_trap(async |cluster| {
+        let leader = cluster.leader().clone();
+        let member = cluster.coordinators.iter().find(|it| it.addr != leader.addr).unwrap();
+        member.stop(Stop::Crash);
+        let disk = &member.disks[0].1;
+        let (log, length) =
+            disk.files().into_iter().find(|(path, _)| path.to_string_lossy().contains("log-")).unwrap();
+        assert!(disk.make_bad_sector(log, length / 2));
+        member.restart();
+        sleep(20 * SECOND).await;
+
+        // An append now needs that member for the quorum.
+        leader.stop(Stop::PowerCut);
+        append(cluster).await;
+        leader.restart();
+    });
+}
+
+#[test]
+fn coordinators_whose_disks_fail_every_read_for_a_while_keep_their_data() {
+    set_trap(async |cluster| {
+        for member in &cluster.coordinators {
+            member.stop(Stop::Crash);
+            member.disks[0].1.fail_reads(u64::MAX);
+            member.restart();
+        }
+        sleep(60 * SECOND).await;
+        cluster.coordinators.iter().for_each(|member| member.disks[0].1.fail_reads(0));
+    });
+}
