@@ -1,6 +1,6 @@
 # What the gateway and Python cost
 
-`scripts/bench-edges [--dir DIR]` gives the same jobs to the Rust client, the Python package and the gateway: append to one file
+`cargo xtask bench edges [--dir DIR]` gives the same jobs to the Rust client, the Python package and the gateway: append to one file
 on 3 chunkservers, then read it back. The gateway gets bodies of 1 MiB on 4 connections. A `lone` writer waits for each record. CPU is
 that of the process that holds the client, so the gateway's leaves out its sender's.
 

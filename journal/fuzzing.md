@@ -7,7 +7,7 @@ through serde, and bytes are valid ones with edits. [docs/internals/fuzzing.md](
 
 The machine was busy throughout (a load of 45 to 180 on 32 cores), and the fuzzers ran at the lowest priority. **They fell short of the 30 core-minutes each
 that were planned**, and the time is spread over several commits, of both the code and the targets. The second column is the part since the catalog got its
-limits on paths. Only the last few minutes were on code with relays. `scripts/fuzz --minutes 31` on a quiet machine would close the gap.
+limits on paths. Only the last few minutes were on code with relays. `cargo xtask fuzz --minutes 31` on a quiet machine would close the gap.
 
 | Target | CPU minutes | Since the limits | Executions | Lines reached, after 10 to 18 of those minutes |
 |---|---|---|---|---|
@@ -53,4 +53,4 @@ the greatest length, the first name of a known path, more renames, and shorter i
   catalog with a lease at each stage. What is left is mostly queries that no command makes, and limits such as 10,000 tokens.
 - **A raw handshake.** The fuzzer never guessed the four bytes of magic. Only the report of lines showed that.
 - **Deriving `Arbitrary`** wasn't tried: it would put a feature and a derive on every shipped type, and know nothing of which ids exist.
-- **cargo-fuzz** wasn't needed. It would pass a few flags to every crate, where `scripts/fuzz` passes them to ours.
+- **cargo-fuzz** wasn't needed. It would pass a few flags to every crate, where `cargo xtask fuzz` passes them to ours.

@@ -47,7 +47,7 @@ A later full run missed two plants, though every anchor still found its place an
 - **The restarted coordinator.** A leader that is out of reach now gives way (7fa30d1), so the planted member took over, and S19's alarm went off before
   the story could ask its question. That only stalled the calm, since stories never judged the alarm. The traps now do, so `one_history` catches it.
 
-So run all of `scripts/plant` after a change to failover or repair, and not only `--check`.
+So run all of `cargo xtask mutants` after a change to failover or repair, and not only `--check`.
 
 ## A wrong guess
 
@@ -59,17 +59,17 @@ the catalog each refuse twice.
 ## A story that lost its teeth
 
 When leases began to change lanes, the story of a batch that arrives after a second seal still passed, but so did its plant. Its batch now needed a new connection, which
-the story's partition prevented, so it never arrived at all. A lease now starts on the lane that small records use, and the plant is caught again. Only `scripts/plant` could have shown that.
+the story's partition prevented, so it never arrived at all. A lease now starts on the lane that small records use, and the plant is caught again. Only `cargo xtask mutants` could have shown that.
 
 ## What this says of the seeds
 
-Three of sixteen shortcuts get past 600 random seeds. So a bug of that depth would likely get past the seeds of `scripts/test` too, and is
+Three of sixteen shortcuts get past 600 random seeds. So a bug of that depth would likely get past the seeds of `cargo xtask test` too, and is
 left to long sweeps, the model and the stories.
 
 ## A story for every plant
 
 Twelve shortcuts used to be left to whichever seed caught them first, so the full run took CPU-minutes, its result moved with every commit, and CI left it out.
-Now each has a story, and `scripts/test` runs them all. Seven new stories were enough, since one trap can catch several shortcuts.
+Now each has a story, and `cargo xtask test` runs them all. Seven new stories were enough, since one trap can catch several shortcuts.
 
 We guessed that an unoptimised copy would be cheapest, since the stories are short. It built in about a minute, but one run of a story then took over 5 s, and the whole took
 18 CPU-minutes. The copy uses the ordinary development profile.

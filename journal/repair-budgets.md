@@ -49,9 +49,9 @@ A rack of 40 is killed under 20 MB/s of appends.
 | | p99 before | p99 during | Repair |
 |---|---|---|---|
 | `testing/lab/scenarios/large/rack-of-40.toml`, on the real disk | 29 ms | 30 ms | 1,243 MB, done 8.6 s after the kill |
-| `scripts/repair-drill rack` | 69, 32 ms | 44, 101 ms | 998 MB at 169 MB/s |
-| `scripts/repair-drill unthrottled` | 13, 25 ms | 206, 362 ms | 570 MB at 950 MB/s |
-| `scripts/repair-drill idle`, in memory, with a budget of 200 MB/s | | | 716 MB at 199 MB/s |
+| `cargo xtask bench repair rack` | 69, 32 ms | 44, 101 ms | 998 MB at 169 MB/s |
+| `cargo xtask bench repair unthrottled` | 13, 25 ms | 206, 362 ms | 570 MB at 950 MB/s |
+| `cargo xtask bench repair idle`, in memory, with a budget of 200 MB/s | | | 716 MB at 199 MB/s |
 
 The scenario's window is 23 s, mostly after the repair. The drill's are 3 s each, and with the throttle off the repair was over
 within one. These were before the last two changes to the budgets, and the drill's noise is as large as what it measures.
@@ -64,7 +64,7 @@ held exactly three replicas of each chunk, and `fsck` was clean.
 
 - `testing/lab/scenarios/rolling-restart.toml` copied 30 MB, with 200 MB preloaded. An end-to-end test checks that no finished chunk moves.
 - `testing/lab/scenarios/rot.toml`: no flipped bit reached a reader, and all were repaired within 14 to 17 s, most of it spent finding them.
-- `scripts/repair-drill soak`, 30 minutes of 6 MB/s with retention by size and by age, and a file purged each second:
+- `cargo xtask bench repair soak`, 30 minutes of 6 MB/s with retention by size and by age, and a file purged each second:
 
 | Minute | Disk, MB | Chunkservers' heap, MB | Their descriptors | Coordinators' heap, MB | Their descriptors |
 |---|---|---|---|---|---|

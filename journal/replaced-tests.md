@@ -302,7 +302,7 @@ The rest stand:
 | Writer ids under a token | Justified, and stricter |
 | Blank and overlong lines; `--yes` | Intended, and as strict: the stored records are still compared exactly |
 | A child that got in first | The old test was wrong. The new one is as strict on what is promised |
-| Failed seeds | Justified. Each of the system's bugs in the list has a test and a plant, and CI now runs the plants. The sixteen shortcuts must still fail in a named checker. By default they are now tried on stories, which no longer shows that random storms find them: `scripts/plant --seeds 5000` does |
+| Failed seeds | Justified. Each of the system's bugs in the list has a test and a plant, and CI now runs the plants. The sixteen shortcuts must still fail in a named checker. By default they are now tried on stories, which no longer shows that random storms find them: `cargo xtask mutants --seeds 5000` does |
 | The calm's holders and surplus | Stricter on holders. Its exemptions, and its weaker demand on `status`, apply only in a second calm, after the first has passed in full |
 | The storm's new faults | Justified. Each older fault is drawn a little less often |
 | Drafts of `overload.toml` and `endless-faults.toml` | `overload.toml` had no limit on stalls before, so it is stricter than it was, but nothing limits the quiet file's stall. A fault that never fired was a mistake in the test |

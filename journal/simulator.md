@@ -127,7 +127,7 @@ gone: a server verifies each frame before its store sees it, so only the store's
 ## Each bug has a scripted test
 
 Seeds that had failed used to be kept in a list, and run again. But a seed does something else after nearly any change, so the list soon guarded nothing.
-Each bug now has a scripted test, and a plant that undoes its fix, so `scripts/plant` sees the test fail. Six of the tests had to be written.
+Each bug now has a scripted test, and a plant that undoes its fix, so `cargo xtask mutants` sees the test fail. Six of the tests had to be written.
 
 | Bug | Seeds, at the time | Plant | Test |
 |---|---|---|---|

@@ -83,7 +83,7 @@ this write path, and none of the work on CPU and admission that came just before
     scripts/bench ladder --rate 350,425,500,575 --warmup 1 --seconds 2      # the baseline: 200,250,300
     scripts/bench orchard --warmup 1 --seconds 3
     scripts/bench hot --warmup 1 --seconds 2                                # and small, and lone
-    scripts/bench-slow-disk orchard --warmup 2 --seconds 3
+    cargo xtask bench slow-disk orchard --warmup 2 --seconds 3
 
 ## The page cache
 

@@ -1,4 +1,4 @@
-"""Gives the same jobs to the Rust client, the Python package and the gateway. Run it with scripts/bench-edges.
+"""Gives the same jobs to the Rust client, the Python package and the gateway. Run it with cargo xtask bench edges.
 
 Each appends to one new file and reads it back, counting the records. CPU is that of the process that holds the
 client: the Rust program, this one, or the gateway. The figures are medians of rounds that take turns.

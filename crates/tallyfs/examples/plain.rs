@@ -1,4 +1,4 @@
-//! The plainest use of the Rust client, as the yardstick for `scripts/bench-edges`. Prints the seconds it took.
+//! The plainest use of the Rust client, as the yardstick for `cargo xtask bench edges`. Prints the seconds it took.
 //!
 //! `plain COORDINATOR append|lone|read PATH RECORDS BYTES`
 

@@ -1,4 +1,4 @@
-//! Runs libFuzzer on the target that `FUZZ_TARGET` names. `scripts/fuzz` builds it with coverage counters.
+//! Runs libFuzzer on the target that `FUZZ_TARGET` names. `cargo xtask fuzz` builds it with coverage counters.
 #![no_main]
 #![allow(clippy::disallowed_types)]
 

@@ -1,4 +1,4 @@
-//! A module a target. `scripts/fuzz` takes their names from the files here.
+//! A module a target. `cargo xtask fuzz` takes their names from the files here.
 
 use crate::Target;
 

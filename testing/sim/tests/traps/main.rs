@@ -1,4 +1,4 @@
-//! Orders of events that a shortcut in `plants.toml` wouldn't survive. Unlike a seed's, they don't drift as the code
+//! Orders of events that a shortcut in `mutants.toml` wouldn't survive. Unlike a seed's, they don't drift as the code
 //! changes.
 //!
 //! A story only sets the trap. What happens then is for the promises' own checkers to judge.

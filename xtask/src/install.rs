@@ -1,0 +1,71 @@
+//! Installing the programs that tests and benchmarks need.
+
+use anyhow::Result;
+use xshell::cmd;
+
+use crate::workspace::Workspace;
+
+/// Installs the Debian packages that are missing, if that needs no password. Otherwise it warns and carries on: a test
+/// whose program is missing is skipped loudly, or fails if `CI=true`.
+pub fn debian_packages(Workspace { sh, .. }: &Workspace, packages: &[&str]) {
+    let is_missing = |package: &&str| {
+        let format = "${Status}";
+        let status = cmd!(sh, "dpkg-query --show --showformat {format} {package}").ignore_stderr().read();
+        !status.is_ok_and(|status| status.contains("ok installed"))
+    };
+    let missing: &Vec<_> = &packages.iter().copied().filter(is_missing).collect();
+    if missing.is_empty() {
+        return;
+    }
+    let apt_get = || match rustix::process::geteuid().is_root() {
+        true => cmd!(sh, "env DEBIAN_FRONTEND=noninteractive apt-get -qq"),
+        false => cmd!(sh, "sudo --non-interactive env DEBIAN_FRONTEND=noninteractive apt-get -qq"),
+    };
+    // --no-remove, because syslog-ng would otherwise replace a machine's own syslog daemon.
+    let install = apt_get().args(["install", "--no-remove", "--no-install-recommends"]).args(missing);
+    if apt_get().arg("update").run().and_then(|()| install.ignore_stdout().run()).is_err() {
+        eprintln!("WARNING: some things can't run until you: sudo apt-get install {}", missing.join(" "));
+    }
+}
+
+/// Installs a cargo subcommand, such as `deny`, unless it is there already.
+pub fn cargo_subcommand(Workspace { sh, .. }: &Workspace, name: &str) -> Result<()> {
+    if cmd!(sh, "cargo {name} --version").ignore_stderr().read().is_err() {
+        cmd!(sh, "cargo install --locked --quiet cargo-{name}").env_remove("CARGO_TARGET_DIR").run()?;
+    }
+    Ok(())
+}
+
+/// Makes a virtual environment in `target/venv`, with the tests' requirements and this checkout's Python package built
+/// under a cargo `profile`, and puts it first on the path.
+pub fn python_environment(workspace: &Workspace, profile: &str) -> Result<()> {
+    let (sh, venv) = (&workspace.sh, workspace.target.join("venv"));
+    if !venv.join("bin/pip").exists() {
+        if cmd!(sh, "python3 -c 'import ensurepip'").ignore_stderr().read().is_err() {
+            debian_packages(workspace, &["python3-venv"]);
+        }
+        cmd!(sh, "python3 -m venv {venv}").run()?;
+    }
+    sh.set_var("PATH", format!("{}/bin:{}", venv.display(), sh.var("PATH")?));
+    sh.set_var("PIP_DISABLE_PIP_VERSION_CHECK", "1");
+    cmd!(sh, "{venv}/bin/pip install --quiet --requirement testing/interop/requirements.txt").run()?;
+    cmd!(sh, "{venv}/bin/pip install --quiet --no-build-isolation ./crates/python")
+        .env("MATURIN_PEP517_ARGS", format!("--profile {profile} --locked"))
+        .run()?;
+    Ok(())
+}
+
+/// Unpacks `promtool` into the virtual environment. Installing its package would start a Prometheus server.
+pub fn promtool(Workspace { sh, target, .. }: &Workspace) {
+    let unpack = || -> Result<()> {
+        let download = tempfile::tempdir()?;
+        let _in_download = sh.push_dir(download.path());
+        cmd!(sh, "apt-get download -qq prometheus").ignore_stderr().run()?;
+        let package = sh.read_dir(".")?;
+        cmd!(sh, "dpkg-deb --extract {package...} .").run()?;
+        Ok(sh.copy_file("usr/bin/promtool", target.join("venv/bin"))?)
+    };
+    if cmd!(sh, "promtool --version").ignore_stderr().read().is_err() && unpack().is_err() {
+        eprintln!("WARNING: some tests can't run without promtool");
+    }
+}

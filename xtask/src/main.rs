@@ -1,0 +1,56 @@
+//! The project's own commands: checking, testing, simulating, fuzzing and measuring. CI runs the same ones.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod bench;
+mod fuzz;
+mod install;
+mod mutants;
+mod test;
+mod workspace;
+
+use anyhow::Result;
+use clap::Parser;
+use xshell::cmd;
+
+use crate::workspace::Workspace;
+
+/// Check, test and measure Tallyfs. Each command builds and installs what it needs
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Formatting, lints and the quick tests. Run this before each commit
+    Check,
+    /// Every check and test, or only the named stages
+    Test(test::Options),
+    /// Run the deterministic simulator: `sweep 1000` (the default), or `replay SEED`
+    #[command(disable_help_flag = true)]
+    Sim {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true, default_values = ["sweep", "1000"])]
+        arguments: Vec<String>,
+    },
+    /// Put known bugs into a copy of the source, and see the tests catch each one
+    Mutants(mutants::Options),
+    /// Run the coverage-guided fuzzers, and minimise their corpus
+    Fuzz(fuzz::Options),
+    /// Measure a fresh cluster on this machine
+    #[command(subcommand)]
+    Bench(bench::Benchmark),
+}
+
+fn main() -> Result<()> {
+    fuzz::wrap_rustc_if_asked()?;
+    let task = Task::parse();
+    let workspace = Workspace::enter()?;
+    match task {
+        Task::Check => test::check(&workspace),
+        Task::Test(options) => test::run(&workspace, &options),
+        Task::Sim { arguments } => {
+            Ok(cmd!(workspace.sh, "cargo run --release --locked --package tallyfs-sim -- {arguments...}")
+                .run()?)
+        }
+        Task::Mutants(options) => mutants::run(&workspace, &options),
+        Task::Fuzz(options) => fuzz::run(&workspace, &options),
+        Task::Bench(benchmark) => benchmark.run(&workspace),
+    }
+}
