@@ -9,7 +9,7 @@ use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, N
 use tallyfs_coordinator::catalog::{Catalog, Command, Proposal, Terms};
 use tallyfs_coordinator::repair::Survey;
 use tallyfs_coordinator::repair::fleet::{Clocks, Fleet, Standing};
-use tallyfs_coordinator::roster::Roster;
+use tallyfs_coordinator::servers::ServerRegistry;
 use tallyfs_coordinator::{Config, Settings};
 
 const SERVERS: u64 = 4000;
@@ -29,9 +29,9 @@ fn main() {
     }
     (0..FILES).for_each(|n| apply(&mut catalog, Command::Create(Nonce(n), format!("/{n}").parse().unwrap())));
 
-    let mut roster = Roster::new(&catalog, Config::default(), runtime::now());
+    let mut registry = ServerRegistry::new(&catalog, Config::default(), runtime::now());
     timed("placing, granting and recording 470,100 leases", || {
-        (0..LEASES_PER_FILE).for_each(|_| lease_every_file(&mut catalog, &mut roster));
+        (0..LEASES_PER_FILE).for_each(|_| lease_every_file(&mut catalog, &mut registry));
     });
     let chunks = catalog.table().total().chunks;
     println!("{chunks} chunks, at {:.1} resident bytes each", resident_bytes() as f64 / chunks as f64);
@@ -39,12 +39,12 @@ fn main() {
     timed("100,000 look-ups of 16 chunks", || {
         for n in 0..100_000 {
             let locate = Locate { file: FileId(1 + n % FILES), from: ChunkIndex(n as u32), limit: 16 };
-            catalog.layout(&locate, |disk| roster.is_answering(disk)).unwrap();
+            catalog.layout(&locate, |disk| registry.is_responsive(disk)).unwrap();
         }
     });
     let holders = || catalog.table().pages().flat_map(|(_, rows)| rows).map(|row| row.holders.count());
     assert_eq!(timed("a scan", || holders().sum::<usize>()) as u64, 3 * chunks);
-    survey_the_loss_of_a_rack(&catalog, &roster);
+    survey_the_loss_of_a_rack(&catalog, &registry);
 
     let earlier = timed("a clone", || catalog.clone());
     let parts: Vec<_> = timed("encoding everything", || catalog.parts(None).collect());
@@ -52,7 +52,7 @@ fn main() {
         "which is {} MB",
         parts.iter().flat_map(|(_, bytes)| bytes).map(Vec::len).sum::<usize>() / 1_000_000
     );
-    lease_every_file(&mut catalog, &mut roster);
+    lease_every_file(&mut catalog, &mut registry);
     let changed = timed("encoding 30,000 more chunks", || catalog.parts(Some(&earlier)).count());
     println!("which is {changed} parts of {}", parts.len());
     drop((catalog, earlier));
@@ -64,10 +64,10 @@ fn main() {
     });
 }
 
-fn survey_the_loss_of_a_rack(catalog: &Catalog, roster: &Roster) {
+fn survey_the_loss_of_a_rack(catalog: &Catalog, registry: &ServerRegistry) {
     let (now, config) = (runtime::now(), Config::default().repair);
     let clocks = Clocks { now, wall: runtime::wall_time(), rediscovery_timeout: config.rediscovery_timeout };
-    let mut fleet = timed("looking over the fleet", || Fleet::new(catalog, roster, &clocks));
+    let mut fleet = timed("looking over the fleet", || Fleet::new(catalog, registry, &clocks));
     let rack = fleet.sites.last().unwrap().place.rack;
     fleet
         .sites
@@ -78,10 +78,10 @@ fn survey_the_loss_of_a_rack(catalog: &Catalog, roster: &Roster) {
     println!("which finds {} chunks to copy", survey.replication.under_replicated);
 }
 
-fn lease_every_file(catalog: &mut Catalog, roster: &mut Roster) {
+fn lease_every_file(catalog: &mut Catalog, registry: &mut ServerRegistry) {
     for file in (1..=FILES).map(FileId) {
         let terms =
-            Terms { replicas: roster.place(file, &[], runtime::now()).unwrap(), reach: CHUNKS_PER_LEASE };
+            Terms { replicas: registry.place(file, &[], runtime::now()).unwrap(), reach: CHUNKS_PER_LEASE };
         apply(catalog, Command::Grant { file, terms });
         let (lease, size) = (&catalog.current_lease(file).unwrap().lease, catalog.chunk_size());
         let chunk =

@@ -25,7 +25,7 @@ pub struct Config {
     /// A slow disk that syncs this much while its slower appends wait is taken for overworked, rather than sick.
     pub overloaded_bytes: u64,
     /// How long the other witnesses are waited for, once a live one has answered (S10).
-    pub fence_reply_delay: Duration,
+    pub seal_delay_max: Duration,
 
     /// The first time out for a server that fails a lease, or for a file that keeps moving. Each next one doubles.
     pub backoff_min: Duration,
@@ -36,7 +36,7 @@ pub struct Config {
     pub entries_per_page: usize,
     pub chunks_per_layout: u32,
     /// Look-ups beyond this wait their turn, so that a flood of them never queues ahead of a seal.
-    pub look_ups_at_once: usize,
+    pub concurrent_lookups_max: usize,
 
     /// How long a file token lasts: how long clients outlast an election, and keep a file that has left their scope.
     pub file_token_lifetime: Duration,
@@ -57,13 +57,13 @@ impl Default for Config {
             notify_timeout: Duration::from_millis(300),
             hand_over_timeout: Duration::from_secs(5),
             overloaded_bytes: 20 << 20,
-            fence_reply_delay: Duration::from_millis(100),
+            seal_delay_max: Duration::from_millis(100),
             backoff_min: Duration::from_secs(1),
             backoff_max: Duration::from_secs(60),
             reserve_bytes: 2 << 30,
             entries_per_page: 1000,
             chunks_per_layout: 1024,
-            look_ups_at_once: 256,
+            concurrent_lookups_max: 256,
             file_token_lifetime: Duration::from_secs(60),
             connections: rpc::Limits::default(),
             repair: crate::RepairConfig::default(),

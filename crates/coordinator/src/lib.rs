@@ -1,18 +1,16 @@
 //! The coordinator: a replicated [`catalog`] of files, chunks and leases, and the work of its leader.
 //!
-//! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`] of a failed lease,
-//! and the [`roster`]'s placement. The `leader` moves messages for them, for one leader epoch at a time, and runs
-//! [`repair`]. The `office` passes each request to it, or says who leads.
+//! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`](lease::seal) of a failed lease,
+//! and the [`servers`]'s placement. The `leader` moves messages for them, for one leader epoch at a time, and runs
+//! [`repair`]. The `service` passes each request to it, or says who leads.
 
-mod backoff;
 pub mod catalog;
 mod config;
-mod leader;
-mod office;
-mod relay;
+mod failure_streak;
+pub mod lease;
 pub mod repair;
-pub mod roster;
-pub mod seal;
+pub mod servers;
+mod service;
 pub mod traffic;
 
 use std::io;
@@ -30,8 +28,8 @@ use runtime::Task;
 pub use crate::catalog::Settings;
 use crate::catalog::{Catalog, Command, Proposal, Uptime};
 pub use crate::config::Config;
-use crate::office::Office;
 pub use crate::repair::Config as RepairConfig;
+use crate::service::CoordinatorService;
 
 pub type Backup = consensus::Backup<Catalog>;
 
@@ -62,7 +60,7 @@ pub type Watcher = Box<dyn FnOnce(&mut Router, Addr, Identity, StatsSource<Coord
 pub struct Coordinator {
     addr: Addr,
     consensus: Consensus<Catalog>,
-    office: Arc<Office>,
+    service: Arc<CoordinatorService>,
     _background: [Task; 2],
 }
 
@@ -100,16 +98,16 @@ impl Coordinator {
         let (consensus, listener) =
             rpc::turn_away_during(listener, Consensus::start(member, &mut router)).await;
         let consensus = consensus?;
-        let office = Arc::new(Office::new(consensus.clone(), &identity));
-        office.add_routes(&mut router);
-        router.guard(office.clone()).limits(config.connections);
-        let probed = office.clone();
+        let service = Arc::new(CoordinatorService::new(consensus.clone(), &identity));
+        service.add_routes(&mut router);
+        router.guard(service.clone()).limits(config.connections);
+        let probed = service.clone();
         watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || probed.stats()));
         let background = [
-            Task::spawn(office.clone().hold(addr.clone(), identity.clone(), config)),
+            Task::spawn(service.clone().hold(addr.clone(), identity.clone(), config)),
             Task::spawn(rpc::serve(listener, identity, router)),
         ];
-        Ok(Self { addr, consensus, office, _background: background })
+        Ok(Self { addr, consensus, service, _background: background })
     }
 
     pub fn addr(&self) -> &Addr {
@@ -122,7 +120,7 @@ impl Coordinator {
     }
 
     pub fn is_leader(&self) -> bool {
-        self.office.leader().is_ok()
+        self.service.leader().is_ok()
     }
 
     /// Waits for something that the member can't carry on from.
@@ -138,7 +136,7 @@ impl Coordinator {
 
 impl Drop for Coordinator {
     fn drop(&mut self) {
-        self.office.close();
+        self.service.close();
     }
 }
 

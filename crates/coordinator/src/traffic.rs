@@ -14,7 +14,7 @@ const FADE_SECONDS: f64 = 5.0;
 
 /// Times are since the leader was elected.
 #[derive(Default)]
-pub struct Chronicle {
+pub struct TrafficHistory {
     first_second: u64,
     seconds: VecDeque<Second>,
     /// Each file's rate, and when that was.
@@ -27,7 +27,7 @@ struct Second {
     by_latency: [f64; LATENCY_BUCKETS],
 }
 
-impl Chronicle {
+impl TrafficHistory {
     /// Spreads a report over the seconds that it covers. Heartbeats are jittered, so putting each in the second of
     /// its arrival would show a steady load as a ragged one.
     pub fn note(&mut self, RecentAppends { over, tally, busiest }: &RecentAppends, now: Duration) {

@@ -3,8 +3,10 @@
 use proptest::prelude::*;
 use protocol::messages::orders::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
-use tallyfs_coordinator::seal::Witness::{Destroyed, Silent};
-use tallyfs_coordinator::seal::{Evidence, Rest, Verdict, Witness, choose_end, extend, verified};
+use tallyfs_coordinator::lease::seal::ReplicaReport::{Destroyed, Silent};
+use tallyfs_coordinator::lease::seal::{
+    Continuation, ReplicaReport, SealDecision, SealInput, choose_end, extend, verified,
+};
 
 /// So that offset 2300 reads as position 300 of chunk 2.
 const CHUNK: u64 = 1000;
@@ -17,24 +19,24 @@ fn up_to(end: u64) -> Vec<ChunkDigest> {
     (0..end.div_ceil(CHUNK)).map(|nth| chunk(CHUNK.min(end - nth * CHUNK))).collect()
 }
 
-fn live(synced: u64, commit: u64) -> Witness {
-    Witness::Heard(FenceReply::Live { commit: Offset(commit), chunks: up_to(synced) })
+fn live(synced: u64, commit: u64) -> ReplicaReport {
+    ReplicaReport::Replied(FenceReply::Live { commit: Offset(commit), chunks: up_to(synced) })
 }
 
-fn restarted(lengths: &[u64]) -> Witness {
-    Witness::Heard(FenceReply::Restarted { chunks: lengths.iter().copied().map(chunk).collect() })
+fn restarted(lengths: &[u64]) -> ReplicaReport {
+    ReplicaReport::Replied(FenceReply::Restarted { chunks: lengths.iter().copied().map(chunk).collect() })
 }
 
-fn evidence(commit: u64, witnesses: [Witness; 3]) -> Evidence {
+fn input(commit: u64, reports: [ReplicaReport; 3]) -> SealInput {
     let chunk_size = ChunkSize::try_from(CHUNK as u32).unwrap();
-    Evidence { chunk_size, from: ChunkIndex(0), commit: Offset(commit), witnesses, pieced: Vec::new() }
+    SealInput { chunk_size, from: ChunkIndex(0), commit: Offset(commit), reports, merged: Vec::new() }
 }
 
-fn end(witnesses: [Witness; 3]) -> Option<u64> {
-    choose_end(&evidence(0, witnesses)).map(|verdict| verdict.end.0)
+fn end(reports: [ReplicaReport; 3]) -> Option<u64> {
+    choose_end(&input(0, reports)).map(|verdict| verdict.end.0)
 }
 
-fn holders(verdict: &Verdict) -> Vec<(bool, [bool; 3])> {
+fn holders(verdict: &SealDecision) -> Vec<(bool, [bool; 3])> {
     verdict.chunks.iter().map(|kept| (kept.finished, kept.held)).collect()
 }
 
@@ -63,14 +65,14 @@ fn empty_disks_do_not_say_that_nothing_was_written() {
 
 #[test]
 fn no_end_is_below_a_commit_mark_that_anyone_reported() {
-    assert_eq!(choose_end(&evidence(800, [restarted(&[700]), Destroyed, Destroyed])), None);
+    assert_eq!(choose_end(&input(800, [restarted(&[700]), Destroyed, Destroyed])), None);
     assert_eq!(end([live(900, 800), live(700, 0), Silent]), None);
 }
 
 #[test]
 fn rotten_replicas_make_up_a_whole_between_them() {
-    let witnesses = [restarted(&[1000, 40, 300]), restarted(&[10, 1000]), Destroyed];
-    let verdict = choose_end(&evidence(1000, witnesses)).unwrap();
+    let reports = [restarted(&[1000, 40, 300]), restarted(&[10, 1000]), Destroyed];
+    let verdict = choose_end(&input(1000, reports)).unwrap();
     assert_eq!(verdict.end, Offset(2300));
     let (first, second) = ([true, false, false], [false, true, false]);
     assert_eq!(holders(&verdict), [(true, first), (false, second), (false, first)]);
@@ -78,8 +80,8 @@ fn rotten_replicas_make_up_a_whole_between_them() {
 
 #[test]
 fn a_chunk_that_exists_only_in_pieces_is_kept_and_left_to_be_mended() {
-    let witnesses = [restarted(&[100, 1000, 300]), restarted(&[500, 1000]), Destroyed];
-    let verdict = choose_end(&Evidence { pieced: vec![chunk(1000)], ..evidence(2000, witnesses) }).unwrap();
+    let reports = [restarted(&[100, 1000, 300]), restarted(&[500, 1000]), Destroyed];
+    let verdict = choose_end(&SealInput { merged: vec![chunk(1000)], ..input(2000, reports) }).unwrap();
     assert_eq!(verdict.end, Offset(2300));
     assert_eq!(holders(&verdict)[..2], [(false, [false; 3]), (false, [true, true, false])]);
 }
@@ -92,21 +94,21 @@ fn nothing_is_kept_after_a_chunk_that_nobody_has_whole() {
 
 #[test]
 fn a_silent_replica_holds_only_what_was_finished() {
-    let verdict = choose_end(&evidence(0, [Silent, live(2300, 1200), live(2800, 1000)])).unwrap();
+    let verdict = choose_end(&input(0, [Silent, live(2300, 1200), live(2800, 1000)])).unwrap();
     assert_eq!(verdict.commit, Offset(1200));
-    let witnesses = [false, true, true];
-    assert_eq!(holders(&verdict), [(true, [true; 3]), (false, witnesses), (false, witnesses)]);
+    let reports = [false, true, true];
+    assert_eq!(holders(&verdict), [(true, [true; 3]), (false, reports), (false, reports)]);
 }
 
 #[test]
 fn a_lease_that_took_nothing_leaves_no_chunk() {
-    let verdict = choose_end(&evidence(0, [live(300, 0), live(0, 0), Silent])).unwrap();
+    let verdict = choose_end(&input(0, [live(300, 0), live(0, 0), Silent])).unwrap();
     assert_eq!(verdict.chunks, []);
 }
 
 #[test]
 fn readers_of_an_overdue_seal_get_what_a_witness_verified() {
-    let kept = verified(&evidence(1000, [restarted(&[1000, 300]), Silent, Silent]));
+    let kept = verified(&input(1000, [restarted(&[1000, 300]), Silent, Silent]));
     let lengths: Vec<_> = kept.iter().map(|kept| (kept.digest.length, kept.held)).collect();
     assert_eq!(lengths, [(1000, [true, false, false]), (300, [true, false, false])]);
 }
@@ -114,12 +116,12 @@ fn readers_of_an_overdue_seal_get_what_a_witness_verified() {
 #[test]
 fn a_chunk_ends_only_where_no_replica_might_have_the_next_frame() {
     let (prefix, longer) = (chunk(300), chunk(400));
-    let (ends, goes_on) = (Rest::Verified(prefix), Rest::Verified(longer));
+    let (ends, goes_on) = (Continuation::Verified(prefix), Continuation::Verified(longer));
     assert_eq!(extend(prefix, &[ends, ends, ends]), Some(prefix));
-    assert_eq!(extend(prefix, &[ends, Rest::Unknown, goes_on]), Some(longer));
-    assert_eq!(extend(prefix, &[ends, ends, Rest::Unknown]), None);
-    assert_eq!(extend(prefix, &[ends, Rest::Lost, Rest::Lost]), Some(prefix));
-    assert_eq!(extend(prefix, &[Rest::Lost]), None);
+    assert_eq!(extend(prefix, &[ends, Continuation::Unknown, goes_on]), Some(longer));
+    assert_eq!(extend(prefix, &[ends, ends, Continuation::Unknown]), None);
+    assert_eq!(extend(prefix, &[ends, Continuation::Lost, Continuation::Lost]), Some(prefix));
+    assert_eq!(extend(prefix, &[Continuation::Lost]), None);
 }
 
 proptest! {
@@ -130,18 +132,18 @@ proptest! {
         intact in 0..3_usize,
         replicas in prop::array::uniform3((0..4, 0..2000_u64, prop::collection::vec(0..=CHUNK, 0..6))),
     ) {
-        let witnesses = std::array::from_fn(|replica| {
+        let reports = std::array::from_fn(|replica| {
             let (fate, extra, left) = &replicas[replica];
             match fate {
                 0 => Silent,
                 1 => live(acknowledged + extra, acknowledged / 2),
-                _ if replica == intact => Witness::Heard(FenceReply::Restarted { chunks: up_to(acknowledged + extra) }),
+                _ if replica == intact => ReplicaReport::Replied(FenceReply::Restarted { chunks: up_to(acknowledged + extra) }),
                 2 => restarted(left),
                 _ => Destroyed,
             }
         });
-        let can_decide = !witnesses.contains(&Silent) || replicas.iter().any(|replica| replica.0 == 1);
-        let verdict = choose_end(&evidence(0, witnesses));
+        let can_decide = !reports.contains(&Silent) || replicas.iter().any(|replica| replica.0 == 1);
+        let verdict = choose_end(&input(0, reports));
         prop_assert_eq!(verdict.is_some(), can_decide);
         if let Some(verdict) = verdict {
             prop_assert!(verdict.end.0 >= acknowledged);

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use protocol::FileId;
 use protocol::messages::traffic::{AppendTally, RecentAppends};
-use tallyfs_coordinator::traffic::Chronicle;
+use tallyfs_coordinator::traffic::TrafficHistory;
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -18,25 +18,25 @@ fn steady(millis: u32) -> RecentAppends {
 
 #[test]
 fn a_steady_load_looks_steady_however_heartbeats_fall() {
-    let (mut chronicle, mut now) = (Chronicle::default(), Duration::ZERO);
+    let (mut traffic_history, mut now) = (TrafficHistory::default(), Duration::ZERO);
     for millis in [750, 1250, 50, 1200, 900].into_iter().cycle().take(1000) {
         now += millis * MS;
-        chronicle.note(&steady(millis), now);
+        traffic_history.note(&steady(millis), now);
     }
-    let samples = chronicle.samples(UNIX_EPOCH, now);
+    let samples = traffic_history.samples(UNIX_EPOCH, now);
     assert_eq!(samples.len(), 599);
     for sample in samples {
         assert_eq!((sample.records, sample.bytes), (1000, 1_000_000));
         assert!((3 * MS..5 * MS).contains(&sample.median.unwrap()));
         assert!((100 * MS..250 * MS).contains(&sample.p99.unwrap()));
     }
-    assert!(matches!(chronicle.busiest(now)[..], [(FileId(7), 999_999..=1_000_000)]));
+    assert!(matches!(traffic_history.busiest(now)[..], [(FileId(7), 999_999..=1_000_000)]));
 }
 
 #[test]
 fn a_quiet_cluster_shows_no_latency_and_no_busy_file() {
-    let (mut chronicle, later) = (Chronicle::default(), Duration::from_secs(1_000_000));
-    chronicle.note(&steady(5000), 500 * MS);
-    assert!(chronicle.samples(UNIX_EPOCH, later).iter().all(|it| (it.bytes, it.p99) == (0, None)));
-    assert_eq!(chronicle.busiest(later), []);
+    let (mut traffic_history, later) = (TrafficHistory::default(), Duration::from_secs(1_000_000));
+    traffic_history.note(&steady(5000), 500 * MS);
+    assert!(traffic_history.samples(UNIX_EPOCH, later).iter().all(|it| (it.bytes, it.p99) == (0, None)));
+    assert_eq!(traffic_history.busiest(later), []);
 }

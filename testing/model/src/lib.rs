@@ -2,7 +2,7 @@
 //!
 //! One writer's records go to one lease of several chunks. Its three replicas sync, crash, and lose data in every
 //! order, while the coordinator fences them, seals, and mends. The writer then resends under a second lease,
-//! which never fails. The seal is the real [`coordinator::seal::choose_end`], and readers are the real
+//! which never fails. The seal is the real [`coordinator::lease::seal::choose_end`], and readers are the real
 //! [`client::duplicates`].
 
 mod log;

@@ -1,6 +1,6 @@
 //! What can happen. Each step returns `None` where it can't.
 
-use coordinator::seal::{Evidence, Rest, Witness, choose_end, extend};
+use coordinator::lease::seal::{Continuation, ReplicaReport, SealInput, choose_end, extend};
 use protocol::messages::orders::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, Offset};
 
@@ -250,26 +250,27 @@ impl Scope {
             Heard::Unreadable { verified, chunk }
                 if usize::from(chunk) == last && verified[last] == sealed[last] =>
             {
-                Rest::Unknown
+                Continuation::Unknown
             }
-            _ => Rest::Verified(prefix),
+            _ => Continuation::Verified(prefix),
         });
         extend(prefix, &answers).is_some()
     }
 
-    fn witness(&self, state: &State, heard: Heard) -> Witness {
+    fn witness(&self, state: &State, heard: Heard) -> ReplicaReport {
         let chunks = |lengths| self.log.digests(lengths, state.finished.into());
-        let live = |lengths, commit| Witness::Heard(FenceReply::Live { commit, chunks: chunks(lengths) });
+        let live =
+            |lengths, commit| ReplicaReport::Replied(FenceReply::Live { commit, chunks: chunks(lengths) });
         let all_heard = !state.heard.contains(&Heard::Nothing);
         match heard {
-            Heard::Nothing if self.takes(TakeSilenceForLoss) => Witness::Destroyed,
-            Heard::Nothing => Witness::Silent,
-            Heard::NewDisk => Witness::Destroyed,
+            Heard::Nothing if self.takes(TakeSilenceForLoss) => ReplicaReport::Destroyed,
+            Heard::Nothing => ReplicaReport::Silent,
+            Heard::NewDisk => ReplicaReport::Destroyed,
             Heard::Live { synced, commit } => live(self.log.prefix(synced), self.log.offset(commit)),
             Heard::Restarted(disk) if self.takes(TrustRestartedAsLive) => live(disk, Offset(0)),
             Heard::Restarted(disk) if self.takes(TakeShortestRestarted) && all_heard => live(disk, Offset(0)),
             Heard::Restarted(disk) | Heard::Unreadable { verified: disk, .. } => {
-                Witness::Heard(FenceReply::Restarted { chunks: chunks(disk) })
+                ReplicaReport::Replied(FenceReply::Restarted { chunks: chunks(disk) })
             }
         }
     }
@@ -277,12 +278,12 @@ impl Scope {
     /// S10 to S12.
     fn seal(&self, state: &mut State) -> Option<()> {
         only_if(state.stage == Stage::Ending)?;
-        let verdict = choose_end(&Evidence {
+        let verdict = choose_end(&SealInput {
             chunk_size: Log::chunk_size(),
             from: ChunkIndex(state.finished.into()),
             commit: self.log.offset(state.known_commit),
-            witnesses: state.heard.map(|heard| self.witness(state, heard)),
-            pieced: Vec::new(),
+            reports: state.heard.map(|heard| self.witness(state, heard)),
+            merged: Vec::new(),
         })?;
         let (finished, sealed) = state.table.split_at_mut(state.finished.into());
         finished.fill(Row { frames: self.log.whole(), holders: [true; 3], ..Row::default() });

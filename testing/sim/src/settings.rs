@@ -128,12 +128,12 @@ impl Dice<'_> {
         self.vary_ms(&mut config.notify_timeout, 100, 1000);
         self.vary_ms(&mut config.hand_over_timeout, 100, 5000);
         self.vary(&mut config.overloaded_bytes, 1, 1000);
-        self.vary_ms(&mut config.fence_reply_delay, 1, 500);
+        self.vary_ms(&mut config.seal_delay_max, 1, 500);
         self.vary_ms(&mut config.backoff_min, 100, 1000);
         self.vary(&mut config.reserve_bytes, 1, 4096);
         self.vary(&mut config.entries_per_page, 1, 4);
         self.vary(&mut config.chunks_per_layout, 1, 16);
-        self.vary(&mut config.look_ups_at_once, 2, 16);
+        self.vary(&mut config.concurrent_lookups_max, 2, 16);
     }
 
     fn tune_repair(&self, config: &mut coordinator::RepairConfig) {

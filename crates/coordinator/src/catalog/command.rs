@@ -19,7 +19,7 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Grant, Housekeeping, ServerNumber, Settings, Uptime};
-use crate::seal::Verdict;
+use crate::lease::seal::SealDecision;
 
 /// A command, and when it was proposed: the time of day for people, and the uptime for ages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +75,7 @@ pub enum Command {
     /// The last step, with the next lease in the same entry (S11, S12).
     Seal {
         lease: LeaseId,
-        verdict: Verdict,
+        verdict: SealDecision,
         next: Option<Terms>,
     },
     /// Lets the file go on past the limit of an ending lease that has run out (S12).

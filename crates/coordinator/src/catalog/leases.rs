@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
 use super::{Catalog, Change, DiskNumber, DiskState, File, Provisional, Row, Terms};
-use crate::seal::Verdict;
+use crate::lease::seal::SealDecision;
 
 /// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
 const LAST_GRANTED: u32 = u32::MAX - (1 << 20);
@@ -265,7 +265,7 @@ impl Catalog {
     pub(super) fn seal(
         &mut self,
         id: LeaseId,
-        verdict: &Verdict,
+        verdict: &SealDecision,
         next: Option<Terms>,
     ) -> Result<(), Refusal> {
         let grant = self.lease(id).filter(|grant| !grant.stage.is_open()).ok_or(Refusal::NoLease)?;

@@ -17,7 +17,7 @@ use super::fleet::Fleet;
 use super::reconcile::{self, Differences};
 use super::{Config, REST_FACTOR, errands};
 use crate::catalog::{Catalog, DiskNumber, Replica, Row};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 /// Routine audits get further apart by this much for each chunk in the table: about 80 minutes at 47 million.
 const INTERVAL_PER_CHUNK: Duration = Duration::from_micros(100);

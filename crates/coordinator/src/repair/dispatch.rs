@@ -19,7 +19,7 @@ use super::plan::{self, Move};
 use super::survey::Queues;
 use super::{errands, reconcile};
 use crate::catalog::{Catalog, DiskNumber, Row};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 /// A cycle looks at this many chunks, so that it is short even when every disk is busy.
 const CHUNKS_PER_CYCLE: usize = 512;
@@ -156,7 +156,7 @@ impl Work {
                 found => found,
             }
         } else {
-            plan::choose_move(catalog, &leader.roster.read(), &condition, need, setback.map(|it| it.target))
+            plan::choose_move(catalog, &leader.registry.read(), &condition, need, setback.map(|it| it.target))
         };
         let Some(to) = to else { return Step::Stuck(errands::NO_TARGET.to_owned()) };
 

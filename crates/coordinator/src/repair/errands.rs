@@ -11,7 +11,7 @@ use rpc::CallError;
 use super::plan::Move;
 use super::propose;
 use crate::catalog::{Answer, Catalog, DiskNumber, Housekeeping, Proof, Revision};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 const DISCARDS_AT_ONCE: usize = 64;
 /// A copy that is made, but overtaken by a discard on its disk, is vouched for again this many times.
@@ -74,7 +74,7 @@ pub async fn call<R: Request>(
     let missing = async {
         loop {
             runtime::sleep(config.tick).await;
-            if !leader.roster.read().is_up(disk) {
+            if !leader.registry.read().is_up(disk) {
                 return CallError::Lost { addr: addr.clone(), reason: "it has gone missing".to_owned() };
             }
         }
@@ -140,8 +140,8 @@ pub async fn discard(leader: &Arc<Leader>, command: Housekeeping) -> Result<(), 
 
 async fn deliver(leader: &Leader, addr: Addr, order: Discard) {
     let disk = leader.read(|catalog| catalog.disk_number(order.disk)).expect("a disk is never forgotten");
-    let is_answering = leader.roster.read().is_answering(disk);
-    if is_answering && call(leader, &addr, disk, &order, Duration::ZERO).await.is_ok() {
+    let is_responsive = leader.registry.read().is_responsive(disk);
+    if is_responsive && call(leader, &addr, disk, &order, Duration::ZERO).await.is_ok() {
         leader.repair.totals.lock().discarded += order.replicas.len() as u64;
     } else {
         leader.repair.audits.lock().recheck(disk);

@@ -7,7 +7,7 @@ use protocol::{FileId, Refusal};
 
 use super::{REST_FACTOR, errands, propose};
 use crate::catalog::{Catalog, Housekeeping, Uptime};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 const TICKS_PER_CYCLE: u32 = 4;
 /// So that one huge file doesn't keep all the others waiting.

@@ -9,7 +9,7 @@ use protocol::messages::heartbeat::DiskHealth;
 use rustc_hash::FxBuildHasher;
 
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, ServerNumber};
-use crate::roster::Roster;
+use crate::servers::ServerRegistry;
 
 /// A newcomer is filled to this part of the mean.
 const FAIR_SHARE: f64 = 0.9;
@@ -77,21 +77,21 @@ pub struct Clocks {
 }
 
 impl Fleet {
-    pub fn new(catalog: &Catalog, roster: &Roster, clocks: &Clocks) -> Self {
+    pub fn new(catalog: &Catalog, registry: &ServerRegistry, clocks: &Clocks) -> Self {
         let slots = catalog.disks().last().map_or(0, |(disk, _)| disk.slot() + 1);
         let mut fleet = Self { sites: vec![Site::default(); slots], ..Self::default() };
         let mut racks = BTreeSet::new();
         for (number, disk) in catalog.disks().filter(|(_, disk)| disk.state != DiskState::Destroyed) {
             let Some(server) = catalog.server(disk.server) else { continue };
-            let report = roster.report(number);
-            let standing = standing(catalog, roster, number, clocks);
+            let report = registry.disk_report(number);
+            let standing = standing(catalog, registry, number, clocks);
             let site = Site {
                 standing,
                 place: Place { server: disk.server, rack: FxBuildHasher.hash_one(&server.rack) },
                 accepts: standing == Standing::Up
                     && server.mode == Mode::InService
                     && report.is_some()
-                    && roster.has_room(number),
+                    && registry.has_space(number),
                 in_maintenance: matches!(server.mode, Mode::Maintenance { .. }),
                 has_damage: report.is_some_and(|report| !report.damaged.is_empty()),
                 total_bytes: report.map_or(0, |report| report.total_bytes),
@@ -130,16 +130,16 @@ impl Fleet {
     }
 }
 
-fn standing(catalog: &Catalog, roster: &Roster, disk: DiskNumber, clocks: &Clocks) -> Standing {
-    let Some(presence) = roster.presence(catalog.disk(disk).server) else { return Standing::Unheard };
-    let mode = presence.server.mode;
-    if roster.is_up(disk) {
+fn standing(catalog: &Catalog, registry: &ServerRegistry, disk: DiskNumber, clocks: &Clocks) -> Standing {
+    let Some(state) = registry.state_of(catalog.disk(disk).server) else { return Standing::Unheard };
+    let mode = state.server.mode;
+    if registry.is_up(disk) {
         return if mode == Mode::Draining { Standing::Draining } else { Standing::Up };
     }
-    let has_failed = roster.report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
-    let silence = presence.silence(clocks.now);
+    let has_failed = registry.disk_report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
+    let silence = state.silence(clocks.now);
     match mode {
-        _ if presence.last_heard.is_none() && silence < clocks.rediscovery_timeout => Standing::Unheard,
+        _ if state.last_heard.is_none() && silence < clocks.rediscovery_timeout => Standing::Unheard,
         Mode::Maintenance { until } if clocks.wall < until => Standing::Away,
         _ if has_failed || catalog.disk(disk).state == DiskState::Absent => Standing::Lost,
         _ if mode != Mode::Draining && silence < catalog.settings().repair_delay => Standing::Away,

@@ -19,7 +19,7 @@ use super::need::Condition;
 use super::plan::Move;
 use super::propose;
 use crate::catalog::{Catalog, DiskNumber, Housekeeping, Reseal, Revision, Row};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 const COPIES_PER_LEASE: usize = 4;
 
@@ -159,8 +159,9 @@ impl Case {
         let pleas = leader.read(|catalog| self.pleas(catalog, &row));
         let mut answers = gather(leader, &pleas, !self.confirmed.is_empty(), timeout).await;
         // A holder with a bad sector says neither yes nor no, but its other frames can be copied.
-        let is_damaged =
-            |disk| leader.roster.read().report(disk).is_some_and(|it| it.damaged.contains(&self.handle));
+        let is_damaged = |disk| {
+            leader.registry.read().disk_report(disk).is_some_and(|it| it.damaged.contains(&self.handle))
+        };
         self.may_be_salvaged |= row.holders.iter().any(is_damaged);
         // Holders first, so that a late disk never displaces one that has answered.
         answers.sort_by_key(|(plea, _)| !row.holders.contains(plea.proof.disk));
@@ -217,10 +218,10 @@ impl Case {
 
     async fn copy(&mut self, leader: &Arc<Leader>, row: &Row) -> Result<(), String> {
         let (target, sources) = leader.read(|catalog| {
-            let roster = leader.roster.read();
-            let place = |shunned| roster.place_copy(catalog, &self.confirmed, |disk| Some(disk) != shunned);
+            let registry = leader.registry.read();
+            let place = |shunned| registry.place_copy(catalog, &self.confirmed, |disk| Some(disk) != shunned);
             let mut sources = self.candidates(row);
-            sources.sort_by_key(|disk| !roster.is_answering(*disk));
+            sources.sort_by_key(|disk| !registry.is_responsive(*disk));
             (place(self.failed_target).or_else(|| place(None)), sources)
         });
         let target = target.ok_or(errands::NO_TARGET)?;
@@ -252,7 +253,7 @@ impl Case {
         let disks: Vec<_> =
             (0..3).filter_map(|replica| verified[replica].map(|_| self.originals[replica])).collect();
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
-        let Some(pieced) = leader.piece_together(self.handle, &disks, longest, row.digest().length).await
+        let Some(pieced) = leader.merge_replicas(self.handle, &disks, longest, row.digest().length).await
         else {
             return "a disk that has part of a sealed chunk doesn't answer".to_owned();
         };

@@ -11,7 +11,7 @@
 //!
 //! None of this is trusted with a promise. It only proposes, and the catalog's `housekeeping` checks the rules.
 //!
-//! Locks are taken in this order: the catalog, `work`, `budget`, the roster, then any other.
+//! Locks are taken in this order: the catalog, `work`, `budget`, the registry, then any other.
 
 mod audit;
 mod budget;
@@ -49,7 +49,7 @@ use self::mend::Mending;
 pub use self::survey::Survey;
 pub(crate) use self::survey::replication;
 use crate::catalog::{Answer, Catalog, Command, Housekeeping};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 /// A task that scans the table rests this many times as long afterwards.
 const REST_FACTOR: u32 = 4;
@@ -93,7 +93,7 @@ impl Repair {
         let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
         let rediscovery_timeout = leader.config.repair.rediscovery_timeout;
         let clocks = Clocks { now, wall: runtime::wall_time(), rediscovery_timeout };
-        let fleet = Arc::new(Fleet::new(&catalog, &leader.roster.read(), &clocks));
+        let fleet = Arc::new(Fleet::new(&catalog, &leader.registry.read(), &clocks));
         *self.fleet.lock() = Some((now, fleet.clone()));
         self.audits.lock().follow(&catalog, &fleet);
         (catalog, fleet)

@@ -13,7 +13,7 @@ use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
 use super::{errands, expiry, propose, replication};
 use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 /// A request that has waited this long for its turn to scan the catalog is refused.
 const SCAN_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,9 +45,9 @@ async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
 
 pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Result<Vec<ServerInfo>, Refusal> {
     let catalog = current_catalog(&leader).await?;
-    let roster = leader.roster.read();
+    let registry = leader.registry.read();
     let disk_info = |disk: &DiskNumber| {
-        let (report, holding) = (roster.report(*disk), catalog.table().holding(*disk));
+        let (report, holding) = (registry.disk_report(*disk), catalog.table().holding(*disk));
         DiskInfo {
             disk: catalog.disk(*disk).id,
             health: report.map(|report| report.health),
@@ -58,12 +58,12 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
         }
     };
     let info = catalog.servers().map(|(number, server)| {
-        let down = roster.presence(number).filter(|presence| !presence.is_up());
+        let down = registry.state_of(number).filter(|state| !state.is_up());
         ServerInfo {
             addr: server.addr.clone(),
             rack: server.rack.to_string(),
             mode: server.mode,
-            silent_for: down.map(|presence| presence.silence(runtime::now())),
+            silent_for: down.map(|state| state.silence(runtime::now())),
             leases: catalog.leases_naming(server.incarnation).count() as u64,
             disks: server.disks.iter().map(disk_info).collect(),
         }
@@ -74,7 +74,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
 pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> Result<(), Refusal> {
     let catalog = current_catalog(&leader).await?;
     let number = catalog.find_server(&addr)?;
-    let is_working = |disk: &DiskNumber| leader.roster.read().is_up(*disk);
+    let is_working = |disk: &DiskNumber| leader.registry.read().is_up(*disk);
     let others = catalog.servers().filter(|(other, it)| *other != number && it.mode == Mode::InService);
     let working = others.filter(|(_, server)| server.disks.iter().any(is_working)).count();
     if mode != Mode::InService && working < 3 {
@@ -94,11 +94,11 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
         return Err(Refusal::Invalid(format!("{addr} has no such disk; see `server list --json`")));
     }
     // One that was stopped a moment ago has yet to be missed.
-    let is_working = || disks.iter().any(|disk| leader.roster.read().is_up(*disk));
+    let is_working = || disks.iter().any(|disk| leader.registry.read().is_up(*disk));
     let (asked, config) = (runtime::now(), &leader.config);
     while is_working() {
         let number = catalog.disk(disks[0]).server;
-        let last_heard = leader.roster.read().presence(number).and_then(|presence| presence.last_heard);
+        let last_heard = leader.registry.read().state_of(number).and_then(|state| state.last_heard);
         if last_heard > Some(asked + config.repair.tick) {
             return Err(Refusal::Invalid(format!(
                 "{addr} is running; drain it, stop it, and then forget it"

@@ -3,7 +3,7 @@
 use super::fleet::Standing;
 use super::need::{Condition, Need};
 use crate::catalog::{Catalog, DiskNumber, Row};
-use crate::roster::Roster;
+use crate::servers::ServerRegistry;
 
 /// How many of the disks that want filling are tried for one chunk.
 const TAKERS_TRIED: usize = 8;
@@ -17,7 +17,7 @@ pub struct Move {
 /// `shunned` is where the last try failed. It is chosen again only if nothing else will do.
 pub fn choose_move(
     catalog: &Catalog,
-    roster: &Roster,
+    registry: &ServerRegistry,
     condition: &Condition,
     need: Need,
     shunned: Option<DiskNumber>,
@@ -36,7 +36,8 @@ pub fn choose_move(
             let first = runtime::random_below(staying.len() as u64) as usize;
             staying.swap(0, first);
         }
-        let target = roster.place_copy(catalog, &staying, |disk| will_do(disk) && !holders.contains(disk))?;
+        let target =
+            registry.place_copy(catalog, &staying, |disk| will_do(disk) && !holders.contains(disk))?;
         (need != Need::Spread || condition.is_spread_by(instead_of, target))
             .then_some(Move { target, instead_of })
     };

@@ -15,7 +15,7 @@ use super::fleet::{Fleet, Standing};
 use super::need::Condition;
 use super::propose;
 use crate::catalog::{Catalog, DiskNumber, Housekeeping, Replica, Revision, Row};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 /// A disk is told to delete at most this much at once.
 const SURPLUS_STEP_BYTES: u32 = 256 << 20;
@@ -60,7 +60,7 @@ pub async fn settle_strays(leader: &Arc<Leader>, disk: DiskNumber, strays: &[Ite
     for batch in strays.chunks(leader.config.repair.chunks_per_entry as usize) {
         let mut unwanted = Vec::new();
         for stray in batch {
-            if incarnation() != audited || !leader.roster.read().is_up(disk) {
+            if incarnation() != audited || !leader.registry.read().is_up(disk) {
                 return false;
             }
             match consider(leader, disk, stray).await {

@@ -15,7 +15,7 @@ use super::budget::Flow;
 use super::fleet::Fleet;
 use super::{Config, errands};
 use crate::catalog::{Catalog, DiskNumber, Holding};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 /// A disk rests for this part of the time since damage was last found.
 const REST_PART: u32 = 16;

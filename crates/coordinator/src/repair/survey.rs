@@ -11,7 +11,7 @@ use super::fleet::{Fleet, Site, Standing};
 use super::need::{Condition, Need};
 use super::{REST_FACTOR, plan, propose};
 use crate::catalog::{Catalog, Housekeeping, Row};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 /// With nothing known to be wrong, the table is scanned only once in this many cycles.
 const CALM_CYCLES: u32 = 60;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::catalog::{Catalog, ServerNumber};
-use crate::leader::Leader;
+use crate::service::Leader;
 
 /// Shows the budget how appends are faring, once in each heartbeat interval.
 pub async fn keep_yielding(leader: Arc<Leader>) {
@@ -21,10 +21,10 @@ pub async fn keep_yielding(leader: Arc<Leader>) {
 
 /// The worst of each server's disks, for the servers that are taking appends.
 fn latencies(leader: &Leader) -> BTreeMap<ServerNumber, Duration> {
-    let roster = leader.roster.read();
-    let up = roster.presences().filter(|(_, presence)| presence.is_up());
-    let worst = up.filter_map(|(server, presence)| {
-        let reports = presence.server.disks.iter().filter_map(|disk| roster.report(*disk));
+    let registry = leader.registry.read();
+    let up = registry.states().filter(|(_, state)| state.is_up());
+    let worst = up.filter_map(|(server, state)| {
+        let reports = state.server.disks.iter().filter_map(|disk| registry.disk_report(*disk));
         Some((server, reports.map(|report| report.append_latency).max()?))
     });
     worst.filter(|(_, latency)| !latency.is_zero()).collect()

@@ -1,7 +1,7 @@
 use protocol::Version;
 use protocol::messages::heartbeat::Phase;
 use protocol::messages::layout::LayoutTail;
-use tallyfs_coordinator::seal::{Kept, Verdict};
+use tallyfs_coordinator::lease::seal::{SealDecision, SealedChunk};
 
 use super::*;
 
@@ -16,10 +16,10 @@ fn leased_file() -> (Log, FileId, LeaseId) {
 pub fn seal(lease: LeaseId, from: u32, commit: u64, end: u64, next: Option<Terms>) -> Command {
     let kept = |(index, digest): (u64, ChunkDigest)| {
         let finished = (index + 1) * CHUNK <= commit;
-        Kept { digest, finished, held: [finished, true, true] }
+        SealedChunk { digest, finished, held: [finished, true, true] }
     };
     let chunks = (u64::from(from)..).zip(chunks(from, end)).map(kept).collect();
-    Command::Seal { lease, verdict: Verdict { end: Offset(end), commit: Offset(commit), chunks }, next }
+    Command::Seal { lease, verdict: SealDecision { end: Offset(end), commit: Offset(commit), chunks }, next }
 }
 
 fn indices(layout: &Layout) -> Vec<u32> {

@@ -1,4 +1,4 @@
-//! The catalog and the roster, a command at a time.
+//! The catalog and the registry, a command at a time.
 
 mod holders;
 mod leases;

@@ -4,16 +4,16 @@ use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat};
 use runtime::Instant;
 use tallyfs_coordinator::Config;
 use tallyfs_coordinator::catalog::ServerNumber;
-use tallyfs_coordinator::roster::Roster;
+use tallyfs_coordinator::servers::ServerRegistry;
 
 use super::*;
 
 const TERABYTE: u64 = 1 << 40;
 
-/// A leader's roster, with a clock of its own.
+/// A leader's registry, with a clock of its own.
 struct Fleet {
     log: Log,
-    roster: Roster,
+    registry: ServerRegistry,
     now: Instant,
 }
 
@@ -22,8 +22,8 @@ fn with_fleet(servers: u64, racks: u64, test: impl Fn(&mut Fleet) + Copy + 'stat
     for seed in 0..5 {
         sim_runtime::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
-            let roster = Roster::new(&log, Config::default(), Instant::BOOT);
-            test(&mut Fleet { log, roster, now: Instant::BOOT });
+            let registry = ServerRegistry::new(&log, Config::default(), Instant::BOOT);
+            test(&mut Fleet { log, registry, now: Instant::BOOT });
         });
     }
 }
@@ -54,26 +54,30 @@ impl Fleet {
             appends: None,
             failed_disks: Vec::new(),
         };
-        assert!(self.roster.hear(self.number(server), &heartbeat, self.now));
+        assert!(self.registry.handle_heartbeat(self.number(server), &heartbeat, self.now));
     }
 
     /// Lets time pass while only `beating` send heartbeats. Gives those that went missing.
     fn pass(&mut self, seconds: u64, beating: &[u64]) -> Vec<ServerNumber> {
         let (until, mut missing) = (self.now + Duration::from_secs(seconds), Vec::new());
         while self.now < until {
-            self.now = self.now + self.roster.tick_interval();
+            self.now = self.now + self.registry.tick_interval();
             beating.iter().for_each(|server| self.beat(*server, TERABYTE, Vec::new()));
-            missing.extend(self.roster.tick(self.now));
+            missing.extend(self.registry.tick(self.now));
         }
         missing
     }
 
     fn place(&mut self, file: u64) -> [u64; 3] {
-        self.roster.place(FileId(file), &[], self.now).unwrap().map(|replica| replica.incarnation.0)
+        self.registry.place(FileId(file), &[], self.now).unwrap().map(|replica| replica.incarnation.0)
     }
 
     fn fail(&mut self, trio: [u64; 3], suspect: u64) {
-        self.roster.blame(&trio.map(|server| (self.number(server), server == suspect)), self.now, self.now);
+        self.registry.penalize(
+            &trio.map(|server| (self.number(server), server == suspect)),
+            self.now,
+            self.now,
+        );
     }
 }
 
@@ -147,11 +151,11 @@ fn an_empty_server_gets_more_than_a_full_one_but_not_everything() {
 fn a_refusal_says_whether_servers_or_room_are_lacking() {
     with_fleet(3, 3, |fleet| {
         fleet.beat(2, 1 << 20, Vec::new());
-        assert_eq!(fleet.roster.can_place(), Err(Refusal::Full));
+        assert_eq!(fleet.registry.can_place(), Err(Refusal::Full));
         fleet.pass(5, &[0, 1, 2]);
-        assert_eq!(fleet.roster.can_place(), Ok(()));
+        assert_eq!(fleet.registry.can_place(), Ok(()));
         fleet.pass(5, &[0, 1]);
-        assert!(fleet.roster.can_place().unwrap_err().to_string().contains("has 2 (of 3 in all)"));
+        assert!(fleet.registry.can_place().unwrap_err().to_string().contains("has 2 (of 3 in all)"));
     });
 }
 
@@ -193,7 +197,7 @@ fn many_leases_failing_with_one_server_do_not_bench_the_rest() {
         let granted = fleet.now;
         fleet.pass(1, &[0, 1, 2, 3]);
         let replicas = [0, 1, 2].map(|server| (fleet.number(server), server == 0));
-        (0..100).for_each(|_| fleet.roster.blame(&replicas, granted, fleet.now));
+        (0..100).for_each(|_| fleet.registry.penalize(&replicas, granted, fleet.now));
         fleet.pass(2, &[0, 1, 2, 3]);
         assert_eq!(tally((0..100).flat_map(|file| fleet.place(file))).len(), 4);
     });
@@ -213,7 +217,7 @@ fn a_server_is_not_benched_for_having_been_near_one_failure_after_another() {
             let granted = fleet.now;
             fleet.pass(1, &everyone);
             for trio in trios.iter().filter(|trio| trio.contains(&0)) {
-                fleet.roster.blame(&trio.map(|it| (fleet.number(it), it == 0)), granted, fleet.now);
+                fleet.registry.penalize(&trio.map(|it| (fleet.number(it), it == 0)), granted, fleet.now);
             }
             assert_eq!(tally((0..30).flat_map(|file| fleet.place(file))).len(), 5);
             fleet.pass(61, &everyone);
@@ -240,7 +244,7 @@ fn a_file_avoids_the_primaries_that_its_clients_cannot_reach() {
     with_fleet(6, 3, |fleet| {
         let mut primary = |shunned: &[u64]| {
             let shunned: Vec<_> = shunned.iter().map(|server| fleet.number(*server)).collect();
-            fleet.roster.place(FileId(1), &shunned, fleet.now).unwrap()[0].incarnation.0
+            fleet.registry.place(FileId(1), &shunned, fleet.now).unwrap()[0].incarnation.0
         };
         assert_eq!(primary(&[0, 1, 2, 3, 5]), 4);
         assert_eq!(primary(&[2, 0, 1, 3, 5, 4]), 2, "the oldest complaint is the likeliest to be stale");
@@ -253,7 +257,7 @@ fn a_further_copy_goes_to_another_rack_or_failing_that_another_server() {
         let holders = [0, 1].map(|id| fleet.log.disk_number(DiskId(id)).unwrap());
         let target = |will_do: &dyn Fn(u64) -> bool| {
             let id = |disk| fleet.log.disk(disk).id.0;
-            fleet.roster.place_copy(&fleet.log, &holders, |disk| will_do(id(disk))).map(id)
+            fleet.registry.place_copy(&fleet.log, &holders, |disk| will_do(id(disk))).map(id)
         };
         assert!((0..50).all(|_| target(&|_| true).unwrap() % 3 == 2));
         assert_eq!(target(&|server| server <= 1 || server == 3), Some(3));
@@ -279,7 +283,7 @@ fn a_server_that_has_just_registered_has_the_usual_time_to_be_heard() {
     with_fleet(3, 3, |fleet| {
         assert_eq!(fleet.pass(10, &[0, 1, 2]), []);
         fleet.log.apply(Command::Register(registration(3, 3, &[3]))).unwrap();
-        fleet.roster.follow_server(&fleet.log, fleet.number(3), fleet.now);
+        fleet.registry.refresh_server(&fleet.log, fleet.number(3), fleet.now);
         assert_eq!(fleet.pass(2, &[0, 1, 2]), []);
         assert_eq!(fleet.pass(2, &[0, 1, 2]), [fleet.number(3)]);
     });

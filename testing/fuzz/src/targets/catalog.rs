@@ -10,7 +10,7 @@ use consensus::{MAX_COMMAND_BYTES, Machine, PartId};
 use coordinator::catalog::{
     Catalog, Command, Housekeeping, Proof, Proposal, ROOT, Reseal, Revision, Settings, Terms, Uptime,
 };
-use coordinator::seal::{Kept, Verdict};
+use coordinator::lease::seal::{SealDecision, SealedChunk};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::housekeeping::Retention;
@@ -98,8 +98,8 @@ impl Log {
             if name != "/a/a" {
                 log.apply(Command::End { lease, reason: Reason::Restarted, suspect: None });
             }
-            let chunks = vec![Kept { digest: FULL, finished: false, held: [true, false, false] }; 2];
-            let verdict = Verdict { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks };
+            let chunks = vec![SealedChunk { digest: FULL, finished: false, held: [true, false, false] }; 2];
+            let verdict = SealDecision { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks };
             match name {
                 "/a/b" => log.apply(Command::Seal { lease, verdict, next: None }),
                 "/b" => log.apply(Command::Skip(lease)),
@@ -288,9 +288,12 @@ pub fn known_in(catalog: &Catalog) -> Known {
             let bytes: u64 = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
             let (start, end) =
                 (catalog.chunk_size().start_of(first), catalog.chunk_size().start_of(first) + bytes);
-            let kept =
-                chunks.iter().map(|&digest| Kept { digest, finished: false, held: [true, true, false] });
-            known.add([Verdict { end, commit: start, chunks: kept.collect() }]);
+            let kept = chunks.iter().map(|&digest| SealedChunk {
+                digest,
+                finished: false,
+                held: [true, true, false],
+            });
+            known.add([SealDecision { end, commit: start, chunks: kept.collect() }]);
             known.add([Progress { lease, commit: end, first, chunks }]);
         }
     }

@@ -1,4 +1,4 @@
-//! Fencing a lease whose end is committed, hearing its witnesses, and sealing it (S10 to S12).
+//! Fencing a lease whose end is committed, hearing its reports, and sealing it (S10 to S12).
 //!
 //! Nothing here waits for a tick: the seal is proposed as soon as the answers allow.
 
@@ -13,7 +13,7 @@ use runtime::Instant;
 
 use super::Leader;
 use crate::catalog::{Catalog, Command, DiskState, Grant, Stage};
-use crate::seal::{self, Evidence, Witness};
+use crate::lease::seal::{self, ReplicaReport, SealInput};
 
 /// A restarted witness reads its chunks back before it answers.
 const FENCE_TIME: Duration = Duration::from_secs(10);
@@ -51,20 +51,20 @@ impl Hearing {
     }
 
     /// `None` if the lease has been sealed meanwhile, by its primary's release.
-    fn evidence(&self, catalog: &Catalog, grant: &Grant) -> Option<(Stage, Evidence)> {
+    fn input(&self, catalog: &Catalog, grant: &Grant) -> Option<(Stage, SealInput)> {
         let latest = catalog.lease(grant.lease.id)?;
-        let witnesses = std::array::from_fn(|replica| {
+        let reports = std::array::from_fn(|replica| {
             let destroyed = catalog.disk(grant.disks[replica]).state == DiskState::Destroyed;
             match &self.fence_reply[replica] {
-                None | Some(FenceReply::Restarted { .. }) if destroyed => Witness::Destroyed,
-                Some(fence_reply) => Witness::Heard(fence_reply.clone()),
-                None => Witness::Silent,
+                None | Some(FenceReply::Restarted { .. }) if destroyed => ReplicaReport::Destroyed,
+                Some(fence_reply) => ReplicaReport::Replied(fence_reply.clone()),
+                None => ReplicaReport::Silent,
             }
         });
         let (chunk_size, from) = (catalog.chunk_size(), latest.lease.unrecorded);
         Some((
             latest.stage,
-            Evidence { chunk_size, from, commit: latest.commit, witnesses, pieced: Vec::new() },
+            SealInput { chunk_size, from, commit: latest.commit, reports, merged: Vec::new() },
         ))
     }
 }
@@ -76,7 +76,7 @@ impl Leader {
         let suspect = self.apportion_blame(grant);
         let expected = std::array::from_fn(|replica| {
             suspect != Some(grant.lease.replicas[replica].incarnation)
-                && self.roster.read().is_answering(grant.disks[replica])
+                && self.registry.read().is_responsive(grant.disks[replica])
         });
         let (fence_reply, given_by) = Default::default();
         let mut hearing = Hearing { fence_reply, given_by, expected, wait_ends: None };
@@ -90,7 +90,7 @@ impl Leader {
                     hearing.expected[replica] = false;
                     if answer.is_some() {
                         (hearing.fence_reply[replica], hearing.given_by[replica]) = (answer, run_by(replica));
-                        hearing.wait_ends.get_or_insert(runtime::now() + self.config.fence_reply_delay);
+                        hearing.wait_ends.get_or_insert(runtime::now() + self.config.seal_delay_max);
                     } else {
                         let delay = (2 * delay).clamp(FIRST_RETRY_TIME, LONGEST_RETRY_TIME);
                         fences.push(self.fence(grant, replica, delay));
@@ -111,17 +111,17 @@ impl Leader {
     /// Does what the answers so far allow, and says whether the lease is now sealed.
     async fn try_to_seal(self: &Arc<Self>, grant: &Grant, hearing: &Hearing, runs_out: Instant) -> bool {
         let id = grant.lease.id;
-        let Some((stage, mut evidence)) = self.read(|catalog| hearing.evidence(catalog, grant)) else {
+        let Some((stage, mut input)) = self.read(|catalog| hearing.input(catalog, grant)) else {
             return true;
         };
-        let is_complete = self.add_pieces(grant, &mut evidence).await.is_some();
-        match seal::choose_end(&evidence).filter(|_| is_complete) {
+        let is_complete = self.add_pieces(grant, &mut input).await.is_some();
+        match seal::choose_end(&input).filter(|_| is_complete) {
             Some(_) if hearing.is_waiting(runtime::now()) => {}
             Some(verdict) => {
                 let seal = Command::Seal { lease: id, verdict, next: self.place_successor(id) };
                 return self.propose_placed(id.file, seal).await.is_ok();
             }
-            None if stage == Stage::Skipped => self.offer_verified(grant, &evidence),
+            None if stage == Stage::Skipped => self.offer_verified(grant, &input),
             None if runtime::now() >= runs_out => {
                 runtime::cover("a lease that can't be sealed is skipped");
                 tracing::warn!(lease = %id, "a lease can't be sealed until more of its servers are back");
@@ -133,15 +133,15 @@ impl Leader {
     }
 
     /// A seal that rests on disks alone mustn't stop at a bad frame which another of them has whole.
-    async fn add_pieces(&self, grant: &Grant, evidence: &mut Evidence) -> Option<()> {
-        let heard = (0..3).filter(|replica| matches!(evidence.witnesses[*replica], Witness::Heard(_)));
+    async fn add_pieces(&self, grant: &Grant, input: &mut SealInput) -> Option<()> {
+        let heard = (0..3).filter(|replica| matches!(input.reports[*replica], ReplicaReport::Replied(_)));
         let disks: Vec<_> = heard.map(|replica| grant.disks[replica]).collect();
-        while evidence.rests_on_disks()
-            && evidence.pieced.last().is_none_or(|chunk| chunk.padded)
-            && let Some(prefix) = evidence.longest_of(evidence.pieced.len())
+        while input.all_restarted_or_destroyed()
+            && input.merged.last().is_none_or(|chunk| chunk.padded)
+            && let Some(prefix) = input.longest_of(input.merged.len())
         {
-            let handle = grant.lease.id.handle(evidence.index(evidence.pieced.len()));
-            evidence.pieced.push(self.piece_together(handle, &disks, prefix, u32::MAX).await?);
+            let handle = grant.lease.id.handle(input.index(input.merged.len()));
+            input.merged.push(self.merge_replicas(handle, &disks, prefix, u32::MAX).await?);
         }
         Some(())
     }
@@ -169,10 +169,10 @@ impl Leader {
     /// a lease that is ending. An earlier leader's renewals were all asked for before this leader epoch began (S3).
     fn when_it_runs_out(&self, grant: &Grant) -> Instant {
         self.read(|catalog| {
-            let (roster, primary) =
-                (self.roster.read(), catalog.server_run_by(grant.lease.primary().incarnation));
-            let renewed = match primary.and_then(|primary| roster.presence(primary)) {
-                Some(presence) => presence.last_heard.unwrap_or(self.began),
+            let (registry, primary) =
+                (self.registry.read(), catalog.server_run_by(grant.lease.primary().incarnation));
+            let renewed = match primary.and_then(|primary| registry.state_of(primary)) {
+                Some(state) => state.last_heard.unwrap_or(self.began),
                 None => runtime::now(),
             };
             renewed + catalog.settings().lease_duration_max()
@@ -180,10 +180,10 @@ impl Leader {
     }
 
     /// Only once the file has gone on past this lease, so that no offset that a reader saw is ever used again.
-    fn offer_verified(&self, grant: &Grant, evidence: &Evidence) {
+    fn offer_verified(&self, grant: &Grant, input: &SealInput) {
         let lease = &grant.lease;
         let chunks = self.read(|catalog| {
-            let describe = |(index, kept): (u32, seal::Kept)| Chunk {
+            let describe = |(index, kept): (u32, seal::SealedChunk)| Chunk {
                 handle: lease.id.handle(ChunkIndex(index)),
                 version: lease.id.version,
                 digest: kept.digest,
@@ -193,7 +193,7 @@ impl Leader {
                     .collect(),
                 provisional: true,
             };
-            (lease.unrecorded.0..lease.limit.0).zip(seal::verified(evidence)).map(describe).collect()
+            (lease.unrecorded.0..lease.limit.0).zip(seal::verified(input)).map(describe).collect()
         });
         self.wards.lock().get_mut(&lease.id).expect("this is its steward").verified = chunks;
     }

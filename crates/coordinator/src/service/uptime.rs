@@ -39,7 +39,7 @@ impl Leader {
 
     fn next_mark(&self, catalog: &Catalog) -> Option<Command> {
         let uptime = self.clock.uptime();
-        let changes = self.roster.read().downtime_changes(catalog, runtime::now(), uptime);
+        let changes = self.registry.read().downtime_changes(catalog, runtime::now(), uptime);
         if !changes.is_empty() {
             return Some(Command::SetDownSince(changes));
         }

@@ -1,12 +1,12 @@
 //! What a leader knows of the servers beyond the catalog: who is up, who can be trusted, and who is busy.
 //!
-//! Only [`downtime`] is replicated. A promise rests only on [`Presence::last_heard`], from which a lease is taken to
+//! Only [`downtime`] is replicated. A promise rests only on [`ServerState::last_heard`], from which a lease is taken to
 //! run out (S3). No IO: time is an argument.
 
-mod blame;
-mod bookings;
 mod copysets;
 mod downtime;
+mod lease_load;
+mod penalties;
 mod placement;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,16 +18,16 @@ use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbea
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
-use self::blame::Conduct;
-use self::bookings::Bookings;
 use self::copysets::Copysets;
+use self::lease_load::Bookings;
+use self::penalties::Conduct;
 use crate::Config;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
 
-pub struct Roster {
+pub struct ServerRegistry {
     config: Config,
     chunk_bytes: u64,
-    presences: BTreeMap<ServerNumber, Presence>,
+    states: BTreeMap<ServerNumber, ServerState>,
     /// The disks that are present.
     shelves: FxHashMap<DiskNumber, Shelf>,
     /// Silence before this says nothing about a server, since nobody was listening.
@@ -41,7 +41,7 @@ pub struct Roster {
 }
 
 /// One chunkserver, as this leader has found it.
-pub struct Presence {
+pub struct ServerState {
     pub server: Arc<Server>,
     /// `None` if not since the election, which isn't the same as missing.
     pub last_heard: Option<Instant>,
@@ -78,37 +78,37 @@ struct Shelf {
     report: Option<DiskReport>,
 }
 
-impl Roster {
+impl ServerRegistry {
     pub fn new(catalog: &Catalog, config: Config, now: Instant) -> Self {
-        let mut roster = Self {
+        let mut registry = Self {
             // Servers have to find the new leader before they can be heard.
             listening_since: now + config.heartbeat_timeout,
             last_tick: now,
             config,
             chunk_bytes: catalog.chunk_size().bytes().into(),
-            presences: BTreeMap::new(),
+            states: BTreeMap::new(),
             shelves: FxHashMap::default(),
             copysets: Copysets::default(),
             benched: BTreeSet::new(),
             cramped: BTreeSet::new(),
             bookings: Bookings::default(),
         };
-        catalog.servers().for_each(|(number, _)| roster.follow_server(catalog, number, now));
-        roster.inherit_downtime(catalog);
-        catalog.leases().for_each(|grant| roster.follow_file(catalog, grant.lease.id.file));
-        roster
+        catalog.servers().for_each(|(number, _)| registry.refresh_server(catalog, number, now));
+        registry.inherit_downtime(catalog);
+        catalog.leases().for_each(|grant| registry.refresh_lease_load(catalog, grant.lease.id.file));
+        registry
     }
 
-    pub fn presence(&self, number: ServerNumber) -> Option<&Presence> {
-        self.presences.get(&number)
+    pub fn state_of(&self, number: ServerNumber) -> Option<&ServerState> {
+        self.states.get(&number)
     }
 
-    pub fn presences(&self) -> impl Iterator<Item = (ServerNumber, &Presence)> {
-        self.presences.iter().map(|(number, presence)| (*number, presence))
+    pub fn states(&self) -> impl Iterator<Item = (ServerNumber, &ServerState)> {
+        self.states.iter().map(|(number, state)| (*number, state))
     }
 
     /// From the last heartbeat of the process that now runs the disk.
-    pub fn report(&self, disk: DiskNumber) -> Option<&DiskReport> {
+    pub fn disk_report(&self, disk: DiskNumber) -> Option<&DiskReport> {
         self.shelves.get(&disk)?.report.as_ref()
     }
 
@@ -116,65 +116,63 @@ impl Roster {
     pub fn is_up(&self, disk: DiskNumber) -> bool {
         self.shelves.get(&disk).is_some_and(|shelf| {
             let failed = shelf.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
-            !failed && !self.presences[&shelf.server].missing
+            !failed && !self.states[&shelf.server].missing
         })
     }
 
     /// Whether the disk is up, and its server hasn't been accused since it was last heard from.
-    pub fn is_answering(&self, disk: DiskNumber) -> bool {
-        self.is_up(disk) && !self.presences[&self.shelves[&disk].server].doubted
+    pub fn is_responsive(&self, disk: DiskNumber) -> bool {
+        self.is_up(disk) && !self.states[&self.shelves[&disk].server].doubted
     }
 
     /// Takes in what the catalog now says about a server.
-    pub fn follow_server(&mut self, catalog: &Catalog, number: ServerNumber, now: Instant) {
+    pub fn refresh_server(&mut self, catalog: &Catalog, number: ServerNumber, now: Instant) {
         self.set_fitness(number, Fitness::Out);
-        let before = self.presences.remove(&number);
+        let before = self.states.remove(&number);
         let mut reports = BTreeMap::new();
-        for disk in before.iter().flat_map(|presence| &presence.server.disks) {
+        for disk in before.iter().flat_map(|state| &state.server.disks) {
             if self.shelves.get(disk).is_some_and(|shelf| shelf.server == number) {
                 reports.extend(self.shelves.remove(disk).and_then(|shelf| Some((*disk, shelf.report?))));
             }
         }
         let Some(server) = catalog.server(number).cloned() else { return };
-        let presence = match before {
-            Some(same) if same.server.incarnation == server.incarnation => Presence { server, ..same },
+        let state = match before {
+            Some(same) if same.server.incarnation == server.incarnation => ServerState { server, ..same },
             // A restart is a fresh chance, but a server that keeps failing is benched for longer each time.
             earlier => {
                 reports.clear();
-                Presence::new(server, earlier.map(|presence| presence.conduct).unwrap_or_default(), now)
+                ServerState::new(server, earlier.map(|state| state.conduct).unwrap_or_default(), now)
             }
         };
-        for disk in
-            presence.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
+        for disk in state.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
         {
             let shelf = Shelf { id: catalog.disk(*disk).id, server: number, report: reports.remove(disk) };
             self.shelves.insert(*disk, shelf);
         }
-        self.presences.insert(number, presence);
+        self.states.insert(number, state);
         self.review(number, now);
     }
 
     /// Notes a sign of life.
     pub fn greet(&mut self, number: ServerNumber, now: Instant) {
-        if let Some(presence) = self.presences.get_mut(&number) {
-            if std::mem::take(&mut presence.missing) {
-                tracing::info!(server = %presence.server.addr, "a missing server is back");
+        if let Some(state) = self.states.get_mut(&number) {
+            if std::mem::take(&mut state.missing) {
+                tracing::info!(server = %state.server.addr, "a missing server is back");
             }
-            (presence.last_heard, presence.doubted, presence.in_failed_rack) = (Some(now), false, false);
+            (state.last_heard, state.doubted, state.in_failed_rack) = (Some(now), false, false);
             self.review(number, now);
         }
     }
 
-    /// `false` if the heartbeat is from a process that the roster doesn't know.
-    pub fn hear(&mut self, number: ServerNumber, heartbeat: &Heartbeat, now: Instant) -> bool {
-        let presence = self.presences.get_mut(&number);
-        let Some(presence) = presence.filter(|presence| presence.server.incarnation == heartbeat.incarnation)
-        else {
+    /// `false` if the heartbeat is from a process that the registry doesn't know.
+    pub fn handle_heartbeat(&mut self, number: ServerNumber, heartbeat: &Heartbeat, now: Instant) -> bool {
+        let state = self.states.get_mut(&number);
+        let Some(state) = state.filter(|state| state.server.incarnation == heartbeat.incarnation) else {
             return false;
         };
-        presence.leaving = heartbeat.leaving;
-        presence.failed_disks.clone_from(&heartbeat.failed_disks);
-        for disk in &presence.server.disks {
+        state.leaving = heartbeat.leaving;
+        state.failed_disks.clone_from(&heartbeat.failed_disks);
+        for disk in &state.server.disks {
             if let Some(shelf) = self.shelves.get_mut(disk) {
                 let report = heartbeat.disks.iter().find(|report| report.disk == shelf.id);
                 shelf.report = report.cloned().map(DiskReport::clamped);
@@ -197,13 +195,13 @@ impl Roster {
         }
         self.last_tick = now;
         let mut gone = Vec::new();
-        for (number, presence) in self.presences.iter_mut().filter(|(_, presence)| !presence.missing) {
-            let silence = now - self.listening_since.max(presence.last_heard.unwrap_or(presence.known_since));
+        for (number, state) in self.states.iter_mut().filter(|(_, state)| !state.missing) {
+            let silence = now - self.listening_since.max(state.last_heard.unwrap_or(state.known_since));
             // The time to find a new leader is allowed once, and not again at each election.
-            let was_silent = presence.last_heard.is_none() && !presence.inherited_silence.is_zero();
-            presence.missing = silence > self.config.heartbeat_timeout
-                || (was_silent && presence.silence(now) > 2 * self.config.heartbeat_timeout);
-            gone.extend(presence.missing.then_some(*number));
+            let was_silent = state.last_heard.is_none() && !state.inherited_silence.is_zero();
+            state.missing = silence > self.config.heartbeat_timeout
+                || (was_silent && state.silence(now) > 2 * self.config.heartbeat_timeout);
+            gone.extend(state.missing.then_some(*number));
         }
         for number in self.benched.iter().chain(&gone).copied().collect::<Vec<_>>() {
             self.review(number, now);
@@ -219,7 +217,7 @@ impl Roster {
     pub fn should_vacate(&self, disk: DiskNumber) -> bool {
         self.shelves.get(&disk).is_some_and(|shelf| {
             let nearly_full = shelf.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve(it) / 2);
-            nearly_full || self.presences[&shelf.server].wants_out()
+            nearly_full || self.states[&shelf.server].wants_out()
         })
     }
 
@@ -233,19 +231,19 @@ impl Roster {
     }
 
     /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a notification soon shows that.
-    pub fn has_room(&self, disk: DiskNumber) -> bool {
+    pub fn has_space(&self, disk: DiskNumber) -> bool {
         let roomy = |it: &DiskReport| it.health == DiskHealth::Healthy && it.free_bytes >= self.reserve(it);
         self.shelves.get(&disk).is_some_and(|shelf| shelf.report.as_ref().is_none_or(roomy))
     }
 
     fn review(&mut self, number: ServerNumber, now: Instant) {
-        let presence = &self.presences[&number];
-        let disks = || presence.server.disks.iter().copied();
-        let fitness = if presence.doubted || presence.wants_out() || !disks().any(|disk| self.is_up(disk)) {
+        let state = &self.states[&number];
+        let disks = || state.server.disks.iter().copied();
+        let fitness = if state.doubted || state.wants_out() || !disks().any(|disk| self.is_up(disk)) {
             Fitness::Out
-        } else if !disks().any(|disk| self.has_room(disk)) {
+        } else if !disks().any(|disk| self.has_space(disk)) {
             Fitness::Cramped
-        } else if now < presence.benched_until || presence.in_failed_rack {
+        } else if now < state.benched_until || state.in_failed_rack {
             Fitness::Benched
         } else {
             Fitness::Fit
@@ -254,17 +252,17 @@ impl Roster {
     }
 
     fn set_fitness(&mut self, number: ServerNumber, fitness: Fitness) {
-        let Some(presence) = self.presences.get_mut(&number).filter(|it| it.fitness != fitness) else {
+        let Some(state) = self.states.get_mut(&number).filter(|it| it.fitness != fitness) else {
             return;
         };
-        match std::mem::replace(&mut presence.fitness, fitness) {
-            Fitness::Fit => self.copysets.remove(number, &presence.server.rack),
+        match std::mem::replace(&mut state.fitness, fitness) {
+            Fitness::Fit => self.copysets.remove(number, &state.server.rack),
             Fitness::Benched => _ = self.benched.remove(&number),
             Fitness::Cramped => _ = self.cramped.remove(&number),
             Fitness::Out => {}
         }
         match fitness {
-            Fitness::Fit => self.copysets.insert(number, &presence.server.rack),
+            Fitness::Fit => self.copysets.insert(number, &state.server.rack),
             Fitness::Benched => _ = self.benched.insert(number),
             Fitness::Cramped => _ = self.cramped.insert(number),
             Fitness::Out => {}
@@ -272,7 +270,7 @@ impl Roster {
     }
 }
 
-impl Presence {
+impl ServerState {
     fn new(server: Arc<Server>, conduct: Conduct, now: Instant) -> Self {
         Self {
             server,

@@ -6,25 +6,25 @@ use serde::{Deserialize, Serialize};
 
 /// What is known from one of a lease's three replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Witness {
+pub enum ReplicaReport {
     /// Nothing yet. However long that lasts, silence isn't loss.
     Silent,
     /// Its server has shown a new disk, or an operator has declared it destroyed.
     Destroyed,
-    Heard(FenceReply),
+    Replied(FenceReply),
 }
 
-impl Witness {
+impl ReplicaReport {
     fn live(&self) -> Option<(Offset, &[ChunkDigest])> {
         match self {
-            Self::Heard(FenceReply::Live { commit, chunks }) => Some((*commit, chunks)),
+            Self::Replied(FenceReply::Live { commit, chunks }) => Some((*commit, chunks)),
             _ => None,
         }
     }
 
     fn chunks(&self) -> &[ChunkDigest] {
         match self {
-            Self::Heard(FenceReply::Live { chunks, .. } | FenceReply::Restarted { chunks }) => chunks,
+            Self::Replied(FenceReply::Live { chunks, .. } | FenceReply::Restarted { chunks }) => chunks,
             Self::Silent | Self::Destroyed => &[],
         }
     }
@@ -37,29 +37,29 @@ impl Witness {
 
 /// All that the decision rests on.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Evidence {
+pub struct SealInput {
     pub chunk_size: ChunkSize,
     /// The chunk that every testimony starts at.
     pub from: ChunkIndex,
     /// The highest commit mark that the coordinator had been told of.
     pub commit: Offset,
-    pub witnesses: [Witness; 3],
-    /// Each chunk as far as the witnesses hold it between them, frame by frame, if that has been looked into.
-    pub pieced: Vec<ChunkDigest>,
+    pub reports: [ReplicaReport; 3],
+    /// Each chunk as far as the reports hold it between them, frame by frame, if that has been looked into.
+    pub merged: Vec<ChunkDigest>,
 }
 
 /// The decision.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Verdict {
+pub struct SealDecision {
     pub end: Offset,
     /// The highest commit mark that anyone reported. No later seal may end below it (S13).
     pub commit: Offset,
-    /// Consecutive from [`Evidence::from`] on. None is empty, and all but the last are padded.
-    pub chunks: Vec<Kept>,
+    /// Consecutive from [`SealInput::from`] on. None is empty, and all but the last are padded.
+    pub chunks: Vec<SealedChunk>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Kept {
+pub struct SealedChunk {
     pub digest: ChunkDigest,
     /// Wholly below a commit mark, so it keeps the lease's version. The others get the seal's (S11).
     pub finished: bool,
@@ -72,22 +72,21 @@ pub struct Kept {
 /// Every acknowledged byte was synced on all three replicas, and a process that never stopped can't have
 /// forgotten that, so its report is never short. A restarted one's may be, so without a live witness it takes
 /// the longest of all that could still exist.
-pub fn choose_end(evidence: &Evidence) -> Option<Verdict> {
-    let witnesses = &evidence.witnesses;
-    let live = || witnesses.iter().filter_map(Witness::live);
-    let shortest_live = live()
-        .map(|(_, chunks)| unbroken(chunks.iter().copied()))
-        .min_by_key(|chunks| evidence.end_of(chunks));
-    let chunks = shortest_live.or_else(|| evidence.rests_on_disks().then(|| longest(evidence)))?;
+pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
+    let reports = &input.reports;
+    let live = || reports.iter().filter_map(ReplicaReport::live);
+    let shortest_live =
+        live().map(|(_, chunks)| unbroken(chunks.iter().copied())).min_by_key(|chunks| input.end_of(chunks));
+    let chunks = shortest_live.or_else(|| input.all_restarted_or_destroyed().then(|| longest(input)))?;
 
-    let commit = live().map(|(commit, _)| commit).fold(evidence.commit, Offset::max);
-    let end = evidence.end_of(&chunks);
-    (end >= commit).then(|| Verdict { end, commit, chunks: evidence.keep(chunks, commit) })
+    let commit = live().map(|(commit, _)| commit).fold(input.commit, Offset::max);
+    let end = input.end_of(&chunks);
+    (end >= commit).then(|| SealDecision { end, commit, chunks: input.keep(chunks, commit) })
 }
 
 /// What a replica says of the frames that follow a prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rest {
+pub enum Continuation {
     /// They verify this far, which is the prefix itself if it has no good frame there.
     Verified(ChunkDigest),
     /// It has none, but it knows that it may have lost some. That says as little as a destroyed disk does.
@@ -98,26 +97,26 @@ pub enum Rest {
 
 /// The furthest that any replica carries `prefix`. That is `prefix` itself only if the chunk ends there, and `None`
 /// while some replica might have the next frame, or none can say that there never was one.
-pub fn extend(prefix: ChunkDigest, answers: &[Rest]) -> Option<ChunkDigest> {
+pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDigest> {
     let verified = answers.iter().filter_map(|answer| match answer {
-        Rest::Verified(digest) => Some(*digest),
-        Rest::Lost | Rest::Unknown => None,
+        Continuation::Verified(digest) => Some(*digest),
+        Continuation::Lost | Continuation::Unknown => None,
     });
     let longest = verified.max_by_key(|digest| digest.length)?;
     if longest.length > prefix.length {
         Some(longest)
     } else {
-        (!answers.contains(&Rest::Unknown)).then_some(prefix)
+        (!answers.contains(&Continuation::Unknown)).then_some(prefix)
     }
 }
 
-/// What the witnesses heard so far have verified between them, for readers of a lease whose seal is overdue.
-pub fn verified(evidence: &Evidence) -> Vec<Kept> {
-    evidence.keep(longest(&Evidence { pieced: Vec::new(), ..evidence.clone() }), Offset(0))
+/// What the reports heard so far have verified between them, for readers of a lease whose seal is overdue.
+pub fn verified(input: &SealInput) -> Vec<SealedChunk> {
+    input.keep(longest(&SealInput { merged: Vec::new(), ..input.clone() }), Offset(0))
 }
 
-fn longest(evidence: &Evidence) -> Vec<ChunkDigest> {
-    unbroken((0..).map_while(|nth| evidence.longest_of(nth)))
+fn longest(input: &SealInput) -> Vec<ChunkDigest> {
+    unbroken((0..).map_while(|nth| input.longest_of(nth)))
 }
 
 /// Stops at the first chunk that isn't whole. Keeping a later one would put a hole in a writer's order, and
@@ -129,17 +128,18 @@ fn unbroken(chunks: impl Iterator<Item = ChunkDigest>) -> Vec<ChunkDigest> {
         .collect()
 }
 
-impl Evidence {
+impl SealInput {
     /// Whether there is no live witness, and nobody left to wait for.
-    pub fn rests_on_disks(&self) -> bool {
-        let is_final = |witness: &Witness| *witness != Witness::Silent && witness.live().is_none();
-        self.witnesses.iter().all(is_final) && self.witnesses.iter().any(|it| *it != Witness::Destroyed)
+    pub fn all_restarted_or_destroyed(&self) -> bool {
+        let is_final =
+            |witness: &ReplicaReport| *witness != ReplicaReport::Silent && witness.live().is_none();
+        self.reports.iter().all(is_final) && self.reports.iter().any(|it| *it != ReplicaReport::Destroyed)
     }
 
     /// The most that is known to be left of the `nth` chunk.
     pub fn longest_of(&self, nth: usize) -> Option<ChunkDigest> {
-        let replicas = self.witnesses.iter().filter_map(|witness| witness.chunks().get(nth));
-        replicas.chain(self.pieced.get(nth)).max_by_key(|digest| digest.length).copied()
+        let replicas = self.reports.iter().filter_map(|witness| witness.chunks().get(nth));
+        replicas.chain(self.merged.get(nth)).max_by_key(|digest| digest.length).copied()
     }
 
     pub fn index(&self, nth: usize) -> ChunkIndex {
@@ -153,17 +153,18 @@ impl Evidence {
         }
     }
 
-    fn keep(&self, chunks: Vec<ChunkDigest>, commit: Offset) -> Vec<Kept> {
+    fn keep(&self, chunks: Vec<ChunkDigest>, commit: Offset) -> Vec<SealedChunk> {
         // A chunk that only exists in pieces has to be mended, and provisional chunks are consecutive.
         let mut all_held = true;
         let keep = |(nth, digest): (usize, ChunkDigest)| {
-            all_held &= self.witnesses.iter().any(|replica| replica.covers(nth, &digest));
+            all_held &= self.reports.iter().any(|replica| replica.covers(nth, &digest));
             let finished =
                 all_held && digest.padded && self.chunk_size.end_of(self.index(nth), &digest) <= commit;
             // A silent replica synced every finished chunk too, and has said nothing to the contrary.
-            let holds =
-                |replica: &Witness| replica.covers(nth, &digest) || (finished && *replica == Witness::Silent);
-            Kept { digest, finished, held: self.witnesses.each_ref().map(holds) }
+            let holds = |replica: &ReplicaReport| {
+                replica.covers(nth, &digest) || (finished && *replica == ReplicaReport::Silent)
+            };
+            SealedChunk { digest, finished, held: self.reports.each_ref().map(holds) }
         };
         chunks.into_iter().enumerate().map(keep).collect()
     }

@@ -15,8 +15,8 @@ use rustc_hash::FxHashMap;
 
 use super::{HandOverCause, Leader};
 use crate::Config;
-use crate::backoff::Backoff;
 use crate::catalog::{Command, Grant, ServerNumber, Stage};
+use crate::failure_streak::FailureStreak;
 
 const LATENESS_FORGIVEN: u32 = 2;
 const MOVES_FORGIVEN: u32 = 3;
@@ -34,9 +34,9 @@ pub struct Complaints {
 
 #[derive(Default)]
 struct History {
-    lateness: Backoff,
+    lateness: FailureStreak,
     /// Leases ended because a client couldn't reach the primary.
-    moves: Backoff,
+    moves: FailureStreak,
     /// Those primaries, oldest first.
     shunned: Vec<ServerNumber>,
 }
@@ -112,7 +112,7 @@ impl Leader {
         let suspect =
             grant.lease.replicas.iter().position(|replica| replica.incarnation == report_failure.suspect);
         if is_slow
-            && suspect.is_some_and(|replica| self.roster.read().is_stalled_with_spare(grant.disks[replica]))
+            && suspect.is_some_and(|replica| self.registry.read().is_stalled_with_spare(grant.disks[replica]))
         {
             // Waiting is for a load that the whole cluster shares, and this is one disk's trouble.
             return self
@@ -145,8 +145,8 @@ impl Leader {
     /// which a failover would only have the writers send again.
     fn is_swamped(&self, grant: &Grant, suspect: Incarnation) -> bool {
         let replica = grant.lease.replicas.iter().position(|replica| replica.incarnation == suspect);
-        let roster = self.roster.read();
-        replica.and_then(|replica| roster.report(grant.disks[replica])).is_some_and(|report| {
+        let registry = self.registry.read();
+        replica.and_then(|replica| registry.disk_report(grant.disks[replica])).is_some_and(|report| {
             let backlog_bytes = report.append_bytes_per_second as f64 * report.append_latency.as_secs_f64();
             backlog_bytes >= self.config.overloaded_bytes as f64
         })
@@ -162,7 +162,7 @@ impl Leader {
         };
         // When most servers are called slow it is the load, and a lease is as well off where it is.
         let server = self.read(|catalog| catalog.server_run_by(*suspect));
-        let futile = *cause == Cause::Slow && server.is_some_and(|it| self.roster.read().cannot_spare(it));
+        let futile = *cause == Cause::Slow && server.is_some_and(|it| self.registry.read().cannot_spare(it));
         let young = self.wards.lock().get(lease).is_none_or(|ward| now - ward.since < at_most);
         !(futile && young) && self.complaints.lock().heeds_lateness(lease.file, at_most, now, config)
     }
@@ -231,7 +231,7 @@ impl Leader {
             let incarnations = grant.lease.replicas.iter().map(|replica| replica.incarnation);
             let replicas =
                 incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == suspect)));
-            self.roster.write().blame(&replicas.collect::<Vec<_>>(), granted, runtime::now());
+            self.registry.write().penalize(&replicas.collect::<Vec<_>>(), granted, runtime::now());
         });
     }
 }

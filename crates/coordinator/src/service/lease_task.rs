@@ -123,7 +123,7 @@ impl Leader {
     /// sending them, or still waiting for us, is only busy, and accusing it would bench a sound server.
     async fn until_silent(&self, replica: &ReplicaSlot, time: Duration) {
         let server = self.read(|catalog| catalog.server_run_by(replica.incarnation));
-        let last_heard = || self.roster.read().presence(server?)?.last_heard;
+        let last_heard = || self.registry.read().state_of(server?)?.last_heard;
         loop {
             let before = last_heard();
             runtime::sleep(time).await;

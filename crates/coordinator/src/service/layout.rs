@@ -56,8 +56,8 @@ impl Leader {
 
     fn layout(&self, locate: &Locate) -> Result<Layout, Refusal> {
         self.read(|catalog| {
-            let roster = self.roster.read();
-            catalog.layout(locate, |disk| roster.is_answering(disk))
+            let registry = self.registry.read();
+            catalog.layout(locate, |disk| registry.is_responsive(disk))
         })
     }
 

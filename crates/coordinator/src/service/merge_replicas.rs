@@ -9,14 +9,14 @@ use rpc::CallError;
 
 use super::Leader;
 use crate::catalog::DiskNumber;
-use crate::seal::{self, Rest};
+use crate::lease::seal::{self, Continuation};
 
 const EXAMINE_TIME: Duration = Duration::from_secs(10);
 
 impl Leader {
     /// Carries a verified prefix on through whichever of `disks` has the next frame, until none has, or it is
     /// `at_most` long. `None` while that can't be known.
-    pub async fn piece_together(
+    pub async fn merge_replicas(
         &self,
         handle: Handle,
         disks: &[DiskNumber],
@@ -25,19 +25,21 @@ impl Leader {
     ) -> Option<ChunkDigest> {
         while !disks.is_empty() && !prefix.padded {
             let ask = async |disk: &DiskNumber| {
-                let Some(holder) = self.read(|catalog| catalog.holder(*disk)) else { return Rest::Unknown };
+                let Some(holder) = self.read(|catalog| catalog.holder(*disk)) else {
+                    return Continuation::Unknown;
+                };
                 let order = ExamineRest { disk: holder.disk, handle, after: prefix, at_most };
                 match self.fences.call(&holder.addr, &order, EXAMINE_TIME).await {
-                    Ok(verified) => Rest::Verified(verified),
-                    Err(CallError::Refused(Refusal::Incomplete)) => Rest::Lost,
-                    Err(_) => Rest::Unknown,
+                    Ok(verified) => Continuation::Verified(verified),
+                    Err(CallError::Refused(Refusal::Incomplete)) => Continuation::Lost,
+                    Err(_) => Continuation::Unknown,
                 }
             };
             let longer = seal::extend(prefix, &join_all(disks.iter().map(ask)).await)?;
             if longer == prefix {
                 break;
             }
-            runtime::cover("a chunk is pieced together from rotten replicas");
+            runtime::cover("a chunk is merged together from rotten replicas");
             prefix = longer;
         }
         Some(prefix)

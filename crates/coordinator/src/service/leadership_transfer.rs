@@ -2,7 +2,7 @@
 //!
 //! Raft keeps a leader for as long as its quorum answers. A server that can't get through to it comes back to the
 //! other members again and again, so the sign is that they turn away far more servers than the leader sees.
-//! Clients have no say: followers [relay](crate::relay) for those that can't reach the leader.
+//! Clients have no say: followers [relay](super::relay) for those that can't reach the leader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

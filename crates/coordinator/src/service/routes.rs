@@ -11,13 +11,13 @@ use protocol::stats::CoordinatorStats;
 use protocol::{Access, Addr, Authorization, Principal, Refusal, Request, TokenId};
 use rpc::{Guard, Identity, Router};
 
+use super::Leader;
+use super::relay::Relay;
 use crate::Config;
 use crate::catalog::Catalog;
-use crate::leader::Leader;
-use crate::relay::Relay;
 use crate::repair::operator;
 
-pub(crate) struct Office {
+pub(crate) struct CoordinatorService {
     /// `None` once the coordinator is dropped. Connections outlive it, and mustn't keep the member running.
     consensus: RwLock<Option<Consensus<Catalog>>>,
     leader: RwLock<Option<Arc<Leader>>>,
@@ -25,7 +25,7 @@ pub(crate) struct Office {
     relay: Relay,
 }
 
-impl Office {
+impl CoordinatorService {
     pub fn new(consensus: Consensus<Catalog>, identity: &Identity) -> Self {
         Self {
             consensus: RwLock::new(Some(consensus)),
@@ -36,7 +36,7 @@ impl Office {
     }
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
-        router.call(self, |office, CountServerCalls| async move { Ok(office.server_call_count()) });
+        router.call(self, |service, CountServerCalls| async move { Ok(service.server_call_count()) });
         self.route(router, Leader::who_leads);
 
         self.route_as(router, Leader::open);
@@ -114,15 +114,16 @@ impl Office {
         router: &mut Router,
         answer: impl Fn(Arc<Leader>, R, Principal) -> F + Copy + Send + Sync + 'static,
     ) {
-        router.call_as(self, move |office, request: R, principal| office.answer(answer, request, principal));
-        router.call_as(self, move |office, Relayed::<R> { hop, request }, principal| async move {
+        router
+            .call_as(self, move |service, request: R, principal| service.answer(answer, request, principal));
+        router.call_as(self, move |service, Relayed::<R> { hop, request }, principal| async move {
             match hop {
                 Hop::ToFollower { leader } => {
-                    office.relay.forward(&leader, request, principal, || office.not_leader()).await
+                    service.relay.forward(&leader, request, principal, || service.not_leader()).await
                 }
                 Hop::ToLeader { principal } => {
-                    office.leader()?.authorise(principal.token(), request.access())?;
-                    office.answer(answer, request, principal).await
+                    service.leader()?.authorise(principal.token(), request.access())?;
+                    service.answer(answer, request, principal).await
                 }
             }
         });
@@ -174,8 +175,8 @@ impl Office {
             match Leader::begin(consensus.clone(), leadership, &addr, &identity, &config).await {
                 Ok(leader) => {
                     *self.leader.write() = Some(leader.clone());
-                    let office = self.clone();
-                    leader.spawn(leader.clone().stay_within_reach(move || office.server_call_count()));
+                    let service = self.clone();
+                    leader.spawn(leader.clone().stay_within_reach(move || service.server_call_count()));
                     leader.epoch().await;
                     *self.leader.write() = None;
                 }
@@ -192,7 +193,7 @@ impl Office {
     }
 }
 
-impl Guard for Office {
+impl Guard for CoordinatorService {
     fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal> {
         let Authorization::Token(key) = authorization else {
             return Err(Refusal::Unauthenticated("a coordinator takes tokens, not passes".to_owned()));

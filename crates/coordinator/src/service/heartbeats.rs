@@ -19,15 +19,15 @@ impl Leader {
         let is_known = self.read(|catalog| {
             let number = catalog.server_run_by(heartbeat.incarnation);
             number.is_some_and(|number| {
-                let mut roster = self.roster.write();
-                if let Some(presence) = roster.presence(number).filter(|presence| presence.missing) {
-                    self.reconnect(&presence.server.addr);
+                let mut registry = self.registry.write();
+                if let Some(state) = registry.state_of(number).filter(|state| state.missing) {
+                    self.reconnect(&state.server.addr);
                 }
-                roster.hear(number, &heartbeat, runtime::now())
+                registry.handle_heartbeat(number, &heartbeat, runtime::now())
             })
         });
         if let Some(appends) = heartbeat.appends.as_ref().filter(|_| is_known) {
-            self.chronicle.lock().note(appends, self.began.elapsed());
+            self.traffic_history.lock().note(appends, self.began.elapsed());
         }
         let known = |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
         let confirmed = if is_known && self.is_routine(&heartbeat) {
@@ -81,10 +81,10 @@ impl Leader {
             DiskHealth::Full => Reason::DiskFull,
             DiskHealth::Healthy if report.damaged.iter().any(is_open) => Reason::Damaged,
             DiskHealth::Healthy => {
-                let roster = self.roster.read();
-                let cause = if roster.should_vacate(grant.disks[replica]) {
+                let registry = self.registry.read();
+                let cause = if registry.should_vacate(grant.disks[replica]) {
                     HandOverCause::Vacating
-                } else if roster.can_spread() && catalog.racks_of(grant) == 1 {
+                } else if registry.can_spread() && catalog.racks_of(grant) == 1 {
                     HandOverCause::OneRack
                 } else {
                     return None;
@@ -98,10 +98,10 @@ impl Leader {
     /// Ends the leases of servers that go missing. Replicas usually accuse one long before this, unless it is
     /// cut off from the coordinator alone, or all three are gone.
     pub(super) async fn keep_watch(self: Arc<Self>) {
-        let interval = self.roster.read().tick_interval();
+        let interval = self.registry.read().tick_interval();
         loop {
             let now = runtime::now();
-            let missing = self.roster.write().tick(now);
+            let missing = self.registry.write().tick(now);
             missing.into_iter().for_each(|number| self.read(|catalog| self.give_up_on(catalog, number)));
             self.complaints.lock().forget_old(now, &self.config);
             self.news.forget_unawaited();

@@ -29,7 +29,7 @@ impl Leader {
             // A leader that has stopped can't register it, but shouldn't tell the operator that it is down.
             if let Some(number) = self.check_history().err().and(self.read(|it| it.server_at(&register.addr)))
             {
-                self.roster.write().greet(number, runtime::now());
+                self.registry.write().greet(number, runtime::now());
             }
         })?;
         let incarnation = register.incarnation;
@@ -40,7 +40,7 @@ impl Leader {
         }
         self.read(|catalog| {
             if let Some(number) = catalog.server_run_by(incarnation) {
-                self.roster.write().greet(number, runtime::now());
+                self.registry.write().greet(number, runtime::now());
             }
             Ok(Registered { cluster: self.cluster(), chunk_size: catalog.chunk_size() })
         })
@@ -61,7 +61,7 @@ impl Leader {
     async fn check_for_clones(&self, register: &Register) -> Result<(), Refusal> {
         for id in &register.disks {
             let rival = self.read(|catalog| {
-                let disk = catalog.disk_number(*id).filter(|disk| self.roster.read().is_up(*disk))?;
+                let disk = catalog.disk_number(*id).filter(|disk| self.registry.read().is_up(*disk))?;
                 catalog.server(catalog.disk(disk).server).filter(|it| it.addr != register.addr).cloned()
             });
             let Some(rival) = rival.filter(|rival| rival.incarnation != register.incarnation) else {

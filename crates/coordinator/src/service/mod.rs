@@ -3,28 +3,29 @@
 //! Each lease has a [`steward`], a task that sees it from grant to seal. Everything else proposes a command,
 //! and [`Leader::notice`] wakes whoever is waiting on what that changed.
 //!
-//! Locks are taken in this order: the catalog, then the roster, then any other.
+//! Locks are taken in this order: the catalog, then the registry, then any other.
 
 mod alarms;
 mod backups;
-mod clock;
-mod complaints;
 mod failover;
-mod failover_rate;
-mod giving_way;
-mod grants;
+mod failure_reports;
+mod file_watchers;
 mod heartbeats;
+mod history_loss;
 mod layout;
+mod leadership_transfer;
 mod lease_ends;
-mod loss;
+mod lease_grants;
+mod lease_progress;
+mod lease_task;
+mod merge_replicas;
 mod namespace;
-mod news;
-mod piecing;
-mod progress;
 mod registration;
+mod relay;
+mod routes;
 mod status;
-mod steward;
 mod tokens;
+mod uptime;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,24 +41,25 @@ use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot};
 
-use self::clock::Clock;
-use self::complaints::Complaints;
-use self::failover_rate::FailoverRate;
+use self::failure_reports::Complaints;
+use self::file_watchers::News;
 use self::lease_ends::HandOverCause;
-use self::news::News;
+use self::relay::Relay;
+pub(crate) use self::routes::CoordinatorService;
+use self::uptime::Clock;
 use crate::Config;
 use crate::catalog::{Answer, Catalog, Change, Command};
-use crate::relay::Relay;
+use crate::lease::failover_rate::FailoverRate;
 use crate::repair::{self, Repair};
-use crate::roster::Roster;
-use crate::traffic::Chronicle;
+use crate::servers::ServerRegistry;
+use crate::traffic::TrafficHistory;
 
 /// A listener that falls this far behind looks through the catalog's provisional seals instead.
 const SEALS_QUEUED: usize = 4096;
 
 pub(crate) struct Leader {
     pub config: Config,
-    pub roster: RwLock<Roster>,
+    pub registry: RwLock<ServerRegistry>,
     /// Each lease that gets provisional chunks, as soon as its seal has committed.
     pub seals: broadcast::Sender<LeaseId>,
     pub repair: Repair,
@@ -69,7 +71,7 @@ pub(crate) struct Leader {
     leadership: Leadership<Catalog>,
     over: SetOnce<()>,
     /// Set while history is known to be lost (S19).
-    alarm: Mutex<Option<loss::Alarm>>,
+    alarm: Mutex<Option<history_loss::Alarm>>,
     /// When a server was last refused for having a copy of another's disk, and what it was told.
     last_clone: Mutex<Option<(Instant, String)>>,
     accepting_loss: tokio::sync::Mutex<()>,
@@ -85,7 +87,7 @@ pub(crate) struct Leader {
     failover_rate: Mutex<FailoverRate>,
     progress: Mutex<BTreeMap<LeaseId, Progress>>,
     progress_arrived: Notify,
-    chronicle: Mutex<Chronicle>,
+    traffic_history: Mutex<TrafficHistory>,
     /// By the time of day.
     elected: SystemTime,
     /// A notification that runs out of time closes its connection, so fences have their own.
@@ -106,7 +108,7 @@ struct Ward {
     hand_over_cause: Option<HandOverCause>,
     /// When this leader began to fence it.
     fenced: Option<Instant>,
-    /// What its witnesses have verified, once the seal is overdue.
+    /// What its reports have verified, once the seal is overdue.
     verified: Vec<Chunk>,
 }
 
@@ -123,7 +125,7 @@ impl Leader {
         let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
         let leader = Arc::new(Self {
             config: config.clone(),
-            roster: RwLock::new(Roster::new(&catalog, config.clone(), began)),
+            registry: RwLock::new(ServerRegistry::new(&catalog, config.clone(), began)),
             seals: broadcast::Sender::new(SEALS_QUEUED),
             identity: identity.clone(),
             repair: Repair::new(identity.clone(), catalog.limits(), &config.repair),
@@ -133,11 +135,11 @@ impl Leader {
             consensus,
             leadership,
             over: SetOnce::new(),
-            alarm: Mutex::new(loss::Alarm::inherited_with(&catalog)),
+            alarm: Mutex::new(history_loss::Alarm::inherited_with(&catalog)),
             last_clone: Mutex::default(),
             accepting_loss: Default::default(),
             backup: Default::default(),
-            look_ups: Semaphore::new(config.look_ups_at_once),
+            look_ups: Semaphore::new(config.concurrent_lookups_max),
             news: News::default(),
             wards: Mutex::default(),
             granting: Mutex::default(),
@@ -145,7 +147,7 @@ impl Leader {
             failover_rate: Mutex::new(FailoverRate::inherited_with(&catalog, runtime::wall_time())),
             progress: Mutex::default(),
             progress_arrived: Notify::new(),
-            chronicle: Mutex::default(),
+            traffic_history: Mutex::default(),
             elected: runtime::wall_time(),
             notifications: Pool::new(identity.clone()),
             fences: Pool::new(identity.clone()),
@@ -247,7 +249,7 @@ impl Leader {
             }
             Change::Sealed(lease) => _ = self.seals.send(lease),
             Change::Server(number) => {
-                self.read(|catalog| self.roster.write().follow_server(catalog, number, runtime::now()));
+                self.read(|catalog| self.registry.write().refresh_server(catalog, number, runtime::now()));
             }
         }
     }

@@ -3,7 +3,7 @@
 use protocol::{FileId, Refusal, ReplicaSlot};
 use runtime::Instant;
 
-use super::Roster;
+use super::ServerRegistry;
 use super::copysets::{RINGS, position};
 use crate::catalog::{Catalog, DiskNumber, ServerNumber};
 
@@ -16,7 +16,7 @@ const STALLED_COST: u64 = 1 << 60;
 /// Three disks on three servers, the primary's first.
 type Trio = [DiskNumber; 3];
 
-impl Roster {
+impl ServerRegistry {
     /// Says why not, if there aren't three servers to put a lease on.
     pub fn can_place(&self) -> Result<(), Refusal> {
         match self.copysets.len() + self.benched.len() {
@@ -24,7 +24,7 @@ impl Roster {
             able if able + self.cramped.len() >= 3 => Err(Refusal::Full),
             able => Err(Refusal::Unavailable(format!(
                 "appends need three healthy servers, and the cluster has {able} (of {} in all); start more",
-                self.presences.len()
+                self.states.len()
             ))),
         }
     }
@@ -62,7 +62,7 @@ impl Roster {
     }
 
     /// Brings a file's booking into line with the lease that it turned out to get.
-    pub fn follow_file(&mut self, catalog: &Catalog, file: FileId) {
+    pub fn refresh_lease_load(&mut self, catalog: &Catalog, file: FileId) {
         let weight = self.bookings.cancel(file);
         if let Some(grant) = catalog.current_lease(file) {
             self.bookings.book(file, grant.disks, weight);
@@ -93,8 +93,7 @@ impl Roster {
             // Costs change only with heartbeats, so always taking the best would send it everything.
             let first = runtime::random_below(RINGS as u64) as usize;
             let fit = [first, (first + 1) % RINGS].into_iter().filter_map(neighbour).min_by_key(cost);
-            let benched =
-                self.benched.iter().filter(|server| rack_will_do(&self.presences[server].server.rack));
+            let benched = self.benched.iter().filter(|server| rack_will_do(&self.states[server].server.rack));
             fit.or_else(|| benched.copied().find_map(disk_on))
         };
         pick(&|rack| !racks.contains(&rack)).or_else(|| pick(&|_| true))
@@ -111,23 +110,23 @@ impl Roster {
         let mut racks = Vec::new();
         std::array::from_fn(|_| {
             let suspicion = |nth: &usize| {
-                let presence = &self.presences[&able[*nth]];
-                let same_rack = racks.contains(&&presence.server.rack);
-                let strikes = presence.conduct.failures.strikes(now, &self.config) + 2 * u32::from(same_rack);
+                let state = &self.states[&able[*nth]];
+                let same_rack = racks.contains(&&state.server.rack);
+                let strikes = state.conduct.failures.strikes(now, &self.config) + 2 * u32::from(same_rack);
                 (1 + u64::from(strikes)) * (1 + runtime::random_below(1000))
             };
             let chosen = able.swap_remove((0..able.len()).min_by_key(suspicion).expect("there are three"));
-            racks.push(&self.presences[&chosen].server.rack);
+            racks.push(&self.states[&chosen].server.rack);
             chosen
         })
     }
 
     fn disks_with_room(&self, server: ServerNumber) -> impl Iterator<Item = DiskNumber> {
-        self.presences[&server].server.disks.iter().copied().filter(|disk| self.has_room(*disk))
+        self.states[&server].server.disks.iter().copied().filter(|disk| self.has_space(*disk))
     }
 
     fn is_stalled(&self, disk: DiskNumber) -> bool {
-        self.report(disk).is_some_and(|report| report.stalled)
+        self.disk_report(disk).is_some_and(|report| report.stalled)
     }
 
     /// Whether the disk has stalled while another of its server's could take a lease in its place.
@@ -141,7 +140,7 @@ impl Roster {
     }
 
     fn led_by(&self, server: ServerNumber) -> u64 {
-        self.presences[&server].server.disks.iter().map(|disk| self.bookings.load(*disk).led).sum()
+        self.states[&server].server.disks.iter().map(|disk| self.bookings.load(*disk).led).sum()
     }
 
     /// A primary has its clients to serve, and sends every byte twice, so its share of that counts as well.
@@ -149,7 +148,7 @@ impl Roster {
     fn cost_of(&self, trio: &Trio, weight: u64, now: Instant) -> u64 {
         let replica_cost = |disk: &DiskNumber| {
             let failures =
-                self.presences[&self.shelves[disk].server].conduct.failures.strikes(now, &self.config);
+                self.states[&self.shelves[disk].server].conduct.failures.strikes(now, &self.config);
             self.cost(*disk, weight * (1 + u64::from(failures.min(8))))
         };
         trio.iter().map(replica_cost).sum::<u64>() + self.led_by(self.shelves[&trio[0]].server)
@@ -162,14 +161,15 @@ impl Roster {
         if self.is_stalled(disk) {
             return STALLED_COST;
         }
-        let free = self.report(disk).map(|report| report.free_bytes / (report.total_bytes / STEPS).max(1));
+        let free =
+            self.disk_report(disk).map(|report| report.free_bytes / (report.total_bytes / STEPS).max(1));
         (self.bookings.load(disk).written + weight) * STEPS
             / (free.unwrap_or(STEPS / 2).min(STEPS) + STEPS / 4)
     }
 
     fn replica(&self, disk: DiskNumber) -> ReplicaSlot {
         let shelf = &self.shelves[&disk];
-        let server = &self.presences[&shelf.server].server;
+        let server = &self.states[&shelf.server].server;
         ReplicaSlot { addr: server.addr.clone(), disk: shelf.id, incarnation: server.incarnation }
     }
 }

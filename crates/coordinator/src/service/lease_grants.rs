@@ -65,7 +65,7 @@ impl Leader {
     /// Of all the appenders that find a file without a lease, one proposes it.
     async fn grant(self: &Arc<Self>, file: FileId, token: Option<TokenId>) -> Result<(), Refusal> {
         self.read(|catalog| catalog.check_lease_quota(token))?;
-        self.roster.read().can_place()?;
+        self.registry.read().can_place()?;
         if !self.granting.lock().insert(file) {
             return Ok(());
         }
@@ -108,7 +108,7 @@ impl Leader {
         let shunned = self.complaints.lock().shunned(file).to_vec();
         let reach =
             self.read(|catalog| catalog.live_file(file).map(|_| self.config.reach(catalog.chunk_size())))?;
-        Ok(Terms { replicas: self.roster.write().place(file, &shunned, runtime::now())?, reach })
+        Ok(Terms { replicas: self.registry.write().place(file, &shunned, runtime::now())?, reach })
     }
 
     /// Proposes a command that may start or finish one of a file's leases, and books the load that results.
@@ -123,6 +123,6 @@ impl Leader {
     }
 
     pub(super) fn rebook(&self, file: FileId) {
-        self.read(|catalog| self.roster.write().follow_file(catalog, file));
+        self.read(|catalog| self.registry.write().refresh_lease_load(catalog, file));
     }
 }

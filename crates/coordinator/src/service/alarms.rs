@@ -9,7 +9,7 @@ use protocol::messages::members::{Condition, Member};
 use runtime::Instant;
 
 use crate::catalog::{Catalog, DiskNumber, DiskState, Grant};
-use crate::roster::{Presence, Roster};
+use crate::servers::{ServerRegistry, ServerState};
 
 /// Of each kind of trouble. The rest are counted.
 const SHOWN_MAX: usize = 10;
@@ -52,16 +52,22 @@ impl Alarms {
 
     /// A server that is down is an alarm until the cluster no longer counts on it: its chunks have been copied, and
     /// it was taken out of service or its grace period is over.
-    pub fn add_servers(&mut self, catalog: &Catalog, roster: &Roster, now: Instant, time_of_day: SystemTime) {
+    pub fn add_servers(
+        &mut self,
+        catalog: &Catalog,
+        registry: &ServerRegistry,
+        now: Instant,
+        time_of_day: SystemTime,
+    ) {
         let (mut awaited, mut down, mut out) = (Vec::new(), Vec::new(), Vec::new());
-        for (_, presence) in roster.presences() {
-            let addr = &presence.server.addr;
-            if presence.missing {
-                let (sentence, is_out) = describe_down(catalog, presence, now, time_of_day);
+        for (_, state) in registry.states() {
+            let addr = &state.server.addr;
+            if state.missing {
+                let (sentence, is_out) = describe_down(catalog, state, now, time_of_day);
                 if is_out { &mut out } else { &mut down }.push(sentence);
-            } else if presence.last_heard.is_none() {
+            } else if state.last_heard.is_none() {
                 awaited.push(format!("the leader is new, and doesn't know yet whether server {addr} is up"));
-            } else if presence.doubted {
+            } else if state.doubted {
                 down.push(format!("server {addr} has failed a lease, and has not been heard from since"));
             }
         }
@@ -70,8 +76,8 @@ impl Alarms {
         self.notices.extend(first_few(out, "servers that are down, and hold nothing"));
     }
 
-    pub fn add_failed_disks(&mut self, roster: &Roster) {
-        let up = roster.presences().map(|(_, presence)| presence).filter(|presence| presence.is_up());
+    pub fn add_failed_disks(&mut self, registry: &ServerRegistry) {
+        let up = registry.states().map(|(_, state)| state).filter(|state| state.is_up());
         let failed = up.flat_map(|it| it.failed_disks.iter().map(|disk| (&it.server.addr, disk)));
         let describe = |(addr, FailedDisk { dir, cause }): (_, &FailedDisk)| {
             format!("disk {dir} of {addr} is out of use until it works again or is replaced: {cause}")
@@ -80,9 +86,14 @@ impl Alarms {
     }
 
     /// `is_overdue` says whether a lease has been waiting for its seal for too long.
-    pub fn add_leases(&mut self, catalog: &Catalog, roster: &Roster, is_overdue: impl Fn(&Grant) -> bool) {
+    pub fn add_leases(
+        &mut self,
+        catalog: &Catalog,
+        registry: &ServerRegistry,
+        is_overdue: impl Fn(&Grant) -> bool,
+    ) {
         let unsealed = catalog.leases().filter(|grant| is_lost(catalog, grant) || is_overdue(grant));
-        let sentences = unsealed.map(|grant| describe_unsealed(catalog, roster, grant));
+        let sentences = unsealed.map(|grant| describe_unsealed(catalog, registry, grant));
         self.outages.extend(first_few(sentences, "leases that can't be sealed"));
     }
 }
@@ -98,11 +109,11 @@ pub fn first_few(sentences: impl IntoIterator<Item = String>, what: &str) -> Vec
 /// Also says whether the cluster no longer counts on the server.
 fn describe_down(
     catalog: &Catalog,
-    presence: &Presence,
+    state: &ServerState,
     now: Instant,
     time_of_day: SystemTime,
 ) -> (String, bool) {
-    let (server, silence) = (&presence.server, presence.silence(now));
+    let (server, silence) = (&state.server, state.silence(now));
     let replicas: u64 = server.disks.iter().map(|disk| catalog.table().holding(*disk).chunks).sum();
     let grace_left = catalog.settings().repair_delay.checked_sub(silence);
     let (outlook, is_expected_back) = match (server.mode, grace_left) {
@@ -134,13 +145,13 @@ fn is_lost(catalog: &Catalog, grant: &Grant) -> bool {
 }
 
 /// What to say of a lease that can't be sealed (S10).
-fn describe_unsealed(catalog: &Catalog, roster: &Roster, grant: &Grant) -> String {
+fn describe_unsealed(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> String {
     let (file, limit) = (grant.lease.id.file, grant.lease.limit);
     let (path, end) = (catalog.path_of(file), catalog.chunk_size().start_of(limit));
     let [a, b, c] = grant.lease.replicas.each_ref().map(|replica| &replica.addr);
     let trouble = if is_lost(catalog, grant) {
         format!("is lost, with the disks of {a}, {b} and {c}")
-    } else if grant.disks.iter().all(|disk| roster.is_up(*disk)) {
+    } else if grant.disks.iter().all(|disk| registry.is_up(*disk)) {
         format!(
             "can't be sealed until {a}, {b} and {c}, which are up, have read back all that was acknowledged"
         )

@@ -7,12 +7,12 @@ use runtime::Instant;
 use crate::Config;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Backoff {
+pub(crate) struct FailureStreak {
     strikes: u32,
     last: Option<Instant>,
 }
 
-impl Backoff {
+impl FailureStreak {
     /// How many there have been in a row. A calm spell wipes them out, if it outlasts a tenure or two.
     pub fn strikes(&self, now: Instant, config: &Config) -> u32 {
         let calm = self.wait(0, config) + 2 * config.backoff_max;

@@ -10,18 +10,19 @@ use protocol::messages::housekeeping::ReplicationStats;
 use protocol::messages::members::{Condition, Member};
 use protocol::messages::traffic::{AskTraffic, Traffic};
 
+use super::Leader;
 use super::alarms::{Alarms, first_few};
-use super::{Leader, failover_rate};
 use crate::catalog::{Catalog, Stage};
+use crate::lease::failover_rate;
 use crate::repair;
-use crate::roster::Roster;
+use crate::servers::ServerRegistry;
 
 const BUSIEST_SHOWN: usize = 6;
 
 impl Leader {
     pub async fn traffic(self: Arc<Self>, AskTraffic: AskTraffic) -> Result<Traffic, Refusal> {
-        let samples = self.chronicle.lock().samples(self.elected, self.began.elapsed());
-        let busiest = self.chronicle.lock().busiest(self.began.elapsed());
+        let samples = self.traffic_history.lock().samples(self.elected, self.began.elapsed());
+        let busiest = self.traffic_history.lock().busiest(self.began.elapsed());
         self.read(|catalog| {
             let live = busiest.into_iter().filter(|(file, _)| catalog.live_file(*file).is_ok());
             let busiest =
@@ -37,20 +38,20 @@ impl Leader {
             tokio::join!(biased; repair::replication(&self), self.consensus.survey_members());
         let (members, hold_ups) = (members?, repair::operator::hold_ups(&self, &replication));
         let catalog = self.read(Catalog::clone);
-        let roster = self.roster.read();
+        let registry = self.registry.read();
         let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
         let Alarms { outages, mut warnings, notices } =
-            self.alarms(&catalog, &roster, &replication, &members, open_leases);
+            self.alarms(&catalog, &registry, &replication, &members, open_leases);
         let stuck = hold_ups
             .iter()
             .map(|(reason, chunks)| format!("chunks whose repair is held up: {chunks}; {reason}"));
         warnings.extend(first_few(stuck, "reasons why repair is held up"));
         let degraded = outages.is_empty() && !warnings.is_empty();
         let alarms = [outages, warnings].concat();
-        let racks = racks(&roster);
-        let up = || catalog.disks().map(|(disk, _)| disk).filter(|disk| roster.is_up(*disk));
+        let racks = racks(&registry);
+        let up = || catalog.disks().map(|(disk, _)| disk).filter(|disk| registry.is_up(*disk));
         let sum = |figure: fn(&DiskReport) -> u64| {
-            up().filter_map(|disk| roster.report(disk)).map(figure).fold(0, u64::saturating_add)
+            up().filter_map(|disk| registry.disk_report(disk)).map(figure).fold(0, u64::saturating_add)
         };
         Ok(ClusterStatus {
             cluster: self.cluster(),
@@ -84,22 +85,22 @@ impl Leader {
     fn alarms(
         &self,
         catalog: &Catalog,
-        roster: &Roster,
+        registry: &ServerRegistry,
         replication: &ReplicationStats,
         members: &[Member],
         open_leases: u64,
     ) -> Alarms {
         let (mut alarms, now) = (Alarms::default(), runtime::now());
-        let refusals = [self.check_history(), roster.can_place()].into_iter().filter_map(Result::err);
+        let refusals = [self.check_history(), registry.can_place()].into_iter().filter_map(Result::err);
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
-        alarms.add_leases(catalog, roster, |grant| {
+        alarms.add_leases(catalog, registry, |grant| {
             let fenced = self.wards.lock().get(&grant.lease.id).and_then(|ward| ward.fenced);
             grant.stage == Stage::Skipped
                 || fenced.is_some_and(|at| now - at >= self.config.heartbeat_timeout)
         });
         alarms.add_chunks(replication);
-        alarms.add_servers(catalog, roster, now, runtime::wall_time());
-        alarms.add_failed_disks(roster);
+        alarms.add_servers(catalog, registry, now, runtime::wall_time());
+        alarms.add_failed_disks(registry);
         alarms.add_coordinators(members);
         alarms.warnings.extend(self.clone_alarm());
         if let Some(count) = self.failover_rate.lock().excess(self.clock.uptime(), open_leases) {
@@ -110,17 +111,17 @@ impl Leader {
     }
 }
 
-fn racks(roster: &Roster) -> Vec<RackStatus> {
+fn racks(registry: &ServerRegistry) -> Vec<RackStatus> {
     let mut racks = BTreeMap::new();
-    for (_, presence) in roster.presences() {
-        let name = &presence.server.rack;
+    for (_, state) in registry.states() {
+        let name = &state.server.rack;
         let rack = racks.entry(name).or_insert_with(|| RackStatus {
             name: name.to_string(),
             servers: 0,
             servers_up: 0,
         });
         rack.servers += 1;
-        rack.servers_up += usize::from(presence.is_up());
+        rack.servers_up += usize::from(state.is_up());
     }
     racks.into_values().collect()
 }

@@ -6,25 +6,25 @@ use std::time::Duration;
 
 use runtime::Instant;
 
-use super::{Presence, Roster};
+use super::{ServerRegistry, ServerState};
 use crate::catalog::{Catalog, ServerNumber, Uptime};
 
 /// A server is recorded as down after this many heartbeat intervals, which is before it is missing, so that even a
 /// leader that lasts a few seconds has something to pass on.
 const INTERVALS_BEFORE_RECORDING: u32 = 2;
 
-impl Presence {
+impl ServerState {
     /// How long no leader has heard from the server.
     pub fn silence(&self, now: Instant) -> Duration {
         self.last_heard.map_or(self.inherited_silence + (now - self.known_since), |heard| now - heard)
     }
 }
 
-impl Roster {
+impl ServerRegistry {
     pub(super) fn inherit_downtime(&mut self, catalog: &Catalog) {
         for (number, since) in catalog.down_since() {
-            if let Some(presence) = self.presences.get_mut(number) {
-                presence.inherited_silence = catalog.uptime().since(*since).unwrap_or_default();
+            if let Some(state) = self.states.get_mut(number) {
+                state.inherited_silence = catalog.uptime().since(*since).unwrap_or_default();
             }
         }
     }
@@ -40,19 +40,19 @@ impl Roster {
         uptime: Uptime,
     ) -> Vec<(ServerNumber, Option<Uptime>)> {
         let threshold = INTERVALS_BEFORE_RECORDING * self.config.heartbeat_interval;
-        let is_silent = |presence: &Presence| presence.silence(now) > threshold;
-        let are_most = |holds: &dyn Fn(&Presence) -> bool| {
-            2 * self.presences.values().filter(|presence| holds(presence)).count() > self.presences.len()
+        let is_silent = |state: &ServerState| state.silence(now) > threshold;
+        let are_most = |holds: &dyn Fn(&ServerState) -> bool| {
+            2 * self.states.values().filter(|state| holds(state)).count() > self.states.len()
         };
-        let is_outage = are_most(&|presence| presence.missing);
+        let is_outage = are_most(&|state| state.missing);
         let has_ended = |number: &&ServerNumber| {
-            is_outage || self.presences.get(number).is_none_or(|it| it.last_heard.is_some() && !is_silent(it))
+            is_outage || self.states.get(number).is_none_or(|it| it.last_heard.is_some() && !is_silent(it))
         };
         let mut changes: Vec<_> =
             catalog.down_since().keys().filter(has_ended).map(|number| (*number, None)).collect();
         if !are_most(&is_silent) {
             let unrecorded = self
-                .presences()
+                .states()
                 .filter(|(number, it)| is_silent(it) && !catalog.down_since().contains_key(number));
             changes.extend(
                 unrecorded
