@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Shared;
 use crate::batch::{self, Batch};
+use crate::dedup::Label;
 use crate::failure::Failure;
 use crate::quota::Claim;
-use crate::repeats::Label;
 use crate::request::{Deadline, Parameters, Target};
 use crate::session::{Admitted, Session};
 
@@ -24,7 +24,7 @@ use crate::session::{Admitted, Session};
 const WINDOW_RECORDS: usize = 16_384;
 const OUTSTANDING_RECORD_BYTES: usize = 256;
 
-/// One for each record of a batch. A record that is too large has none.
+/// An offset for each record of a batch. A record that is too large has none.
 pub type Offsets = Vec<Option<Offset>>;
 
 #[derive(Deserialize)]
@@ -77,7 +77,7 @@ pub async fn handle(
     let work = tokio::spawn(async move {
         let Batch { records, blank_lines, claim } = batch;
         let outcome =
-            label.map(|label| shared.repeats.outcome(session.owner, appender.file(), &label, &records));
+            label.map(|label| shared.dedup.outcome(session.owner, appender.file(), &label, &records));
         let (outcome, mut is_repeat) = (outcome.unwrap_or_default(), true);
         let attempt = || {
             is_repeat = false;

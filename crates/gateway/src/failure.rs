@@ -1,4 +1,4 @@
-//! Saying no. Shippers drop a batch on most 4xx codes, so whatever passes with time is 429 or 503.
+//! Error responses. Shippers drop a batch on most 4xx codes, so whatever passes with time is 429 or 503.
 
 use std::fmt::Display;
 

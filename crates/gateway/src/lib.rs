@@ -6,11 +6,11 @@
 
 mod append;
 mod batch;
+mod dedup;
 mod failure;
 mod metrics;
 mod quota;
 mod read;
-mod repeats;
 mod request;
 mod server;
 mod session;
@@ -28,9 +28,9 @@ use protocol::Addr;
 use tls::Certificate;
 use tokio::sync::{Semaphore, watch};
 
+use crate::dedup::DedupCache;
 use crate::failure::Failure;
 use crate::quota::Quota;
-use crate::repeats::Repeats;
 use crate::request::{NoParameters, Parameters};
 pub use crate::server::Gateway;
 use crate::session::Sessions;
@@ -64,8 +64,8 @@ pub struct Config {
     /// A peer that takes none of its reply for this long is hung up on.
     pub stall_timeout: Duration,
     /// How long, and in how much memory, numbered batches are remembered.
-    pub repeat_time: Duration,
-    pub repeat_bytes: usize,
+    pub dedup_max_age: Duration,
+    pub dedup_bytes: usize,
 }
 
 impl Default for Config {
@@ -79,8 +79,8 @@ impl Default for Config {
             timeout: Duration::from_secs(20),
             header_timeout: Duration::from_secs(75),
             stall_timeout: Duration::from_secs(300),
-            repeat_time: Duration::from_secs(600),
-            repeat_bytes: 64 << 20,
+            dedup_max_age: Duration::from_secs(600),
+            dedup_bytes: 64 << 20,
         }
     }
 }
@@ -96,7 +96,7 @@ struct Shared {
     memory: Arc<Quota>,
     reads: Arc<Quota>,
     unpackers: Arc<Semaphore>,
-    repeats: Repeats,
+    dedup: DedupCache,
     leaving: watch::Sender<bool>,
     meter: Mutex<metrics::Meter>,
 }
@@ -111,7 +111,7 @@ impl Shared {
             memory: Quota::new(config.memory_bytes, "bytes for appends under way (--memory)"),
             reads: Quota::new(config.reads as usize, "reads and tails at once (--max-reads)"),
             unpackers: Arc::new(Semaphore::new(config.unpackers)),
-            repeats: Repeats::new(&config),
+            dedup: DedupCache::new(&config),
             leaving: watch::Sender::new(false),
             meter: Mutex::default(),
             config,

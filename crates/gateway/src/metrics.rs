@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::{Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use monitor::Sheet;
+use monitor::Scrape;
 use protocol::messages::recovery::AskLoss;
 use protocol::messages::traffic::AppendTally;
 use protocol::{Access, Role};
@@ -58,19 +58,23 @@ pub async fn handle(
         let Admitted { session, deadline, request_claim: _claim } = admitted?;
         deadline.run("checking the token", session.client.call(&AskLoss)).await?;
     }
-    let mut sheet = Sheet::new("gateway");
+    let mut scrape = Scrape::new("gateway");
     let meter = shared.meter.lock();
-    sheet.counters(("gateway_appends", "code"), "POSTs, by their answers", meter.appends.clone());
-    sheet.counters(("gateway_reads", "code"), "GETs, by how their answers began", meter.reads.clone());
+    scrape.counters(("gateway_appends", "code"), "POSTs, by their answers", meter.appends.clone());
+    scrape.counters(("gateway_reads", "code"), "GETs, by how their answers began", meter.reads.clone());
     let help = "From the headers of a POST that succeeded to its answer";
-    sheet.latencies("gateway_append_latency_seconds", help, &meter.latencies);
+    scrape.latencies("gateway_append_latency_seconds", help, &meter.latencies);
     let skipped = [("blank", meter.skipped.blank), ("oversized", meter.skipped.oversized)];
-    sheet.counters(("gateway_skipped", "reason"), "Lines and elements left out of appended batches", skipped);
-    sheet.gauge("gateway_reads_under_way", "Reads and tails", shared.reads.used());
-    sheet.gauge(
+    scrape.counters(
+        ("gateway_skipped", "reason"),
+        "Lines and elements left out of appended batches",
+        skipped,
+    );
+    scrape.gauge("gateway_reads_under_way", "Reads and tails", shared.reads.used());
+    scrape.gauge(
         "gateway_append_memory_bytes",
         "What appends under way hold of --memory",
         shared.memory.used(),
     );
-    Ok(([(header::CONTENT_TYPE, Sheet::CONTENT_TYPE)], sheet.finish()).into_response())
+    Ok(([(header::CONTENT_TYPE, Scrape::CONTENT_TYPE)], scrape.finish()).into_response())
 }

@@ -24,9 +24,9 @@ use crate::session::Admitted;
 
 const PIECE_BYTES: usize = 128 << 10;
 /// How long a tail's headers wait for its first record, in case there is a failure to give a status for instead.
-const FIRST_LOOK_TIME: Duration = Duration::from_millis(100);
-/// How long a tail waits for a seal to settle. An offset can't say which records came from a chunk that then shrank.
-const HOLD_BACK_TIME: Duration = Duration::from_secs(10);
+const FIRST_RECORD_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a tail waits for a seal to be finalized. An offset can't say which records came from a chunk that then shrank.
+const FINALIZE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,7 +57,7 @@ impl Options {
             _ => return Err(Failure::bad("give only one of 'from', 'last' and 'cursor'")),
         };
         let hold_back_for = match (format, cursors) {
-            (Format::Json, false) => HOLD_BACK_TIME,
+            (Format::Json, false) => FINALIZE_TIMEOUT,
             (Format::Json, true) | (_, false) => Duration::ZERO,
             (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
         };
@@ -94,7 +94,7 @@ pub async fn handle(
 
     let mut pieces = Pieces { shared, reader, format, cursors, _claims: claims };
     let first = if follow {
-        runtime::timeout(FIRST_LOOK_TIME, pieces.next()).await.unwrap_or(Ok(None))?
+        runtime::timeout(FIRST_RECORD_TIMEOUT, pieces.next()).await.unwrap_or(Ok(None))?
     } else {
         deadline.run("waiting for the first record", pieces.next()).await?
     };

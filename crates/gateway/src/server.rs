@@ -27,9 +27,9 @@ use crate::{Shared, StartOptions};
 
 /// The most that a connection buffers each way, and so the limit on a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
-const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKLOG: i32 = 4096;
-const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A running gateway. Dropping it stops it taking connections.
 pub struct Gateway {
@@ -99,7 +99,7 @@ async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<wat
             }
             Err(error) => {
                 tracing::warn!(%error, "can't accept a connection");
-                runtime::sleep(ACCEPT_BACKOFF).await;
+                runtime::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
     }
@@ -111,7 +111,7 @@ async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, 
     let (reader, writer) = socket.into_split();
     let mut stream = Stream { reader: Box::new(reader), writer: Box::new(writer) };
     if let Some(certificate) = &shared.certificate {
-        let handshake = runtime::timeout(HANDSHAKE_TIME, certificate.credentials.shield.accept(stream));
+        let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, certificate.credentials.shield.accept(stream));
         let Ok(Ok((private, role))) = handshake.await else { return };
         stream = private;
         if let Some(role) = role {
@@ -136,7 +136,7 @@ async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, 
     _ = connection.await;
 }
 
-/// Without this, a tail whose client has vanished, or has stopped reading, would keep its turn for ever.
+/// Has the kernel close a dead connection. Without this, a tail whose client has vanished, or has stopped reading, would keep its turn for ever.
 fn notice_silence(socket: &TcpStream, limit: Duration) -> rustix::io::Result<()> {
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, limit / 4)?;

@@ -21,13 +21,13 @@ use crate::{Config, Shared};
 
 /// How many appenders all sessions together keep between requests.
 const KEPT_APPENDERS: usize = 8192;
-/// Anyone can make up a token, and finding that out takes a client and a connection to a coordinator.
+/// How many unknown tokens may be being checked at once. Anyone can make up a token, and finding that out takes a client and a connection to a coordinator.
 const NEW_TOKEN_CHECKS_MAX: usize = 64;
 /// Beyond this many tokens, the one that was used longest ago loses its session.
 const KEPT_SESSIONS: usize = 1024;
 /// The cluster judges every request. A token is also checked this often before a body is read, so that one that
 /// has ended can't use up the gateway's memory.
-const RECHECK_TIME: Duration = Duration::from_secs(1);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A gateway has no rights of its own. Each token gets a client that shows that token.
 pub struct Sessions {
@@ -53,7 +53,7 @@ pub struct Session {
     pub owner: Owner,
     /// A token's share of [`Config::unpackers`]. Its other bodies wait here, and not ahead of other tokens'.
     pub unpackers: Arc<Semaphore>,
-    /// A writer for each request would soon fill a primary's table of them, and end its lease (S8).
+    /// Appenders are kept between requests, since a writer for each request would soon fill a primary's table of them, and end its lease (S8).
     appenders: Mutex<FxHashMap<FileId, (Arc<Appender>, Claim)>>,
     kept_appenders: Arc<Quota>,
 }
@@ -97,7 +97,7 @@ impl Sessions {
     async fn for_token(&self, token: Token) -> Result<Arc<Session>, Failure> {
         let kept = self.by_token.lock().get(&token.key.id).filter(|kept| kept.token == token).cloned();
         let (session, _turn) = match kept {
-            Some(kept) if kept.checked.elapsed() < RECHECK_TIME => return Ok(kept.session),
+            Some(kept) if kept.checked.elapsed() < RECHECK_INTERVAL => return Ok(kept.session),
             Some(kept) => (kept.session, None),
             None => {
                 let turn = self.new_token_checks.acquire().await.ok();

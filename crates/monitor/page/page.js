@@ -67,22 +67,22 @@ function showCharts({ status, traffic, now_s }) {
 
 function showRepair(repair) {
   if (!repair) return fill("repair", quiet("Stopped, along with everything else."));
-  const { census, totals, copies_under_way, stuck, yielded_to } = repair;
-  const left = census.under_replicated + census.to_drain + census.to_spread;
+  const { replication, totals, copies_under_way, stuck, yielded_to } = repair;
+  const left = replication.under_replicated + replication.to_drain + replication.to_spread;
   backlog = left && Math.max(backlog, left);
   const [tone, headline] =
-    census.unavailable > 0 ? ["bad", `${some(replication.unavailable, "chunk")} out of reach`]
+    replication.unavailable > 0 ? ["bad", `${some(replication.unavailable, "chunk")} out of reach`]
     : left === 0 ? ["good", repair.rebalancing ? "Rebalancing" : "Nothing to repair"]
-    : left === census.in_grace ? ["warn", "Waiting for servers to return"]
+    : left === replication.in_grace ? ["warn", "Waiting for servers to return"]
     : ["warn", `Repairing: ${some(left, "chunk")} to go`];
   const fact = (title, number) => number > 0 && row(title, count(number));
   fill(
     "repair",
     make("p.headline", headline),
     bar(left ? 1 - left / backlog : 1),
-    fact("Short of three copies", census.under_replicated),
-    fact("Down to one copy", census.one_copy),
-    fact("On draining servers", census.to_drain),
+    fact("Short of three copies", replication.under_replicated),
+    fact("Down to one copy", replication.one_copy),
+    fact("On draining servers", replication.to_drain),
     fact("Copies under way", copies_under_way),
     row("Copied by this leader", `${some(totals.copies, "chunk")}, ${bytes(totals.copied_bytes)}`),
     left > 0 && yielded_to != null && row("Slowed for appends, to", `${bytes(yielded_to)}/s`),
@@ -100,11 +100,11 @@ function showMembers(members) {
 }
 
 function showFailovers({ status, now_s }) {
-  const line = ({ at_s, path, accused, reason, sealed_after_s }) => [
+  const line = ({ at_s, path, suspect, reason, sealed_after_s }) => [
     `${time(Math.max(1, now_s - at_s))} ago`,
     name(path),
     make("p.reason", reason),
-    name(accused ?? "–"),
+    name(suspect ?? "–"),
     sealed_after_s == null ? "not yet" : time(sealed_after_s),
   ];
   const rows = status.failovers.slice(0, FAILOVERS_SHOWN).map(line);

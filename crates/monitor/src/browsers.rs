@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, header};
 
-/// The DNS names that a node answers to, beyond those that no stranger can own.
+/// The DNS names that a node answers to, beyond those that no outsider can own.
 #[derive(Clone, Debug)]
 pub struct AllowedHosts(Vec<String>);
 

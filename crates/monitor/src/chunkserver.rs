@@ -5,41 +5,41 @@ use axum::routing::get;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
 use protocol::stats::{ChunkserverStats, StatsSource};
 
-use crate::{Sheet, http};
+use crate::{Scrape, http};
 
-pub fn watch_chunkserver(node: &mut rpc::Router, probe: StatsSource<ChunkserverStats>) {
-    let scraped = probe.clone();
-    let metrics = get(move || std::future::ready(http::metrics(sheet(&scraped()))));
-    http::host(node, move || probe().health, Router::new().route("/metrics", metrics));
+pub fn watch_chunkserver(node: &mut rpc::Router, stats: StatsSource<ChunkserverStats>) {
+    let scraped = stats.clone();
+    let metrics = get(move || std::future::ready(http::metrics(scrape(&scraped()))));
+    http::host(node, move || stats().health, Router::new().route("/metrics", metrics));
 }
 
-fn sheet(stats: &ChunkserverStats) -> Sheet {
-    let mut sheet = Sheet::new("chunkserver");
-    sheet.gauge("node_healthy", "Whether /health says ok", stats.health.is_ok());
-    sheet.counter("append_bytes", "Bytes of records acknowledged as primary", stats.appends.bytes);
+fn scrape(stats: &ChunkserverStats) -> Scrape {
+    let mut scrape = Scrape::new("chunkserver");
+    scrape.gauge("node_healthy", "Whether /health says ok", stats.health.is_ok());
+    scrape.counter("append_bytes", "Bytes of records acknowledged as primary", stats.appends.bytes);
     let help = "From a record's arrival at this primary to its acknowledgement";
-    sheet.latencies("append_latency_seconds", help, &stats.appends);
+    scrape.latencies("append_latency_seconds", help, &stats.appends);
     let replicas = [("primary", stats.primary_replicas), ("secondary", stats.secondary_replicas)];
-    sheet.gauges(("leases", "replica"), "Leases that this server is part of", replicas);
+    scrape.gauges(("leases", "role"), "Leases that this server is part of", replicas);
     let queues = [("primary", stats.primary_queue_bytes), ("secondary", stats.secondary_queue_bytes)];
-    sheet.gauges(("queued_bytes", "replica"), "Appends that are waiting for a disk, under load", queues);
+    scrape.gauges(("queued_bytes", "role"), "Appends that are waiting for a disk, under load", queues);
 
     let disks = || stats.disks.iter().map(|(dir, report)| (dir.display(), report.as_ref()));
     let is =
         |health| disks().map(move |(dir, it)| (dir, it.map_or(DiskHealth::Failed, |it| it.health) == health));
-    sheet.gauges(
+    scrape.gauges(
         ("disk_failed", "dir"),
         "Whether the disk has failed, or can't be opened",
         is(DiskHealth::Failed),
     );
-    sheet.gauges(("disk_full", "dir"), "Whether the disk is too full to be written", is(DiskHealth::Full));
+    scrape.gauges(("disk_full", "dir"), "Whether the disk is too full to be written", is(DiskHealth::Full));
     let open = || disks().filter_map(|(dir, report)| Some((dir, report?)));
     let each = |figure: fn(&DiskReport) -> u64| open().map(move |(dir, report)| (dir, figure(report)));
-    sheet.gauges(("disk_size_bytes", "dir"), "The size of its file system", each(|it| it.total_bytes));
-    sheet.gauges(("disk_free_bytes", "dir"), "What could still be written there", each(|it| it.free_bytes));
+    scrape.gauges(("disk_size_bytes", "dir"), "The size of its file system", each(|it| it.total_bytes));
+    scrape.gauges(("disk_free_bytes", "dir"), "What could still be written there", each(|it| it.free_bytes));
     let help = "Replicas on it that failed verification";
-    sheet.gauges(("disk_damaged_replicas", "dir"), help, each(|it| it.damaged.len() as u64));
+    scrape.gauges(("disk_damaged_replicas", "dir"), help, each(|it| it.damaged.len() as u64));
     let syncs = open().map(|(dir, report)| (dir, report.append_latency));
-    sheet.gauges(("disk_sync_seconds", "dir"), "The 99th percentile of the last second's syncs", syncs);
-    sheet
+    scrape.gauges(("disk_sync_seconds", "dir"), "The 99th percentile of the last second's syncs", syncs);
+    scrape
 }

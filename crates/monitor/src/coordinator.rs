@@ -12,7 +12,7 @@ use protocol::stats::{CoordinatorStats, StatsSource};
 use rpc::Identity;
 
 use crate::overview::Observer;
-use crate::{AllowedHosts, Sheet, http, page};
+use crate::{AllowedHosts, Scrape, http, page};
 
 /// `addr` and `identity` are the coordinator's own, by which it asks whoever leads. `allowed_hosts` is for a
 /// coordinator without credentials.
@@ -20,44 +20,44 @@ pub fn watch_coordinator(
     node: &mut rpc::Router,
     addr: Addr,
     identity: Identity,
-    probe: StatsSource<CoordinatorStats>,
+    stats: StatsSource<CoordinatorStats>,
     allowed_hosts: Option<AllowedHosts>,
 ) {
     let observer = Arc::new(Observer::new(addr, identity));
-    let scraped = (probe.clone(), observer.clone());
+    let scraped = (stats.clone(), observer.clone());
     let metrics = get(move || {
-        let (probe, observer) = scraped.clone();
-        async move { http::metrics(sheet(probe(), &observer).await) }
+        let (stats, observer) = scraped.clone();
+        async move { http::metrics(scrape(stats(), &observer).await) }
     });
     let page = page::routes(observer).route_layer(from_fn_with_state(allowed_hosts, http::check_site));
-    http::host(node, move || probe().health, page.route("/metrics", metrics));
+    http::host(node, move || stats().health, page.route("/metrics", metrics));
 }
 
-async fn sheet(stats: CoordinatorStats, observer: &Observer) -> Sheet {
+async fn scrape(stats: CoordinatorStats, observer: &Observer) -> Scrape {
     let overview = if stats.leads { Some(observer.overview().await) } else { None };
-    let mut sheet = Sheet::new("coordinator");
-    sheet.gauge("node_healthy", "Whether /health says ok", stats.health.is_ok());
-    sheet.gauge("coordinator_leader", "Whether this coordinator leads", stats.leads);
-    sheet.gauge("coordinator_applied_index", "How much of the log it has applied", stats.applied.0);
+    let mut scrape = Scrape::new("coordinator");
+    scrape.gauge("node_healthy", "Whether /health says ok", stats.health.is_ok());
+    scrape.gauge("coordinator_leader", "Whether this coordinator leads", stats.leads);
+    scrape.gauge("coordinator_applied_index", "How much of the log it has applied", stats.applied.0);
     if let Some(overview) = overview
         && let Ok(status) = &overview.status
     {
-        describe_cluster(&mut sheet, status);
-        describe_members(&mut sheet, &overview.members);
-        sheet.gauge(
+        describe_cluster(&mut scrape, status);
+        describe_members(&mut scrape, &overview.members);
+        scrape.gauge(
             "history_lost",
             "Whether the leader has stopped for lost history",
             overview.is_history_lost,
         );
-        overview.repair.as_ref().inspect(|repair| describe_repair(&mut sheet, repair));
+        overview.repair.as_ref().inspect(|repair| describe_repair(&mut scrape, repair));
     }
-    sheet
+    scrape
 }
 
-fn describe_cluster(sheet: &mut Sheet, status: &ClusterStatus) {
-    sheet.gauge("cluster_healthy", "Whether `tallyfs status` says so", status.healthy);
+fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
+    scrape.gauge("cluster_healthy", "Whether `tallyfs status` says so", status.healthy);
     let servers = [("up", status.servers_up), ("down", status.servers - status.servers_up)];
-    sheet.gauges(("servers", "state"), "Chunkservers", servers);
+    scrape.gauges(("servers", "state"), "Chunkservers", servers);
     for (name, help, value) in [
         ("cluster_size_bytes", "The size of the disks that are up", status.total_bytes),
         ("cluster_free_bytes", "What could still be written to them", status.free_bytes),
@@ -73,15 +73,15 @@ fn describe_cluster(sheet: &mut Sheet, status: &ClusterStatus) {
         ("leases_open", "Files that are being appended to", status.open_leases),
         ("leases_unsealed", "Leases that have ended, and whose end isn't known yet", status.unsealed_leases),
     ] {
-        sheet.gauge(name, help, value);
+        scrape.gauge(name, help, value);
     }
-    sheet.counter("failovers", "Leases that have had to be fenced", status.failover_count);
-    sheet.counter("lease_moves", "Leases that have ended, for any reason", status.lease_move_count);
+    scrape.counter("failovers", "Leases that have had to be fenced", status.failover_count);
+    scrape.counter("lease_moves", "Leases that have ended, for any reason", status.lease_move_count);
 }
 
-fn describe_members(sheet: &mut Sheet, members: &[Member]) {
+fn describe_members(scrape: &mut Scrape, members: &[Member]) {
     let up = members.iter().filter(|member| member.condition == Condition::Up).count();
-    sheet.gauges(
+    scrape.gauges(
         ("coordinators", "state"),
         "Members of the group",
         [("up", up), ("down", members.len() - up)],
@@ -89,25 +89,25 @@ fn describe_members(sheet: &mut Sheet, members: &[Member]) {
 }
 
 fn describe_repair(
-    sheet: &mut Sheet,
+    scrape: &mut Scrape,
     RepairInfo { replication, totals, stuck, copies_under_way, .. }: &RepairInfo,
 ) {
-    sheet.gauge("chunks_with_one_copy", "Chunks with a single copy within reach", replication.one_copy);
-    sheet.gauge(
+    scrape.gauge("chunks_with_one_copy", "Chunks with a single copy within reach", replication.one_copy);
+    scrape.gauge(
         "chunks_in_grace",
         "Under-replicated chunks whose servers may yet return",
         replication.in_grace,
     );
-    sheet.gauge("chunks_to_drain", "Chunks on draining servers", replication.to_drain);
-    sheet.gauge("repair_copies_under_way", "Copies being made", *copies_under_way);
+    scrape.gauge("chunks_to_drain", "Chunks on draining servers", replication.to_drain);
+    scrape.gauge("repair_copies_under_way", "Copies being made", *copies_under_way);
     let held_up = stuck.iter().map(|(_, chunks)| chunks).sum::<u64>();
-    sheet.gauge("repair_stuck_chunks", "Chunks that need work and can't get it", held_up);
+    scrape.gauge("repair_stuck_chunks", "Chunks that need work and can't get it", held_up);
     for (name, help, value) in [
         ("repair_copies", "Copies made under this leader", totals.copies),
         ("repair_copied_bytes", "Their size", totals.copied_bytes),
         ("repair_failed_copies", "Copies that failed", totals.failed_copies),
         ("scrubbed_bytes", "Bytes read back and verified under this leader", totals.scrubbed_bytes),
     ] {
-        sheet.counter(name, help, value);
+        scrape.counter(name, help, value);
     }
 }

@@ -15,13 +15,13 @@ use hyper_util::service::TowerToHyperService;
 use protocol::{Access, Refusal};
 use rpc::{Visit, Visitor};
 
-use crate::{AllowedHosts, Sheet};
+use crate::{AllowedHosts, Scrape};
 
 /// The most that a connection buffers, and so the limit on a request's headers.
 const BUFFER_BYTES: usize = 16 << 10;
 /// After this a connection is closed between requests, and after twice this in any case.
-const VISIT_TIME: Duration = Duration::from_secs(10);
-/// Even if markup were somehow slipped into the page, it could run nothing and send nothing away.
+const CONNECTION_MAX_AGE: Duration = Duration::from_secs(10);
+/// The page's Content-Security-Policy. Even if markup were somehow slipped into the page, it could run nothing and send nothing away.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
                       connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
@@ -43,8 +43,8 @@ pub fn host(
     node.visits(move |visit| serve(visit, routes.clone()));
 }
 
-pub fn metrics(sheet: Sheet) -> Response {
-    ([(header::CONTENT_TYPE, Sheet::CONTENT_TYPE)], sheet.finish()).into_response()
+pub fn metrics(scrape: Scrape) -> Response {
+    ([(header::CONTENT_TYPE, Scrape::CONTENT_TYPE)], scrape.finish()).into_response()
 }
 
 async fn serve(Visit { stream, visitor }: Visit, routes: Router) {
@@ -53,9 +53,9 @@ async fn serve(Visit { stream, visitor }: Visit, routes: Router) {
     let mut http = http1::Builder::new();
     http.header_read_timeout(None).max_buf_size(BUFFER_BYTES).half_close(true);
     let mut connection = Box::pin(http.serve_connection(socket, service));
-    if runtime::timeout(VISIT_TIME, &mut connection).await.is_err() {
+    if runtime::timeout(CONNECTION_MAX_AGE, &mut connection).await.is_err() {
         connection.as_mut().graceful_shutdown();
-        _ = runtime::timeout(VISIT_TIME, connection).await;
+        _ = runtime::timeout(CONNECTION_MAX_AGE, connection).await;
     }
 }
 

@@ -11,9 +11,9 @@ mod coordinator;
 mod http;
 mod overview;
 mod page;
-mod sheet;
+mod scrape;
 
 pub use crate::browsers::AllowedHosts;
 pub use crate::chunkserver::watch_chunkserver;
 pub use crate::coordinator::watch_coordinator;
-pub use crate::sheet::Sheet;
+pub use crate::scrape::Scrape;

@@ -13,7 +13,7 @@ use rpc::{CallError, Coordinators, Identity};
 use runtime::Instant;
 use tokio::sync::Mutex;
 
-const FRESH_TIME: Duration = Duration::from_millis(900);
+const CACHE_MAX_AGE: Duration = Duration::from_millis(900);
 /// Long enough for an election, and well within a scrape's limit.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -42,7 +42,7 @@ impl Observer {
 
     pub async fn overview(&self) -> Arc<Overview> {
         let mut latest = self.latest.lock().await;
-        if let Some((_, overview)) = latest.as_ref().filter(|(made, _)| made.elapsed() < FRESH_TIME) {
+        if let Some((_, overview)) = latest.as_ref().filter(|(made, _)| made.elapsed() < CACHE_MAX_AGE) {
             return overview.clone();
         }
         let (status, loss, members, servers, repair, traffic) = tokio::join!(

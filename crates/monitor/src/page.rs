@@ -65,7 +65,7 @@ async fn overview(State(observer): State<Arc<Observer>>) -> (StatusCode, Json<Va
 }
 
 #[derive(Deserialize)]
-struct Place {
+struct ListQuery {
     path: String,
     after: Option<String>,
 }
@@ -75,14 +75,14 @@ async fn files(
     State(observer): State<Arc<Observer>>,
     Extension(visitor): Extension<Visitor>,
     headers: HeaderMap,
-    Query(place): Query<Place>,
+    Query(query): Query<ListQuery>,
 ) -> Response {
     let failure = |status, error: String| (status, Json(json!({ "error": error }))).into_response();
-    let path = match place.path.parse::<FilePath>() {
+    let path = match query.path.parse::<FilePath>() {
         Ok(path) => path,
         Err(error) => return failure(StatusCode::BAD_REQUEST, error.to_string()),
     };
-    let list = List { path, after: place.after };
+    let list = List { path, after: query.after };
     if let Some(denial) = http::denial(&visitor, &headers, list.access()) {
         return denial;
     }
@@ -109,7 +109,7 @@ fn describe_status(status: &ClusterStatus) -> Value {
 
 fn describe_failover(Failover { path, at, reason, suspect, sealed_after, .. }: &Failover) -> Value {
     json!({
-        "at_s": seconds(*at), "path": path, "reason": reason.to_string(), "accused": suspect,
+        "at_s": seconds(*at), "path": path, "reason": reason.to_string(), "suspect": suspect,
         "sealed_after_s": sealed_after.as_ref().map(Duration::as_secs_f64),
     })
 }

@@ -29,7 +29,7 @@ pub fn start(default_filter: &str, format: Format) {
     }
 }
 
-/// The library has one, but turning it on would link `serde_json` into every crate's simulated tests.
+/// Formats a log line as JSON. The library has such a formatter, but turning it on would link `serde_json` into every crate's simulated tests.
 struct JsonLines;
 
 impl<S: Subscriber + for<'a> LookupSpan<'a>, N: for<'a> FormatFields<'a> + 'static> FormatEvent<S, N>

@@ -25,7 +25,7 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::output::say;
 
-/// Buffers are made on one thread and freed on another, which glibc's allocator pays for in locks and page faults.
+/// mimalloc, because buffers are made on one thread and freed on another, which glibc's allocator pays for in locks and page faults.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

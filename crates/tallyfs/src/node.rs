@@ -14,9 +14,9 @@ use crate::exit::Exit;
 use crate::{Global, secrets, units};
 
 /// A node that can't hand its work over in this time just stops, which the others take as a crash.
-const LEAVE_TIME: Duration = Duration::from_secs(3);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// What every node is told.
+/// The options of every kind of node.
 #[derive(clap::Args)]
 pub struct Options {
     /// A TOML file with any of these options, and "cluster", as keys. Flags win
@@ -52,7 +52,7 @@ impl Options {
     }
 }
 
-/// What a gateway or a coordinator is told besides, since a browser could read data from it.
+/// The host names that a gateway or a coordinator answers to, since a browser could read data from it.
 #[derive(clap::Args)]
 pub struct Hosts {
     /// Without --credentials: another DNS name by which HTTP clients know this node, or * for any. Other names with
@@ -67,7 +67,7 @@ impl Hosts {
     }
 }
 
-/// What a coordinator or a chunkserver is told besides, since the rest of the cluster calls it.
+/// The further options of a coordinator or a chunkserver, which the rest of the cluster calls.
 #[derive(clap::Args)]
 pub struct Callers {
     /// Where others reach this node, if not at --listen
@@ -107,9 +107,9 @@ pub fn connection_limits(usual: rpc::Limits, max_connections: Option<NonZero<usi
     limits
 }
 
-/// Each disk bounds its own threads, and this must never be what stops them: a thread that has synced a new replica
+/// The size of tokio's blocking pool. Each disk bounds its own threads, and this must never be what stops them: a thread that has synced a new replica
 /// waits for another to sync its name, and a pool full of those would wait for ever.
-const MOST_DISK_THREADS: usize = 1 << 16;
+const DISK_THREADS_MAX: usize = 1 << 16;
 
 /// Runs `work` to its end, without waiting for any task or thread that it leaves behind.
 pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Result<()>>) -> Result<()> {
@@ -117,7 +117,7 @@ pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Resu
     if let Some(threads) = threads {
         builder.worker_threads(threads.get());
     }
-    builder.max_blocking_threads(MOST_DISK_THREADS);
+    builder.max_blocking_threads(DISK_THREADS_MAX);
     let tokio = builder.enable_all().build().context("can't start threads")?;
     let result = tokio.block_on(work);
     // Tasks that saw their runtime being torn down would take it for a fault, so it lasts until the exit.
@@ -127,7 +127,7 @@ pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Resu
 
 pub async fn leave_in_time(leaving: impl Future<Output = ()>) {
     tracing::info!("stopping");
-    if runtime::timeout(LEAVE_TIME, leaving).await.is_err() {
+    if runtime::timeout(LEAVE_TIMEOUT, leaving).await.is_err() {
         tracing::warn!("stopped without having handed everything over");
     }
 }

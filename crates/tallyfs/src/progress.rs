@@ -7,8 +7,8 @@ use indicatif::ProgressBar;
 use crate::output::say;
 use crate::units::show_count;
 
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const POLL_INTERVAL_MIN: Duration = Duration::from_millis(100);
+const POLL_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// Without a terminal, each report is a line of its own, so there are fewer.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -20,7 +20,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn new() -> Self {
-        Self { bar: ProgressBar::new_spinner(), pause: FIRST_PAUSE, last_line: None }
+        Self { bar: ProgressBar::new_spinner(), pause: POLL_INTERVAL_MIN, last_line: None }
     }
 
     /// Shows where things stand, and returns when it is time to look again.
@@ -29,7 +29,7 @@ impl Progress {
             stuck.iter().map(|(reason, count)| format!("\n  stuck: {}", describe_stuck(reason, *count)));
         self.update(left.to_owned() + &reasons.collect::<String>());
         tokio::time::sleep(self.pause).await;
-        self.pause = LONGEST_PAUSE.min(self.pause * 2);
+        self.pause = POLL_INTERVAL_MAX.min(self.pause * 2);
     }
 
     pub fn update(&mut self, text: String) {

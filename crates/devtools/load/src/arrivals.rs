@@ -104,7 +104,7 @@ impl Arrivals {
 
     fn advance_through_ticks(&mut self, tick_s: f64, jitter_s: f64) {
         while self.owed < 1.0 && self.now_s < self.stop_s {
-            // The notification keeps a tick that falls on a step from being rounded into the step before.
+            // Adding a little keeps a tick that falls on a step from being rounded into the step before.
             self.owed += self.rate.at(self.turn_s + 1e-9).0 * tick_s;
             self.now_s = self.now_s.max(self.turn_s + jitter_s * self.rng.random::<f64>());
             self.turn_s += tick_s;

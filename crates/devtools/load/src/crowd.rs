@@ -17,10 +17,10 @@ use crate::{Sizes, Timer, Window, Zipf};
 
 const OPENS_AT_ONCE: usize = 256;
 /// A record due in a window is still sent up to this long after its end.
-const LATE_TIME: Duration = Duration::from_secs(1);
+const SEND_TIMEOUT: Duration = Duration::from_secs(1);
 /// A record with no outcome this long after a window's end is left unanswered.
-const DRAIN_TIME: Duration = Duration::from_secs(90);
-const DRAIN_POLL: Duration = Duration::from_millis(20);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(90);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct Workload {
@@ -67,7 +67,7 @@ pub(crate) enum Fate {
 
 pub struct Crowd {
     accounts: Arc<[Account]>,
-    /// Each is away while a window is running.
+    /// Each producer is moved into its own task while a window is running.
     producers: Mutex<Vec<Producer>>,
     payloads: Payloads,
     timer: Timer,
@@ -129,10 +129,10 @@ impl Crowd {
         let tasks: Vec<_> = tasks.collect();
         window.ended().await;
         let over = |limit| runtime::now() > window.until() + limit;
-        let quiet = || over(LATE_TIME) && window.pending() == 0;
+        let quiet = || over(SEND_TIMEOUT) && window.pending() == 0;
         // A producer that has finished has dropped its receiver, which leaves the one here.
-        while give_up.receiver_count() > 1 && !quiet() && !over(DRAIN_TIME) {
-            runtime::sleep(DRAIN_POLL).await;
+        while give_up.receiver_count() > 1 && !quiet() && !over(DRAIN_TIMEOUT) {
+            runtime::sleep(DRAIN_POLL_INTERVAL).await;
         }
         drop(give_up);
         let producers = futures::future::join_all(tasks).await;
@@ -170,7 +170,7 @@ impl Observer for Watcher {
         if record.due >= until {
             return Route::Stop;
         }
-        if !self.window.admit(record, runtime::now() > until + LATE_TIME) {
+        if !self.window.admit(record, runtime::now() > until + SEND_TIMEOUT) {
             return Route::Skip;
         }
         let account = &self.accounts[record.label.producer as usize];

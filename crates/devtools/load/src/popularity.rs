@@ -32,7 +32,7 @@ impl Zipf {
 
     fn quantile(&self, fraction: f64) -> usize {
         let last = self.cumulative.len() - 1;
-        // The notification keeps a boundary that is exact on paper from being lost to rounding.
+        // Adding a little keeps a boundary that is exact on paper from being lost to rounding.
         let mark = self.cumulative[last] * fraction + 1e-9;
         self.cumulative.partition_point(|&sum| sum < mark).min(last)
     }

@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 use crate::{Arrivals, Label, Payloads, Rng, Sizes, Timer};
 
 /// Keeps a producer that is refused at once from spinning.
-const FAILURE_PAUSE: Duration = Duration::from_millis(20);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub enum Pace {
     /// Send whenever there is room, until the observer says stop.
@@ -70,11 +70,11 @@ pub struct Producer {
     next: Label,
     sizes: Sizes,
     rng: Rng,
-    outlet: Outlet,
+    sender: Sender,
 }
 
-/// What the records in flight share.
-struct Outlet {
+/// The client and the open appenders, which a producer's records in flight share.
+struct Sender {
     client: Client,
     payloads: Payloads,
     lanes: parking_lot::Mutex<BTreeMap<Arc<str>, Lane>>,
@@ -86,19 +86,19 @@ type Lane = Arc<Mutex<Option<Appender>>>;
 
 impl Producer {
     pub fn new(id: u32, client: Client, payloads: Payloads, sizes: Sizes, rng: Rng) -> Self {
-        let outlet = Outlet { client, payloads, lanes: parking_lot::Mutex::default() };
-        Self { next: Label { producer: id, sequence: 0 }, sizes, rng, outlet }
+        let sender = Sender { client, payloads, lanes: parking_lot::Mutex::default() };
+        Self { next: Label { producer: id, sequence: 0 }, sizes, rng, sender }
     }
 
     /// Opens a file ahead of time, so that the first record to it needn't.
     pub async fn open(&mut self, path: impl Into<Arc<str>>) -> Result<(), Error> {
         let path = path.into();
-        let appender = open(&self.outlet.client, &path).await?;
-        *self.outlet.lane(&path).lock().await = Some(appender);
+        let appender = open(&self.sender.client, &path).await?;
+        *self.sender.lane(&path).lock().await = Some(appender);
         Ok(())
     }
 
-    /// Returns once the pace has ended and every record has settled. Sequence numbers carry on between runs.
+    /// Returns once the pace has ended and every record has its outcome. Sequence numbers carry on between runs.
     pub async fn run(&mut self, pace: Pace, in_flight: usize, observer: &impl Observer) {
         let mut dues = pin!(stream::unfold(pace, Pace::next_due));
         let (mut flying, mut sending) = (FuturesUnordered::new(), true);
@@ -117,9 +117,9 @@ impl Producer {
             let record = Record { label: self.next, bytes: self.sizes.draw(&mut self.rng), due };
             self.next.sequence += 1;
             match observer.route(&record) {
-                // The set would allocate for each record, and poll it twice.
-                Route::To(path) if in_flight == 1 => self.outlet.deliver(record, path, observer).await,
-                Route::To(path) => flying.push(self.outlet.deliver(record, path, observer)),
+                // A lone record is awaited directly, since the set of futures would allocate for it and poll it twice.
+                Route::To(path) if in_flight == 1 => self.sender.deliver(record, path, observer).await,
+                Route::To(path) => flying.push(self.sender.deliver(record, path, observer)),
                 Route::Skip => tokio::task::yield_now().await,
                 Route::Stop => sending = false,
             }
@@ -136,7 +136,7 @@ impl Pace {
     }
 }
 
-impl Outlet {
+impl Sender {
     fn lane(&self, path: &Arc<str>) -> Lane {
         self.lanes.lock().entry(path.clone()).or_default().clone()
     }
@@ -157,7 +157,7 @@ impl Outlet {
                 self.lane(&path).lock().await.take_if(|appender| appender.file() == attempt.file);
             }
             if failure.is_some() {
-                runtime::sleep(FAILURE_PAUSE).await;
+                runtime::sleep(RETRY_DELAY).await;
             }
             match (retry == Retry::Yes).then(|| observer.route(&record)) {
                 Some(Route::To(next)) => path = next,

@@ -11,11 +11,11 @@ use runtime::Instant;
 
 use crate::Record;
 
-/// So that producers on different cores seldom meet at a lock.
+/// The counters are split this many ways, so that producers on different cores seldom meet at a lock.
 const SHARDS: usize = 64;
 /// Bounds the generator's memory when an open loop offers more than the cluster takes.
 const MAX_PENDING_BYTES: u64 = 2_000_000_000;
-const POLL: Duration = Duration::from_millis(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A warm-up, and then the measured time.
 ///
@@ -99,7 +99,7 @@ impl Window {
 
     pub async fn ended(&self) {
         while !self.has_ended() {
-            runtime::sleep(POLL).await;
+            runtime::sleep(POLL_INTERVAL).await;
         }
     }
 

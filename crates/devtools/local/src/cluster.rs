@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use crate::process::{self, Signal};
 use crate::{Error, Manifest, Node, Plan, Role, about};
 
-const POLL: Duration = Duration::from_millis(20);
-pub(crate) const START_TIME: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// Longer than a node gives itself to leave.
-const STOP_TIME: Duration = Duration::from_secs(5);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Nodes are named by their index in the plan. Dropping this kills them all.
 pub struct LocalCluster {
@@ -28,15 +28,15 @@ impl LocalCluster {
         cluster.make_credentials()?;
         cluster.start_all(Role::Coordinator)?;
         if let Some(init) = cluster.plan.init_argv() {
-            cluster.run_until(&init, START_TIME, |output| output.status.success())?;
+            cluster.run_until(&init, START_TIMEOUT, |output| output.status.success())?;
             cluster.plan.note_initialised()?;
         }
         cluster.make_token()?;
         cluster.start_all(Role::Chunkserver)?;
         cluster.start_all(Role::Gateway)?;
-        cluster.await_ready(START_TIME)?;
+        cluster.await_ready(START_TIMEOUT)?;
         let coordinators = cluster.indices(Role::Coordinator).len();
-        cluster.await_status(START_TIME, |status| {
+        cluster.await_status(START_TIMEOUT, |status| {
             status["coordinators_up"].as_u64() >= Some(coordinators as u64)
         })?;
         crate::write_json(&Manifest::path_in(&cluster.plan.dir), &cluster.manifest())?;
@@ -112,7 +112,7 @@ impl LocalCluster {
         let node = &self.plan.nodes[index];
         let (argv, log_path) = (self.plan.argv(node), self.plan.log(node));
         if node.role == Role::Gateway {
-            // It keeps nothing there, but tools that walk `cluster.json` expect every "dir" to exist.
+            // A gateway keeps nothing in its directory, but tools that walk `cluster.json` expect every "dir" to exist.
             fs::create_dir_all(&node.dir).map_err(about(&node.dir))?;
         }
         let log = || File::options().create(true).append(true).open(&log_path).map_err(about(&log_path));
@@ -168,9 +168,9 @@ impl LocalCluster {
                 signals
                     .iter()
                     .for_each(|&signal| pids.iter().for_each(|&pid| _ = process::signal(pid, signal)));
-                let deadline = Instant::now() + STOP_TIME;
+                let deadline = Instant::now() + STOP_TIMEOUT;
                 while !pids.is_empty() && Instant::now() < deadline {
-                    std::thread::sleep(POLL);
+                    std::thread::sleep(POLL_INTERVAL);
                     pids.retain(|&pid| process::is_alive(pid));
                 }
             }
@@ -193,7 +193,7 @@ impl LocalCluster {
             let create = self.plan.tool_argv(&["token", "create", "--rights=admin", "--name=dev"]);
             crate::write_secret(
                 &file,
-                &self.run_until(&create, START_TIME, |it| it.status.success())?.stdout,
+                &self.run_until(&create, START_TIMEOUT, |it| it.status.success())?.stdout,
             )?;
         }
         Ok(())
@@ -231,7 +231,7 @@ impl LocalCluster {
                     String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).trim().to_owned();
                 return Err(Error::NotReady { reason, logs: self.plan.dir.join("logs") });
             }
-            std::thread::sleep(POLL);
+            std::thread::sleep(POLL_INTERVAL);
         }
     }
 }
@@ -247,7 +247,7 @@ impl Drop for LocalCluster {
 fn command(argv: &[String]) -> Command {
     let mut command = Command::new(&argv[0]);
     command.args(&argv[1..]).stdin(Stdio::null()).process_group(0);
-    // They are for whatever cluster the user was working with, not for this one.
+    // These variables are for whatever cluster the user was working with, not for this one.
     command.env_remove("TALLYFS_TOKEN").env_remove("TALLYFS_TOKEN_FILE").env_remove("TALLYFS_CREDENTIALS");
     command
 }

@@ -10,15 +10,15 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use crate::cluster::START_TIME;
+use crate::cluster::START_TIMEOUT;
 use crate::plan::Saved;
 use crate::ports::DEFAULT_FIRST_PORT;
 use crate::{DEFAULT_COORDINATOR, Error, Manifest, process};
 
 /// How long a `dev` process is given to list itself.
-const LISTING_TIME: Duration = Duration::from_secs(2);
-/// How long one that can't be seen yet is given.
-const LAUNCH_TIME: Duration = Duration::from_millis(500);
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long to wait for a `dev` process that is still a shell, and so can't be recognised yet.
+const LAUNCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Keeps a cluster listed until dropped.
 pub struct Listing(PathBuf);
@@ -44,7 +44,7 @@ pub fn running() -> Vec<(PathBuf, Manifest)> {
 /// on to another would send data to the wrong place.
 pub fn await_latest(on_wait: impl FnOnce(&Path)) -> Result<Option<(PathBuf, Manifest)>, Error> {
     let Some(registry) = registry() else { return Ok(None) };
-    await_launch(&registry, DEFAULT_COORDINATOR, LAUNCH_TIME);
+    await_launch(&registry, DEFAULT_COORDINATOR, LAUNCH_TIMEOUT);
     await_latest_in(&registry, process::named("tallyfs", "dev"), on_wait)
 }
 
@@ -52,7 +52,7 @@ pub fn await_latest(on_wait: impl FnOnce(&Path)) -> Result<Option<(PathBuf, Mani
 /// is nowhere else to go, so little is lost by waiting.
 fn await_launch(registry: &Path, fallback: &str, at_most: Duration) {
     let is_answered =
-        || fallback.parse().is_ok_and(|addr| TcpStream::connect_timeout(&addr, LAUNCH_TIME).is_ok());
+        || fallback.parse().is_ok_and(|addr| TcpStream::connect_timeout(&addr, LAUNCH_TIMEOUT).is_ok());
     wait_while(at_most, || listed_in(registry).is_empty() && !is_answered());
 }
 
@@ -63,12 +63,12 @@ fn await_latest_in(
 ) -> Result<Option<(PathBuf, Manifest)>, Error> {
     // After `tallyfs dev &`, the next command can get here before that has listed itself.
     let is_unlisted = |pid: &u32| process::is_alive(*pid) && !registry.join(pid.to_string()).is_symlink();
-    wait_while(LISTING_TIME, || launched.iter().any(is_unlisted));
+    wait_while(LISTING_TIMEOUT, || launched.iter().any(is_unlisted));
 
     let Some(latest) = listed_in(registry).into_iter().next() else { return Ok(None) };
     if latest.manifest().is_none() {
         on_wait(&latest.dir);
-        wait_while(START_TIME, || latest.manifest().is_none() && process::is_alive(latest.pid));
+        wait_while(START_TIMEOUT, || latest.manifest().is_none() && process::is_alive(latest.pid));
     }
     match latest.manifest() {
         Some(manifest) => Ok(Some((latest.dir, manifest))),

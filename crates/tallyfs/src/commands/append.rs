@@ -84,7 +84,7 @@ async fn feed(
     skipped: &mut Skipped,
 ) -> Result<()> {
     for position in 0_u64.. {
-        // The place comes first, so that no record is sent whose outcome would go unreported.
+        // Room in the report's queue is reserved first, so that no record is sent whose outcome would go unreported.
         let Ok(place) = sent.reserve().await else { break };
         let line = tokio::select! {
             biased;

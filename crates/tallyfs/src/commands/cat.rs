@@ -21,7 +21,7 @@ pub struct Cat {
     /// Show duplicates and padding too, and the kind of each
     #[arg(long)]
     frames: bool,
-    /// Don't wait for a failover just before --from to settle, though a record may also be in the part before
+    /// Don't wait for a failover just before --from to be finalized, though a record may also be in the part before
     #[arg(long, requires = "from")]
     allow_repeats: bool,
 }

@@ -10,7 +10,7 @@ use crate::exit::Exit;
 use crate::{Global, node, signals, units};
 
 /// Enough for a gigabyte a second. More would mostly be busy waking each other.
-const MOST_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
+const THREADS_MAX: NonZero<usize> = NonZero::new(4).unwrap();
 
 /// Run a storage server, which joins the cluster by itself
 #[derive(clap::Args)]
@@ -46,7 +46,7 @@ impl Chunkserver {
         if options.disks.is_empty() {
             return Err(Exit::Usage.because("say where to keep chunks, with --dir"));
         }
-        let usual = std::thread::available_parallelism().map(|cores| cores.min(MOST_THREADS));
+        let usual = std::thread::available_parallelism().map(|cores| cores.min(THREADS_MAX));
         node::block_on(self.node.threads.or(usual.ok()), serve(options))
     }
 }

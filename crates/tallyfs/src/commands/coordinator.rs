@@ -56,8 +56,8 @@ impl Coordinator {
 }
 
 async fn serve(options: coordinator::StartOptions, hosts: Option<AllowedHosts>) -> Result<()> {
-    let watch: coordinator::Watcher = Box::new(|router, addr, identity, probe| {
-        monitor::watch_coordinator(router, addr, identity, probe, hosts)
+    let watch: coordinator::Watcher = Box::new(|router, addr, identity, stats| {
+        monitor::watch_coordinator(router, addr, identity, stats, hosts)
     });
     let member = coordinator::Coordinator::start_watched(options, watch).await?;
     let stop = signals::stop_requested()?;

@@ -15,9 +15,9 @@ use crate::output::{self, show};
 use crate::progress::Progress;
 use crate::units::{self, show_bytes, show_count};
 
-const CHECK_TIME: Duration = Duration::from_secs(20);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 const BUSY_DISK_TIMEOUT: Duration = Duration::from_secs(300);
-const SEAL_TIME: Duration = Duration::from_millis(500);
+const SEAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Read every replica from its disk, and compare them with each other and with the coordinator
 ///
@@ -100,7 +100,7 @@ impl Fsck {
         }
         // A chunk may have been trimmed, moved or sealed since it was listed, and any failover takes a moment.
         if faulty.iter().any(|(chunk, _)| chunk.state == ChunkState::Unsealed) {
-            runtime::sleep(SEAL_TIME).await;
+            runtime::sleep(SEAL_TIMEOUT).await;
         }
         let chunks_now = unless_removed(client.locate(path.as_str()).await)?;
         for (chunk, faults) in faulty {
@@ -130,7 +130,7 @@ async fn check_replica(client: &Client, holder: &Holder, handle: Handle) -> Resu
     let deadline = runtime::now() + BUSY_DISK_TIMEOUT;
     loop {
         let began = runtime::now();
-        match client.call_server(&holder.addr, &Check { disk: holder.disk, handle }, CHECK_TIME).await {
+        match client.call_server(&holder.addr, &Check { disk: holder.disk, handle }, CHECK_TIMEOUT).await {
             Err(client::Error::Unavailable(_))
                 if began.elapsed() >= CHECK_QUEUE_TIMEOUT && began < deadline => {}
             checked => return checked,

@@ -15,9 +15,9 @@ use crate::{Global, units};
 
 /// Long enough for an election.
 const TIMEOUT: Duration = Duration::from_secs(5);
-const POLL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A newcomer may have gigabytes to copy.
-const CATCH_UP_TIME: Duration = Duration::from_secs(300);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// List and change the coordinators. A wiped one rejoins by itself, and needs none of these
 #[derive(clap::Args)]
@@ -60,7 +60,7 @@ impl Member {
             Action::List => list(&client.call(&ListMembers).await?, global.json)?,
             Action::Add { addr } => {
                 client.change(&AddMember { addr: addr.clone() }).await?;
-                await_vote(&client, &addr, global.cluster.timeout().unwrap_or(CATCH_UP_TIME)).await?;
+                await_vote(&client, &addr, global.cluster.timeout().unwrap_or(CATCH_UP_TIMEOUT)).await?;
             }
             Action::Remove { addr } => {
                 let listed = client.call(&ListMembers).await?;
@@ -142,7 +142,7 @@ async fn await_vote(client: &Client, addr: &Addr, timeout: Duration) -> Result<(
         if said.replace(progress) != Some(progress) {
             say!("{addr} is a learner, and is {progress}");
         }
-        runtime::sleep(POLL).await;
+        runtime::sleep(POLL_INTERVAL).await;
     }
     say!("{addr} has caught up, and votes");
     Ok(())

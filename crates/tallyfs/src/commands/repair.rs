@@ -184,11 +184,11 @@ fn print(info: &RepairInfo) -> Result<()> {
     output::info(lines.into_iter().chain(stuck))
 }
 
-/// The census and the totals are at the top level, beside the rest.
+/// The counts of chunks and the totals are at the top level, beside the rest.
 fn to_json(info: &RepairInfo) -> Value {
     let mut described = json!(info);
     let fields = described.as_object_mut().expect("it is a struct");
-    for nested in ["census", "totals"] {
+    for nested in ["replication", "totals"] {
         if let Some(Value::Object(nested)) = fields.remove(nested) {
             fields.extend(nested);
         }

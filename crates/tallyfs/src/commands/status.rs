@@ -106,7 +106,7 @@ fn failover_to_json(failover: &Failover) -> Value {
         "path": failover.path,
         "lease": failover.lease.to_string(),
         "reason": failover.reason.to_string(),
-        "accused": failover.suspect,
+        "suspect": failover.suspect,
         "sealed_after_ms": failover.sealed_after.map(|time| time.as_secs_f64() * 1e3),
     })
 }

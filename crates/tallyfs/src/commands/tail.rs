@@ -14,8 +14,8 @@ use crate::{Global, signals, units};
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a stop waits for a stdout that nobody is reading.
-const STOP_TIME: Duration = Duration::from_secs(2);
-/// The place can't be saved until what is buffered has been written, so a slow consumer needs that to be little.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The size of the output buffer. The cursor can't be saved until what is buffered has been written, so a slow consumer needs that to be little.
 const UNSAVED_BYTES: usize = 4 << 10;
 
 /// Print a file's last records, and with -f all that follow
@@ -68,7 +68,7 @@ impl Tail {
 
 async fn print_and_save(reader: &mut Reader, printer: &mut Printer, file: &mut CursorFile) -> Result<()> {
     let stop = signals::stop_requested()?.shared();
-    tokio::spawn(stop.clone().then(|()| runtime::sleep(STOP_TIME)).map(|()| {
+    tokio::spawn(stop.clone().then(|()| runtime::sleep(STOP_TIMEOUT)).map(|()| {
         say!("tallyfs: nobody is reading the output, so the last records will be repeated on resuming");
         std::process::exit(1)
     }));

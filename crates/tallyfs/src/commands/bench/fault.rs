@@ -1,4 +1,4 @@
-//! Hurting one node in the middle of a benchmark.
+//! Killing or pausing one node in the middle of a benchmark.
 
 use std::time::Duration;
 

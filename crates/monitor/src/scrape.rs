@@ -13,24 +13,24 @@ use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Names are given without `tallyfs_` before them, or a counter's `_total` after.
-pub struct Sheet {
+pub struct Scrape {
     registry: Registry,
 }
 
-impl Sheet {
+impl Scrape {
     pub const CONTENT_TYPE: &str = prometheus_text::CONTENT_TYPE;
 
     /// Begins with what every node has.
     pub fn new(role: &str) -> Self {
-        let mut sheet = Self { registry: Registry::default() };
+        let mut scrape = Self { registry: Registry::default() };
         let labels = vec![("role", role.to_owned()), ("version", env!("CARGO_PKG_VERSION").to_owned())];
-        sheet.add(
+        scrape.add(
             "node_info",
             "The kind of node, and its version",
             Rows(MetricType::Gauge, vec![(labels, 1.0)]),
         );
-        sheet.describe_process();
-        sheet
+        scrape.describe_process();
+        scrape
     }
 
     pub fn gauge(&mut self, name: &str, help: &str, value: impl Number) {

@@ -24,7 +24,7 @@ use crate::quota::Owner;
 
 const ENTRY_BYTES: usize = 256;
 
-/// What a shipper calls a batch.
+/// The producer's name and the sequence number that a shipper gives a batch.
 #[derive(Hash)]
 pub struct Label {
     producer: Vec<u8>,
@@ -44,12 +44,12 @@ impl Label {
     }
 }
 
-/// Of an owner, a file, a label and the records. Its key is secret, so nobody can craft one batch to pass for another.
+/// A keyed hash of an owner, a file, a label and the records. Its key is secret, so nobody can craft one batch to pass for another.
 type Digest = [u64; 2];
 
-pub struct Repeats {
+pub struct DedupCache {
     keys: [RandomState; 2],
-    keep_time: Duration,
+    max_age: Duration,
     limit_bytes: usize,
     memory: Mutex<Memory>,
 }
@@ -86,10 +86,10 @@ impl Memory {
     }
 }
 
-impl Repeats {
+impl DedupCache {
     pub fn new(config: &Config) -> Self {
-        let (keep_time, limit_bytes) = (config.repeat_time, config.repeat_bytes);
-        Self { keys: Default::default(), keep_time, limit_bytes, memory: Mutex::default() }
+        let (max_age, limit_bytes) = (config.dedup_max_age, config.dedup_bytes);
+        Self { keys: Default::default(), max_age, limit_bytes, memory: Mutex::default() }
     }
 
     /// The place for this batch's offsets, which every attempt at it shares.
@@ -114,7 +114,7 @@ impl Repeats {
         if !memory.batches.contains_key(&digest) {
             let bytes = ENTRY_BYTES + records.len() * size_of::<Option<client::Offset>>();
             let remembered = memory.by_owner.entry(owner).or_default();
-            remembered.oldest_first.push_back((digest, now + self.keep_time, bytes));
+            remembered.oldest_first.push_back((digest, now + self.max_age, bytes));
             remembered.bytes += bytes;
             memory.bytes += bytes;
         }
@@ -130,9 +130,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_busy_token_pushes_out_only_its_own_batches() {
-        let repeats = Repeats::new(&Config { repeat_bytes: 10 * ENTRY_BYTES, ..Config::default() });
+        let dedup = DedupCache::new(&Config { dedup_bytes: 10 * ENTRY_BYTES, ..Config::default() });
         let outcome = |token, sequence| {
-            repeats.outcome(Some(TokenId(token)), FileId(1), &Label { producer: vec![1], sequence }, &[])
+            dedup.outcome(Some(TokenId(token)), FileId(1), &Label { producer: vec![1], sequence }, &[])
         };
         let (quiet, busy) = (outcome(1, 0), outcome(2, 0));
         (1..100).for_each(|sequence| drop(outcome(2, sequence)));
