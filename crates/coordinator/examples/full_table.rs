@@ -6,9 +6,9 @@ use consensus::Machine;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::Locate;
 use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce};
-use tallyfs_coordinator::catalog::{Catalog, Command, Proposal, Terms};
-use tallyfs_coordinator::repair::Survey;
-use tallyfs_coordinator::repair::fleet::{Clocks, Fleet, Standing};
+use tallyfs_coordinator::catalog::{Catalog, Command, LeaseTerms, Proposal};
+use tallyfs_coordinator::repair::ReplicationScan;
+use tallyfs_coordinator::repair::disk_snapshot::{Clocks, DiskSnapshot, Liveness};
 use tallyfs_coordinator::servers::ServerRegistry;
 use tallyfs_coordinator::{Config, Settings};
 
@@ -20,7 +20,7 @@ const CHUNKS_PER_LEASE: u32 = 100;
 
 fn main() {
     let mut catalog = Catalog::default();
-    apply(&mut catalog, Command::Found(Settings::default()));
+    apply(&mut catalog, Command::Init(Settings::default()));
     for n in 0..SERVERS {
         let (addr, rack) = (format!("server{n}:7000").into(), format!("rack{}", n % RACKS));
         let register =
@@ -44,7 +44,7 @@ fn main() {
     });
     let holders = || catalog.table().pages().flat_map(|(_, rows)| rows).map(|row| row.holders.count());
     assert_eq!(timed("a scan", || holders().sum::<usize>()) as u64, 3 * chunks);
-    survey_the_loss_of_a_rack(&catalog, &registry);
+    scan_after_losing_a_rack(&catalog, &registry);
 
     let earlier = timed("a clone", || catalog.clone());
     let parts: Vec<_> = timed("encoding everything", || catalog.parts(None).collect());
@@ -64,24 +64,28 @@ fn main() {
     });
 }
 
-fn survey_the_loss_of_a_rack(catalog: &Catalog, registry: &ServerRegistry) {
+fn scan_after_losing_a_rack(catalog: &Catalog, registry: &ServerRegistry) {
     let (now, config) = (runtime::now(), Config::default().repair);
     let clocks = Clocks { now, wall: runtime::wall_time(), rediscovery_timeout: config.rediscovery_timeout };
-    let mut fleet = timed("looking over the fleet", || Fleet::new(catalog, registry, &clocks));
-    let rack = fleet.sites.last().unwrap().place.rack;
-    fleet
-        .sites
+    let mut snapshot = timed("looking over the fleet", || DiskSnapshot::new(catalog, registry, &clocks));
+    let rack = snapshot.statuses.last().unwrap().location.rack;
+    snapshot
+        .statuses
         .iter_mut()
-        .filter(|site| site.place.rack == rack)
-        .for_each(|site| site.standing = Standing::Lost);
-    let survey = timed("surveying the loss of a rack", || Survey::of(catalog, &fleet, config.queued_chunks));
-    println!("which finds {} chunks to copy", survey.replication.under_replicated);
+        .filter(|status| status.location.rack == rack)
+        .for_each(|status| status.liveness = Liveness::Lost);
+    let scan = timed("surveying the loss of a rack", || {
+        ReplicationScan::of(catalog, &snapshot, config.queued_chunks_max)
+    });
+    println!("which finds {} chunks to copy", scan.replication.under_replicated);
 }
 
 fn lease_every_file(catalog: &mut Catalog, registry: &mut ServerRegistry) {
     for file in (1..=FILES).map(FileId) {
-        let terms =
-            Terms { replicas: registry.place(file, &[], runtime::now()).unwrap(), reach: CHUNKS_PER_LEASE };
+        let terms = LeaseTerms {
+            replicas: registry.place(file, &[], runtime::now()).unwrap(),
+            chunk_allowance: CHUNKS_PER_LEASE,
+        };
         apply(catalog, Command::Grant { file, terms });
         let (lease, size) = (&catalog.current_lease(file).unwrap().lease, catalog.chunk_size());
         let chunk =

@@ -148,7 +148,7 @@ pub async fn init(
 ) -> Result<ClusterId, InitError> {
     consensus::init::<Catalog>(
         members,
-        Proposal::new(runtime::wall_time(), Uptime::ZERO, Command::Found(settings)),
+        Proposal::new(runtime::wall_time(), Uptime::ZERO, Command::Init(settings)),
         credentials,
     )
     .await

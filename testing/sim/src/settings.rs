@@ -140,16 +140,16 @@ impl Dice<'_> {
         config.audit_interval = self.time_ms(2000, 30_000);
         // Small replicas count as 64 KiB each, and scrubbing them at the usual pace would be most of a run.
         config.scrub_bytes_per_second = self.0.spread(4 << 20..=64 << 20) as u64;
-        self.vary_ms(&mut config.tick, 100, 1000);
+        self.vary_ms(&mut config.tick_interval, 100, 1000);
         self.vary_ms(&mut config.order_timeout, 1000, 20_000);
         self.vary_ms(&mut config.finalize_delay, 1, 300);
         self.vary_ms(&mut config.adopt_timeout, 1, 1000);
         self.vary_ms(&mut config.retry_interval, 1000, 4000);
         self.vary_ms(&mut config.rediscovery_timeout, 500, 15_000);
-        self.vary(&mut config.copies_per_disk, 1, 4);
-        self.vary(&mut config.copies_at_once, 1, 8);
-        self.vary(&mut config.queued_chunks, 8, 64);
-        self.vary(&mut config.audits_at_once, 1, 8);
+        self.vary(&mut config.copies_per_disk_max, 1, 4);
+        self.vary(&mut config.concurrent_copies_max, 1, 8);
+        self.vary(&mut config.queued_chunks_max, 8, 64);
+        self.vary(&mut config.concurrent_audits_max, 1, 8);
         self.vary(&mut config.chunks_per_entry, 1, 8);
     }
 

@@ -28,7 +28,7 @@ impl Catalog {
 
     /// A row as a reader needs it. `is_up` says which holders go first.
     pub fn chunk(&self, file: FileId, row: &Row, is_up: impl Fn(DiskNumber) -> bool) -> Chunk {
-        self.chunk_on(file, row, self.in_order(row.holders, is_up))
+        self.chunk_with_holders(file, row, self.holders_up_first(row.holders, is_up))
     }
 
     /// The same for many. Neighbours mostly share their holders, and looking those up is most of the work.
@@ -41,19 +41,19 @@ impl Catalog {
         let (mut disks, mut holders) = (Holders::default(), Vec::new());
         let describe = |row: &Row| {
             if row.holders != disks {
-                (disks, holders) = (row.holders, self.in_order(row.holders, &is_up));
+                (disks, holders) = (row.holders, self.holders_up_first(row.holders, &is_up));
             }
-            self.chunk_on(file, row, holders.clone())
+            self.chunk_with_holders(file, row, holders.clone())
         };
         rows.map(describe).collect()
     }
 
-    fn in_order(&self, holders: Holders, is_up: impl Fn(DiskNumber) -> bool) -> Vec<Holder> {
+    fn holders_up_first(&self, holders: Holders, is_up: impl Fn(DiskNumber) -> bool) -> Vec<Holder> {
         let (up, down): (Vec<_>, Vec<_>) = holders.iter().partition(|disk| is_up(*disk));
         up.into_iter().chain(down).filter_map(|disk| self.holder(disk)).collect()
     }
 
-    fn chunk_on(&self, file: FileId, row: &Row, holders: Vec<Holder>) -> Chunk {
+    fn chunk_with_holders(&self, file: FileId, row: &Row, holders: Vec<Holder>) -> Chunk {
         let handle = row.handle(file);
         Chunk {
             handle,

@@ -39,7 +39,7 @@ impl Proposal {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// A cluster's first.
-    Found(Settings),
+    Init(Settings),
     /// A leader's first (S19).
     BeginEpoch(LeaderEpoch),
     Register(Register),
@@ -52,19 +52,19 @@ pub enum Command {
     /// Gives a lease to a file that has none (S1).
     Grant {
         file: FileId,
-        terms: Terms,
+        terms: LeaseTerms,
     },
     /// Records finished chunks, and keeps each lease's limit `reach` chunks beyond them.
     Progress {
         reports: Vec<Progress>,
-        reach: u32,
+        chunk_allowance: u32,
     },
     /// Asks the primary for a `Release`.
     HandOver(LeaseId),
     /// Seals a lease that was handed over.
     Release {
         progress: Progress,
-        next: Option<Terms>,
+        next: Option<LeaseTerms>,
     },
     /// The first step of a failover. From here on the lease isn't renewed.
     End {
@@ -75,8 +75,8 @@ pub enum Command {
     /// The last step, with the next lease in the same entry (S11, S12).
     Seal {
         lease: LeaseId,
-        verdict: SealDecision,
-        next: Option<Terms>,
+        decision: SealDecision,
+        next: Option<LeaseTerms>,
     },
     /// Lets the file go on past the limit of an ending lease that has run out (S12).
     Skip(LeaseId),
@@ -90,7 +90,7 @@ pub enum Command {
     /// Gives up a lost history, in which servers acted on entries up to this one (S19).
     AcceptLoss(LogIndex),
     /// Only brings the uptime up to date.
-    MarkTime,
+    AdvanceUptime,
     /// A command for a token's request. What it adds to the catalog counts against that token's quotas.
     ByToken(TokenId, Box<Command>),
     SetQuota(SetQuota),
@@ -113,9 +113,9 @@ impl Command {
 
 /// Where a new lease is to be, and how many chunks it covers at first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
+pub struct LeaseTerms {
     pub replicas: [ReplicaSlot; 3],
-    pub reach: u32,
+    pub chunk_allowance: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -129,7 +129,7 @@ pub enum Answer {
     Done,
     File(FileId),
     /// It is done once these leases are sealed or have run out (S3).
-    Outlast(Vec<LeaseId>),
+    AwaitLeaseEnds(Vec<LeaseId>),
     /// Orders for the leader to send (S20).
     Discard(Vec<(Addr, Discard)>),
 }
@@ -148,50 +148,58 @@ pub enum Change {
 
 impl Catalog {
     pub fn apply(&mut self, index: LogIndex, proposal: Proposal) -> Outcome {
-        let previous = std::mem::replace(&mut self.head.applied, index + self.head.losses.skipped);
+        let previous = std::mem::replace(&mut self.head.applied, index + self.head.lost_history.skipped);
         self.head.clock = proposal.since_epoch;
         self.head.uptime = self.head.uptime.max(proposal.uptime);
-        let answer = self.obey(proposal.command, previous);
+        let answer = self.execute(proposal.command, previous);
         self.caller = None;
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
     }
 
-    fn obey(&mut self, command: Command, previous: LogIndex) -> Result<Answer, Refusal> {
+    fn execute(&mut self, command: Command, previous: LogIndex) -> Result<Answer, Refusal> {
         match command {
-            Command::Found(settings) => self.found(settings)?,
+            Command::Init(settings) => self.init(settings)?,
             Command::BeginEpoch(epoch) => self.begin_epoch(epoch, previous),
             Command::Register(register) => self.register(register, false)?,
             Command::RegisterPartial(register) => self.register(register, true)?,
 
-            Command::Create(nonce, path) => return self.once(nonce, |it| it.create(&path).map(Answer::File)),
-            Command::MakeDirectory(nonce, path) => {
-                return self.once(nonce, |it| it.make_directory(&path).map(|_| Answer::Done));
+            Command::Create(nonce, path) => {
+                return self.apply_once(nonce, |it| it.create(&path).map(Answer::File));
             }
-            Command::Rename(rename) => return self.once(rename.nonce, |catalog| catalog.rename(&rename)),
-            Command::Remove(remove) => return self.once(remove.nonce, |catalog| catalog.remove(&remove)),
+            Command::MakeDirectory(nonce, path) => {
+                return self.apply_once(nonce, |it| it.make_directory(&path).map(|_| Answer::Done));
+            }
+            Command::Rename(rename) => {
+                return self.apply_once(rename.nonce, |catalog| catalog.rename(&rename));
+            }
+            Command::Remove(remove) => {
+                return self.apply_once(remove.nonce, |catalog| catalog.remove(&remove));
+            }
 
             Command::Grant { file, terms } => {
                 self.check_lease_quota(self.caller)?;
                 self.grant(file, terms, self.caller)?;
             }
-            Command::Progress { reports, reach } => reports.iter().for_each(|it| self.advance(it, reach)),
+            Command::Progress { reports, chunk_allowance } => {
+                reports.iter().for_each(|it| self.record_progress(it, chunk_allowance))
+            }
             Command::HandOver(lease) => self.hand_over(lease)?,
             Command::Release { progress, next } => self.release(&progress, next)?,
             Command::End { lease, reason, suspect } => self.end(lease, reason, suspect)?,
-            Command::Seal { lease, verdict, next } => self.seal(lease, &verdict, next)?,
+            Command::Seal { lease, decision, next } => self.seal(lease, &decision, next)?,
             Command::Skip(lease) => self.skip(lease)?,
 
-            Command::Housekeeping(command) => return self.keep_up(command),
+            Command::Housekeeping(command) => return self.apply_housekeeping(command),
 
             Command::SetSigningKey(key) => self.set_signing_key(key),
             Command::CreateToken(request) => self.create_token(request)?,
             Command::RevokeToken(id) => self.revoke_token(id)?,
-            Command::AcceptLoss(newest_shown) => self.accept_loss(newest_shown)?,
-            Command::MarkTime => {}
+            Command::AcceptLoss(newest_seen) => self.accept_loss(newest_seen)?,
+            Command::AdvanceUptime => {}
             Command::SetDownSince(changes) => self.set_down_since(changes),
             Command::ByToken(token, command) => {
                 self.caller = Some(token);
-                return self.obey(*command, previous);
+                return self.execute(*command, previous);
             }
             Command::SetQuota(request) => self.set_quota(request),
             Command::SetWriterKey(key) => _ = self.writer_key.get_or_insert(key),

@@ -18,11 +18,11 @@ impl Catalog {
     }
 
     /// Whether `log_position` is in this history, or in one that was given up (S19).
-    pub fn has_made(&self, log_position: LogPosition) -> bool {
+    pub fn is_in_history(&self, log_position: LogPosition) -> bool {
         let past = self.epochs.get_next(&log_position.index).map(|(_, epoch)| *epoch);
         let is_ours =
             log_position.index <= self.head.applied && past.or(self.head.epoch) == Some(log_position.epoch);
-        is_ours || log_position.index < self.head.losses.written_off
+        is_ours || log_position.index < self.head.lost_history.abandoned_through
     }
 
     pub fn failover_count(&self) -> u64 {
@@ -52,7 +52,7 @@ impl Catalog {
     }
 
     /// Makes a change unless it has been tried before, and gives the first try's answer.
-    pub(super) fn once(
+    pub(super) fn apply_once(
         &mut self,
         nonce: Nonce,
         change: impl FnOnce(&mut Self) -> Result<Answer, Refusal>,
@@ -66,12 +66,12 @@ impl Catalog {
         self.ledgers.answers.charge(index, self.caller, answer_units(&answer));
         self.indices.nonces.insert(nonce, index);
         self.indices.answers_by_owner.insert((self.caller, index));
-        self.forget_old_answers();
+        self.evict_old_answers();
         answer
     }
 
     /// Takes from whoever has most, so that one token's flood can't make another's retry take effect twice.
-    fn forget_old_answers(&mut self) {
+    fn evict_old_answers(&mut self) {
         while self.ledgers.answers.total() > ANSWERS_KEPT
             && let Some(owner) = self.ledgers.answers.largest_owner()
             && let Some(&entry @ (_, index)) = self.indices.answers_by_owner.get_next(&(owner, LogIndex(0)))
@@ -84,25 +84,25 @@ impl Catalog {
     }
 
     /// Counts a lease that has just been fenced, or is about to be released, and has the leader log it.
-    pub(super) fn note_lease_end(&mut self, lease: LeaseId) {
+    pub(super) fn record_lease_end(&mut self, lease: LeaseId) {
         let grant = self.leases[&lease].clone();
         match grant.stage {
             Stage::Ending { reason, .. } if reason != Reason::Removed => {
-                self.note_failover(lease, reason, grant.suspect().map(|replica| replica.addr.clone()));
+                self.record_failover(lease, reason, grant.suspect().map(|replica| replica.addr.clone()));
             }
             _ => self.planned_move_count += 1,
         }
         self.changes.push(Change::LeaseEnded(grant));
     }
 
-    fn note_failover(&mut self, lease: LeaseId, reason: Reason, suspect: Option<Addr>) {
+    fn record_failover(&mut self, lease: LeaseId, reason: Reason, suspect: Option<Addr>) {
         let (path, at) = (self.path_of(lease.file), self.now());
         self.head.failover_count += 1;
         self.head.failovers.truncate(FAILOVERS_KEPT - 1);
         self.head.failovers.push_front(Failover { lease, path, at, reason, suspect, sealed_after: None });
     }
 
-    pub(super) fn note_seal(&mut self, lease: LeaseId) {
+    pub(super) fn record_seal(&mut self, lease: LeaseId) {
         let now = self.now();
         if let Some(failover) = self.head.failovers.iter_mut().find(|failover| failover.lease == lease) {
             failover.sealed_after = Some(now.duration_since(failover.at).unwrap_or_default());

@@ -16,11 +16,11 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
-use super::{Catalog, Change, DiskNumber, DiskState, File, Provisional, Row, Terms};
+use super::{Catalog, Change, DiskNumber, DiskState, File, LeaseTerms, Provisional, Row};
 use crate::lease::seal::SealDecision;
 
 /// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
-const LAST_GRANTED: u32 = u32::MAX - (1 << 20);
+const GRANT_COUNTER_MAX: u32 = u32::MAX - (1 << 20);
 
 /// Each heartbeat's reply lists all of a server's leases, and must fit in one message.
 pub const MAX_LEASES_PER_SERVER: usize = 50_000;
@@ -85,11 +85,11 @@ impl Catalog {
         self.leases_of(file).next_back().filter(|grant| grant.stage != Stage::Skipped)
     }
 
-    pub fn leases_naming(&self, incarnation: Incarnation) -> impl Iterator<Item = &Grant> {
-        self.lease_ids_naming(incarnation).map(|lease| &*self.leases[lease])
+    pub fn leases_on(&self, incarnation: Incarnation) -> impl Iterator<Item = &Grant> {
+        self.lease_ids_on(incarnation).map(|lease| &*self.leases[lease])
     }
 
-    fn lease_ids_naming(&self, incarnation: Incarnation) -> impl Iterator<Item = &LeaseId> {
+    fn lease_ids_on(&self, incarnation: Incarnation) -> impl Iterator<Item = &LeaseId> {
         let first = (incarnation, LeaseId { file: FileId(0), version: Version(0) });
         let replicas =
             self.indices.replicas.range(first..).take_while(move |(named, _)| *named == incarnation);
@@ -97,7 +97,7 @@ impl Catalog {
     }
 
     /// How many racks a lease is in. If that is fewer than it could be, the chunks that it finishes will need spreading.
-    pub fn racks_of(&self, grant: &Grant) -> usize {
+    pub fn rack_count(&self, grant: &Grant) -> usize {
         let [a, b, c] =
             grant.disks.map(|disk| self.server(self.disk(disk).server).map(|server| &server.rack));
         1 + usize::from(b != a) + usize::from(c != a && c != b)
@@ -112,17 +112,17 @@ impl Catalog {
                 Stage::Ending { .. } | Stage::Skipped => Phase::Ending,
             },
         };
-        self.leases_naming(incarnation).map(assignment).collect()
+        self.leases_on(incarnation).map(assignment).collect()
     }
 }
 
 impl Catalog {
-    pub(super) fn grant(&mut self, file: FileId, terms: Terms, owner: Owner) -> Result<(), Refusal> {
-        let Terms { replicas, reach } = terms;
+    pub(super) fn grant(&mut self, file: FileId, terms: LeaseTerms, owner: Owner) -> Result<(), Refusal> {
+        let LeaseTerms { replicas, chunk_allowance } = terms;
         let &File { next: first, version, .. } = self.live_file(file)?;
-        if first.0.max(version.0) > LAST_GRANTED {
+        if first.0.max(version.0) > GRANT_COUNTER_MAX {
             return Err(Refusal::Invalid(format!(
-                "the file has used up its {LAST_GRANTED} chunks or versions; append to a new file"
+                "the file has used up its {GRANT_COUNTER_MAX} chunks or versions; append to a new file"
             )));
         }
         if self.current_lease(file).is_some() {
@@ -150,10 +150,10 @@ impl Catalog {
             replicas,
             first,
             unrecorded: first,
-            limit: beyond(first, reach),
+            limit: index_after(first, chunk_allowance),
             follows_hand_over: false,
         };
-        self.indices.enter_lease(&lease);
+        self.indices.insert_lease(&lease);
         self.ledgers.leases.charge(id, owner, 1);
         let (commit, open_chunk) = (self.chunk_size().start_of(first), ChunkDigest::default());
         self.leases.insert(
@@ -165,7 +165,7 @@ impl Catalog {
 
     fn is_at_lease_limit(&self, incarnation: Incarnation) -> bool {
         self.leases.len() >= MAX_LEASES_PER_SERVER
-            && self.lease_ids_naming(incarnation).nth(MAX_LEASES_PER_SERVER - 1).is_some()
+            && self.lease_ids_on(incarnation).nth(MAX_LEASES_PER_SERVER - 1).is_some()
     }
 
     /// The replica's disk, if the replica's process still runs it (S1).
@@ -176,7 +176,7 @@ impl Catalog {
         (runs_it && disk.state == DiskState::Present).then_some(number)
     }
 
-    pub(super) fn advance(&mut self, progress: &Progress, reach: u32) {
+    pub(super) fn record_progress(&mut self, progress: &Progress, chunk_allowance: u32) {
         let Some((grant, unrecorded)) = self.unrecorded_in(progress) else { return };
         if progress.commit < grant.commit {
             return;
@@ -187,7 +187,7 @@ impl Catalog {
             self.record_finished(progress.lease, &unrecorded[..finished]);
             let grant = self.grant_mut(progress.lease);
             grant.open_chunk = unrecorded.get(finished).copied().unwrap_or_default();
-            grant.lease.limit = grant.lease.limit.max(beyond(grant.lease.unrecorded, reach));
+            grant.lease.limit = grant.lease.limit.max(index_after(grant.lease.unrecorded, chunk_allowance));
         }
         self.grant_mut(progress.lease).commit = progress.commit;
     }
@@ -197,12 +197,12 @@ impl Catalog {
         let (grant, size) = (self.lease(progress.lease)?, self.chunk_size());
         let recorded = grant.lease.unrecorded.0.checked_sub(progress.first.0)?;
         let chunks = progress.chunks.get(recorded as usize..)?;
-        let sensible = progress.commit <= size.start_of(grant.lease.limit)
+        let is_valid = progress.commit <= size.start_of(grant.lease.limit)
             && chunks.iter().all(|chunk| chunk.length <= size.bytes())
             && chunks.iter().rev().skip(1).all(|chunk| chunk.padded);
         let finished = chunks.iter().filter(|chunk| chunk.padded).count() as u32;
-        let committed = size.start_of(beyond(grant.lease.unrecorded, finished)) <= progress.commit;
-        (sensible && committed).then_some((grant, chunks))
+        let committed = size.start_of(index_after(grant.lease.unrecorded, finished)) <= progress.commit;
+        (is_valid && committed).then_some((grant, chunks))
     }
 
     fn record_finished(&mut self, id: LeaseId, chunks: &[ChunkDigest]) {
@@ -216,17 +216,17 @@ impl Catalog {
     }
 
     pub(super) fn hand_over(&mut self, id: LeaseId) -> Result<(), Refusal> {
-        self.move_lease(id, |stage| stage == Stage::Active, Stage::HandOver)
+        self.transition_lease(id, |stage| stage == Stage::Active, Stage::HandOver)
     }
 
     /// Good at any stage: a primary that has stopped with everything committed knows better than any witness.
-    pub(super) fn release(&mut self, progress: &Progress, next: Option<Terms>) -> Result<(), Refusal> {
+    pub(super) fn release(&mut self, progress: &Progress, next: Option<LeaseTerms>) -> Result<(), Refusal> {
         let known = self.lease(progress.lease).ok_or(Refusal::NoLease)?.commit;
-        let is_whole = |(grant, chunks): &(&Grant, &[ChunkDigest])| {
-            let end = self.chunk_size().start_of(beyond(grant.lease.unrecorded, chunks.len() as u32));
+        let is_complete = |(grant, chunks): &(&Grant, &[ChunkDigest])| {
+            let end = self.chunk_size().start_of(index_after(grant.lease.unrecorded, chunks.len() as u32));
             chunks.iter().all(|chunk| chunk.padded) && end == progress.commit && end >= known
         };
-        let Some((_, chunks)) = self.unrecorded_in(progress).filter(is_whole) else {
+        let Some((_, chunks)) = self.unrecorded_in(progress).filter(is_complete) else {
             return Err(Refusal::Invalid(format!(
                 "the release of {} leaves a chunk unfinished",
                 progress.lease
@@ -234,10 +234,10 @@ impl Catalog {
         };
         self.record_finished(progress.lease, chunks);
         if self.leases[&progress.lease].stage.is_open() {
-            self.note_lease_end(progress.lease);
+            self.record_lease_end(progress.lease);
         }
         self.raise_version(progress.lease.file);
-        self.close(progress.lease, self.leases[&progress.lease].lease.unrecorded, next);
+        self.close_lease(progress.lease, self.leases[&progress.lease].lease.unrecorded, next);
         if let Some(next) = self.current_lease(progress.lease.file).map(|grant| grant.lease.id) {
             self.grant_mut(next).lease.follows_hand_over = true;
         }
@@ -250,13 +250,13 @@ impl Catalog {
         reason: Reason,
         suspect: Option<Incarnation>,
     ) -> Result<(), Refusal> {
-        self.move_lease(id, Stage::is_open, Stage::Ending { reason, suspect })?;
-        self.note_lease_end(id);
+        self.transition_lease(id, Stage::is_open, Stage::Ending { reason, suspect })?;
+        self.record_lease_end(id);
         Ok(())
     }
 
-    pub(super) fn end_leases_naming(&mut self, incarnation: Incarnation, reason: Reason) {
-        let open = self.leases_naming(incarnation).filter(|grant| grant.stage.is_open());
+    pub(super) fn end_leases_on(&mut self, incarnation: Incarnation, reason: Reason) {
+        let open = self.leases_on(incarnation).filter(|grant| grant.stage.is_open());
         for id in open.map(|grant| grant.lease.id).collect::<Vec<_>>() {
             self.end(id, reason, Some(incarnation)).expect("it is open");
         }
@@ -265,47 +265,47 @@ impl Catalog {
     pub(super) fn seal(
         &mut self,
         id: LeaseId,
-        verdict: &SealDecision,
-        next: Option<Terms>,
+        decision: &SealDecision,
+        next: Option<LeaseTerms>,
     ) -> Result<(), Refusal> {
         let grant = self.lease(id).filter(|grant| !grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let (from, disks) = (grant.lease.unrecorded, grant.disks);
-        let until = beyond(from, verdict.chunks.len() as u32);
-        if verdict.end < grant.commit || until > grant.lease.limit {
-            return Err(Refusal::Invalid(format!("lease {id} can't end at offset {}", verdict.end)));
+        let until = index_after(from, decision.chunks.len() as u32);
+        if decision.end < grant.commit || until > grant.lease.limit {
+            return Err(Refusal::Invalid(format!("lease {id} can't end at offset {}", decision.end)));
         }
-        let commit = verdict.commit.max(grant.commit);
+        let commit = decision.commit.max(grant.commit);
         let sealed = self.raise_version(id.file);
-        for (index, kept) in (from.0..).map(ChunkIndex).zip(&verdict.chunks) {
+        for (index, kept) in (from.0..).map(ChunkIndex).zip(&decision.chunks) {
             let version = if kept.finished { id.version } else { sealed };
             let holders = disks.into_iter().zip(kept.held).filter(|(_, held)| *held).map(|(disk, _)| disk);
             let row = Row::new(id.handle(index), version, kept.digest, holders.collect(), self.uptime());
             self.set_row(id.file, index, Some(row));
         }
-        if let Some(nth) = verdict.chunks.iter().position(|kept| !kept.finished) {
+        if let Some(nth) = decision.chunks.iter().position(|kept| !kept.finished) {
             self.provisional
                 .insert(id, Provisional { disks, first: from + nth as u32, version: sealed, commit });
             self.changes.push(Change::Sealed(id));
         }
-        self.close(id, until, next);
+        self.close_lease(id, until, next);
         Ok(())
     }
 
     pub(super) fn skip(&mut self, id: LeaseId) -> Result<(), Refusal> {
-        self.move_lease(id, |stage| matches!(stage, Stage::Ending { .. }), Stage::Skipped)?;
+        self.transition_lease(id, |stage| matches!(stage, Stage::Ending { .. }), Stage::Skipped)?;
         self.file_mut(id.file).next = self.leases[&id].lease.limit;
         self.raise_version(id.file);
         Ok(())
     }
 
     /// Forgets a skipped lease that has been trimmed away. Audits find whatever is left of its replicas.
-    pub(super) fn give_up(&mut self, id: LeaseId) {
+    pub(super) fn drop_skipped_lease(&mut self, id: LeaseId) {
         self.raise_version(id.file);
-        self.close(id, self.leases[&id].lease.limit, None);
+        self.close_lease(id, self.leases[&id].lease.limit, None);
     }
 
     /// Forgets a sealed lease whose chunks stop short of `until`, and grants the next.
-    fn close(&mut self, id: LeaseId, until: ChunkIndex, next: Option<Terms>) {
+    fn close_lease(&mut self, id: LeaseId, until: ChunkIndex, next: Option<LeaseTerms>) {
         let grant = self.leases.remove(&id).expect("it was just sealed");
         for replica in &grant.lease.replicas {
             self.indices.replicas.remove(&(replica.incarnation, id));
@@ -313,14 +313,19 @@ impl Catalog {
         let owner = self.ledgers.leases.refund(&id, 1);
         let file = self.file_mut(id.file);
         file.next = file.next.max(until);
-        self.note_seal(id);
+        self.record_seal(id);
         if let Some(terms) = next {
             // The seal stands without it, and the next client to ask has another placed.
             let _ = self.grant(id.file, terms, owner);
         }
     }
 
-    fn move_lease(&mut self, id: LeaseId, from: impl Fn(Stage) -> bool, to: Stage) -> Result<(), Refusal> {
+    fn transition_lease(
+        &mut self,
+        id: LeaseId,
+        from: impl Fn(Stage) -> bool,
+        to: Stage,
+    ) -> Result<(), Refusal> {
         self.lease(id).filter(|grant| from(grant.stage)).ok_or(Refusal::NoLease)?;
         self.grant_mut(id).stage = to;
         self.changes.push(Change::File(id.file));
@@ -333,12 +338,12 @@ impl Catalog {
 }
 
 impl super::Indices {
-    pub(super) fn enter_lease(&mut self, lease: &Lease) {
+    pub(super) fn insert_lease(&mut self, lease: &Lease) {
         self.replicas.extend(lease.replicas.iter().map(|replica| (replica.incarnation, lease.id)));
     }
 }
 
-fn beyond(index: ChunkIndex, chunks: u32) -> ChunkIndex {
+fn index_after(index: ChunkIndex, chunks: u32) -> ChunkIndex {
     ChunkIndex(index.0.saturating_add(chunks))
 }
 
@@ -365,7 +370,7 @@ mod tests {
         };
         let (replicas, path) = ([0, 1, 2].map(replica), "/f".parse::<protocol::FilePath>().unwrap());
         let first = [
-            Command::Found(Settings::default()),
+            Command::Init(Settings::default()),
             Command::BeginEpoch(LeaderEpoch(1)),
             Command::Create(Nonce(1), path.clone()),
         ];
@@ -376,13 +381,13 @@ mod tests {
         }
         let file = catalog.resolve(&path).unwrap();
         catalog.file_mut(file).version = Version(version);
-        catalog.grant(file, Terms { replicas, reach: 1 }, None)
+        catalog.grant(file, LeaseTerms { replicas, chunk_allowance: 1 }, None)
     }
 
     #[test]
     fn a_file_gets_no_lease_past_its_last_version() {
-        grant_at(LAST_GRANTED).unwrap();
-        for version in [LAST_GRANTED + 1, u32::MAX] {
+        grant_at(GRANT_COUNTER_MAX).unwrap();
+        for version in [GRANT_COUNTER_MAX + 1, u32::MAX] {
             assert!(grant_at(version).unwrap_err().to_string().contains("append to a new file"));
         }
     }

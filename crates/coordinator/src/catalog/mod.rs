@@ -2,19 +2,19 @@
 //!
 //! A clone shares all its pages with the original, so whatever has to scan does that on a clone, at leisure.
 
+mod chunk_table;
 mod chunks;
 mod command;
 mod history;
 mod housekeeping;
 mod leases;
-mod loss;
+mod lost_history;
 mod namespace;
-mod page;
+mod page_format;
 mod path_limits;
 mod quotas;
 mod servers;
 mod snapshot;
-mod table;
 mod tokens;
 mod uptime;
 
@@ -30,15 +30,15 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use chunk_table::{ChunkTable, Holders, Row, Usage};
 pub use chunks::Provisional;
-pub use command::{Answer, Change, Command, Outcome, Proposal, Terms};
-pub use housekeeping::{Housekeeping, Proof, Replica, Reseal, Revision};
+pub use command::{Answer, Change, Command, LeaseTerms, Outcome, Proposal};
+pub use housekeeping::{AdoptReceipt, HolderChange, Housekeeping, ReplicaState, Reseal};
 pub use leases::{Grant, MAX_LEASES_PER_SERVER, Stage};
-pub use namespace::{File, Node, Place, ROOT, Totals};
+pub use namespace::{File, Node, NodeLocation, ROOT, Totals};
 pub use path_limits::MAX_PATH_DEPTH;
 pub use protocol::messages::housekeeping::Mode;
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
-pub use table::{Holders, Holding, Row, Table};
 pub use uptime::Uptime;
 
 /// What all members must agree on. Given to `init`.
@@ -87,16 +87,16 @@ pub struct Catalog {
     leases: OrdMap<LeaseId, Arc<Grant>>,
     provisional: OrdMap<LeaseId, Provisional>,
     /// The last decision that each disk could discard a replica of a chunk that is in the table (S20).
-    evictions: OrdMap<DiskNumber, LogIndex>,
+    last_discards: OrdMap<DiskNumber, LogIndex>,
     retentions: OrdMap<FileId, Retention>,
-    tokens: OrdMap<TokenId, Arc<tokens::Issued>>,
+    tokens: OrdMap<TokenId, Arc<tokens::IssuedToken>>,
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,
     /// Binds writer ids to tokens (S8). It never changes, since a writer keeps its id for as long as it runs.
     writer_key: Option<Secret>,
     quotas: quotas::Quotas,
     ledgers: quotas::Ledgers,
-    table: Table,
+    table: ChunkTable,
     indices: Indices,
     /// Whose request the command being applied is.
     caller: quotas::Owner,
@@ -118,13 +118,13 @@ struct Head {
     last_server: ServerNumber,
     last_disk: DiskNumber,
     /// Later disks have yet to be given their share.
-    balanced_to: Option<DiskNumber>,
+    rebalanced_through: Option<DiskNumber>,
     limits: Limits,
     failover_count: u64,
     /// Newest first.
     failovers: VecDeque<Failover>,
     file_tokens: tokens::FileTokens,
-    losses: loss::Losses,
+    lost_history: lost_history::LostHistory,
 }
 
 /// Derived from the rest, and so not in a snapshot.
@@ -151,7 +151,7 @@ impl Catalog {
         self.head.settings.chunk_size
     }
 
-    pub fn table(&self) -> &Table {
+    pub fn table(&self) -> &ChunkTable {
         &self.table
     }
 

@@ -18,14 +18,14 @@ pub const ROOT: FileId = FileId(0);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
-    pub place: Place,
+    pub location: NodeLocation,
     pub created: SystemTime,
     /// `None` for a directory.
     pub file: Option<File>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Place {
+pub enum NodeLocation {
     Root,
     In {
         directory: FileId,
@@ -39,7 +39,7 @@ pub enum Place {
     },
 }
 
-impl Place {
+impl NodeLocation {
     /// What a node here counts for against a quota of names. The trash keeps a whole path, which may be long.
     pub(super) fn quota_units(&self) -> u64 {
         match self {
@@ -62,7 +62,7 @@ pub struct File {
     /// Of its chunks in the table.
     pub totals: Totals,
     /// A lost history may have used the versions up to this one (S19).
-    pub lost_to: Version,
+    pub lost_through: Version,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,25 +130,25 @@ impl Catalog {
     }
 
     /// A node, and then the directories above it, as far as the root or the trash.
-    pub fn lineage(&self, id: FileId) -> impl Iterator<Item = FileId> {
-        std::iter::successors(Some(id), |id| match self.node(*id)?.place {
-            Place::In { directory, .. } => Some(directory),
-            Place::Root | Place::Trash { .. } => None,
+    pub fn ancestors(&self, id: FileId) -> impl Iterator<Item = FileId> {
+        std::iter::successors(Some(id), |id| match self.node(*id)?.location {
+            NodeLocation::In { directory, .. } => Some(directory),
+            NodeLocation::Root | NodeLocation::Trash { .. } => None,
         })
     }
 
     pub fn is_within(&self, id: FileId, ancestor: FileId) -> bool {
-        self.lineage(id).any(|above| above == ancestor)
+        self.ancestors(id).any(|above| above == ancestor)
     }
 
     /// For people. What is in the trash goes by the path that it had.
     pub fn path_of(&self, id: FileId) -> String {
-        let name = |id| match &self.node(id)?.place {
-            Place::Root => Some(""),
-            Place::In { name, .. } => Some(&**name),
-            Place::Trash { path, .. } => Some(path.as_str()),
+        let name = |id| match &self.node(id)?.location {
+            NodeLocation::Root => Some(""),
+            NodeLocation::In { name, .. } => Some(&**name),
+            NodeLocation::Trash { path, .. } => Some(path.as_str()),
         };
-        let mut names: Vec<_> = self.lineage(id).filter_map(name).collect();
+        let mut names: Vec<_> = self.ancestors(id).filter_map(name).collect();
         names.reverse();
         if id == ROOT { "/".to_owned() } else { names.join("/") }
     }
@@ -169,9 +169,9 @@ impl Catalog {
 
     fn entry(&self, id: FileId) -> Entry {
         let node = &self.nodes[&id];
-        let name = match &node.place {
-            Place::In { name, .. } => name.to_string(),
-            Place::Root | Place::Trash { .. } => self.path_of(id),
+        let name = match &node.location {
+            NodeLocation::In { name, .. } => name.to_string(),
+            NodeLocation::Root | NodeLocation::Trash { .. } => self.path_of(id),
         };
         Entry { name, created: node.created, file: node.file.as_ref().map(|file| self.file_info(id, file)) }
     }
@@ -195,19 +195,20 @@ impl Catalog {
 }
 
 impl Catalog {
-    pub(super) fn found(&mut self, settings: Settings) -> Result<(), Refusal> {
+    pub(super) fn init(&mut self, settings: Settings) -> Result<(), Refusal> {
         if self.node(ROOT).is_some() {
             return Err(Refusal::Exists(FilePath::root()));
         }
         self.head.settings = settings;
-        self.nodes.insert(ROOT, Arc::new(Node { place: Place::Root, created: self.now(), file: None }));
+        self.nodes
+            .insert(ROOT, Arc::new(Node { location: NodeLocation::Root, created: self.now(), file: None }));
         Ok(())
     }
 
     pub(super) fn create(&mut self, path: &FilePath) -> Result<FileId, Refusal> {
         match self.resolve_file(path) {
             Err(Refusal::NotFound(_)) => self.make_path(path, Some(File::default())),
-            found => found,
+            init => init,
         }
     }
 
@@ -239,7 +240,7 @@ impl Catalog {
             added.push(id);
         }
         for id in added[1..].iter().rev() {
-            self.indices.path_sizes.enter(*id, &self.nodes[id].place);
+            self.indices.path_sizes.enter(*id, &self.nodes[id].location);
         }
         self.link_paths(added[0]);
         Ok(id)
@@ -264,9 +265,9 @@ impl Catalog {
             Some(_) if !replace => return Err(Refusal::Exists(to.clone())),
             Some(old) if self.file(old).is_none() => return Err(Refusal::IsADirectory(to.clone())),
             Some(_) if self.file(moving).is_none() => return Err(Refusal::NotADirectory(to.clone())),
-            Some(old) => self.throw_away(old, to)?,
+            Some(old) => self.move_to_trash(old, to)?,
         };
-        self.move_node(moving, Place::In { directory, name: name.into() });
+        self.move_node(moving, NodeLocation::In { directory, name: name.into() });
         Ok(answer)
     }
 
@@ -278,16 +279,16 @@ impl Catalog {
         if !recursive && self.children(id, None).next().is_some() {
             return Err(Refusal::NotEmpty(path.clone()));
         }
-        self.throw_away(id, path)
+        self.move_to_trash(id, path)
     }
 
     /// Looks through the open leases rather than the directory, which may hold a million files.
-    fn throw_away(&mut self, id: FileId, path: &FilePath) -> Result<Answer, Refusal> {
+    fn move_to_trash(&mut self, id: FileId, path: &FilePath) -> Result<Answer, Refusal> {
         let expires = self.uptime() + self.settings().trash_retention;
-        let place = Place::Trash { path: path.clone(), removed: self.now(), expires };
+        let location = NodeLocation::Trash { path: path.clone(), removed: self.now(), expires };
         // Only a long path adds to what is used, and then whoever removes it is charged.
-        if place.quota_units() > 1 {
-            self.check_name_quota(place.quota_units())?;
+        if location.quota_units() > 1 {
+            self.check_name_quota(location.quota_units())?;
             self.ledgers.names.refund(&id, 1);
             self.ledgers.names.charge(id, self.caller, 1);
         }
@@ -300,31 +301,31 @@ impl Catalog {
             // One that is ending already is no less on its way out.
             let _ = self.end(*lease, Reason::Removed, None);
         }
-        self.move_node(id, place);
+        self.move_node(id, location);
         self.changes.push(Change::File(id));
-        Ok(Answer::Outlast(leases))
+        Ok(Answer::AwaitLeaseEnds(leases))
     }
 
     fn add_node(&mut self, directory: FileId, name: &str, file: Option<File>) -> FileId {
         let id = self.head.last_file + 1;
         self.head.last_file = id;
-        let place = Place::In { directory, name: name.into() };
-        self.indices.enter_node(id, &place);
-        self.ledgers.names.charge(id, self.caller, place.quota_units());
-        self.nodes.insert(id, Arc::new(Node { place, created: self.now(), file }));
+        let location = NodeLocation::In { directory, name: name.into() };
+        self.indices.insert_node(id, &location);
+        self.ledgers.names.charge(id, self.caller, location.quota_units());
+        self.nodes.insert(id, Arc::new(Node { location, created: self.now(), file }));
         id
     }
 
-    pub(super) fn move_node(&mut self, id: FileId, place: Place) {
-        let owner = self.ledgers.names.refund(&id, self.nodes[&id].place.quota_units());
-        self.ledgers.names.charge(id, owner, place.quota_units());
+    pub(super) fn move_node(&mut self, id: FileId, location: NodeLocation) {
+        let owner = self.ledgers.names.refund(&id, self.nodes[&id].location.quota_units());
+        self.ledgers.names.charge(id, owner, location.quota_units());
         self.unlink_paths(id);
-        self.indices.enter_node(id, &place);
+        self.indices.insert_node(id, &location);
         let node = Arc::make_mut(&mut self.nodes[&id]);
-        match std::mem::replace(&mut node.place, place) {
-            Place::Root => unreachable!("the root stays where it is"),
-            Place::In { directory, name } => _ = self.indices.children.remove(&(directory, name)),
-            Place::Trash { expires, .. } => _ = self.indices.trash.remove(&(expires, id)),
+        match std::mem::replace(&mut node.location, location) {
+            NodeLocation::Root => unreachable!("the root stays where it is"),
+            NodeLocation::In { directory, name } => _ = self.indices.children.remove(&(directory, name)),
+            NodeLocation::Trash { expires, .. } => _ = self.indices.trash.remove(&(expires, id)),
         }
         self.link_paths(id);
     }
@@ -342,11 +343,11 @@ impl Catalog {
 }
 
 impl super::Indices {
-    pub(super) fn enter_node(&mut self, id: FileId, place: &Place) {
-        match place {
-            Place::Root => {}
-            Place::In { directory, name } => _ = self.children.insert((*directory, name.clone()), id),
-            Place::Trash { expires, .. } => _ = self.trash.insert((*expires, id)),
+    pub(super) fn insert_node(&mut self, id: FileId, location: &NodeLocation) {
+        match location {
+            NodeLocation::Root => {}
+            NodeLocation::In { directory, name } => _ = self.children.insert((*directory, name.clone()), id),
+            NodeLocation::Trash { expires, .. } => _ = self.trash.insert((*expires, id)),
         }
     }
 }

@@ -6,7 +6,7 @@
 use imbl::OrdMap;
 use protocol::{FileId, FilePath, MAX_PATH_BYTES, Refusal};
 
-use super::{Catalog, Place};
+use super::{Catalog, NodeLocation};
 
 /// The most names in a path, and so the most directories that one request can make.
 pub const MAX_PATH_DEPTH: usize = 64;
@@ -56,8 +56,8 @@ impl PathSizes {
     }
 
     /// Counts a node in its own directory only. All that is under the node must have been counted already.
-    pub fn enter(&mut self, id: FileId, place: &Place) {
-        if let Place::In { directory, name } = place {
+    pub fn enter(&mut self, id: FileId, location: &NodeLocation) {
+        if let NodeLocation::In { directory, name } = location {
             self.replace(*directory, None, Some(self.below(id).under(name)));
         }
     }
@@ -104,7 +104,7 @@ impl Catalog {
     fn recount_above(&mut self, mut id: FileId, mut old: Option<PathSize>, mut new: Option<PathSize>) {
         let sizes = &mut self.indices.path_sizes;
         while old != new
-            && let Some(Place::In { directory, name }) = self.nodes.get(&id).map(|node| &node.place)
+            && let Some(NodeLocation::In { directory, name }) = self.nodes.get(&id).map(|node| &node.location)
         {
             let before = sizes.below(*directory);
             sizes.replace(*directory, old.map(|size| size.under(name)), new.map(|size| size.under(name)));
@@ -114,7 +114,7 @@ impl Catalog {
 
     /// Counts every node afresh, each before the directory that it is in.
     pub(super) fn count_paths(&mut self) {
-        let tops = self.nodes.iter().filter(|(_, node)| !matches!(node.place, Place::In { .. }));
+        let tops = self.nodes.iter().filter(|(_, node)| !matches!(node.location, NodeLocation::In { .. }));
         let (mut top_down, mut visited) = (Vec::from_iter(tops.map(|(id, _)| *id)), 0);
         while let Some(&id) = top_down.get(visited) {
             if self.file(id).is_none() {
@@ -123,7 +123,7 @@ impl Catalog {
             visited += 1;
         }
         for id in top_down.into_iter().rev() {
-            self.indices.path_sizes.enter(id, &self.nodes[&id].place);
+            self.indices.path_sizes.enter(id, &self.nodes[&id].location);
         }
     }
 }

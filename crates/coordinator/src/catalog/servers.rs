@@ -31,7 +31,7 @@ impl Default for DiskNumber {
 
 impl DiskNumber {
     /// The numbers are dense, so they can index an array.
-    pub fn slot(self) -> usize {
+    pub fn index(self) -> usize {
         self.0.get() as usize
     }
 }
@@ -45,7 +45,7 @@ pub struct Server {
     pub disks: Vec<DiskNumber>,
     /// How many it had when none was last absent, and any that have moved here since. Those that it lacks were
     /// replaced once it has as many again, and all its directories have opened.
-    pub bays: usize,
+    pub expected_disk_count: usize,
     pub mode: Mode,
 }
 
@@ -129,7 +129,7 @@ impl Catalog {
     }
 
     pub(super) fn register(&mut self, register: Register, has_unopened_disk: bool) -> Result<(), Refusal> {
-        self.check(&register)?;
+        self.validate_registration(&register)?;
         let Register { addr, rack, incarnation, disks, .. } = register;
         let number = self.server_at(&addr).unwrap_or_else(|| {
             self.head.last_server.0 += 1;
@@ -145,8 +145,11 @@ impl Catalog {
         // With fewer new disks than missing ones, there is no telling which of those were replaced. And one that
         // has moved here replaces nothing: two machines may only have swapped addresses.
         let missing: Vec<_> = had.iter().copied().filter(|disk| !disks.contains(disk)).collect();
-        let bays = before.as_ref().map_or(0, |server| server.bays.min(had.len()) + moved).max(disks.len());
-        let replaced = disks.len() == bays;
+        let expected_disk_count = before
+            .as_ref()
+            .map_or(0, |server| server.expected_disk_count.min(had.len()) + moved)
+            .max(disks.len());
+        let replaced = disks.len() == expected_disk_count;
         // Silence isn't loss: a directory that hasn't opened may hold any of them (S10).
         let replaced = replaced && !has_unopened_disk;
         for disk in missing {
@@ -155,14 +158,20 @@ impl Catalog {
         }
 
         if let Some(before) = before.as_ref().filter(|before| before.incarnation != incarnation) {
-            self.end_leases_naming(before.incarnation, Reason::Restarted);
+            self.end_leases_on(before.incarnation, Reason::Restarted);
         }
         let mode = before.map(|before| before.mode).unwrap_or_default();
-        self.put_server(number, Server { addr, rack: rack.into(), incarnation, disks, bays, mode });
+        self.put_server(
+            number,
+            Server { addr, rack: rack.into(), incarnation, disks, expected_disk_count, mode },
+        );
         Ok(())
     }
 
-    fn check(&self, Register { addr, rack, incarnation, disks, .. }: &Register) -> Result<(), Refusal> {
+    fn validate_registration(
+        &self,
+        Register { addr, rack, incarnation, disks, .. }: &Register,
+    ) -> Result<(), Refusal> {
         let problem = if addr.len().max(rack.len()) > MAX_NAME_BYTES {
             "its address or its rack is longer than 255 bytes"
         } else if !(1..=MAX_DISKS_PER_SERVER).contains(&disks.len()) {
@@ -182,7 +191,7 @@ impl Catalog {
             self.head.last_disk = DiskNumber(self.head.last_disk.0.saturating_add(1));
             self.indices.disk_ids.insert(id, self.head.last_disk);
             if self.table.total().chunks == 0 {
-                self.head.balanced_to = Some(self.head.last_disk);
+                self.head.rebalanced_through = Some(self.head.last_disk);
             }
             self.head.last_disk
         });
@@ -198,7 +207,7 @@ impl Catalog {
         let Some(mut server) = self.take_server(from) else { return };
         server.disks.retain(|other| *other != disk);
         if state == DiskState::Present {
-            self.end_leases_naming(server.incarnation, Reason::Restarted);
+            self.end_leases_on(server.incarnation, Reason::Restarted);
         }
         if !server.disks.is_empty() {
             self.put_server(from, server);
@@ -214,14 +223,14 @@ impl Catalog {
     }
 
     pub(super) fn put_server(&mut self, number: ServerNumber, server: Server) {
-        self.indices.enter_server(number, &server);
+        self.indices.insert_server(number, &server);
         self.servers.insert(number, Arc::new(server));
         self.changes.push(Change::Server(number));
     }
 }
 
 impl super::Indices {
-    pub(super) fn enter_server(&mut self, number: ServerNumber, server: &Server) {
+    pub(super) fn insert_server(&mut self, number: ServerNumber, server: &Server) {
         self.addrs.insert(server.addr.clone(), number);
         self.incarnations.insert(server.incarnation, number);
     }

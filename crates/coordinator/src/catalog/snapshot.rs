@@ -8,9 +8,9 @@ use protocol::{FileId, LeaseId, LogIndex, TokenId, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::chunk_table::PageId;
 use super::history::answer_units;
-use super::table::PageId;
-use super::{Catalog, Disk, DiskNumber, Indices, Outcome, Proposal, Row, ServerNumber, page};
+use super::{Catalog, Disk, DiskNumber, Indices, Outcome, Proposal, Row, ServerNumber, page_format};
 
 const HEAD: u8 = 0;
 const EPOCH: u8 = 1;
@@ -21,7 +21,7 @@ const ANSWER: u8 = 5;
 const LEASE: u8 = 6;
 const PROVISIONAL: u8 = 7;
 const PAGE: u8 = 8;
-const EVICTION: u8 = 9;
+const LAST_DISCARD: u8 = 9;
 const RETENTION: u8 = 10;
 const TOKEN: u8 = 11;
 const PLANNED_MOVES: u8 = 12;
@@ -48,15 +48,20 @@ impl Machine for Catalog {
         std::iter::once((PartId(HEAD, 0, 0), Some(encode(&self.head))))
             .chain(changed(self, earlier, |it| &it.epochs, |index| PartId(EPOCH, index.0, 0)))
             .chain(changed(self, earlier, |it| &it.servers, |number| PartId(SERVER, number.0.into(), 0)))
-            .chain(changed(self, earlier, |it| &it.disks, |number| PartId(DISK, number.slot() as u64, 0)))
+            .chain(changed(self, earlier, |it| &it.disks, |number| PartId(DISK, number.index() as u64, 0)))
             .chain(changed(self, earlier, |it| &it.nodes, |id| PartId(NODE, id.0, 0)))
             .chain(changed(self, earlier, |it| &it.answers, |index| PartId(ANSWER, index.0, 0)))
             .chain(changed(self, earlier, |it| &it.leases, of_lease(LEASE)))
             .chain(changed(self, earlier, |it| &it.provisional, of_lease(PROVISIONAL)))
             .chain(differences(self, earlier, |it| &it.table.pages).map(|((file, nth), rows)| {
-                (PartId(PAGE, file.0, (*nth).into()), rows.map(|rows| page::encode(rows)))
+                (PartId(PAGE, file.0, (*nth).into()), rows.map(|rows| page_format::encode(rows)))
             }))
-            .chain(changed(self, earlier, |it| &it.evictions, |disk| PartId(EVICTION, disk.slot() as u64, 0)))
+            .chain(changed(
+                self,
+                earlier,
+                |it| &it.last_discards,
+                |disk| PartId(LAST_DISCARD, disk.index() as u64, 0),
+            ))
             .chain(changed(self, earlier, |it| &it.retentions, |id| PartId(RETENTION, id.0, 0)))
             .chain(changed(self, earlier, |it| &it.tokens, |id| PartId(TOKEN, id.0, 0)))
             .chain(changed_value(self, earlier, |it| it.planned_move_count, PLANNED_MOVES))
@@ -87,8 +92,8 @@ impl Machine for Catalog {
             ANSWER => _ = self.answers.insert(LogIndex(major), decode(bytes)?),
             LEASE => _ = self.leases.insert(lease, decode(bytes)?),
             PROVISIONAL => _ = self.provisional.insert(lease, decode(bytes)?),
-            PAGE => self.restore_page((FileId(major), minor as u32), page::decode(bytes)?)?,
-            EVICTION => _ = self.evictions.insert(disk()?, decode(bytes)?),
+            PAGE => self.restore_page((FileId(major), minor as u32), page_format::decode(bytes)?)?,
+            LAST_DISCARD => _ = self.last_discards.insert(disk()?, decode(bytes)?),
             RETENTION => _ = self.retentions.insert(FileId(major), decode(bytes)?),
             TOKEN => _ = self.tokens.insert(TokenId(major), decode(bytes)?),
             PLANNED_MOVES => self.planned_move_count = decode(bytes)?,
@@ -105,16 +110,16 @@ impl Machine for Catalog {
 
     fn restored(&mut self) {
         let mut indices = Indices::default();
-        self.servers.iter().for_each(|(number, server)| indices.enter_server(*number, server));
-        self.nodes.iter().for_each(|(id, node)| indices.enter_node(*id, &node.place));
-        self.leases().for_each(|grant| indices.enter_lease(&grant.lease));
+        self.servers.iter().for_each(|(number, server)| indices.insert_server(*number, server));
+        self.nodes.iter().for_each(|(id, node)| indices.insert_node(*id, &node.location));
+        self.leases().for_each(|grant| indices.insert_lease(&grant.lease));
         indices.disk_ids.extend(self.disks().map(|(number, disk)| (disk.id, number)));
         indices.nonces.extend(self.answers.iter().map(|(index, (nonce, _))| (*nonce, *index)));
         for (index, (_, answer)) in &self.answers {
             self.ledgers.answers.recharge(index, answer_units(answer));
             indices.answers_by_owner.insert((self.ledgers.answers.owner(index), *index));
         }
-        self.nodes.iter().for_each(|(id, node)| self.ledgers.names.recharge(id, node.place.quota_units()));
+        self.nodes.iter().for_each(|(id, node)| self.ledgers.names.recharge(id, node.location.quota_units()));
         self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
         self.indices = indices;
         self.count_paths();
@@ -124,7 +129,7 @@ impl Machine for Catalog {
 /// The table sizes an array by the disk numbers in its rows, so those are checked before it sees them.
 impl Catalog {
     fn restore_disk(&mut self, number: DiskNumber, disk: Disk) -> Result<(), BadPart> {
-        if number.slot() != self.last_restored_disk().slot() + 1 {
+        if number.index() != self.last_restored_disk().index() + 1 {
             return Err(BadPart(format!("disk number {} is out of sequence", number.0)));
         }
         self.disks.insert(number, disk);

@@ -16,14 +16,14 @@ use super::Catalog;
 const MAX_TOKENS: usize = 10_000;
 const MAX_NAME_BYTES: usize = 100;
 const MAX_SCOPE_BYTES: usize = 1024;
-const LONGEST_LIFE: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+const LIFETIME_MAX: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 /// How long a token that is no longer good stays in the list.
-const LISTED_TIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+const EXPIRED_TOKEN_RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// How long chunkservers are told of a revocation. It outlasts any file token, with room for coordinators' clocks to differ.
-const REVOCATION_TIME: Duration = Duration::from_secs(15 * 60);
+const REVOCATION_RETENTION: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Issued {
+pub(super) struct IssuedToken {
     info: TokenInfo,
     secret: Fingerprint,
 }
@@ -47,7 +47,7 @@ impl Catalog {
 
     /// Like [`authorise`](Self::authorise), for a token whose secret has been checked already.
     pub fn authorise_id(&self, id: TokenId, access: Access, now: SystemTime) -> Result<(), Refusal> {
-        self.allows(in_force(id, self.tokens.get(&id), now)?, access)
+        self.allows(check_valid(id, self.tokens.get(&id), now)?, access)
     }
 
     fn allows(&self, TokenInfo { id, rights, scope, .. }: &TokenInfo, access: Access) -> Result<(), Refusal> {
@@ -57,7 +57,7 @@ impl Catalog {
             Access::Path(needed, path) => covers(needed, path),
             Access::Move(from, to) => covers(Rights::ADMIN, from) && covers(Rights::ADMIN, to),
             Access::File(_, file) if self.node(file).is_none() => return Err(Refusal::Removed),
-            Access::File(needed, file) => rights.cover_one_of(needed) && self.lies_in(file, scope),
+            Access::File(needed, file) => rights.cover_one_of(needed) && self.is_in_scope(file, scope),
             Access::Observer => covers(Rights::READ, &FilePath::root()),
             Access::Admin => covers(Rights::ADMIN, &FilePath::root()),
             Access::Operator | Access::Chunkserver | Access::Coordinator => {
@@ -89,7 +89,7 @@ impl Catalog {
     /// `None` if no leader has ever had credentials.
     pub fn file_token_rules(&self, now: SystemTime) -> Option<FileTokenRules> {
         let FileTokens { key, revocations } = &self.head.file_tokens;
-        let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_TIME);
+        let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_RETENTION);
         let revoked = recent.map(|(id, _)| *id).collect();
         Some(FileTokenRules { key: (*key)?, now: since_epoch(now), revoked, writer_key: self.writer_key? })
     }
@@ -101,11 +101,11 @@ impl Catalog {
     /// Only someone who knows a token's secret is told what became of it.
     fn authenticate(&self, key: &TokenKey, now: SystemTime) -> Result<&TokenInfo, Refusal> {
         let issued = self.tokens.get(&key.id).filter(|issued| issued.secret == key.secret.fingerprint());
-        in_force(key.id, issued, now)
+        check_valid(key.id, issued, now)
     }
 
     /// A removed file goes by the path that it had, so that its users are told of the removal.
-    fn lies_in(&self, file: FileId, scope: &FilePath) -> bool {
+    fn is_in_scope(&self, file: FileId, scope: &FilePath) -> bool {
         let path = self.path_of(file);
         let mut names = path.split('/').skip(1);
         scope.names().all(|name| names.next() == Some(name))
@@ -124,23 +124,23 @@ impl Catalog {
         if name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
             return invalid("a token's name is at most 100 bytes, with no control characters");
         }
-        if scope.as_str().len() > MAX_SCOPE_BYTES || lasts > Some(LONGEST_LIFE) {
+        if scope.as_str().len() > MAX_SCOPE_BYTES || lasts > Some(LIFETIME_MAX) {
             return invalid("a token's path is at most 1024 bytes, and its life at most 100 years");
         }
-        self.forget_dead_tokens();
+        self.remove_expired_tokens();
         if self.tokens.len() >= MAX_TOKENS {
             return invalid("the cluster has 10,000 tokens already; revoke some");
         }
         // Each heartbeat's reply lists these, and a revoked token makes way for a new one at once.
         let revocations = self.head.file_tokens.revocations.iter();
-        if revocations.filter(|(_, at)| self.now() < *at + REVOCATION_TIME).count() >= MAX_TOKENS {
+        if revocations.filter(|(_, at)| self.now() < *at + REVOCATION_RETENTION).count() >= MAX_TOKENS {
             return invalid(
                 "10,000 tokens have been revoked in the last 15 minutes; wait before making more",
             );
         }
         let (created, expires) = (self.now(), lasts.map(|lasts| self.now() + lasts));
         let info = TokenInfo { id, name, rights, scope, created, expires, revoked: None };
-        self.tokens.insert(id, Arc::new(Issued { info, secret }));
+        self.tokens.insert(id, Arc::new(IssuedToken { info, secret }));
         Ok(())
     }
 
@@ -151,16 +151,17 @@ impl Catalog {
         if info.revoked.is_none() {
             info.revoked = Some(now);
             let revocations = &mut self.head.file_tokens.revocations;
-            revocations.retain(|(_, at)| now < *at + REVOCATION_TIME);
+            revocations.retain(|(_, at)| now < *at + REVOCATION_RETENTION);
             revocations.insert(revocations.partition_point(|(other, _)| *other < id), (id, now));
         }
         Ok(())
     }
 
-    fn forget_dead_tokens(&mut self) {
-        let listed_time = if self.tokens.len() >= MAX_TOKENS { Duration::ZERO } else { LISTED_TIME };
+    fn remove_expired_tokens(&mut self) {
+        let retention =
+            if self.tokens.len() >= MAX_TOKENS { Duration::ZERO } else { EXPIRED_TOKEN_RETENTION };
         let is_due =
-            |it: &&TokenInfo| it.revoked.or(it.expires).is_some_and(|end| end + listed_time <= self.now());
+            |it: &&TokenInfo| it.revoked.or(it.expires).is_some_and(|end| end + retention <= self.now());
         for id in self.tokens().filter(is_due).map(|info| info.id).collect::<Vec<_>>() {
             self.tokens.remove(&id);
         }
@@ -171,12 +172,16 @@ fn since_epoch(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
-fn in_force(id: TokenId, issued: Option<&Arc<Issued>>, now: SystemTime) -> Result<&TokenInfo, Refusal> {
-    let trouble = match issued.map(|issued| &issued.info) {
+fn check_valid(
+    id: TokenId,
+    issued: Option<&Arc<IssuedToken>>,
+    now: SystemTime,
+) -> Result<&TokenInfo, Refusal> {
+    let problem = match issued.map(|issued| &issued.info) {
         None => "is not one of this cluster's",
         Some(TokenInfo { revoked: Some(_), .. }) => "has been revoked",
         Some(TokenInfo { expires: Some(expires), .. }) if *expires <= now => "has expired",
         Some(info) => return Ok(info),
     };
-    Err(Refusal::Unauthenticated(format!("token {id} {trouble}; ask for a new one")))
+    Err(Refusal::Unauthenticated(format!("token {id} {problem}; ask for a new one")))
 }

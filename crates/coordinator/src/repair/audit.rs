@@ -13,18 +13,18 @@ use protocol::messages::orders::Audit;
 use protocol::{FileId, Handle, Incarnation};
 use runtime::Instant;
 
-use super::fleet::Fleet;
+use super::disk_snapshot::DiskSnapshot;
 use super::reconcile::{self, Differences};
-use super::{Config, REST_FACTOR, errands};
-use crate::catalog::{Catalog, DiskNumber, Replica, Row};
+use super::{Config, SCAN_PAUSE_FACTOR, commands};
+use crate::catalog::{Catalog, DiskNumber, ReplicaState, Row};
 use crate::service::Leader;
 
 /// Routine audits get further apart by this much for each chunk in the table: about 80 minutes at 47 million.
 const INTERVAL_PER_CHUNK: Duration = Duration::from_micros(100);
 /// One cycle notes this many missing replicas. The next finds the rest.
-const MOST_MISSING: usize = 1 << 20;
+const MISSING_PER_CYCLE_MAX: usize = 1 << 20;
 /// A page holds at least one bucket.
-const MOST_PAGES: usize = 256;
+const LISTING_PAGES_MAX: usize = 256;
 
 /// How far each disk that is up has been reconciled.
 #[derive(Default)]
@@ -33,89 +33,93 @@ pub struct Audits(BTreeMap<DiskNumber, DiskAudit>);
 struct DiskAudit {
     incarnation: Incarnation,
     /// The table counts on nothing that this process was seen to lack.
-    is_trusted: bool,
+    is_verified: bool,
     /// It has been gone through once since it came up, so it has no replica that the table could still use.
-    is_known: bool,
-    is_busy: bool,
-    is_wanted: bool,
+    is_first_pass_done: bool,
+    is_running: bool,
+    is_requested: bool,
     /// How many audits in a row have left something to come back to.
-    unclean: u32,
+    unclean_streak: u32,
     last: Instant,
 }
 
 impl Audits {
     /// Has a disk audited soon. One that is down will be when it returns.
-    pub fn recheck(&mut self, disk: DiskNumber) {
-        self.0.entry(disk).and_modify(|audit| audit.is_wanted = true);
+    pub fn request_audit(&mut self, disk: DiskNumber) {
+        self.0.entry(disk).and_modify(|audit| audit.is_requested = true);
     }
 
-    pub fn is_trusted(&self, disk: DiskNumber, incarnation: Option<Incarnation>) -> bool {
-        self.0.get(&disk).is_some_and(|it| it.is_trusted && Some(it.incarnation) == incarnation)
+    pub fn is_verified(&self, disk: DiskNumber, incarnation: Option<Incarnation>) -> bool {
+        self.0.get(&disk).is_some_and(|it| it.is_verified && Some(it.incarnation) == incarnation)
     }
 
-    pub fn is_finding_replicas(&self) -> bool {
-        self.0.values().any(|audit| !audit.is_known)
+    pub fn has_first_pass_pending(&self) -> bool {
+        self.0.values().any(|audit| !audit.is_first_pass_done)
     }
 
     pub fn outstanding(&self) -> usize {
-        self.0.values().filter(|it| !it.is_known || it.is_wanted || it.unclean > 0).count()
+        self.0
+            .values()
+            .filter(|it| !it.is_first_pass_done || it.is_requested || it.unclean_streak > 0)
+            .count()
     }
 
     /// Follows the disks that are up. One that leaves, or restarts, starts from nothing.
-    pub fn follow(&mut self, catalog: &Catalog, fleet: &Fleet) {
-        let is_up = |disk| fleet.site(disk).standing.is_up();
+    pub fn sync_with_disks(&mut self, catalog: &Catalog, snapshot: &DiskSnapshot) {
+        let is_up = |disk| snapshot.status(disk).liveness.is_up();
         let is_same = |disk, incarnation| is_up(disk) && catalog.incarnation_of(disk) == Some(incarnation);
         self.0.retain(|disk, audit| {
             let is_same = is_same(*disk, audit.incarnation);
             // The audit under way says nothing of a new process, so the disk mustn't pass for reconciled.
-            audit.is_wanted |= !is_same;
-            audit.is_busy || is_same
+            audit.is_requested |= !is_same;
+            audit.is_running || is_same
         });
         for (disk, _) in catalog.disks().filter(|(disk, _)| is_up(*disk)) {
             let Some(incarnation) = catalog.incarnation_of(disk) else { continue };
             self.0.entry(disk).or_insert(DiskAudit {
                 incarnation,
-                is_trusted: false,
-                is_known: false,
-                is_busy: false,
-                is_wanted: true,
-                unclean: 0,
+                is_verified: false,
+                is_first_pass_done: false,
+                is_running: false,
+                is_requested: true,
+                unclean_streak: 0,
                 last: Instant::BOOT,
             });
         }
     }
 
     /// Marks as busy those that have waited longest.
-    fn take_due(&mut self, routine: Duration, config: &Config, now: Instant) -> Vec<DiskNumber> {
+    fn take_due(&mut self, routine_interval: Duration, config: &Config, now: Instant) -> Vec<DiskNumber> {
         let is_due = |it: &DiskAudit| {
-            let hurried = (config.tick * (1 << it.unclean.min(16))).min(config.retry_interval * 2);
-            let wait = if it.is_wanted || it.unclean > 0 { hurried } else { routine };
-            !it.is_busy && (it.last == Instant::BOOT || now - it.last >= wait)
+            let backoff =
+                (config.tick_interval * (1 << it.unclean_streak.min(16))).min(config.retry_interval * 2);
+            let wait = if it.is_requested || it.unclean_streak > 0 { backoff } else { routine_interval };
+            !it.is_running && (it.last == Instant::BOOT || now - it.last >= wait)
         };
         let mut due: Vec<_> = self.0.iter_mut().filter(|(_, audit)| is_due(audit)).collect();
         due.sort_by_key(|(_, audit)| audit.last);
-        due.truncate(config.audits_at_once);
+        due.truncate(config.concurrent_audits_max);
         for (_, audit) in &mut due {
-            (audit.is_busy, audit.is_wanted, audit.last) = (true, false, now);
+            (audit.is_running, audit.is_requested, audit.last) = (true, false, now);
         }
         due.into_iter().map(|(disk, _)| *disk).collect()
     }
 
-    fn busy(&mut self, disk: DiskNumber) -> &mut DiskAudit {
+    fn running(&mut self, disk: DiskNumber) -> &mut DiskAudit {
         self.0.get_mut(&disk).expect("a busy disk is kept")
     }
 }
 
-pub async fn keep_auditing(leader: Arc<Leader>) {
+pub async fn audit_loop(leader: Arc<Leader>) {
     let config = &leader.config.repair;
     loop {
-        let (catalog, _) = leader.repair.glance(&leader);
-        let routine =
+        let (catalog, _) = leader.repair.cached_snapshot(&leader);
+        let routine_interval =
             INTERVAL_PER_CHUNK.mul_f64(catalog.table().total().chunks as f64).max(config.audit_interval);
-        let due = leader.repair.audits.lock().take_due(routine, config, runtime::now());
+        let due = leader.repair.audits.lock().take_due(routine_interval, config, runtime::now());
         drop(catalog);
         let scan_time = if due.is_empty() { Duration::ZERO } else { audit(&leader, due).await };
-        runtime::sleep(config.tick.max(scan_time * REST_FACTOR)).await;
+        runtime::sleep(config.tick_interval.max(scan_time * SCAN_PAUSE_FACTOR)).await;
     }
 }
 
@@ -127,13 +131,14 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
     let expected = runtime::on_disk_thread(async move { hashes(&scanned, &chosen) }).await;
     let mut scan_time = began.elapsed();
 
-    let asking = disks.iter().zip(expected).map(|(disk, expected)| ask(leader, &catalog, *disk, expected));
-    let mut findings = join_all(asking).await;
-    if findings.iter().flatten().any(|finding| !finding.short_buckets.is_empty()) {
+    let asking =
+        disks.iter().zip(expected).map(|(disk, expected)| fetch_listing(leader, &catalog, *disk, expected));
+    let mut results = join_all(asking).await;
+    if results.iter().flatten().any(|result| !result.incomplete_buckets.is_empty()) {
         let (scanned, began) = (catalog.clone(), runtime::now());
-        findings = runtime::on_disk_thread(async move {
-            find_missing(&scanned, &mut findings);
-            findings
+        results = runtime::on_disk_thread(async move {
+            find_missing(&scanned, &mut results);
+            results
         })
         .await;
         scan_time += began.elapsed();
@@ -143,46 +148,51 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
     let failed_leases = catalog.leases().filter(|grant| !grant.stage.is_open()).map(|grant| grant.disks);
     let provisional = catalog.provisional_seals().map(|(_, seal)| seal.disks);
     let undecided: BTreeSet<_> = failed_leases.chain(provisional).flatten().collect();
-    for (disk, finding) in disks.into_iter().zip(findings) {
-        leader.spawn(act(leader.clone(), disk, finding, undecided.contains(&disk)));
+    for (disk, result) in disks.into_iter().zip(results) {
+        leader.spawn(apply_result(leader.clone(), disk, result, undecided.contains(&disk)));
     }
     scan_time
 }
 
-async fn act(leader: Arc<Leader>, disk: DiskNumber, finding: Option<Finding>, is_undecided: bool) {
+async fn apply_result(
+    leader: Arc<Leader>,
+    disk: DiskNumber,
+    result: Option<AuditResult>,
+    is_undecided: bool,
+) {
     let (mut is_clean, mut is_complete) = (false, false);
-    if let Some(Finding { differences: Differences { missing, mismatched, strays }, is_partial, .. }) =
-        finding
-        && let Ok(lacked_nothing) = reconcile::strike_missing(&leader, disk, &missing).await
+    if let Some(AuditResult { differences: Differences { missing, mismatched, orphans }, is_partial, .. }) =
+        result
+        && let Ok(lacked_nothing) = reconcile::remove_missing_holders(&leader, disk, &missing).await
     {
         is_complete = !is_partial;
         // Other disks' spares go on the strength of this one, so what it holds in doubt is looked into first.
-        let is_vouched_for = reconcile::settle_strays(&leader, disk, &mismatched).await && is_complete;
-        leader.repair.audits.lock().busy(disk).is_trusted |= is_vouched_for;
-        let has_no_strays = reconcile::settle_strays(&leader, disk, &strays).await;
-        is_clean = is_vouched_for && lacked_nothing && has_no_strays && !is_undecided;
+        let is_verified = reconcile::resolve_replicas(&leader, disk, &mismatched).await && is_complete;
+        leader.repair.audits.lock().running(disk).is_verified |= is_verified;
+        let has_no_orphans = reconcile::resolve_replicas(&leader, disk, &orphans).await;
+        is_clean = is_verified && lacked_nothing && has_no_orphans && !is_undecided;
     }
     let mut audits = leader.repair.audits.lock();
-    let audit = audits.busy(disk);
-    audit.unclean = if is_clean { 0 } else { audit.unclean.saturating_add(1) };
+    let audit = audits.running(disk);
+    audit.unclean_streak = if is_clean { 0 } else { audit.unclean_streak.saturating_add(1) };
     // One that never answers mustn't hold up the work that waits for all disks to be known.
-    audit.is_known |= is_complete || audit.unclean > 3;
-    audit.is_busy = false;
+    audit.is_first_pass_done |= is_complete || audit.unclean_streak > 3;
+    audit.is_running = false;
 }
 
-async fn ask(
+async fn fetch_listing(
     leader: &Leader,
     catalog: &Arc<Catalog>,
     disk: DiskNumber,
     expected: BucketHashes,
-) -> Option<Finding> {
+) -> Option<AuditResult> {
     let holder = catalog.holder(disk)?;
     // Surplus replicas wait for their holders to be audited in full, so two disks that each had more than a page
     // of them would otherwise wait for each other.
     let mut listing = Listing { more: true, ..Listing::default() };
-    for _ in 0..MOST_PAGES {
+    for _ in 0..LISTING_PAGES_MAX {
         let order = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
-        let asking = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO);
+        let asking = commands::call(leader, &holder.addr, disk, &order, Duration::ZERO);
         // The whole cycle waits for this, and listing takes no disk access.
         listing.extend(runtime::timeout(leader.config.heartbeat_timeout, asking).await.ok()?.ok()?);
         if !listing.more {
@@ -190,33 +200,33 @@ async fn ask(
         }
     }
     let catalog = catalog.clone();
-    Some(runtime::on_disk_thread(async move { Finding::new(&catalog, disk, &expected, listing) }).await)
+    Some(runtime::on_disk_thread(async move { AuditResult::new(&catalog, disk, &expected, listing) }).await)
 }
 
-struct Finding {
+struct AuditResult {
     disk: DiskNumber,
     differences: Differences,
     /// The buckets that lack something, and the handles that the disk has in them.
-    short_buckets: BTreeMap<Bucket, BTreeSet<Handle>>,
+    incomplete_buckets: BTreeMap<Bucket, BTreeSet<Handle>>,
     is_partial: bool,
 }
 
-impl Finding {
+impl AuditResult {
     fn new(catalog: &Catalog, disk: DiskNumber, expected: &BucketHashes, listing: Listing) -> Self {
         let (mut found, mut differences) = (BucketHashes::default(), Differences::default());
         for held in &listing.items {
-            match catalog.judge(disk, held.handle) {
-                Replica::Counted(row) if item(held.handle.lease.file, &row) == *held => found.add(held),
-                Replica::Counted(_) => differences.mismatched.push(*held),
-                _ => differences.strays.push(*held),
+            match catalog.classify_replica(disk, held.handle) {
+                ReplicaState::Counted(row) if item(held.handle.lease.file, &row) == *held => found.add(held),
+                ReplicaState::Counted(_) => differences.mismatched.push(*held),
+                _ => differences.orphans.push(*held),
             }
         }
         let short = listing.buckets.iter().filter(|bucket| found.differ_in(expected, **bucket));
-        let mut short_buckets: BTreeMap<_, _> = short.map(|bucket| (*bucket, BTreeSet::new())).collect();
+        let mut incomplete_buckets: BTreeMap<_, _> = short.map(|bucket| (*bucket, BTreeSet::new())).collect();
         for held in &listing.items {
-            short_buckets.entry(held.bucket()).and_modify(|handles| _ = handles.insert(held.handle));
+            incomplete_buckets.entry(held.bucket()).and_modify(|handles| _ = handles.insert(held.handle));
         }
-        Self { disk, differences, short_buckets, is_partial: listing.more }
+        Self { disk, differences, incomplete_buckets, is_partial: listing.more }
     }
 }
 
@@ -226,11 +236,11 @@ fn item(file: FileId, row: &Row) -> Item {
 
 /// Shows `visit` each replica that the table counts on one of `disks` for, and which of them that is.
 fn for_each_replica(catalog: &Catalog, disks: &[DiskNumber], mut visit: impl FnMut(usize, Item)) {
-    let mut places = vec![None; disks.iter().map(|disk| disk.slot() + 1).max().unwrap_or(0)];
-    disks.iter().enumerate().for_each(|(nth, disk)| places[disk.slot()] = Some(nth));
+    let mut places = vec![None; disks.iter().map(|disk| disk.index() + 1).max().unwrap_or(0)];
+    disks.iter().enumerate().for_each(|(nth, disk)| places[disk.index()] = Some(nth));
     for (file, rows) in catalog.table().pages() {
         for row in rows {
-            for nth in row.holders.iter().filter_map(|disk| *places.get(disk.slot())?) {
+            for nth in row.holders.iter().filter_map(|disk| *places.get(disk.index())?) {
                 visit(nth, item(file, row));
             }
         }
@@ -243,18 +253,19 @@ fn hashes(catalog: &Catalog, disks: &[DiskNumber]) -> Vec<BucketHashes> {
     hashes
 }
 
-fn find_missing(catalog: &Catalog, findings: &mut [Option<Finding>]) {
-    let mut short: Vec<_> = findings.iter_mut().flatten().filter(|it| !it.short_buckets.is_empty()).collect();
-    let disks: Vec<_> = short.iter().map(|finding| finding.disk).collect();
-    let mut room = MOST_MISSING;
+fn find_missing(catalog: &Catalog, results: &mut [Option<AuditResult>]) {
+    let mut short: Vec<_> =
+        results.iter_mut().flatten().filter(|it| !it.incomplete_buckets.is_empty()).collect();
+    let disks: Vec<_> = short.iter().map(|result| result.disk).collect();
+    let mut remaining = MISSING_PER_CYCLE_MAX;
     for_each_replica(catalog, &disks, |nth, item| {
-        let finding = &mut *short[nth];
-        if finding.short_buckets.get(&item.bucket()).is_some_and(|held| !held.contains(&item.handle)) {
-            if room == 0 {
-                finding.is_partial = true;
+        let result = &mut *short[nth];
+        if result.incomplete_buckets.get(&item.bucket()).is_some_and(|held| !held.contains(&item.handle)) {
+            if remaining == 0 {
+                result.is_partial = true;
             } else {
-                room -= 1;
-                finding.differences.missing.push(item);
+                remaining -= 1;
+                result.differences.missing.push(item);
             }
         }
     });

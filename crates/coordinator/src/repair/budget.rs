@@ -11,20 +11,20 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::Config;
-use super::fleet::Place;
+use super::disk_snapshot::NetworkLocation;
 use crate::catalog::ServerNumber;
 
 /// How much unused budget is carried forward.
 const BURST: Duration = Duration::from_millis(200);
 /// Latency counts as raised at this multiple of the usual. Half again leaves room under "twice as slow".
-const RAISED: f64 = 1.5;
+const SLOWDOWN_RATIO: f64 = 1.5;
 /// The cluster yields when one in this many of the servers that are taking appends has slowed.
 const SLOWED_ONE_IN: usize = 5;
-const GROWTH: f64 = 1.25;
+const RATE_GROWTH_FACTOR: f64 = 1.25;
 /// Saving a last copy is worth some latency, so it yields this much less.
-const VITAL_FACTOR: f64 = 4.0;
+const URGENT_RATE_FACTOR: f64 = 4.0;
 /// Work that ended this recently may still be what a latency report reflects.
-const AFTERMATH: Duration = Duration::from_secs(3);
+const LATENCY_REPORT_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Scope {
@@ -37,14 +37,14 @@ enum Scope {
 
 /// Where bytes go. A scrub reads, and sends them nowhere.
 #[derive(Clone, Copy, Debug)]
-pub struct Flow {
-    pub from: Place,
-    pub to: Option<Place>,
+pub struct Transfer {
+    pub from: NetworkLocation,
+    pub to: Option<NetworkLocation>,
     /// It saves a chunk's last copy, so it trickles on even when a limit is zero.
-    pub vital: bool,
+    pub urgent: bool,
 }
 
-impl Flow {
+impl Transfer {
     fn scopes(&self) -> impl Iterator<Item = Scope> + use<> {
         let into = self.to.map(|to| [Scope::IntoServer(to.server), Scope::IntoRack(to.rack)]);
         let out_of = [Scope::OutOfServer(self.from.server), Scope::OutOfRack(self.from.rack), Scope::Cluster];
@@ -68,46 +68,47 @@ struct Throttle {
 
 /// What appends did since the last adjustment.
 #[derive(Clone, Copy)]
-enum Appends {
+enum AppendLatency {
     Absent,
-    Usual,
+    Normal,
     Slowed,
 }
 
-struct Spell {
+struct Interval {
     length: Duration,
     had_copies: bool,
 }
 
 impl Throttle {
     /// Repair opens gently, since nothing is known yet of what a disk can spare, and grows only into what it uses.
-    fn adjust(&mut self, appends: Appends, least_rate: f64, spell: &Spell) {
-        let spent_rate = std::mem::take(&mut self.spent_bytes) as f64 / spell.length.as_secs_f64().max(0.001);
-        let opening = 2.0 * least_rate;
-        let rate = self.rate.unwrap_or(opening);
+    fn adjust(&mut self, appends: AppendLatency, rate_min: f64, interval: &Interval) {
+        let spent_rate =
+            std::mem::take(&mut self.spent_bytes) as f64 / interval.length.as_secs_f64().max(0.001);
+        let initial_rate = 2.0 * rate_min;
+        let rate = self.rate.unwrap_or(initial_rate);
         self.rate = match appends {
-            Appends::Absent => None,
-            Appends::Slowed => Some((rate / 2.0).max(least_rate)),
-            Appends::Usual if !spell.had_copies => Some(opening),
-            Appends::Usual if spent_rate >= rate / 2.0 => Some(rate * GROWTH),
-            Appends::Usual => Some(rate),
+            AppendLatency::Absent => None,
+            AppendLatency::Slowed => Some((rate / 2.0).max(rate_min)),
+            AppendLatency::Normal if !interval.had_copies => Some(initial_rate),
+            AppendLatency::Normal if spent_rate >= rate / 2.0 => Some(rate * RATE_GROWTH_FACTOR),
+            AppendLatency::Normal => Some(rate),
         };
     }
 }
 
 /// What is known of one server's appends.
-struct Pulse {
-    usual_latency: Duration,
+struct ServerThrottle {
+    baseline_latency: Duration,
     throttle: Throttle,
 }
 
 pub struct Budget {
     pub limits: Limits,
-    least_rate: f64,
-    harmless_latency: Duration,
+    rate_min: f64,
+    throttle_latency_min: Duration,
     buckets: FxHashMap<Scope, Bucket>,
     /// For each server that has been seen taking appends.
-    pulses: BTreeMap<ServerNumber, Pulse>,
+    server_throttles: BTreeMap<ServerNumber, ServerThrottle>,
     cluster: Throttle,
     last_copy: Option<Instant>,
     last_adjusted: Instant,
@@ -117,43 +118,46 @@ impl Budget {
     pub fn new(limits: Limits, config: &Config, now: Instant) -> Self {
         Self {
             limits,
-            least_rate: config.least_bytes_per_second as f64,
-            harmless_latency: config.harmless_latency,
+            rate_min: config.bytes_per_second_min as f64,
+            throttle_latency_min: config.throttle_latency_min,
             buckets: FxHashMap::default(),
-            pulses: BTreeMap::new(),
+            server_throttles: BTreeMap::new(),
             cluster: Throttle::default(),
             last_copy: None,
             last_adjusted: now,
         }
     }
 
-    pub fn allows(&self, flow: &Flow, now: Instant) -> bool {
-        flow.scopes().all(|scope| self.has_credit(scope, flow.vital, now))
+    pub fn allows(&self, transfer: &Transfer, now: Instant) -> bool {
+        transfer.scopes().all(|scope| self.has_credit(scope, transfer.urgent, now))
     }
 
-    pub fn allows_anything(&self, vital: bool, now: Instant) -> bool {
-        self.has_credit(Scope::Cluster, vital, now)
+    pub fn allows_anything(&self, urgent: bool, now: Instant) -> bool {
+        self.has_credit(Scope::Cluster, urgent, now)
     }
 
-    pub fn spend(&mut self, flow: &Flow, bytes: u64, now: Instant) {
-        for scope in flow.scopes() {
-            if let Some(rate) = self.rate(scope, flow.vital) {
+    pub fn spend(&mut self, transfer: &Transfer, bytes: u64, now: Instant) {
+        for scope in transfer.scopes() {
+            if let Some(rate) = self.rate(scope, transfer.urgent) {
                 let credit_bytes = self.credit(scope, rate, now) - bytes as f64;
                 self.buckets.insert(scope, Bucket { credit_bytes, as_of: now });
             }
         }
         self.cluster.spent_bytes += bytes;
-        for place in [flow.from].into_iter().chain(flow.to) {
-            self.pulses.entry(place.server).and_modify(|pulse| pulse.throttle.spent_bytes += bytes);
+        for location in [transfer.from].into_iter().chain(transfer.to) {
+            self.server_throttles
+                .entry(location.server)
+                .and_modify(|state| state.throttle.spent_bytes += bytes);
         }
-        if flow.to.is_some() {
+        if transfer.to.is_some() {
             self.last_copy = Some(now);
         }
     }
 
     /// How long `bytes` take at the tightest of the flow's budgets.
-    pub fn time_for(&self, flow: &Flow, bytes: u64) -> Duration {
-        let tightest = flow.scopes().filter_map(|scope| self.rate(scope, flow.vital)).reduce(f64::min);
+    pub fn time_for(&self, transfer: &Transfer, bytes: u64) -> Duration {
+        let tightest =
+            transfer.scopes().filter_map(|scope| self.rate(scope, transfer.urgent)).reduce(f64::min);
         tightest.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate.max(1.0)))
     }
 
@@ -166,43 +170,49 @@ impl Budget {
     /// Takes in the append latency of each server that is taking appends: halves the budgets where it is
     /// raised, and lets them grow where it isn't.
     pub fn adjust(&mut self, latencies: &BTreeMap<ServerNumber, Duration>, now: Instant) {
-        let (least_rate, length) = (self.least_rate, now - std::mem::replace(&mut self.last_adjusted, now));
-        let had_copies = self.last_copy.is_some_and(|last| now - last < AFTERMATH);
-        let spell = Spell { length, had_copies };
+        let (rate_min, length) = (self.rate_min, now - std::mem::replace(&mut self.last_adjusted, now));
+        let had_copies = self.last_copy.is_some_and(|last| now - last < LATENCY_REPORT_DELAY);
+        let interval = Interval { length, had_copies };
         // In proportion if the servers' disks are their own, and fixed if they share one. This is between the two.
-        let least_cluster_rate = least_rate * (latencies.len() as f64).sqrt();
+        let cluster_rate_min = rate_min * (latencies.len() as f64).sqrt();
         // If appends stay slow with the budget at its least, the cause is elsewhere, and that is the new usual.
-        let is_blameless = !had_copies || self.cluster.rate.is_some_and(|rate| rate <= least_cluster_rate);
+        let is_unrelated_to_repair =
+            !had_copies || self.cluster.rate.is_some_and(|rate| rate <= cluster_rate_min);
         // A server that starts taking appends in the middle of a repair can't show what is usual for it.
-        let usual_elsewhere = self.pulses.values().map(|pulse| pulse.usual_latency).sum::<Duration>();
-        let usual_elsewhere = usual_elsewhere.checked_div(self.pulses.len() as u32).filter(|_| had_copies);
+        let mean_baseline =
+            self.server_throttles.values().map(|state| state.baseline_latency).sum::<Duration>();
+        let mean_baseline =
+            mean_baseline.checked_div(self.server_throttles.len() as u32).filter(|_| had_copies);
         for (server, latency) in latencies {
-            let usual_latency = usual_elsewhere.unwrap_or(*latency);
-            self.pulses.entry(*server).or_insert(Pulse { usual_latency, throttle: Throttle::default() });
+            let baseline_latency = mean_baseline.unwrap_or(*latency);
+            self.server_throttles
+                .entry(*server)
+                .or_insert(ServerThrottle { baseline_latency, throttle: Throttle::default() });
         }
 
         let mut slowed = 0;
-        for (server, pulse) in &mut self.pulses {
-            let raised = pulse.usual_latency.mul_f64(RAISED).max(self.harmless_latency);
+        for (server, state) in &mut self.server_throttles {
+            let threshold = state.baseline_latency.mul_f64(SLOWDOWN_RATIO).max(self.throttle_latency_min);
             let latency = latencies.get(server).copied();
-            let appends = latency
-                .map_or(Appends::Absent, |it| if it > raised { Appends::Slowed } else { Appends::Usual });
-            slowed += usize::from(latency > Some(raised));
-            pulse.throttle.adjust(appends, least_rate, &spell);
-            if let Some(latency) = latency.filter(|_| is_blameless) {
-                pulse.usual_latency = (pulse.usual_latency * 7 + latency) / 8;
+            let appends = latency.map_or(AppendLatency::Absent, |it| {
+                if it > threshold { AppendLatency::Slowed } else { AppendLatency::Normal }
+            });
+            slowed += usize::from(latency > Some(threshold));
+            state.throttle.adjust(appends, rate_min, &interval);
+            if let Some(latency) = latency.filter(|_| is_unrelated_to_repair) {
+                state.baseline_latency = (state.baseline_latency * 7 + latency) / 8;
             }
         }
         let appends = match latencies.len() {
-            0 => Appends::Absent,
-            appending if slowed * SLOWED_ONE_IN >= appending => Appends::Slowed,
-            _ => Appends::Usual,
+            0 => AppendLatency::Absent,
+            appending if slowed * SLOWED_ONE_IN >= appending => AppendLatency::Slowed,
+            _ => AppendLatency::Normal,
         };
-        self.cluster.adjust(appends, least_cluster_rate, &spell);
+        self.cluster.adjust(appends, cluster_rate_min, &interval);
     }
 
-    fn has_credit(&self, scope: Scope, vital: bool, now: Instant) -> bool {
-        self.rate(scope, vital).is_none_or(|rate| self.credit(scope, rate, now) > 0.0)
+    fn has_credit(&self, scope: Scope, urgent: bool, now: Instant) -> bool {
+        self.rate(scope, urgent).is_none_or(|rate| self.credit(scope, rate, now) > 0.0)
     }
 
     fn credit(&self, scope: Scope, rate: f64, now: Instant) -> f64 {
@@ -211,16 +221,16 @@ impl Budget {
         self.buckets.get(&scope).map_or(full, refilled).min(full)
     }
 
-    fn rate(&self, scope: Scope, vital: bool) -> Option<f64> {
+    fn rate(&self, scope: Scope, urgent: bool) -> Option<f64> {
         let (limit, yielded_to) = match scope {
             Scope::IntoServer(server) | Scope::OutOfServer(server) => {
-                (self.limits.server, self.pulses.get(&server).and_then(|pulse| pulse.throttle.rate))
+                (self.limits.server, self.server_throttles.get(&server).and_then(|state| state.throttle.rate))
             }
             Scope::IntoRack(_) | Scope::OutOfRack(_) => (self.limits.rack, None),
             Scope::Cluster => (self.limits.cluster, self.cluster.rate),
         };
-        let limit = limit.map(|limit| if limit == 0 && vital { self.least_rate } else { limit as f64 });
-        let yielded_to = yielded_to.map(|rate| if vital { rate * VITAL_FACTOR } else { rate });
+        let limit = limit.map(|limit| if limit == 0 && urgent { self.rate_min } else { limit as f64 });
+        let yielded_to = yielded_to.map(|rate| if urgent { rate * URGENT_RATE_FACTOR } else { rate });
         limit.into_iter().chain(yielded_to.filter(|_| self.limits.yield_to_appends)).reduce(f64::min)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How often the servers are looked over for anything to do.
-    pub tick: Duration,
+    pub tick_interval: Duration,
     /// How long a server has to carry out an order, beyond any time that it is told to take.
     pub order_timeout: Duration,
     /// How long a failed lease's writers have the disks to themselves, before its chunks are mended.
@@ -18,23 +18,23 @@ pub struct Config {
     pub rediscovery_timeout: Duration,
 
     /// Into and out of one disk, together.
-    pub copies_per_disk: u32,
-    pub copies_at_once: usize,
+    pub copies_per_disk_max: u32,
+    pub concurrent_copies_max: usize,
     /// A survey lists this many chunks for each kind of need. The next one finds the rest.
-    pub queued_chunks: usize,
+    pub queued_chunks_max: usize,
     /// Yielding to appends never takes a budget below this.
-    pub least_bytes_per_second: u64,
+    pub bytes_per_second_min: u64,
     /// Appends that sync this quickly don't count as slowed, however much quicker they were.
-    pub harmless_latency: Duration,
+    pub throttle_latency_min: Duration,
 
     /// How often each disk is compared with the table for no reason, or less often if the table is large.
     pub audit_interval: Duration,
-    pub audits_at_once: usize,
+    pub concurrent_audits_max: usize,
     /// The most chunks that one entry of the log drops or changes.
     pub chunks_per_entry: u32,
 
     /// Every replica is verified at least this often, if the budgets allow.
-    pub scrub_period: Duration,
+    pub scrub_interval: Duration,
     /// A cluster scrubs this fast even if its period doesn't call for it, so a small one gets round in seconds.
     pub scrub_bytes_per_second: u64,
 }
@@ -42,21 +42,21 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            tick: Duration::from_millis(250),
+            tick_interval: Duration::from_millis(250),
             order_timeout: Duration::from_secs(20),
             finalize_delay: Duration::from_millis(100),
             adopt_timeout: Duration::from_millis(200),
             retry_interval: Duration::from_secs(2),
             rediscovery_timeout: Duration::from_secs(15),
-            copies_per_disk: 4,
-            copies_at_once: 4096,
-            queued_chunks: 1 << 18,
-            least_bytes_per_second: 8_000_000,
-            harmless_latency: Duration::from_millis(20),
+            copies_per_disk_max: 4,
+            concurrent_copies_max: 4096,
+            queued_chunks_max: 1 << 18,
+            bytes_per_second_min: 8_000_000,
+            throttle_latency_min: Duration::from_millis(20),
             audit_interval: Duration::from_secs(30),
-            audits_at_once: 256,
+            concurrent_audits_max: 256,
             chunks_per_entry: 512,
-            scrub_period: Duration::from_secs(14 * 24 * 60 * 60),
+            scrub_interval: Duration::from_secs(14 * 24 * 60 * 60),
             scrub_bytes_per_second: 250_000_000,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::housekeeping::Mode;
 use protocol::{FileId, Refusal};
 
-use super::{REST_FACTOR, errands, propose};
+use super::{SCAN_PAUSE_FACTOR, commands, propose};
 use crate::catalog::{Catalog, Housekeeping, Uptime};
 use crate::service::Leader;
 
@@ -13,7 +13,7 @@ const TICKS_PER_CYCLE: u32 = 4;
 /// So that one huge file doesn't keep all the others waiting.
 const ENTRIES_PER_CYCLE: usize = 32;
 
-pub async fn keep_expiring(leader: Arc<Leader>) {
+pub async fn expiry_loop(leader: Arc<Leader>) {
     loop {
         let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
         let is_over = |mode| matches!(mode, Mode::Maintenance { until } if until <= runtime::wall_time());
@@ -21,28 +21,28 @@ pub async fn keep_expiring(leader: Arc<Leader>) {
             catalog.servers().filter(|(_, it)| is_over(it.mode)).map(|(_, it)| it.addr.clone()).collect();
         let (overgrown, expired) = runtime::on_disk_thread(async move {
             let entries = catalog.recoverable().map(|(entry, _)| entry);
-            (catalog.overgrown_files(now), entries.take_while(|(expires, _)| *expires <= now).collect())
+            (catalog.files_past_retention(now), entries.take_while(|(expires, _)| *expires <= now).collect())
         })
         .await;
-        let rest = began.elapsed() * REST_FACTOR;
+        let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
 
         // Whatever is refused now is found again in the next cycle.
         for addr in back {
             let _ = propose(&leader, Housekeeping::SetMode { addr, mode: Mode::InService }).await;
         }
         let _ = tokio::join!(trim(&leader, overgrown), purge(&leader, expired));
-        runtime::sleep(rest.max(leader.config.repair.tick * TICKS_PER_CYCLE)).await;
+        runtime::sleep(pause.max(leader.config.repair.tick_interval * TICKS_PER_CYCLE)).await;
     }
 }
 
 async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusal> {
-    let at_most = leader.config.repair.chunks_per_entry;
+    let chunks_max = leader.config.repair.chunks_per_entry;
     let now = leader.clock.uptime();
-    for batch in overgrown.chunks(at_most as usize) {
+    for batch in overgrown.chunks(chunks_max as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_CYCLE {
-            errands::discard(leader, Housekeeping::Expire { files: files.clone(), at_most }).await?;
-            leader.read(|catalog| files.retain(|file| catalog.is_overgrown(*file, now)));
+            commands::discard(leader, Housekeeping::Expire { files: files.clone(), chunks_max }).await?;
+            leader.read(|catalog| files.retain(|file| catalog.is_past_retention(*file, now)));
             if files.is_empty() {
                 break;
             }
@@ -53,15 +53,15 @@ async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusa
 
 /// Dooms these entries of the trash, and frees some of what is doomed. The next cycle goes on with it.
 pub async fn purge(leader: &Arc<Leader>, trash: Vec<(Uptime, FileId)>) -> Result<(), Refusal> {
-    let at_most = leader.config.repair.chunks_per_entry;
-    for batch in trash.chunks(at_most as usize) {
-        errands::discard(leader, Housekeeping::Purge { trash: batch.to_vec(), at_most }).await?;
+    let chunks_max = leader.config.repair.chunks_per_entry;
+    for batch in trash.chunks(chunks_max as usize) {
+        commands::discard(leader, Housekeeping::Purge { trash: batch.to_vec(), chunks_max }).await?;
     }
     for _ in 0..ENTRIES_PER_CYCLE {
         if !leader.read(Catalog::can_purge) {
             break;
         }
-        errands::discard(leader, Housekeeping::Purge { trash: Vec::new(), at_most }).await?;
+        commands::discard(leader, Housekeeping::Purge { trash: Vec::new(), chunks_max }).await?;
     }
     Ok(())
 }

@@ -7,26 +7,26 @@ use std::time::Duration;
 use protocol::messages::housekeeping::{
     AskRepair, AskRetention, DiskInfo, DropPreview, EmptyTrash, Forget, Keep, ListServers, ListTrash, Mode,
     PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits, SetMode,
-    SetRetention, Trashed, Trim, Undelete,
+    SetRetention, TrashEntry, Trim, Undelete,
 };
 use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
-use super::{errands, expiry, propose, replication};
+use super::{commands, expiry, propose, replication};
 use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping};
 use crate::service::Leader;
 
 /// A request that has waited this long for its turn to scan the catalog is refused.
-const SCAN_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+const QUERY_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs a walk of the catalog on a thread of its own. One runs at a time, and tokens take turns.
-async fn scan<T: Send + 'static>(
+async fn query_catalog<T: Send + 'static>(
     leader: &Leader,
     token: Option<TokenId>,
     walk: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, Refusal> {
     let turn =
-        runtime::timeout(SCAN_QUEUE_TIMEOUT, leader.repair.scan_turns.take(token)).await.map_err(|_| {
-            let seconds = SCAN_QUEUE_TIMEOUT.as_secs();
+        runtime::timeout(QUERY_QUEUE_TIMEOUT, leader.repair.query_turns.take(token)).await.map_err(|_| {
+            let seconds = QUERY_QUEUE_TIMEOUT.as_secs();
             Refusal::Unavailable(format!(
                 "other searches of the catalog, which run one at a time, took {seconds} s; try again"
             ))
@@ -47,14 +47,14 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
     let catalog = current_catalog(&leader).await?;
     let registry = leader.registry.read();
     let disk_info = |disk: &DiskNumber| {
-        let (report, holding) = (registry.disk_report(*disk), catalog.table().holding(*disk));
+        let (report, usage) = (registry.disk_report(*disk), catalog.table().usage_of(*disk));
         DiskInfo {
             disk: catalog.disk(*disk).id,
             health: report.map(|report| report.health),
             total_bytes: report.map_or(0, |report| report.total_bytes),
             free_bytes: report.map_or(0, |report| report.free_bytes),
-            replicas: holding.chunks,
-            replica_bytes: holding.bytes,
+            replicas: usage.chunks,
+            replica_bytes: usage.bytes,
         }
     };
     let info = catalog.servers().map(|(number, server)| {
@@ -64,7 +64,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             rack: server.rack.to_string(),
             mode: server.mode,
             silent_for: down.map(|state| state.silence(runtime::now())),
-            leases: catalog.leases_naming(server.incarnation).count() as u64,
+            leases: catalog.leases_on(server.incarnation).count() as u64,
             disks: server.disks.iter().map(disk_info).collect(),
         }
     });
@@ -99,12 +99,12 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
     while is_working() {
         let number = catalog.disk(disks[0]).server;
         let last_heard = leader.registry.read().state_of(number).and_then(|state| state.last_heard);
-        if last_heard > Some(asked + config.repair.tick) {
+        if last_heard > Some(asked + config.repair.tick_interval) {
             return Err(Refusal::Invalid(format!(
                 "{addr} is running; drain it, stop it, and then forget it"
             )));
         }
-        runtime::sleep(config.repair.tick).await;
+        runtime::sleep(config.repair.tick_interval).await;
     }
     propose(&leader, Housekeeping::Forget(disks.iter().map(|disk| catalog.disk(*disk).id).collect()))
         .await
@@ -114,17 +114,17 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
 pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<RepairInfo, Refusal> {
     leader.confirm().await?;
     let (repair, replication) = (&leader.repair, replication(&leader).await);
-    let (catalog, fleet) = repair.glance(&leader);
+    let (catalog, snapshot) = repair.cached_snapshot(&leader);
     let limits = catalog.limits();
 
-    let mut stuck = hold_ups(&leader, &replication);
+    let mut stuck = stuck_reasons(&leader, &replication);
     if replication.unavailable > 0 {
         stuck.insert(
             "no good copy is within reach; bring their servers back".to_owned(),
             replication.unavailable,
         );
     }
-    let copies_under_way = repair.work.lock().copies_under_way() as u64;
+    let copies_under_way = repair.scheduler.lock().copies_under_way() as u64;
     let disks_to_reconcile = repair.audits.lock().outstanding() as u64;
     let yielded_to = repair.budget.lock().yielded_to();
     Ok(RepairInfo {
@@ -132,8 +132,8 @@ pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<Rep
         provisional_seals: catalog.provisional_seals().count() as u64,
         copies_under_way,
         disks_to_reconcile,
-        rebalancing: catalog.disks().any(|(disk, _)| catalog.is_newcomer(disk))
-            || (!fleet.takers.is_empty() && copies_under_way > 0),
+        rebalancing: catalog.disks().any(|(disk, _)| catalog.is_awaiting_rebalance(disk))
+            || (!snapshot.underfilled.is_empty() && copies_under_way > 0),
         limits,
         yielded_to,
         totals: *repair.totals.lock(),
@@ -142,10 +142,14 @@ pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<Rep
 }
 
 /// Why chunks that could be repaired aren't being, and how many each reason holds up.
-pub fn hold_ups(leader: &Leader, replication: &ReplicationStats) -> BTreeMap<String, u64> {
+pub fn stuck_reasons(leader: &Leader, replication: &ReplicationStats) -> BTreeMap<String, u64> {
     let (repair, limits) = (&leader.repair, leader.read(Catalog::limits));
-    let mut stuck: BTreeMap<String, u64> = repair.work.lock().stuck().collect();
-    repair.mending.lock().hold_ups().for_each(|reason| *stuck.entry(reason.clone()).or_default() += 1);
+    let mut stuck: BTreeMap<String, u64> = repair.scheduler.lock().stuck().collect();
+    repair
+        .pending_seals
+        .lock()
+        .stuck_reasons()
+        .for_each(|reason| *stuck.entry(reason.clone()).or_default() += 1);
     let waiting =
         replication.under_replicated - replication.in_grace + replication.to_drain + replication.to_spread;
     if waiting > 0 && [limits.server, limits.rack, limits.cluster].contains(&Some(0)) {
@@ -159,7 +163,7 @@ pub async fn set_limits(leader: Arc<Leader>, SetLimits(limits): SetLimits) -> Re
 }
 
 pub async fn rebalance(leader: Arc<Leader>, Rebalance: Rebalance) -> Result<(), Refusal> {
-    propose(&leader, Housekeeping::BalancedTo(None)).await.map(drop)
+    propose(&leader, Housekeeping::SetRebalancedThrough(None)).await.map(drop)
 }
 
 /// Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
@@ -185,21 +189,21 @@ pub async fn preview_drop(
         await_finished_chunks(&leader, current_catalog(&leader).await?.resolve_file(path)?, *keep).await;
     }
     let catalog = current_catalog(&leader).await?;
-    let target = scan(&leader, token, move || catalog.drop_target(&change)).await??;
+    let target = query_catalog(&leader, token, move || catalog.drop_target(&change)).await??;
     let Some((top, keep)) = target else { return Ok(DropPreview::default()) };
     let (catalog, now) = (leader.read(Catalog::clone), leader.clock.uptime());
-    scan(&leader, token, move || catalog.count_drops(top, keep, now)).await
+    query_catalog(&leader, token, move || catalog.count_drops(top, keep, now)).await
 }
 
 pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offset, Refusal> {
     let file = current_catalog(&leader).await?.resolve_file(&path)?;
     await_finished_chunks(&leader, file, keep).await;
-    let at_most = leader.config.repair.chunks_per_entry;
+    let chunks_max = leader.config.repair.chunks_per_entry;
     let count =
         |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
-    for _ in 0..leader.read(count)?.div_ceil(at_most.into()) {
+    for _ in 0..leader.read(count)?.div_ceil(chunks_max.into()) {
         if leader.read(|catalog| catalog.can_trim(file, keep, leader.clock.uptime())) {
-            errands::discard(&leader, Housekeeping::Trim { file, keep, at_most }).await?;
+            commands::discard(&leader, Housekeeping::Trim { file, keep, chunks_max }).await?;
         }
     }
     leader.read(|catalog| Ok(catalog.live_file(file)?.start))
@@ -224,12 +228,12 @@ pub async fn list_trash(
     leader: Arc<Leader>,
     ListTrash { within }: ListTrash,
     token: Option<TokenId>,
-) -> Result<Vec<Trashed>, Refusal> {
+) -> Result<Vec<TrashEntry>, Refusal> {
     let (catalog, limit) = (current_catalog(&leader).await?, leader.config.entries_per_page);
     let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
-    scan(&leader, token, move || {
+    query_catalog(&leader, token, move || {
         let named = catalog.recoverable().rev().filter(|(_, path)| path.is_within(&within));
-        named.filter_map(|((_, id), _)| catalog.trashed(id, now, time_of_day)).take(limit).collect()
+        named.filter_map(|((_, id), _)| catalog.trash_entry(id, now, time_of_day)).take(limit).collect()
     })
     .await
 }
@@ -244,7 +248,7 @@ pub async fn undelete(
         return answer.clone().map(drop);
     }
     let missing = Refusal::Invalid(format!("{path} isn't in the trash; see `trash list`"));
-    let node = scan(&leader, token, move || catalog.find_in_trash(&path)).await?.ok_or(missing)?;
+    let node = query_catalog(&leader, token, move || catalog.find_in_trash(&path)).await?.ok_or(missing)?;
     leader
         .propose(Command::Housekeeping(Housekeeping::Undelete { nonce, node, to }).by(token))
         .await
@@ -257,7 +261,7 @@ pub async fn empty_trash(
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
     let catalog = current_catalog(&leader).await?;
-    let listing = scan(&leader, token, move || {
+    let listing = query_catalog(&leader, token, move || {
         let named = catalog.recoverable().filter(|(_, path)| path.is_within(&within));
         named.map(|(entry, _)| entry).collect()
     });

@@ -1,36 +1,37 @@
 //! Where the next copy of a chunk should go, and where it should come from.
 
-use super::fleet::Standing;
-use super::need::{Condition, Need};
+use super::disk_snapshot::Liveness;
+use super::priority::{ChunkHealth, Priority};
 use crate::catalog::{Catalog, DiskNumber, Row};
 use crate::servers::ServerRegistry;
 
 /// How many of the disks that want filling are tried for one chunk.
-const TAKERS_TRIED: usize = 8;
+const TARGETS_TRIED_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
     pub target: DiskNumber,
-    pub instead_of: Option<DiskNumber>,
+    pub replaces: Option<DiskNumber>,
 }
 
 /// `shunned` is where the last try failed. It is chosen again only if nothing else will do.
 pub fn choose_move(
     catalog: &Catalog,
     registry: &ServerRegistry,
-    condition: &Condition,
-    need: Need,
-    shunned: Option<DiskNumber>,
+    health: &ChunkHealth,
+    priority: Priority,
+    excluded: Option<DiskNumber>,
 ) -> Option<Move> {
-    let Condition { fleet, handle, holders } = *condition;
-    let choose = |shunned| {
-        let will_do = |disk| fleet.site(disk).accepts && Some(disk) != shunned;
+    let ChunkHealth { snapshot, handle, holders } = *health;
+    let choose = |excluded| {
+        let will_do = |disk| snapshot.status(disk).accepts_copies && Some(disk) != excluded;
         // Mending a damaged replica where it is keeps the chunk's copyset, and works with only three servers.
-        if let Some(target) = holders.iter().find(|disk| fleet.is_damaged(handle, *disk) && will_do(*disk)) {
-            return Some(Move { target, instead_of: None });
+        if let Some(target) = holders.iter().find(|disk| snapshot.is_damaged(handle, *disk) && will_do(*disk))
+        {
+            return Some(Move { target, replaces: None });
         }
-        let instead_of = condition.outgoing();
-        let mut staying: Vec<_> = condition.without(instead_of).collect();
+        let replaces = health.holder_to_replace();
+        let mut staying: Vec<_> = health.without(replaces).collect();
         if !staying.is_empty() {
             // Targets are sought near the first, so each gets its turn at that.
             let first = runtime::random_below(staying.len() as u64) as usize;
@@ -38,35 +39,37 @@ pub fn choose_move(
         }
         let target =
             registry.place_copy(catalog, &staying, |disk| will_do(disk) && !holders.contains(disk))?;
-        (need != Need::Spread || condition.is_spread_by(instead_of, target))
-            .then_some(Move { target, instead_of })
+        (priority != Priority::RackSpread || health.gains_rack(replaces, target))
+            .then_some(Move { target, replaces })
     };
-    choose(shunned).or_else(|| shunned.and_then(|_| choose(None)))
+    choose(excluded).or_else(|| excluded.and_then(|_| choose(None)))
 }
 
 /// A move that brings the disks closer to holding equal shares.
 pub fn find_move(
     catalog: &Catalog,
-    condition: &Condition,
+    health: &ChunkHealth,
     row: &Row,
     is_free: impl Fn(DiskNumber) -> bool,
 ) -> Option<Move> {
-    let takers = &condition.fleet.takers;
-    let (before, after) = takers.split_at(runtime::random_below(takers.len() as u64) as usize);
-    after.iter().chain(before).take(TAKERS_TRIED).filter(|taker| is_free(**taker)).find_map(|&target| {
-        let giver =
-            condition.giver_to(target, row.digest().length, |it| catalog.table().holding(it).bytes)?;
-        Some(Move { target, instead_of: Some(giver) })
-    })
+    let underfilled = &health.snapshot.underfilled;
+    let (before, after) = underfilled.split_at(runtime::random_below(underfilled.len() as u64) as usize);
+    after.iter().chain(before).take(TARGETS_TRIED_MAX).filter(|target| is_free(**target)).find_map(
+        |&target| {
+            let source = health
+                .rebalance_source(target, row.digest().length, |it| catalog.table().usage_of(it).bytes)?;
+            Some(Move { target, replaces: Some(source) })
+        },
+    )
 }
 
 /// The holders that may have some of the bytes, likeliest first, and at random among equals.
-pub fn sources(condition: &Condition) -> Vec<DiskNumber> {
-    let Condition { fleet, handle, holders } = *condition;
+pub fn sources(health: &ChunkHealth) -> Vec<DiskNumber> {
+    let ChunkHealth { snapshot, handle, holders } = *health;
     let mut sources: Vec<_> =
-        holders.iter().filter(|it| fleet.site(*it).standing != Standing::Destroyed).collect();
+        holders.iter().filter(|it| snapshot.status(*it).liveness != Liveness::Destroyed).collect();
     sources.sort_by_cached_key(|disk| {
-        (!fleet.site(*disk).standing.is_up(), fleet.is_damaged(handle, *disk), runtime::random())
+        (!snapshot.status(*disk).liveness.is_up(), snapshot.is_damaged(handle, *disk), runtime::random())
     });
     sources
 }

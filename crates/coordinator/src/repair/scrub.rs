@@ -11,63 +11,65 @@ use parking_lot::Mutex;
 use protocol::messages::orders::Scrub;
 use runtime::Instant;
 
-use super::budget::Flow;
-use super::fleet::Fleet;
-use super::{Config, errands};
-use crate::catalog::{Catalog, DiskNumber, Holding};
+use super::budget::Transfer;
+use super::disk_snapshot::DiskSnapshot;
+use super::{Config, commands};
+use crate::catalog::{Catalog, DiskNumber, Usage};
 use crate::service::Leader;
 
 /// A disk rests for this part of the time since damage was last found.
-const REST_PART: u32 = 16;
+const PAUSE_DIVISOR: u32 = 16;
 /// And for at least this long for each disk that there is, or a large cluster with little data would never be idle.
-const REST_PER_DISK: Duration = Duration::from_millis(10);
+const PAUSE_PER_DISK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
-enum Turn {
-    Working,
-    After(Instant),
-    RestingSince(Instant),
+enum ScrubState {
+    Running,
+    DueAt(Instant),
+    PausedSince(Instant),
 }
 
-pub async fn keep_scrubbing(leader: Arc<Leader>) {
+pub async fn scrub_loop(leader: Arc<Leader>) {
     let config = &leader.config.repair;
-    let turns = Arc::new(Mutex::new(BTreeMap::<DiskNumber, Turn>::new()));
+    let states = Arc::new(Mutex::new(BTreeMap::<DiskNumber, ScrubState>::new()));
     let (mut last_damage, mut damaged) = (runtime::now(), 0);
     loop {
-        runtime::sleep(config.tick).await;
-        let ((catalog, fleet), now) = (leader.repair.glance(&leader), runtime::now());
-        if std::mem::replace(&mut damaged, fleet.damaged.len()) < damaged {
+        runtime::sleep(config.tick_interval).await;
+        let ((catalog, snapshot), now) = (leader.repair.cached_snapshot(&leader), runtime::now());
+        if std::mem::replace(&mut damaged, snapshot.damaged.len()) < damaged {
             last_damage = now;
         }
-        if leader.repair.work.lock().is_pressing() {
+        if leader.repair.scheduler.lock().has_under_replicated() {
             continue;
         }
-        let shares = shares(&catalog, &fleet, config);
-        let least_rest = (config.retry_interval / 2).max(REST_PER_DISK * shares.len() as u32);
-        let rest = ((now - last_damage) / REST_PART).max(least_rest).min(config.scrub_period / 8);
+        let scrub_rates = scrub_rates(&catalog, &snapshot, config);
+        let pause_min = (config.retry_interval / 2).max(PAUSE_PER_DISK * scrub_rates.len() as u32);
+        let pause = ((now - last_damage) / PAUSE_DIVISOR).max(pause_min).min(config.scrub_interval / 8);
         let mut due = Vec::new();
-        for (disk, held, rate) in shares {
+        for (disk, held, rate) in scrub_rates {
             let one_replica = Duration::from_secs_f64((held.bytes / held.chunks) as f64 / rate);
             let first = || {
-                Turn::After(now + Duration::from_nanos(runtime::random_below(one_replica.as_nanos() as u64)))
+                ScrubState::DueAt(
+                    now + Duration::from_nanos(runtime::random_below(one_replica.as_nanos() as u64)),
+                )
             };
-            match *turns.lock().entry(disk).or_insert_with(first) {
-                Turn::After(since) if now >= since => due.push((since, disk, rate)),
-                Turn::RestingSince(since) if now >= since + rest => due.push((since, disk, rate)),
+            match *states.lock().entry(disk).or_insert_with(first) {
+                ScrubState::DueAt(since) if now >= since => due.push((since, disk, rate)),
+                ScrubState::PausedSince(since) if now >= since + pause => due.push((since, disk, rate)),
                 _ => {}
             }
         }
         // When the budget is short, it goes to those that have waited longest.
         due.sort_by_key(|(since, ..)| *since);
         for (_, disk, rate) in due {
-            let flow = Flow { from: fleet.site(disk).place, to: None, vital: false };
-            let bytes = (rate * config.tick.as_secs_f64() * 2.0) as u64;
-            if leader.repair.try_spend(&flow, bytes) {
-                turns.lock().insert(disk, Turn::Working);
-                let (task_leader, turns) = (leader.clone(), turns.clone());
+            let transfer = Transfer { from: snapshot.status(disk).location, to: None, urgent: false };
+            let bytes = (rate * config.tick_interval.as_secs_f64() * 2.0) as u64;
+            if leader.repair.try_spend(&transfer, bytes) {
+                states.lock().insert(disk, ScrubState::Running);
+                let (task_leader, states) = (leader.clone(), states.clone());
                 leader.spawn(async move {
-                    let next = scrub(&task_leader, disk, flow, bytes, rate).await;
-                    turns.lock().insert(disk, next);
+                    let next = scrub(&task_leader, disk, transfer, bytes, rate).await;
+                    states.lock().insert(disk, next);
                 });
             }
         }
@@ -75,23 +77,23 @@ pub async fn keep_scrubbing(leader: Arc<Leader>) {
 }
 
 /// What each disk that is up holds, if anything, and the bytes a second at which it is to be scrubbed.
-fn shares(catalog: &Catalog, fleet: &Fleet, config: &Config) -> Vec<(DiskNumber, Holding, f64)> {
+fn scrub_rates(catalog: &Catalog, snapshot: &DiskSnapshot, config: &Config) -> Vec<(DiskNumber, Usage, f64)> {
     let open = open_chunks(catalog);
     let all_bytes = 3 * catalog.table().total().bytes + open.values().map(|it| it.bytes).sum::<u64>();
-    let overall = (all_bytes as f64 / (config.scrub_period * 7 / 8).as_secs_f64())
+    let overall = (all_bytes as f64 / (config.scrub_interval * 7 / 8).as_secs_f64())
         .max(config.scrub_bytes_per_second as f64);
     let share = |disk| {
-        let (recorded, open) = (catalog.table().holding(disk), open.get(&disk).copied().unwrap_or_default());
-        let held = Holding { chunks: recorded.chunks + open.chunks, bytes: recorded.bytes + open.bytes };
+        let (recorded, open) = (catalog.table().usage_of(disk), open.get(&disk).copied().unwrap_or_default());
+        let held = Usage { chunks: recorded.chunks + open.chunks, bytes: recorded.bytes + open.bytes };
         (held.bytes > 0).then(|| (disk, held, (overall * held.bytes as f64 / all_bytes as f64).max(1.0)))
     };
     let disks = catalog.disks().map(|(disk, _)| disk);
-    disks.filter(|disk| fleet.site(*disk).standing.is_up()).filter_map(share).collect()
+    disks.filter(|disk| snapshot.status(*disk).liveness.is_up()).filter_map(share).collect()
 }
 
 /// What each disk holds that isn't in the table yet.
-fn open_chunks(catalog: &Catalog) -> BTreeMap<DiskNumber, Holding> {
-    let mut open = BTreeMap::<_, Holding>::new();
+fn open_chunks(catalog: &Catalog) -> BTreeMap<DiskNumber, Usage> {
+    let mut open = BTreeMap::<_, Usage>::new();
     for grant in catalog.leases().filter(|grant| grant.open_chunk.length > 0) {
         for disk in grant.disks {
             let held = open.entry(disk).or_default();
@@ -103,16 +105,18 @@ fn open_chunks(catalog: &Catalog) -> BTreeMap<DiskNumber, Holding> {
 }
 
 /// `bytes` have been paid for. The server reads whole replicas, so it may well read more.
-async fn scrub(leader: &Leader, disk: DiskNumber, flow: Flow, bytes: u64, rate: f64) -> Turn {
+async fn scrub(leader: &Leader, disk: DiskNumber, transfer: Transfer, bytes: u64, rate: f64) -> ScrubState {
     let began = runtime::now();
-    let Some(holder) = leader.read(|catalog| catalog.holder(disk)) else { return Turn::RestingSince(began) };
-    let order = Scrub { disk: holder.disk, bytes };
-    let Ok(scrubbed) = errands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await else {
-        return Turn::After(runtime::now() + leader.config.repair.retry_interval);
+    let Some(holder) = leader.read(|catalog| catalog.holder(disk)) else {
+        return ScrubState::PausedSince(began);
     };
-    leader.repair.budget.lock().spend(&flow, scrubbed.bytes.saturating_sub(bytes), runtime::now());
+    let order = Scrub { disk: holder.disk, bytes };
+    let Ok(scrubbed) = commands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await else {
+        return ScrubState::DueAt(runtime::now() + leader.config.repair.retry_interval);
+    };
+    leader.repair.budget.lock().spend(&transfer, scrubbed.bytes.saturating_sub(bytes), runtime::now());
     leader.repair.totals.lock().scrubbed_bytes += scrubbed.bytes;
-    let paced =
-        began + Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.config.repair.scrub_period);
-    if scrubbed.finished_pass { Turn::RestingSince(paced) } else { Turn::After(paced) }
+    let paced = began
+        + Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.config.repair.scrub_interval);
+    if scrubbed.finished_pass { ScrubState::PausedSince(paced) } else { ScrubState::DueAt(paced) }
 }

@@ -6,10 +6,10 @@ use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::Instant;
 
 use super::Config;
-use super::budget::{Budget, Flow};
-use super::fleet::Standing::{self, Away, Destroyed, Draining, Lost, Unheard, Up};
-use super::fleet::{Fleet, Place, Site};
-use super::need::{Condition, Need};
+use super::budget::{Budget, Transfer};
+use super::disk_snapshot::Liveness::{self, Destroyed, Draining, InGrace, Lost, Unknown, Up};
+use super::disk_snapshot::{DiskSnapshot, DiskStatus, NetworkLocation};
+use super::priority::{ChunkHealth, Priority};
 use crate::catalog::{DiskNumber, ServerNumber};
 
 const HANDLE: Handle =
@@ -20,97 +20,118 @@ fn disk(number: u32) -> DiskNumber {
     DiskNumber(number.try_into().unwrap())
 }
 
-fn place(server: u32) -> Place {
-    Place { server: ServerNumber(server), rack: (server % 3).into() }
+fn location(server: u32) -> NetworkLocation {
+    NetworkLocation { server: ServerNumber(server), rack: (server % 3).into() }
 }
 
 /// Disks 1 to 3 stand as given, and 4 to 6 are up. Disks `n` and `n + 3` share a rack.
-fn fleet(standings: [Standing; 3]) -> Fleet {
-    let standings = [Destroyed].into_iter().chain(standings).chain([Up; 3]);
-    let site =
-        |(number, standing)| Site { standing, place: place(number), total_bytes: 1000, ..Site::default() };
-    Fleet { sites: (0..).zip(standings).map(site).collect(), racks: 3, ..Fleet::default() }
+fn snapshot(holder_liveness: [Liveness; 3]) -> DiskSnapshot {
+    let holder_liveness = [Destroyed].into_iter().chain(holder_liveness).chain([Up; 3]);
+    let status = |(number, liveness)| DiskStatus {
+        liveness,
+        location: location(number),
+        total_bytes: 1000,
+        ..DiskStatus::default()
+    };
+    DiskSnapshot {
+        statuses: (0..).zip(holder_liveness).map(status).collect(),
+        racks: 3,
+        ..DiskSnapshot::default()
+    }
 }
 
-fn held_by(fleet: &Fleet, disks: [u32; 3]) -> Condition<'_> {
-    Condition { fleet, handle: HANDLE, holders: disks.into_iter().map(disk).collect() }
+fn held_by(snapshot: &DiskSnapshot, disks: [u32; 3]) -> ChunkHealth<'_> {
+    ChunkHealth { snapshot, handle: HANDLE, holders: disks.into_iter().map(disk).collect() }
 }
 
 #[test]
 fn a_chunk_waits_out_the_grace_period_unless_it_is_down_to_one_copy() {
-    for (standings, need) in [
+    for (holder_liveness, priority) in [
         ([Up, Up, Up], None),
-        ([Up, Away, Up], None),
-        ([Up, Lost, Up], Some(Need::Restore)),
-        ([Destroyed, Up, Up], Some(Need::Restore)),
-        ([Away, Up, Away], Some(Need::Rescue)),
-        ([Draining, Lost, Away], Some(Need::Rescue)),
-        ([Up, Unheard, Unheard], None),
-        ([Up, Draining, Away], Some(Need::Drain)),
-        ([Away, Lost, Lost], None),
+        ([Up, InGrace, Up], None),
+        ([Up, Lost, Up], Some(Priority::UnderReplicated)),
+        ([Destroyed, Up, Up], Some(Priority::UnderReplicated)),
+        ([InGrace, Up, InGrace], Some(Priority::LastCopy)),
+        ([Draining, Lost, InGrace], Some(Priority::LastCopy)),
+        ([Up, Unknown, Unknown], None),
+        ([Up, Draining, InGrace], Some(Priority::Drain)),
+        ([InGrace, Lost, Lost], None),
     ] {
-        assert_eq!(held_by(&fleet(standings), [1, 2, 3]).need(), need, "{standings:?}");
+        assert_eq!(
+            held_by(&snapshot(holder_liveness), [1, 2, 3]).priority(),
+            priority,
+            "{holder_liveness:?}"
+        );
     }
 }
 
 #[test]
 fn a_chunk_that_is_damaged_everywhere_is_still_worth_a_try() {
-    let mut fleet = fleet([Up; 3]);
+    let mut snapshot = snapshot([Up; 3]);
     for number in 1..=3 {
-        fleet.sites[number as usize].has_damage = true;
-        fleet.damaged.insert((HANDLE, disk(number)));
+        snapshot.statuses[number as usize].has_damage = true;
+        snapshot.damaged.insert((HANDLE, disk(number)));
     }
-    assert_eq!(held_by(&fleet, [1, 2, 3]).need(), Some(Need::Rescue));
+    assert_eq!(held_by(&snapshot, [1, 2, 3]).priority(), Some(Priority::LastCopy));
 }
 
 #[test]
 fn the_worst_holder_makes_way() {
-    for (standings, outgoing) in [
-        ([Away, Lost, Up], Some(2)),
-        ([Draining, Away, Up], Some(1)),
-        ([Draining, Away, Away], Some(3)),
+    for (holder_liveness, replaced) in [
+        ([InGrace, Lost, Up], Some(2)),
+        ([Draining, InGrace, Up], Some(1)),
+        ([Draining, InGrace, InGrace], Some(3)),
         ([Lost, Destroyed, Up], None),
     ] {
-        assert_eq!(held_by(&fleet(standings), [1, 2, 3]).outgoing(), outgoing.map(disk), "{standings:?}");
+        assert_eq!(
+            held_by(&snapshot(holder_liveness), [1, 2, 3]).holder_to_replace(),
+            replaced.map(disk),
+            "{holder_liveness:?}"
+        );
     }
 }
 
 #[test]
 fn a_returning_rack_takes_its_replica_back_from_the_rack_that_has_two() {
-    let fleet = fleet([Up; 3]);
-    let doubled = held_by(&fleet, [1, 4, 2]);
-    assert_eq!((doubled.need(), doubled.outgoing()), (Some(Need::Spread), Some(disk(4))));
-    assert!(doubled.has_use_for(disk(3), doubled.outgoing()));
-    assert!(!doubled.has_use_for(disk(5), doubled.outgoing()));
+    let snapshot = snapshot([Up; 3]);
+    let doubled = held_by(&snapshot, [1, 4, 2]);
+    assert_eq!(
+        (doubled.priority(), doubled.holder_to_replace()),
+        (Some(Priority::RackSpread), Some(disk(4)))
+    );
+    assert!(doubled.is_improved_by(disk(3), doubled.holder_to_replace()));
+    assert!(!doubled.is_improved_by(disk(5), doubled.holder_to_replace()));
 }
 
 #[test]
 fn balancing_costs_no_rack_and_is_never_undone() {
-    let fleet = fleet([Up; 3]);
-    let giver = |held: [u64; 5]| held_by(&fleet, [1, 2, 3]).giver_to(disk(4), 10, |disk| held[disk.slot()]);
-    assert_eq!(giver([0, 100, 900, 900, 0]), Some(disk(1)));
-    assert_eq!(giver([0, 100, 900, 900, 85]), None);
+    let snapshot = snapshot([Up; 3]);
+    let source = |held: [u64; 5]| {
+        held_by(&snapshot, [1, 2, 3]).rebalance_source(disk(4), 10, |disk| held[disk.index()])
+    };
+    assert_eq!(source([0, 100, 900, 900, 0]), Some(disk(1)));
+    assert_eq!(source([0, 100, 900, 900, 85]), None);
 }
 
 /// Copies 1 MB chunks as fast as the budget lets it, on a clock of its own.
-struct Rig {
+struct BudgetHarness {
     budget: Budget,
     now: Instant,
 }
 
-impl Rig {
+impl BudgetHarness {
     fn new(limits: Limits) -> Self {
         Self { budget: Budget::new(limits, &Config::default(), Instant::BOOT), now: Instant::BOOT }
     }
 
     /// Gives the MB copied in a second, during which servers 1 and 2 report `latency_ms`, if any.
-    fn second(&mut self, flows: &[Flow], latency_ms: Option<u64>) -> u64 {
+    fn second(&mut self, transfers: &[Transfer], latency_ms: Option<u64>) -> u64 {
         let mut copied = 0;
         for _ in 0..50 {
             self.now = self.now + Duration::from_millis(20);
-            for flow in flows {
-                while self.budget.allows(flow, self.now) {
-                    self.budget.spend(flow, MB, self.now);
+            for transfer in transfers {
+                while self.budget.allows(transfer, self.now) {
+                    self.budget.spend(transfer, MB, self.now);
                     copied += 1;
                 }
             }
@@ -120,47 +141,50 @@ impl Rig {
         copied
     }
 
-    fn settle(&mut self, flows: &[Flow], latency_ms: Option<u64>, seconds: usize) -> u64 {
-        (0..seconds).map(|_| self.second(flows, latency_ms)).last().unwrap()
+    fn run_for(&mut self, transfers: &[Transfer], latency_ms: Option<u64>, seconds: usize) -> u64 {
+        (0..seconds).map(|_| self.second(transfers, latency_ms)).last().unwrap()
     }
 }
 
-fn flow(from: u32, to: u32) -> Flow {
-    Flow { from: place(from), to: Some(place(to)), vital: false }
+fn transfer(from: u32, to: u32) -> Transfer {
+    Transfer { from: location(from), to: Some(location(to)), urgent: false }
 }
 
 #[test]
 fn each_budget_binds_and_is_used_in_full() {
-    let flows = [flow(1, 2), flow(4, 5), flow(3, 7)];
+    let transfers = [transfer(1, 2), transfer(4, 5), transfer(3, 7)];
     for (limits, expected_mb) in [
         (Limits { server: Some(50 * MB), ..Limits::NONE }, 150),
         (Limits { rack: Some(50 * MB), ..Limits::NONE }, 100),
         (Limits { cluster: Some(50 * MB), ..Limits::NONE }, 50),
     ] {
-        assert!(Rig::new(limits).settle(&flows, None, 3).abs_diff(expected_mb) <= 3, "{limits:?}");
+        assert!(
+            BudgetHarness::new(limits).run_for(&transfers, None, 3).abs_diff(expected_mb) <= 3,
+            "{limits:?}"
+        );
     }
 }
 
 #[test]
 fn a_limit_of_zero_stops_all_but_a_last_copy() {
-    let mut rig = Rig::new(Limits { cluster: Some(0), ..Limits::default() });
-    assert_eq!(rig.settle(&[flow(1, 2)], None, 3), 0);
-    assert!(rig.settle(&[Flow { vital: true, ..flow(1, 2) }], None, 3) > 0);
+    let mut harness = BudgetHarness::new(Limits { cluster: Some(0), ..Limits::default() });
+    assert_eq!(harness.run_for(&[transfer(1, 2)], None, 3), 0);
+    assert!(harness.run_for(&[Transfer { urgent: true, ..transfer(1, 2) }], None, 3) > 0);
 }
 
 #[test]
 fn repair_takes_the_slack_and_gives_it_back_when_appends_slow_down() {
-    let (mut rig, flows) = (Rig::new(Limits::default()), [flow(1, 2)]);
-    rig.settle(&[], Some(12), 5);
-    assert!(rig.second(&flows, Some(12)) < 50);
-    assert!(rig.settle(&flows, Some(12), 10) >= 99);
-    assert!((1..=10).contains(&rig.settle(&flows, Some(60), 6)));
-    assert!(rig.settle(&flows, None, 2) >= 99);
+    let (mut harness, transfers) = (BudgetHarness::new(Limits::default()), [transfer(1, 2)]);
+    harness.run_for(&[], Some(12), 5);
+    assert!(harness.second(&transfers, Some(12)) < 50);
+    assert!(harness.run_for(&transfers, Some(12), 10) >= 99);
+    assert!((1..=10).contains(&harness.run_for(&transfers, Some(60), 6)));
+    assert!(harness.run_for(&transfers, None, 2) >= 99);
 }
 
 #[test]
 fn slowness_that_repair_did_not_cause_becomes_the_new_usual() {
-    let (mut rig, flows) = (Rig::new(Limits::default()), [flow(1, 2)]);
-    rig.settle(&[], Some(5), 5);
-    assert!(rig.settle(&flows, Some(100), 40) >= 99);
+    let (mut harness, transfers) = (BudgetHarness::new(Limits::default()), [transfer(1, 2)]);
+    harness.run_for(&[], Some(5), 5);
+    assert!(harness.run_for(&transfers, Some(100), 40) >= 99);
 }

@@ -114,7 +114,7 @@ fn describe_down(
     time_of_day: SystemTime,
 ) -> (String, bool) {
     let (server, silence) = (&state.server, state.silence(now));
-    let replicas: u64 = server.disks.iter().map(|disk| catalog.table().holding(*disk).chunks).sum();
+    let replicas: u64 = server.disks.iter().map(|disk| catalog.table().usage_of(*disk).chunks).sum();
     let grace_left = catalog.settings().repair_delay.checked_sub(silence);
     let (outlook, is_expected_back) = match (server.mode, grace_left) {
         (Mode::Maintenance { until }, _) if let Ok(left) = until.duration_since(time_of_day) => {

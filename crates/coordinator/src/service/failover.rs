@@ -117,8 +117,8 @@ impl Leader {
         let is_complete = self.add_pieces(grant, &mut input).await.is_some();
         match seal::choose_end(&input).filter(|_| is_complete) {
             Some(_) if hearing.is_waiting(runtime::now()) => {}
-            Some(verdict) => {
-                let seal = Command::Seal { lease: id, verdict, next: self.place_successor(id) };
+            Some(decision) => {
+                let seal = Command::Seal { lease: id, decision, next: self.place_successor(id) };
                 return self.propose_placed(id.file, seal).await.is_ok();
             }
             None if stage == Stage::Skipped => self.offer_verified(grant, &input),

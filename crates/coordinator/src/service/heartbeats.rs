@@ -44,7 +44,7 @@ impl Leader {
             if !is_known || catalog.server_run_by(heartbeat.incarnation).is_none() {
                 return Err(Refusal::NotRegistered);
             }
-            let leases = catalog.leases_naming(heartbeat.incarnation);
+            let leases = catalog.leases_on(heartbeat.incarnation);
             leases
                 .filter_map(|grant| self.remedy(catalog, grant, &heartbeat))
                 .for_each(|command| self.suggest(command));
@@ -65,8 +65,7 @@ impl Leader {
     /// Whether nobody is waiting for this server to hear of anything.
     fn is_routine(&self, heartbeat: &Heartbeat) -> bool {
         let is_settled = |grant: &Grant| grant.stage == Stage::Active && self.is_announced(grant.lease.id);
-        !heartbeat.leaving
-            && self.read(|catalog| catalog.leases_naming(heartbeat.incarnation).all(is_settled))
+        !heartbeat.leaving && self.read(|catalog| catalog.leases_on(heartbeat.incarnation).all(is_settled))
     }
 
     /// What to do about a lease, given what one of its servers says of itself.
@@ -84,7 +83,7 @@ impl Leader {
                 let registry = self.registry.read();
                 let cause = if registry.should_vacate(grant.disks[replica]) {
                     HandOverCause::Vacating
-                } else if registry.can_spread() && catalog.racks_of(grant) == 1 {
+                } else if registry.can_spread() && catalog.rack_count(grant) == 1 {
                     HandOverCause::OneRack
                 } else {
                     return None;
@@ -112,7 +111,7 @@ impl Leader {
     fn give_up_on(self: &Arc<Self>, catalog: &Catalog, number: ServerNumber) {
         let Some(server) = catalog.server(number) else { return };
         tracing::warn!(server = %server.addr, "a server has missed its heartbeats");
-        for grant in catalog.leases_naming(server.incarnation).filter(|grant| grant.stage.is_open()) {
+        for grant in catalog.leases_on(server.incarnation).filter(|grant| grant.stage.is_open()) {
             let (lease, suspect) = (grant.lease.id, Some(server.incarnation));
             self.suggest(Command::End { lease, reason: Reason::MissedHeartbeats, suspect });
         }

@@ -54,7 +54,7 @@ impl Leader {
         server: impl FnOnce(&Catalog) -> Option<Addr>,
         has_seen: Option<LogPosition>,
     ) -> Result<(), Refusal> {
-        if let Some(log_position) = has_seen.filter(|it| !self.read(|catalog| catalog.has_made(*it))) {
+        if let Some(log_position) = has_seen.filter(|it| !self.read(|catalog| catalog.is_in_history(*it))) {
             runtime::cover("a server shows a decision that the leader never made");
             let mut alarm = self.alarm.lock();
             let is_news = alarm.is_none();

@@ -8,7 +8,7 @@ use protocol::messages::layout::AwaitLease;
 use protocol::{FileId, Lease, LeaseId, Refusal, TokenId};
 
 use super::{HandOverCause, Leader};
-use crate::catalog::{Command, Stage, Terms};
+use crate::catalog::{Command, LeaseTerms, Stage};
 
 /// Where a file stands, for an appender.
 enum Prospect {
@@ -98,17 +98,20 @@ impl Leader {
     }
 
     /// The lease to grant in the same entry as this one's seal, if the file should and can have one (S12).
-    pub(super) fn place_successor(&self, lease: LeaseId) -> Option<Terms> {
+    pub(super) fn place_successor(&self, lease: LeaseId) -> Option<LeaseTerms> {
         let is_current =
             self.read(|catalog| catalog.lease(lease).is_some_and(|it| it.stage != Stage::Skipped));
         is_current.then(|| self.place(lease.file).ok())?
     }
 
-    fn place(&self, file: FileId) -> Result<Terms, Refusal> {
+    fn place(&self, file: FileId) -> Result<LeaseTerms, Refusal> {
         let shunned = self.complaints.lock().shunned(file).to_vec();
-        let reach =
+        let chunk_allowance =
             self.read(|catalog| catalog.live_file(file).map(|_| self.config.reach(catalog.chunk_size())))?;
-        Ok(Terms { replicas: self.registry.write().place(file, &shunned, runtime::now())?, reach })
+        Ok(LeaseTerms {
+            replicas: self.registry.write().place(file, &shunned, runtime::now())?,
+            chunk_allowance,
+        })
     }
 
     /// Proposes a command that may start or finish one of a file's leases, and books the load that results.

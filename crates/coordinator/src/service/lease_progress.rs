@@ -25,7 +25,7 @@ impl Leader {
 
     /// Records finished chunks and raises limits, for all leases together. What fails is reported again.
     pub(super) async fn record_progress(self: Arc<Self>) {
-        let reach = self.config.reach(self.read(Catalog::chunk_size));
+        let chunk_allowance = self.config.reach(self.read(Catalog::chunk_size));
         loop {
             self.progress_arrived.notified().await;
             let mut waiting = std::mem::take(&mut *self.progress.lock()).into_values().peekable();
@@ -35,7 +35,7 @@ impl Leader {
                     chunks += 1 + progress.chunks.len();
                     reports.push(progress);
                 }
-                let _ = self.propose(Command::Progress { reports, reach }).await;
+                let _ = self.propose(Command::Progress { reports, chunk_allowance }).await;
             }
             runtime::sleep(self.config.progress_interval).await;
         }

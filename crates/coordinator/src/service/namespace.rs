@@ -66,7 +66,7 @@ impl Leader {
             Some(answer) => answer?,
             None => self.propose(command).await?,
         };
-        let Answer::Outlast(leases) = answer else { return Ok(()) };
+        let Answer::AwaitLeaseEnds(leases) = answer else { return Ok(()) };
         self.outlast_all(leases).await
     }
 

@@ -36,13 +36,13 @@ impl Leader {
         self.leadership.confirm().await?;
         let (replication, members) =
             tokio::join!(biased; repair::replication(&self), self.consensus.survey_members());
-        let (members, hold_ups) = (members?, repair::operator::hold_ups(&self, &replication));
+        let (members, stuck_reasons) = (members?, repair::operator::stuck_reasons(&self, &replication));
         let catalog = self.read(Catalog::clone);
         let registry = self.registry.read();
         let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
         let Alarms { outages, mut warnings, notices } =
             self.alarms(&catalog, &registry, &replication, &members, open_leases);
-        let stuck = hold_ups
+        let stuck = stuck_reasons
             .iter()
             .map(|(reason, chunks)| format!("chunks whose repair is held up: {chunks}; {reason}"));
         warnings.extend(first_few(stuck, "reasons why repair is held up"));

@@ -51,6 +51,6 @@ impl Leader {
         };
         // However short a leader's term is, most of it is recorded.
         let unrecorded = uptime.since(catalog.uptime())?;
-        (unrecorded >= interval.min(self.began.elapsed() / 4)).then_some(Command::MarkTime)
+        (unrecorded >= interval.min(self.began.elapsed() / 4)).then_some(Command::AdvanceUptime)
     }
 }

@@ -2,13 +2,15 @@
 
 use protocol::messages::orders::{Discard, DiscardMode};
 use protocol::{Handle, Version};
-use tallyfs_coordinator::catalog::{DiskNumber, Housekeeping, Proof, Replica, Reseal, Revision};
+use tallyfs_coordinator::catalog::{
+    AdoptReceipt, DiskNumber, HolderChange, Housekeeping, ReplicaState, Reseal,
+};
 
 use super::leases::seal;
 use super::*;
 
 impl Log {
-    pub fn keep_up(&mut self, command: Housekeeping) -> Result<Answer, Refusal> {
+    pub fn apply_housekeeping(&mut self, command: Housekeeping) -> Result<Answer, Refusal> {
         self.apply(Command::Housekeeping(command))
     }
 
@@ -21,40 +23,62 @@ impl Log {
     }
 
     /// What a disk's answer would prove, if it were asked now.
-    fn ask(&self, disk: u64) -> Proof {
+    fn ask(&self, disk: u64) -> AdoptReceipt {
         let disk = self.number(disk);
-        Proof { disk, incarnation: self.incarnation_of(disk).unwrap(), asked_at: self.log_position().index }
+        AdoptReceipt {
+            disk,
+            incarnation: self.incarnation_of(disk).unwrap(),
+            requested_at: self.log_position().index,
+        }
     }
 
-    fn enlist(&mut self, handle: Handle, proof: Proof, instead_of: u64) -> Result<Answer, Refusal> {
-        let (version, instead_of) = (self.row_of(handle).unwrap().version, Some(self.number(instead_of)));
-        self.keep_up(Housekeeping::Revise(vec![Revision::Enlist { handle, version, proof, instead_of }]))
+    fn add_holder(
+        &mut self,
+        handle: Handle,
+        receipt: AdoptReceipt,
+        replaces: u64,
+    ) -> Result<Answer, Refusal> {
+        let (version, replaces) = (self.row_of(handle).unwrap().version, Some(self.number(replaces)));
+        self.apply_housekeeping(Housekeeping::ChangeHolders(vec![HolderChange::Add {
+            handle,
+            version,
+            receipt,
+            replaces,
+        }]))
     }
 
-    fn strike(&mut self, handle: Handle, disk: u64) {
+    fn remove_holder(&mut self, handle: Handle, disk: u64) {
         let (version, disk) = (self.row_of(handle).unwrap().version, self.number(disk));
-        self.keep_up(Housekeeping::Revise(vec![Revision::Strike { handle, version, disk }])).unwrap();
+        self.apply_housekeeping(Housekeeping::ChangeHolders(vec![HolderChange::Remove {
+            handle,
+            version,
+            disk,
+        }]))
+        .unwrap();
     }
 
-    fn condemn(&mut self, handle: Handle, disk: u64) -> Option<Discard> {
-        let answer = self.keep_up(Housekeeping::Condemn { disk: self.number(disk), handles: vec![handle] });
+    fn invalidate_replicas(&mut self, handle: Handle, disk: u64) -> Option<Discard> {
+        let answer = self.apply_housekeeping(Housekeeping::InvalidateReplicas {
+            disk: self.number(disk),
+            handles: vec![handle],
+        });
         let Ok(Answer::Discard(mut orders)) = answer else { panic!("{answer:?}") };
         orders.pop().map(|(_, order)| order)
     }
 
     fn forget(&mut self, disk: u64) {
-        self.keep_up(Housekeeping::Forget(vec![DiskId(disk)])).unwrap();
+        self.apply_housekeeping(Housekeeping::Forget(vec![DiskId(disk)])).unwrap();
     }
 
     /// `ends` are the offsets up to which each of the three disks verifies.
     fn reseal(&mut self, handle: Handle, ends: [Option<u64>; 3]) -> Result<Answer, Refusal> {
         let verified =
             ends.map(|end| Some(chunks(handle.index.0, end?).first().copied().unwrap_or_default()));
-        self.keep_up(Housekeeping::Reseal(Reseal {
+        self.apply_housekeeping(Housekeeping::Reseal(Reseal {
             handle,
             version: self.row_of(handle).unwrap().version,
             verified,
-            pieced: ChunkDigest::default(),
+            merged: ChunkDigest::default(),
         }))
     }
 }
@@ -77,17 +101,17 @@ fn provisional_chunks() -> (Log, [Handle; 2]) {
     log.end(lease).unwrap();
     log.apply(seal(lease, 0, 300, 1500, None)).unwrap();
     let chunks = [0, 1].map(|index| lease.handle(ChunkIndex(index)));
-    chunks.into_iter().for_each(|chunk| _ = log.enlist(chunk, log.ask(0), 1).unwrap());
+    chunks.into_iter().for_each(|chunk| _ = log.add_holder(chunk, log.ask(0), 1).unwrap());
     (log, chunks)
 }
 
 #[test]
 fn a_replica_goes_only_after_its_replacement_is_committed() {
     let (mut log, chunk) = finished_chunk();
-    assert_eq!(log.condemn(chunk, 0), None);
-    log.enlist(chunk, log.ask(3), 0).unwrap();
+    assert_eq!(log.invalidate_replicas(chunk, 0), None);
+    log.add_holder(chunk, log.ask(3), 0).unwrap();
     assert_eq!(log.holders(chunk), [1, 2, 3]);
-    let order = log.condemn(chunk, 0).unwrap();
+    let order = log.invalidate_replicas(chunk, 0).unwrap();
     assert_eq!((order.log_position, order.incarnation), (log.log_position(), Incarnation(0)));
     assert_eq!(order.replicas, [(chunk, DiscardMode::Delete)]);
 }
@@ -95,21 +119,21 @@ fn a_replica_goes_only_after_its_replacement_is_committed() {
 #[test]
 fn a_spare_stays_while_its_chunk_lacks_a_holder() {
     let (mut log, chunk) = finished_chunk();
-    log.enlist(chunk, log.ask(3), 0).unwrap();
+    log.add_holder(chunk, log.ask(3), 0).unwrap();
     let (mut struck, mut destroyed) = (log.clone(), log);
-    struck.strike(chunk, 1);
+    struck.remove_holder(chunk, 1);
     destroyed.forget(1);
-    assert_eq!((struck.condemn(chunk, 0), destroyed.condemn(chunk, 0)), (None, None));
+    assert_eq!((struck.invalidate_replicas(chunk, 0), destroyed.invalidate_replicas(chunk, 0)), (None, None));
 }
 
 #[test]
 fn a_copy_that_a_discard_may_have_hit_is_not_counted() {
     let (mut log, chunk) = finished_chunk();
     let before = log.ask(3);
-    assert!(log.condemn(chunk, 3).is_some());
-    assert!(log.enlist(chunk, before, 0).is_err());
+    assert!(log.invalidate_replicas(chunk, 3).is_some());
+    assert!(log.add_holder(chunk, before, 0).is_err());
     assert_eq!(log.holders(chunk), [0, 1, 2]);
-    log.enlist(chunk, log.ask(3), 0).unwrap();
+    log.add_holder(chunk, log.ask(3), 0).unwrap();
 }
 
 #[test]
@@ -117,26 +141,29 @@ fn a_copy_is_not_counted_once_its_server_has_restarted() {
     let (mut log, chunk) = finished_chunk();
     let before = log.ask(3);
     log.apply(Command::Register(registration(3, 33, &[3]))).unwrap();
-    assert!(log.enlist(chunk, before, 0).is_err());
+    assert!(log.add_holder(chunk, before, 0).is_err());
 }
 
 #[test]
 fn two_holders_never_share_a_server() {
     let (mut log, chunk) = finished_chunk();
     log.apply(Command::Register(registration(1, 11, &[1, 9]))).unwrap();
-    assert!(log.enlist(chunk, log.ask(9), 0).is_err());
-    log.enlist(chunk, log.ask(9), 1).unwrap();
+    assert!(log.add_holder(chunk, log.ask(9), 0).is_err());
+    log.add_holder(chunk, log.ask(9), 1).unwrap();
     assert_eq!(log.holders(chunk), [0, 2, 9]);
 }
 
 #[test]
 fn an_open_chunk_is_left_alone_and_an_unknown_one_is_quarantined() {
     let (mut log, chunk) = finished_chunk();
-    assert_eq!(log.condemn(chunk.lease.handle(ChunkIndex(1)), 0), None);
+    assert_eq!(log.invalidate_replicas(chunk.lease.handle(ChunkIndex(1)), 0), None);
     for lease in [LeaseId { version: Version(9), ..chunk.lease }, LeaseId { file: FileId(99), ..chunk.lease }]
     {
         let unknown = lease.handle(ChunkIndex(0));
-        assert_eq!(log.condemn(unknown, 0).unwrap().replicas, [(unknown, DiscardMode::Quarantine)]);
+        assert_eq!(
+            log.invalidate_replicas(unknown, 0).unwrap().replicas,
+            [(unknown, DiscardMode::Quarantine)]
+        );
     }
 }
 
@@ -144,30 +171,33 @@ fn an_open_chunk_is_left_alone_and_an_unknown_one_is_quarantined() {
 fn stale_replicas_are_kept_until_three_holders_confirm_the_seal() {
     let (mut log, [chunk, _]) = provisional_chunks();
     let (lease, confirmed_before) = (chunk.lease, log.provisional_rows(chunk.lease));
-    log.enlist(chunk, log.ask(3), 0).unwrap();
-    assert_eq!(log.judge(log.number(0), chunk), Replica::Undecided);
-    assert_eq!(log.condemn(chunk, 0), None);
+    log.add_holder(chunk, log.ask(3), 0).unwrap();
+    assert_eq!(log.classify_replica(log.number(0), chunk), ReplicaState::Undecided);
+    assert_eq!(log.invalidate_replicas(chunk, 0), None);
 
-    assert!(log.keep_up(Housekeeping::Settle { lease, rows: confirmed_before }).is_err());
-    log.keep_up(Housekeeping::Settle { lease, rows: log.provisional_rows(lease) }).unwrap();
-    assert!(log.condemn(chunk, 0).is_some());
+    assert!(log.apply_housekeeping(Housekeeping::FinalizeSeal { lease, rows: confirmed_before }).is_err());
+    log.apply_housekeeping(Housekeeping::FinalizeSeal { lease, rows: log.provisional_rows(lease) }).unwrap();
+    assert!(log.invalidate_replicas(chunk, 0).is_some());
 }
 
 #[test]
 fn a_seal_with_two_holders_stays_provisional() {
     let (mut log, [_, chunk]) = provisional_chunks();
-    log.strike(chunk, 2);
+    log.remove_holder(chunk, 2);
     assert!(
-        log.keep_up(Housekeeping::Settle { lease: chunk.lease, rows: log.provisional_rows(chunk.lease) })
-            .is_err()
+        log.apply_housekeeping(Housekeeping::FinalizeSeal {
+            lease: chunk.lease,
+            rows: log.provisional_rows(chunk.lease)
+        })
+        .is_err()
     );
 }
 
 #[test]
 fn a_chunk_is_sealed_again_only_when_no_holder_and_no_witness_is_merely_silent() {
     let (mut log, [chunk, _]) = provisional_chunks();
-    log.strike(chunk, 1);
-    log.strike(chunk, 2);
+    log.remove_holder(chunk, 1);
+    log.remove_holder(chunk, 2);
     assert!(log.reseal(chunk, [Some(0), Some(600), Some(400)]).is_err());
     log.forget(0);
     assert!(log.reseal(chunk, [None, None, Some(400)]).is_err());
@@ -178,7 +208,7 @@ fn a_chunk_is_sealed_again_only_when_no_holder_and_no_witness_is_merely_silent()
 fn sealing_again_takes_the_longest_raises_the_version_and_drops_what_follows() {
     let (mut log, [chunk, later]) = provisional_chunks();
     let before = log.row_of(chunk).unwrap().version;
-    (0..3).for_each(|disk| log.strike(chunk, disk));
+    (0..3).for_each(|disk| log.remove_holder(chunk, disk));
     log.reseal(chunk, [Some(0), Some(600), Some(400)]).unwrap();
     let row = log.row_of(chunk).unwrap();
     assert!(row.version > before);
@@ -188,6 +218,6 @@ fn sealing_again_takes_the_longest_raises_the_version_and_drops_what_follows() {
 #[test]
 fn sealing_again_never_goes_below_a_commit_mark() {
     let (mut log, [chunk, _]) = provisional_chunks();
-    (0..3).for_each(|disk| log.strike(chunk, disk));
+    (0..3).for_each(|disk| log.remove_holder(chunk, disk));
     assert!(log.reseal(chunk, [Some(0), Some(299), Some(100)]).is_err());
 }

@@ -13,13 +13,13 @@ fn leased_file() -> (Log, FileId, LeaseId) {
 }
 
 /// As if the primary were silent, and both secondaries had up to `end`.
-pub fn seal(lease: LeaseId, from: u32, commit: u64, end: u64, next: Option<Terms>) -> Command {
+pub fn seal(lease: LeaseId, from: u32, commit: u64, end: u64, next: Option<LeaseTerms>) -> Command {
     let kept = |(index, digest): (u64, ChunkDigest)| {
         let finished = (index + 1) * CHUNK <= commit;
         SealedChunk { digest, finished, held: [finished, true, true] }
     };
     let chunks = (u64::from(from)..).zip(chunks(from, end)).map(kept).collect();
-    Command::Seal { lease, verdict: SealDecision { end: Offset(end), commit: Offset(commit), chunks }, next }
+    Command::Seal { lease, decision: SealDecision { end: Offset(end), commit: Offset(commit), chunks }, next }
 }
 
 fn indices(layout: &Layout) -> Vec<u32> {
@@ -47,7 +47,7 @@ fn progress_records_each_finished_chunk_once_and_keeps_the_limit_ahead() {
     assert_eq!(indices(&layout), [0, 1, 2]);
     assert!(layout.chunks.iter().all(|chunk| chunk.version == lease.version && chunk.holders.len() == 3));
     let LayoutTail::Open(open) = layout.beyond else { panic!("{layout:?}") };
-    assert_eq!((open.unrecorded, open.limit), (ChunkIndex(3), ChunkIndex(3 + REACH)));
+    assert_eq!((open.unrecorded, open.limit), (ChunkIndex(3), ChunkIndex(3 + CHUNK_ALLOWANCE)));
     let info = log.stat(&path("/file")).unwrap().file.unwrap();
     assert_eq!((info.end, info.chunks, info.records, info.open), (Offset(3100), 4, 4, true));
 }
@@ -57,7 +57,7 @@ fn progress_that_makes_no_sense_is_ignored() {
     let (mut log, _, lease) = leased_file();
     let before = log.lease(lease).cloned();
     log.report(progress(lease, 1, 2300));
-    log.report(progress(lease, 0, (u64::from(REACH) + 1) * CHUNK));
+    log.report(progress(lease, 0, (u64::from(CHUNK_ALLOWANCE) + 1) * CHUNK));
     log.report(Progress { commit: Offset(500), ..progress(lease, 0, 2300) });
     log.report(Progress {
         chunks: vec![ChunkDigest { length: u32::MAX, ..ChunkDigest::default() }],
@@ -107,7 +107,7 @@ fn a_failover_from_end_to_next_lease() {
     assert!(
         matches!(layout.beyond, LayoutTail::Open(next) if (next.id.version, next.first) == (Version(3), ChunkIndex(4)))
     );
-    assert_eq!(log.table().short().len(), 2);
+    assert_eq!(log.table().short_of_holders().len(), 2);
     assert!(log.failovers().next().unwrap().sealed_after.is_some());
 }
 
@@ -118,7 +118,7 @@ fn a_skipped_lease_holds_readers_back_but_not_writers() {
     log.end(stuck).unwrap();
     log.apply(Command::Skip(stuck)).unwrap();
 
-    let (next, limit) = (log.grant(file), 1 + REACH);
+    let (next, limit) = (log.grant(file), 1 + CHUNK_ALLOWANCE);
     assert_eq!(log.lease(next).unwrap().lease.first, ChunkIndex(limit));
     log.report(progress(next, limit, u64::from(limit + 1) * CHUNK));
     assert_eq!(indices(&log.locate(file, 0)), [0]);

@@ -57,7 +57,7 @@ fn neither_a_move_nor_an_undelete_makes_a_path_too_long() {
     log.remove("/b", true).unwrap();
     let node = log.find_in_trash(&path("/b")).unwrap();
     let undelete = Housekeeping::Undelete { nonce: Nonce(log.entries), node, to: path("/new/b") };
-    refused(log.keep_up(undelete), "at most 4096 bytes");
+    refused(log.apply_housekeeping(undelete), "at most 4096 bytes");
     assert_eq!(log.walk(ROOT), [ROOT]);
     log.undelete("/b").unwrap();
 
@@ -185,8 +185,9 @@ fn a_flood_of_long_answers_is_forgotten_before_another_tokens_answer() {
 fn a_file_gets_no_lease_past_its_last_chunk_index() {
     let mut log = Log::new(3, 3);
     let file = log.create("/f");
-    for reach in [u32::MAX - (1 << 20), 1] {
-        log.apply(Command::Grant { file, terms: Terms { reach, ..terms([0, 1, 2]) } }).unwrap();
+    for chunk_allowance in [u32::MAX - (1 << 20), 1] {
+        log.apply(Command::Grant { file, terms: LeaseTerms { chunk_allowance, ..terms([0, 1, 2]) } })
+            .unwrap();
         let lease = log.current_lease(file).unwrap().lease.id;
         log.end(lease).unwrap();
         log.apply(Command::Skip(lease)).unwrap();

@@ -21,11 +21,11 @@ use protocol::{
     Offset, Refusal, ReplicaSlot,
 };
 use tallyfs_coordinator::Settings;
-use tallyfs_coordinator::catalog::{Answer, Catalog, Command, Proposal, Terms, Uptime};
+use tallyfs_coordinator::catalog::{Answer, Catalog, Command, LeaseTerms, Proposal, Uptime};
 
 /// So that offset 2300 reads as position 300 of chunk 2.
 const CHUNK: u64 = 1000;
-const REACH: u32 = 500;
+const CHUNK_ALLOWANCE: u32 = 500;
 
 /// A catalog, and the log that feeds it. Server `n` starts as incarnation `n`, with disk `n`.
 #[derive(Clone)]
@@ -46,7 +46,7 @@ impl Log {
     fn new(servers: u64, racks: u64) -> Self {
         let mut log = Self { catalog: Catalog::default(), entries: 0 };
         let settings = Settings { chunk_size: (CHUNK as u32).try_into().unwrap(), ..Settings::default() };
-        log.apply(Command::Found(settings)).unwrap();
+        log.apply(Command::Init(settings)).unwrap();
         log.apply(Command::BeginEpoch(LeaderEpoch(1))).unwrap();
         for server in 0..servers {
             let register = Register {
@@ -94,7 +94,7 @@ impl Log {
     }
 
     fn report(&mut self, progress: Progress) {
-        self.apply(Command::Progress { reports: vec![progress], reach: REACH }).unwrap();
+        self.apply(Command::Progress { reports: vec![progress], chunk_allowance: CHUNK_ALLOWANCE }).unwrap();
     }
 
     fn end(&mut self, lease: LeaseId) -> Result<Answer, Refusal> {
@@ -121,10 +121,10 @@ fn registration(server: u64, incarnation: u64, disks: &[u64]) -> Register {
     }
 }
 
-fn terms(servers: [u64; 3]) -> Terms {
+fn terms(servers: [u64; 3]) -> LeaseTerms {
     let replica =
         |n| ReplicaSlot { addr: format!("server{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
-    Terms { replicas: servers.map(replica), reach: REACH }
+    LeaseTerms { replicas: servers.map(replica), chunk_allowance: CHUNK_ALLOWANCE }
 }
 
 /// The chunks from `first` up to the offset `end`, with a record in each.

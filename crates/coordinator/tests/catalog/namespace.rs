@@ -56,7 +56,7 @@ fn a_replaced_file_goes_to_the_trash_and_its_lease_must_be_outlasted() {
     let mut log = Log::new(3, 3);
     let (old, new) = (log.create("/live"), log.create("/staged"));
     let lease = log.grant(old);
-    assert_eq!(log.rename("/staged", "/live", true), Ok(Answer::Outlast(vec![lease])));
+    assert_eq!(log.rename("/staged", "/live", true), Ok(Answer::AwaitLeaseEnds(vec![lease])));
     assert_eq!(log.resolve(&path("/live")), Ok(new));
     assert_eq!(log.trash().map(|(_, id)| id).collect::<Vec<_>>(), [old]);
     assert!(!log.lease(lease).unwrap().stage.is_open());
@@ -69,7 +69,7 @@ fn removing_a_directory_ends_the_leases_under_it_and_no_others() {
         ["/dir/deep/file", "/dir2/file", "/dir/idle"].map(|name| log.create(name));
     let [ended, spared] = [under, beside].map(|file| log.grant(file));
     assert_eq!(log.remove("/dir", false), Err(Refusal::NotEmpty(path("/dir"))));
-    assert_eq!(log.remove("/dir", true), Ok(Answer::Outlast(vec![ended])));
+    assert_eq!(log.remove("/dir", true), Ok(Answer::AwaitLeaseEnds(vec![ended])));
     assert!(log.lease(spared).unwrap().stage.is_open());
     assert_eq!(log.apply(Command::Grant { file: unleased, terms: terms([0, 1, 2]) }), Err(Refusal::Removed));
     assert_ne!(log.create("/dir/deep/file"), under, "a file id was reused");

@@ -1,7 +1,7 @@
 //! Trimming, retention and the trash. The log's clock gains a second with each entry.
 
 use protocol::messages::housekeeping::{Keep, Retention};
-use tallyfs_coordinator::catalog::{Housekeeping, Replica};
+use tallyfs_coordinator::catalog::{Housekeeping, ReplicaState};
 
 use super::leases::seal;
 use super::*;
@@ -21,26 +21,27 @@ impl Log {
 
     /// How many replicas the command has discarded.
     fn discards(&mut self, command: Housekeeping) -> usize {
-        let Ok(Answer::Discard(orders)) = self.keep_up(command) else { panic!("it was refused") };
+        let Ok(Answer::Discard(orders)) = self.apply_housekeeping(command) else { panic!("it was refused") };
         orders.iter().map(|(_, order)| order.replicas.len()).sum()
     }
 
     fn retain(&mut self, name: &str, retention: Retention) {
-        self.keep_up(Housekeeping::SetRetention { path: path(name), retention: Some(retention) }).unwrap();
+        self.apply_housekeeping(Housekeeping::SetRetention { path: path(name), retention: Some(retention) })
+            .unwrap();
     }
 
     fn expire(&mut self) {
-        let files = self.overgrown_files(Uptime(Duration::from_secs(self.entries + 1)));
-        self.discards(Housekeeping::Expire { files, at_most: 100 });
+        let files = self.files_past_retention(Uptime(Duration::from_secs(self.entries + 1)));
+        self.discards(Housekeeping::Expire { files, chunks_max: 100 });
     }
 
     pub fn undelete(&mut self, name: &str) -> Result<Answer, Refusal> {
         let node = self.find_in_trash(&path(name)).ok_or(Refusal::Removed)?;
-        self.keep_up(Housekeeping::Undelete { nonce: Nonce(self.entries), node, to: path(name) })
+        self.apply_housekeeping(Housekeeping::Undelete { nonce: Nonce(self.entries), node, to: path(name) })
     }
 
-    pub fn purge(&mut self, at_most: u32) -> usize {
-        self.discards(Housekeeping::Purge { trash: self.trash().collect(), at_most })
+    pub fn purge(&mut self, chunks_max: u32) -> usize {
+        self.discards(Housekeeping::Purge { trash: self.trash().collect(), chunks_max })
     }
 }
 
@@ -49,9 +50,9 @@ fn a_trim_drops_whole_chunks_and_orders_their_replicas_gone() {
     let mut log = Log::new(3, 3);
     let file = log.fill("/file", 5);
     let first = log.table().row(file, ChunkIndex(0)).unwrap().handle(file);
-    assert_eq!(log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(2999)), at_most: 100 }), 6);
+    assert_eq!(log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(2999)), chunks_max: 100 }), 6);
     assert_eq!((log.locate(file, 0).start, log.indices(file)), (Offset(2000), vec![2, 3, 4]));
-    assert_eq!(log.judge(log.number(0), first), Replica::Dead);
+    assert_eq!(log.classify_replica(log.number(0), first), ReplicaState::Deleted);
 }
 
 #[test]
@@ -63,7 +64,7 @@ fn a_trim_keeps_a_short_chunk_whose_range_holds_the_offset_to_keep() {
     short.chunks[0].length = 100;
     log.report(short);
     assert_eq!(log.indices(file), [0]);
-    log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(500)), at_most: 100 });
+    log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(500)), chunks_max: 100 });
     assert_eq!((log.locate(file, 0).start, log.indices(file)), (Offset(0), vec![0]));
 }
 
@@ -76,15 +77,15 @@ fn a_trim_stops_at_a_lease_whose_end_is_unknown_unless_it_takes_all_of_it() {
     log.apply(Command::Skip(skipped)).unwrap();
     let later = log.grant(file);
     log.report(progress(later, 501, 503 * CHUNK));
-    log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(500_999)), at_most: 100 });
+    log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(500_999)), chunks_max: 100 });
     assert_eq!((log.locate(file, 0).start, log.indices(file)), (Offset(1000), vec![501, 502]));
     log.retain("/file", Retention { age: None, bytes: Some(5000) });
     log.expire();
     assert!(log.lease(skipped).is_some());
 
-    log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(501_000)), at_most: 100 });
+    log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(501_000)), chunks_max: 100 });
     assert_eq!((log.locate(file, 0).start, log.indices(file)), (Offset(501_000), vec![501, 502]));
-    assert_eq!(log.judge(log.number(0), skipped.handle(ChunkIndex(1))), Replica::Dead);
+    assert_eq!(log.classify_replica(log.number(0), skipped.handle(ChunkIndex(1))), ReplicaState::Deleted);
 }
 
 #[test]

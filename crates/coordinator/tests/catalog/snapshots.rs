@@ -51,22 +51,31 @@ fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         5 if b < 20 => log.remove(&format!("/{}", a % 3), true),
         5 => log.remove(&name(a), false),
         6..9 => log.apply(Command::Grant { file, terms: terms([0, 1, 2]) }),
-        9..12 => log.apply(Command::Progress { reports: vec![progress(lease, from, end)], reach: REACH }),
+        9..12 => log.apply(Command::Progress {
+            reports: vec![progress(lease, from, end)],
+            chunk_allowance: CHUNK_ALLOWANCE,
+        }),
         12 => {
             log.apply(Command::Release { progress: progress(lease, from, end / CHUNK * CHUNK), next: None })
         }
         13 => log.end(lease),
         14 => log.apply(Command::Skip(lease)),
         15 => log.apply(seal(lease, from, end / 2, end, Some(terms([2, 0, 1])))),
-        16 => log.keep_up(Housekeeping::Trim { file, keep: Keep::From(Offset(end)), at_most: 50 }),
-        17 => log.keep_up(Housekeeping::Purge { trash: log.trash().take(1).collect(), at_most: 50 }),
-        18 => log.keep_up(Housekeeping::SetRetention {
+        16 => {
+            log.apply_housekeeping(Housekeeping::Trim { file, keep: Keep::From(Offset(end)), chunks_max: 50 })
+        }
+        17 => log
+            .apply_housekeeping(Housekeeping::Purge { trash: log.trash().take(1).collect(), chunks_max: 50 }),
+        18 => log.apply_housekeeping(Housekeeping::SetRetention {
             path: path(&name(a)),
             retention: Some(Retention::default()),
         }),
         19 => {
             let handles = log.table().rows(file, ChunkIndex(0)).map(|row| row.handle(file)).collect();
-            log.keep_up(Housekeeping::Condemn { disk: log.disks().last().unwrap().0, handles })
+            log.apply_housekeeping(Housekeeping::InvalidateReplicas {
+                disk: log.disks().last().unwrap().0,
+                handles,
+            })
         }
         21 => {
             let (id, secret, scope) = (TokenId(a % 8), Secret::draw(|| b).fingerprint(), path(&name(a)));
@@ -100,7 +109,7 @@ proptest! {
             snapshot.update(&log);
             let restored = snapshot.restore();
             prop_assert!(restored == log.catalog);
-            prop_assert!(log.disks().all(|(disk, _)| restored.table().holding(disk) == log.table().holding(disk)));
+            prop_assert!(log.disks().all(|(disk, _)| restored.table().usage_of(disk) == log.table().usage_of(disk)));
         }
     }
 }

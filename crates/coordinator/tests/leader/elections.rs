@@ -17,7 +17,7 @@ const SHORT_EPOCH: Duration = Duration::from_secs(3);
 
 fn replicas_on(catalog: &Catalog, server: &Machine) -> u64 {
     let disks = &catalog.server(catalog.server_at(&addr(server)).unwrap()).unwrap().disks;
-    disks.iter().map(|disk| catalog.table().holding(*disk).chunks).sum()
+    disks.iter().map(|disk| catalog.table().usage_of(*disk).chunks).sum()
 }
 
 impl Cluster {

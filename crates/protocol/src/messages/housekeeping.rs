@@ -19,7 +19,7 @@ requests! {
     726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), held WAIT_FOR_HEARTBEATS;
     727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
     728: AskRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
-    729: ListTrash => Vec<Trashed>, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
+    729: ListTrash => Vec<TrashEntry>, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
     730: Undelete => (), |it| Move(&it.path, &it.to);
     731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within);
     732: PreviewDrop => DropPreview, |it| match it {
@@ -96,7 +96,7 @@ pub struct RepairInfo {
     pub limits: Limits,
     /// What the cluster's budget has been cut to for the sake of appends, in bytes a second.
     pub yielded_to: Option<u64>,
-    pub totals: Totals,
+    pub totals: RepairTotals,
     /// Why chunks that need work aren't getting it, and how many each reason holds up.
     pub stuck: Vec<(String, u64)>,
 }
@@ -119,7 +119,7 @@ pub struct ReplicationStats {
 
 /// What the present leader has done since it was elected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Totals {
+pub struct RepairTotals {
     pub copies: u64,
     pub copied_bytes: u64,
     pub failed_copies: u64,
@@ -213,7 +213,7 @@ pub struct ListTrash {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trashed {
+pub struct TrashEntry {
     pub path: FilePath,
     pub removed: SystemTime,
     pub expires: SystemTime,

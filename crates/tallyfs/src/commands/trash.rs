@@ -1,6 +1,6 @@
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::housekeeping::{EmptyTrash, ListTrash, Trashed};
+use protocol::messages::housekeeping::{EmptyTrash, ListTrash, TrashEntry};
 use serde_json::{Value, json};
 
 use crate::consent::Consent;
@@ -51,7 +51,7 @@ impl Trash {
     }
 }
 
-fn list(trash: &[Trashed], as_json: bool) -> Result<()> {
+fn list(trash: &[TrashEntry], as_json: bool) -> Result<()> {
     let rows = trash.iter().map(|it| {
         let kind = if it.directory { "directory" } else { "file" };
         [it.path.to_string(), kind.to_owned(), show_time(it.removed), show_time(it.expires)]

@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use consensus::{MAX_COMMAND_BYTES, Machine, PartId};
 use coordinator::catalog::{
-    Catalog, Command, Housekeeping, Proof, Proposal, ROOT, Reseal, Revision, Settings, Terms, Uptime,
+    AdoptReceipt, Catalog, Command, HolderChange, Housekeeping, LeaseTerms, Proposal, ROOT, Reseal, Settings,
+    Uptime,
 };
 use coordinator::lease::seal::{SealDecision, SealedChunk};
 use protocol::messages::admin::Reason;
@@ -75,7 +76,7 @@ impl Log {
     fn lived_in() -> Self {
         let mut log = Self::default();
         let chunk_size = CHUNK_BYTES.try_into().unwrap();
-        log.apply(Command::Found(Settings { chunk_size, ..Settings::default() }));
+        log.apply(Command::Init(Settings { chunk_size, ..Settings::default() }));
         log.apply(Command::BeginEpoch(LeaderEpoch(1)));
         let replica = |nth| ReplicaSlot {
             addr: format!("server{nth}:1").into(),
@@ -89,19 +90,19 @@ impl Log {
         for name in ["/a/a", "/a/b", "/b", "/c/a"] {
             log.apply(Command::Create(log.nonce(), name.parse().unwrap()));
             let file = log.leader.resolve(&name.parse().unwrap()).unwrap();
-            let terms = Terms { replicas: [0, 1, 2].map(replica), reach: 200 };
+            let terms = LeaseTerms { replicas: [0, 1, 2].map(replica), chunk_allowance: 200 };
             log.apply(Command::Grant { file, terms }.by(Some(TokenId(file.0 % 2))));
             let lease = log.leader.current_lease(file).unwrap().lease.id;
             let commit = chunk_size.start_of(ChunkIndex(2));
             let progress = Progress { lease, commit, first: ChunkIndex(0), chunks: vec![FULL; 2] };
-            log.apply(Command::Progress { reports: vec![progress], reach: 200 });
+            log.apply(Command::Progress { reports: vec![progress], chunk_allowance: 200 });
             if name != "/a/a" {
                 log.apply(Command::End { lease, reason: Reason::Restarted, suspect: None });
             }
             let chunks = vec![SealedChunk { digest: FULL, finished: false, held: [true, false, false] }; 2];
-            let verdict = SealDecision { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks };
+            let decision = SealDecision { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks };
             match name {
-                "/a/b" => log.apply(Command::Seal { lease, verdict, next: None }),
+                "/a/b" => log.apply(Command::Seal { lease, decision, next: None }),
                 "/b" => log.apply(Command::Skip(lease)),
                 _ => {}
             }
@@ -182,7 +183,7 @@ impl Log {
         restored.restored();
         assert!(restored == self.leader, "the restored catalog differs");
         for (disk, _) in restored.disks() {
-            assert_eq!(restored.table().holding(disk), self.leader.table().holding(disk));
+            assert_eq!(restored.table().usage_of(disk), self.leader.table().usage_of(disk));
         }
         check_invariants(&restored);
         (self.follower, self.snapshot_of) = (Some(restored), Some(self.leader.clone()));
@@ -236,11 +237,15 @@ pub fn check_invariants(catalog: &Catalog) {
     }
     for grant in catalog.leases() {
         assert!(grant.lease.first <= grant.lease.unrecorded && grant.lease.unrecorded <= grant.lease.limit);
-        assert!(catalog.racks_of(grant) <= 3 && catalog.file(grant.lease.id.file).is_some());
+        assert!(catalog.rack_count(grant) <= 3 && catalog.file(grant.lease.id.file).is_some());
     }
     let root = catalog.list(&List { path: FilePath::root(), after: None }, 1000).unwrap();
     assert!(encode(&(root, Vec::from_iter(catalog.failovers()))).len() <= MAX_MESSAGE_BYTES);
-    _ = (catalog.overgrown_files(now), catalog.can_purge(), catalog.file_token_rules(catalog.info().as_of));
+    _ = (
+        catalog.files_past_retention(now),
+        catalog.can_purge(),
+        catalog.file_token_rules(catalog.info().as_of),
+    );
 }
 
 /// What commands and requests could name in this catalog, and what its servers could plausibly report.
@@ -265,17 +270,21 @@ pub fn known_in(catalog: &Catalog) -> Known {
         Some((number, ReplicaSlot { addr, disk: disk.id, incarnation }))
     };
     let (disks, replicas): (Vec<_>, Vec<_>) = catalog.disks().filter_map(replica).take(CHOICES).unzip();
-    known.add(replicas.array_windows().map(|replicas| Terms { replicas: replicas.clone(), reach: 200 }));
+    known.add(
+        replicas
+            .array_windows()
+            .map(|replicas| LeaseTerms { replicas: replicas.clone(), chunk_allowance: 200 }),
+    );
     known.add(replicas.iter().map(|replica| replica.addr.clone()));
     known.add(replicas.iter().map(|replica| replica.disk));
     known.add(replicas.iter().map(|replica| replica.incarnation));
-    let proof = |(disk, replica): (&_, &ReplicaSlot)| Proof {
+    let receipt = |(disk, replica): (&_, &ReplicaSlot)| AdoptReceipt {
         disk: *disk,
         incarnation: replica.incarnation,
-        asked_at: applied,
+        requested_at: applied,
     };
-    let proofs: Vec<_> = disks.iter().zip(&replicas).map(proof).collect();
-    known.add(proofs.iter().copied());
+    let receipts: Vec<_> = disks.iter().zip(&replicas).map(receipt).collect();
+    known.add(receipts.iter().copied());
     known.add(replicas);
 
     for grant in catalog.leases().take(CHOICES) {
@@ -306,9 +315,14 @@ pub fn known_in(catalog: &Catalog) -> Known {
         known.add([handle]);
         known.add([version]);
         known.add([catalog.chunk_size().start_of(row.index), Offset(u64::MAX)]);
-        known.add([Reseal { handle, version, verified: [Some(HALF); 3], pieced: ChunkDigest::default() }]);
-        known.add(row.holders.iter().map(|disk| Revision::Strike { handle, version, disk }));
-        known.add(proofs.iter().map(|&proof| Revision::Enlist { handle, version, proof, instead_of: None }));
+        known.add([Reseal { handle, version, verified: [Some(HALF); 3], merged: ChunkDigest::default() }]);
+        known.add(row.holders.iter().map(|disk| HolderChange::Remove { handle, version, disk }));
+        known.add(receipts.iter().map(|&receipt| HolderChange::Add {
+            handle,
+            version,
+            receipt,
+            replaces: None,
+        }));
     }
     for (lease, _) in catalog.provisional_seals().take(CHOICES) {
         known.add([lease]);

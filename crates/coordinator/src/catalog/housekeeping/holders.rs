@@ -2,7 +2,7 @@
 //!
 //! A disk is asked to hold a replica and told to discard it by messages that can cross. Both cite a decision, and
 //! the later one wins: the server spares a replica that was asked for since, and the catalog turns down a
-//! [`Proof`] that was asked for before.
+//! [`AdoptReceipt`] that was asked for before.
 
 use std::collections::BTreeMap;
 
@@ -10,36 +10,36 @@ use protocol::messages::orders::{Discard, DiscardMode};
 use protocol::{Handle, Incarnation, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
-use super::overtaken;
+use super::stale_command;
 use crate::catalog::{Answer, Catalog, DiskNumber, DiskState, Row};
 
 /// A disk has verified and synced its replica, and said so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proof {
+pub struct AdoptReceipt {
     pub disk: DiskNumber,
     /// Who ran the disk when it was asked. A later process may have it from an old image.
     pub incarnation: Incarnation,
-    pub asked_at: LogIndex,
+    pub requested_at: LogIndex,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Revision {
+pub enum HolderChange {
     /// `instead_of` makes way only if there is no other room. Its replica stays until it is condemned.
-    Enlist { handle: Handle, version: Version, proof: Proof, instead_of: Option<DiskNumber> },
+    Add { handle: Handle, version: Version, receipt: AdoptReceipt, replaces: Option<DiskNumber> },
     /// The disk has shown that it lacks the chunk.
-    Strike { handle: Handle, version: Version, disk: DiskNumber },
+    Remove { handle: Handle, version: Version, disk: DiskNumber },
 }
 
 /// What the catalog makes of a replica that is found on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Replica {
+pub enum ReplicaState {
     /// Its lease isn't sealed, or the seal may have to be made again from it (S13).
     Undecided,
     Counted(Row),
     /// The chunk is in the table, with other holders.
-    Spare(Row),
+    Excess(Row),
     /// The chunk was trimmed or purged, and a handle is never used again (S2).
-    Dead,
+    Deleted,
     /// It lies beyond a seal, or under a lease that was never granted.
     Unknown,
 }
@@ -53,18 +53,20 @@ impl Catalog {
         self.provisional(handle.lease).is_some_and(|seal| handle.index >= seal.first)
     }
 
-    pub fn judge(&self, disk: DiskNumber, handle: Handle) -> Replica {
+    pub fn classify_replica(&self, disk: DiskNumber, handle: Handle) -> ReplicaState {
         let is_open = self.lease(handle.lease).is_some_and(|grant| handle.index >= grant.lease.unrecorded);
         let id = handle.lease.file;
         match (self.row_of(handle), self.file(id)) {
-            (Some(row), _) if row.holders.contains(disk) => Replica::Counted(*row),
-            _ if is_open || self.is_provisional(handle) => Replica::Undecided,
-            (Some(row), _) => Replica::Spare(*row),
-            (None, Some(file)) if handle.lease.version > file.version => Replica::Unknown,
-            (None, Some(file)) if self.chunk_size().start_of(handle.index) < file.start => Replica::Dead,
-            (None, None) if self.skipped_file(id) => Replica::Unknown,
-            (None, None) if id <= self.head.last_file && self.node(id).is_none() => Replica::Dead,
-            (None, _) => Replica::Unknown,
+            (Some(row), _) if row.holders.contains(disk) => ReplicaState::Counted(*row),
+            _ if is_open || self.is_provisional(handle) => ReplicaState::Undecided,
+            (Some(row), _) => ReplicaState::Excess(*row),
+            (None, Some(file)) if handle.lease.version > file.version => ReplicaState::Unknown,
+            (None, Some(file)) if self.chunk_size().start_of(handle.index) < file.start => {
+                ReplicaState::Deleted
+            }
+            (None, None) if self.is_skipped_file_id(id) => ReplicaState::Unknown,
+            (None, None) if id <= self.head.last_file && self.node(id).is_none() => ReplicaState::Deleted,
+            (None, _) => ReplicaState::Unknown,
         }
     }
 
@@ -75,82 +77,86 @@ impl Catalog {
     }
 
     /// A row's holders, but for those that are destroyed.
-    pub fn surviving(&self, row: &Row) -> impl Iterator<Item = DiskNumber> + use<'_> {
+    pub fn surviving_holders(&self, row: &Row) -> impl Iterator<Item = DiskNumber> + use<'_> {
         row.holders.iter().filter(|disk| self.disk(*disk).state != DiskState::Destroyed)
     }
 
-    pub(super) fn revise(&mut self, revisions: &[Revision]) -> Result<(), Refusal> {
+    pub(super) fn change_holders(&mut self, changes: &[HolderChange]) -> Result<(), Refusal> {
         let mut answer = Ok(());
-        for revision in revisions {
-            answer = answer.and(match *revision {
-                Revision::Enlist { handle, version, proof, instead_of } => {
-                    self.enlist(handle, version, proof, instead_of)
+        for change in changes {
+            answer = answer.and(match *change {
+                HolderChange::Add { handle, version, receipt, replaces } => {
+                    self.add_holder(handle, version, receipt, replaces)
                 }
-                Revision::Strike { handle, version, disk } => self.strike(handle, version, disk),
+                HolderChange::Remove { handle, version, disk } => self.remove_holder(handle, version, disk),
             });
         }
         answer
     }
 
-    fn enlist(
+    fn add_holder(
         &mut self,
         handle: Handle,
         version: Version,
-        proof: Proof,
-        instead_of: Option<DiskNumber>,
+        receipt: AdoptReceipt,
+        replaces: Option<DiskNumber>,
     ) -> Result<(), Refusal> {
-        let mut row = self.row_at(handle, version)?;
-        if self.incarnation_of(proof.disk) != Some(proof.incarnation) {
-            return Err(overtaken("the server restarted after it made its copy"));
+        let mut row = self.row_at_version(handle, version)?;
+        if self.incarnation_of(receipt.disk) != Some(receipt.incarnation) {
+            return Err(stale_command("the server restarted after it made its copy"));
         }
-        if self.evictions.get(&proof.disk).is_some_and(|evicted| proof.asked_at < *evicted) {
-            return Err(overtaken("the disk was told to discard replicas while it made its copy"));
+        if self
+            .last_discards
+            .get(&receipt.disk)
+            .is_some_and(|discarded_at| receipt.requested_at < *discarded_at)
+        {
+            return Err(stale_command("the disk was told to discard replicas while it made its copy"));
         }
-        if row.holders.contains(proof.disk) {
+        if row.holders.contains(receipt.disk) {
             return Ok(());
         }
-        let mut holders: Vec<_> = self.surviving(&row).collect();
-        let is_neighbour = |disk: &DiskNumber| self.disk(*disk).server == self.disk(proof.disk).server;
-        if holders.len() == 3 || holders.iter().any(is_neighbour) {
-            holders.retain(|disk| Some(*disk) != instead_of);
+        let mut holders: Vec<_> = self.surviving_holders(&row).collect();
+        let is_on_same_server = |disk: &DiskNumber| self.disk(*disk).server == self.disk(receipt.disk).server;
+        if holders.len() == 3 || holders.iter().any(is_on_same_server) {
+            holders.retain(|disk| Some(*disk) != replaces);
         }
-        if holders.len() == 3 || holders.iter().any(is_neighbour) {
-            return Err(overtaken("the chunk has no room for that holder"));
+        if holders.len() == 3 || holders.iter().any(is_on_same_server) {
+            return Err(stale_command("the chunk has no room for that holder"));
         }
-        row.holders = holders.into_iter().chain([proof.disk]).collect();
+        row.holders = holders.into_iter().chain([receipt.disk]).collect();
         self.set_row(handle.lease.file, handle.index, Some(row));
         Ok(())
     }
 
-    fn strike(&mut self, handle: Handle, version: Version, disk: DiskNumber) -> Result<(), Refusal> {
-        let mut row = self.row_at(handle, version)?;
+    fn remove_holder(&mut self, handle: Handle, version: Version, disk: DiskNumber) -> Result<(), Refusal> {
+        let mut row = self.row_at_version(handle, version)?;
         row.holders = row.holders.iter().filter(|holder| *holder != disk).collect();
         self.set_row(handle.lease.file, handle.index, Some(row));
         Ok(())
     }
 
-    pub(super) fn row_at(&self, handle: Handle, version: Version) -> Result<Row, Refusal> {
+    pub(super) fn row_at_version(&self, handle: Handle, version: Version) -> Result<Row, Refusal> {
         let row = self.row_of(handle).filter(|row| row.version == version);
-        row.copied().ok_or_else(|| overtaken("the chunk has been trimmed, or sealed again"))
+        row.copied().ok_or_else(|| stale_command("the chunk has been trimmed, or sealed again"))
     }
 
-    pub(super) fn condemn(&mut self, disk: DiskNumber, handles: &[Handle]) -> Answer {
-        let mut condemned = Vec::new();
+    pub(super) fn invalidate_replicas(&mut self, disk: DiskNumber, handles: &[Handle]) -> Answer {
+        let mut discards = Vec::new();
         for &handle in handles {
             let is_present = |holder: &DiskNumber| self.disk(*holder).state == DiskState::Present;
-            let fate = match self.judge(disk, handle) {
-                Replica::Spare(row) if row.holders.iter().filter(is_present).count() == 3 => {
-                    self.evictions.insert(disk, self.head.applied);
+            let mode = match self.classify_replica(disk, handle) {
+                ReplicaState::Excess(row) if row.holders.iter().filter(is_present).count() == 3 => {
+                    self.last_discards.insert(disk, self.head.applied);
                     DiscardMode::Delete
                 }
-                Replica::Dead => DiscardMode::Delete,
-                Replica::Unknown if self.may_have_lost(handle) => DiscardMode::Preserve,
-                Replica::Unknown => DiscardMode::Quarantine,
-                Replica::Undecided | Replica::Counted(_) | Replica::Spare(_) => continue,
+                ReplicaState::Deleted => DiscardMode::Delete,
+                ReplicaState::Unknown if self.may_have_lost(handle) => DiscardMode::Preserve,
+                ReplicaState::Unknown => DiscardMode::Quarantine,
+                ReplicaState::Undecided | ReplicaState::Counted(_) | ReplicaState::Excess(_) => continue,
             };
-            condemned.push((disk, handle, fate));
+            discards.push((disk, handle, mode));
         }
-        self.order_discards(condemned)
+        self.order_discards(discards)
     }
 
     /// The only place where such orders are made. A disk that misses one is put right by its next audit.
@@ -159,8 +165,8 @@ impl Catalog {
         replicas: impl IntoIterator<Item = (DiskNumber, Handle, DiscardMode)>,
     ) -> Answer {
         let mut by_disk = BTreeMap::<_, Vec<_>>::new();
-        for (disk, handle, fate) in replicas {
-            by_disk.entry(disk).or_default().push((handle, fate));
+        for (disk, handle, mode) in replicas {
+            by_disk.entry(disk).or_default().push((handle, mode));
         }
         let order = |(disk, replicas)| {
             let (holder, incarnation) = (self.holder(disk)?, self.incarnation_of(disk)?);

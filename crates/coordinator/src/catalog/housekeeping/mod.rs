@@ -1,18 +1,18 @@
 //! The commands of repair, retention and the operator: all that happens to a chunk after it is recorded.
 
+mod decommission;
 mod holders;
 mod preview;
-mod reseal;
+mod provisional_seals;
 mod retention;
-mod service;
 mod trash;
 
 use protocol::messages::housekeeping::{Keep, Limits, Mode, Retention};
 use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
 
-pub use holders::{Proof, Replica, Revision};
-pub use reseal::Reseal;
+pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
+pub use provisional_seals::Reseal;
 
 use super::{Answer, Catalog, DiskNumber, Row, Uptime};
 
@@ -20,14 +20,14 @@ use super::{Answer, Catalog, DiskNumber, Row, Uptime};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Housekeeping {
     /// Changes who holds chunks. Each revision stands or falls by itself, and the first refusal is the answer.
-    Revise(Vec<Revision>),
+    ChangeHolders(Vec<HolderChange>),
     /// Decides that a disk can do without these replicas, as far as the rules allow (S20).
-    Condemn {
+    InvalidateReplicas {
         disk: DiskNumber,
         handles: Vec<Handle>,
     },
     /// Three holders have confirmed each of these, which are all of the lease's provisional chunks (S13).
-    Settle {
+    FinalizeSeal {
         lease: LeaseId,
         rows: Vec<Row>,
     },
@@ -37,17 +37,17 @@ pub enum Housekeeping {
     Trim {
         file: FileId,
         keep: Keep,
-        at_most: u32,
+        chunks_max: u32,
     },
     /// Trims each file by its retention.
     Expire {
         files: Vec<FileId>,
-        at_most: u32,
+        chunks_max: u32,
     },
     /// Dooms these entries of the trash, and goes on freeing all that is doomed.
     Purge {
         trash: Vec<(Uptime, FileId)>,
-        at_most: u32,
+        chunks_max: u32,
     },
     Undelete {
         nonce: Nonce,
@@ -66,29 +66,31 @@ pub enum Housekeeping {
     Forget(Vec<DiskId>),
     SetLimits(Limits),
     /// The disks after this one are to be filled from the others. `None` means all of them.
-    BalancedTo(Option<DiskNumber>),
+    SetRebalancedThrough(Option<DiskNumber>),
 }
 
 impl Catalog {
-    pub(super) fn keep_up(&mut self, command: Housekeeping) -> Result<Answer, Refusal> {
+    pub(super) fn apply_housekeeping(&mut self, command: Housekeeping) -> Result<Answer, Refusal> {
         match command {
-            Housekeeping::Revise(revisions) => self.revise(&revisions)?,
-            Housekeeping::Condemn { disk, handles } => return Ok(self.condemn(disk, &handles)),
-            Housekeeping::Settle { lease, rows } => self.settle(lease, &rows)?,
+            Housekeeping::ChangeHolders(changes) => self.change_holders(&changes)?,
+            Housekeeping::InvalidateReplicas { disk, handles } => {
+                return Ok(self.invalidate_replicas(disk, &handles));
+            }
+            Housekeeping::FinalizeSeal { lease, rows } => self.finalize_seal(lease, &rows)?,
             Housekeeping::Reseal(reseal) => self.reseal(&reseal)?,
 
-            Housekeeping::Trim { file, keep, at_most } => return self.trim(file, keep, at_most),
-            Housekeeping::Expire { files, at_most } => return Ok(self.expire(&files, at_most)),
-            Housekeeping::Purge { trash, at_most } => return Ok(self.purge(&trash, at_most)),
+            Housekeeping::Trim { file, keep, chunks_max } => return self.trim(file, keep, chunks_max),
+            Housekeeping::Expire { files, chunks_max } => return Ok(self.expire(&files, chunks_max)),
+            Housekeeping::Purge { trash, chunks_max } => return Ok(self.purge(&trash, chunks_max)),
             Housekeeping::Undelete { nonce, node, to } => {
-                return self.once(nonce, |it| it.undelete(node, &to));
+                return self.apply_once(nonce, |it| it.undelete(node, &to));
             }
             Housekeeping::SetRetention { path, retention } => self.set_retention(&path, retention)?,
 
             Housekeeping::SetMode { addr, mode } => self.set_mode(&addr, mode)?,
             Housekeeping::Forget(disks) => disks.into_iter().for_each(|disk| self.forget(disk)),
             Housekeeping::SetLimits(limits) => self.head.limits = limits,
-            Housekeeping::BalancedTo(disk) => self.head.balanced_to = disk,
+            Housekeeping::SetRebalancedThrough(disk) => self.head.rebalanced_through = disk,
         }
         Ok(Answer::Done)
     }
@@ -98,12 +100,12 @@ impl Catalog {
     }
 
     /// Whether the disk joined a cluster that had data already, and has yet to be given its share.
-    pub fn is_newcomer(&self, disk: DiskNumber) -> bool {
-        Some(disk) > self.head.balanced_to
+    pub fn is_awaiting_rebalance(&self, disk: DiskNumber) -> bool {
+        Some(disk) > self.head.rebalanced_through
     }
 }
 
 /// The catalog has moved on since the command was decided.
-fn overtaken(what: &str) -> Refusal {
+fn stale_command(what: &str) -> Refusal {
     Refusal::Unavailable(what.to_owned())
 }

@@ -3,7 +3,7 @@
 use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention, SetRetention, Trim};
 use protocol::{FileId, FilePath, Refusal};
 
-use super::retention::Dropped;
+use super::retention::DroppedChunks;
 use crate::catalog::{Catalog, ROOT, Uptime};
 
 /// Bounds the work and the memory of one dry run. At 64 MiB a chunk, it counts up to 4 TiB.
@@ -50,17 +50,18 @@ impl Catalog {
         self.head.uptime = self.head.uptime.max(now);
         let retention = if let Keep::Within(retention) = keep { Some(retention) } else { None };
         let mut preview = DropPreview { retention, ..DropPreview::default() };
-        let mut dropped = Dropped::at_most(PREVIEW_CHUNKS_MAX);
+        let mut dropped = DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX);
         let original = self.clone();
-        for id in original.files_governed_from(top) {
-            let room = dropped.room;
+        for id in original.files_under_rule(top) {
+            let chunks_left = dropped.chunks_left;
             self.drop_oldest(id, keep, &mut dropped);
             let [before, after] = [&original, &self].map(|it| it.file(id).expect("it is a file").totals);
-            preview.files += u64::from(dropped.room < room);
+            preview.files += u64::from(dropped.chunks_left < chunks_left);
             preview.records += before.records - after.records;
             preview.payload_bytes += before.payload_bytes - after.payload_bytes;
-            preview.unsealed_leases += u64::from(room - dropped.room) - (before.chunks - after.chunks);
-            if dropped.room == 0 {
+            preview.unsealed_leases +=
+                u64::from(chunks_left - dropped.chunks_left) - (before.chunks - after.chunks);
+            if dropped.chunks_left == 0 {
                 return DropPreview { is_partial: true, ..preview };
             }
         }

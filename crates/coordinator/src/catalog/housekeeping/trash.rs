@@ -3,30 +3,30 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use protocol::messages::housekeeping::{Keep, Trashed};
+use protocol::messages::housekeeping::{Keep, TrashEntry};
 use protocol::{ChunkIndex, FileId, FilePath, Offset, Refusal};
 
-use super::retention::Dropped;
-use crate::catalog::{Answer, Catalog, Change, Place, Uptime};
+use super::retention::DroppedChunks;
+use crate::catalog::{Answer, Catalog, Change, NodeLocation, Uptime};
 
 /// The expiry of what can no longer be brought back, and is being freed a little at a time.
-const DOOMED: Uptime = Uptime::ZERO;
+const PURGING: Uptime = Uptime::ZERO;
 
 impl Catalog {
     /// What can still be brought back, oldest first: its entry in the trash, and the path that it had.
     pub fn recoverable(&self) -> impl DoubleEndedIterator<Item = ((Uptime, FileId), &FilePath)> {
-        self.trash().filter(|(expires, _)| *expires != DOOMED).filter_map(|entry| {
-            let Place::Trash { path, .. } = &self.node(entry.1)?.place else { return None };
+        self.trash().filter(|(expires, _)| *expires != PURGING).filter_map(|entry| {
+            let NodeLocation::Trash { path, .. } = &self.node(entry.1)?.location else { return None };
             Some((entry, path))
         })
     }
 
     /// An entry of the trash for people, given the present by both clocks.
-    pub fn trashed(&self, id: FileId, now: Uptime, time_of_day: SystemTime) -> Option<Trashed> {
+    pub fn trash_entry(&self, id: FileId, now: Uptime, time_of_day: SystemTime) -> Option<TrashEntry> {
         let node = self.node(id)?;
-        let Place::Trash { path, removed, expires } = &node.place else { return None };
+        let NodeLocation::Trash { path, removed, expires } = &node.location else { return None };
         let expires = time_of_day.checked_add(expires.since(now).unwrap_or_default())?;
-        Some(Trashed { path: path.clone(), removed: *removed, expires, directory: node.file.is_none() })
+        Some(TrashEntry { path: path.clone(), removed: *removed, expires, directory: node.file.is_none() })
     }
 
     /// What was last removed from `path`, by itself or along with a directory above it.
@@ -39,11 +39,11 @@ impl Catalog {
 
     /// Whether a `Purge` would free anything.
     pub fn can_purge(&self) -> bool {
-        self.doomed().any(|id| self.is_ready_for_purge(id))
+        self.marked_for_purge().any(|id| self.is_ready_for_purge(id))
     }
 
-    fn doomed(&self) -> impl Iterator<Item = FileId> {
-        self.trash().take_while(|(expires, _)| *expires == DOOMED).map(|(_, id)| id)
+    fn marked_for_purge(&self) -> impl Iterator<Item = FileId> {
+        self.trash().take_while(|(expires, _)| *expires == PURGING).map(|(_, id)| id)
     }
 
     /// A file stays until its leases are sealed, though it loses its chunks before that.
@@ -52,8 +52,10 @@ impl Catalog {
     }
 
     pub(super) fn undelete(&mut self, id: FileId, to: &FilePath) -> Result<Answer, Refusal> {
-        let top = self.lineage(id).last().and_then(|top| self.node(top));
-        if !top.is_some_and(|top| matches!(top.place, Place::Trash { expires, .. } if expires != DOOMED)) {
+        let top = self.ancestors(id).last().and_then(|top| self.node(top));
+        if !top.is_some_and(
+            |top| matches!(top.location, NodeLocation::Trash { expires, .. } if expires != PURGING),
+        ) {
             return Err(Refusal::Invalid("it is no longer in the trash".to_owned()));
         }
         let (above, name) = to.split_last().ok_or_else(|| Refusal::Exists(to.clone()))?;
@@ -62,41 +64,41 @@ impl Catalog {
         }
         self.check_move(id, to)?;
         let directory = self.make_directory(&above)?;
-        self.move_node(id, Place::In { directory, name: name.into() });
+        self.move_node(id, NodeLocation::In { directory, name: name.into() });
         self.changes.push(Change::File(id));
         Ok(Answer::Done)
     }
 
-    pub(super) fn purge(&mut self, trash: &[(Uptime, FileId)], at_most: u32) -> Answer {
+    pub(super) fn purge(&mut self, trash: &[(Uptime, FileId)], chunks_max: u32) -> Answer {
         for entry @ (expires, id) in trash {
-            if *expires != DOOMED && self.indices.trash.contains(entry) {
-                self.doom(*id);
+            if *expires != PURGING && self.indices.trash.contains(entry) {
+                self.mark_for_purge(*id);
             }
         }
-        let mut dropped = Dropped::at_most(at_most);
-        while dropped.room > 0 {
-            let Some(id) = self.doomed().find(|id| self.is_ready_for_purge(*id)) else { break };
-            self.free_some_of(id, &mut dropped);
+        let mut dropped = DroppedChunks::with_limit(chunks_max);
+        while dropped.chunks_left > 0 {
+            let Some(id) = self.marked_for_purge().find(|id| self.is_ready_for_purge(*id)) else { break };
+            self.purge_some_of(id, &mut dropped);
         }
         self.order_discards(dropped.replicas)
     }
 
-    fn doom(&mut self, id: FileId) {
+    fn mark_for_purge(&mut self, id: FileId) {
         let path = self.path_of(id).parse().unwrap_or_else(|_| FilePath::root());
-        self.move_node(id, Place::Trash { path, removed: self.now(), expires: DOOMED });
+        self.move_node(id, NodeLocation::Trash { path, removed: self.now(), expires: PURGING });
     }
 
-    fn free_some_of(&mut self, id: FileId, dropped: &mut Dropped) {
+    fn purge_some_of(&mut self, id: FileId, dropped: &mut DroppedChunks) {
         self.drop_oldest(id, Keep::From(Offset(u64::MAX)), dropped);
-        dropped.room = dropped.room.saturating_sub(1);
+        dropped.chunks_left = dropped.chunks_left.saturating_sub(1);
         let child = self.children(id, None).next();
         if let Some(child) = child {
-            self.doom(child);
+            self.mark_for_purge(child);
         } else if self.leases_of(id).next().is_none() && self.table.rows(id, ChunkIndex(0)).next().is_none() {
             let node = Arc::unwrap_or_clone(self.nodes.remove(&id).expect("it is in the trash"));
             self.head.file_count -= u64::from(node.file.is_some());
-            self.indices.trash.remove(&(DOOMED, id));
-            self.ledgers.names.refund(&id, node.place.quota_units());
+            self.indices.trash.remove(&(PURGING, id));
+            self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.remove(&id);
         }
     }

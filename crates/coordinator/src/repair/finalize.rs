@@ -13,20 +13,20 @@ use futures::{StreamExt, stream};
 use protocol::messages::orders::{Examine, Pace};
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
 
-use super::errands::{self, CopyError, Plea};
-use super::fleet::Standing;
-use super::need::Condition;
+use super::commands::{self, AdoptRequest, CopyError};
+use super::disk_snapshot::Liveness;
 use super::plan::Move;
+use super::priority::ChunkHealth;
 use super::propose;
-use crate::catalog::{Catalog, DiskNumber, Housekeeping, Reseal, Revision, Row};
+use crate::catalog::{Catalog, DiskNumber, HolderChange, Housekeeping, Reseal, Row};
 use crate::service::Leader;
 
 const COPIES_PER_LEASE: usize = 4;
 
-pub async fn keep_mending(leader: Arc<Leader>) {
+pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| {
-        if leader.repair.mending.lock().begin(lease) {
-            leader.spawn(mend_lease(leader.clone(), lease));
+        if leader.repair.pending_seals.lock().begin(lease) {
+            leader.spawn(finalize_seal(leader.clone(), lease));
         }
     };
     let mut seals = leader.seals.subscribe();
@@ -41,25 +41,25 @@ pub async fn keep_mending(leader: Arc<Leader>) {
 
 /// The leases that are being mended, and what last held each up.
 #[derive(Default)]
-pub struct Mending(BTreeMap<LeaseId, Option<String>>);
+pub struct PendingSeals(BTreeMap<LeaseId, Option<String>>);
 
-impl Mending {
+impl PendingSeals {
     fn begin(&mut self, lease: LeaseId) -> bool {
         let is_new = !self.0.contains_key(&lease);
         self.0.entry(lease).or_default();
         is_new
     }
 
-    pub fn hold_ups(&self) -> impl Iterator<Item = &String> {
+    pub fn stuck_reasons(&self) -> impl Iterator<Item = &String> {
         self.0.values().flatten()
     }
 }
 
-async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
+async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
     let config = &leader.config.repair;
     runtime::sleep(config.finalize_delay).await;
-    let mut chunks = BTreeMap::<ChunkIndex, Case>::new();
-    let (mut timeout, mut pause) = (config.adopt_timeout, config.tick / 8);
+    let mut chunks = BTreeMap::<ChunkIndex, ChunkRecovery>::new();
+    let (mut timeout, mut pause) = (config.adopt_timeout, config.tick_interval / 8);
     while let Some((originals, rows)) =
         leader.read(|catalog| Some((catalog.provisional(lease)?.disks, catalog.provisional_rows(lease))))
     {
@@ -69,32 +69,33 @@ async fn mend_lease(leader: Arc<Leader>, lease: LeaseId) {
         for row in &rows {
             chunks
                 .entry(row.index)
-                .or_insert_with(|| Case::new(lease.handle(row.index), row.version, originals));
+                .or_insert_with(|| ChunkRecovery::new(lease.handle(row.index), row.version, originals));
         }
-        join_all(chunks.values_mut().map(|chunk| chunk.ask_around(&leader, timeout))).await;
-        let replenishing: Vec<_> = chunks.values_mut().map(|chunk| chunk.replenish(&leader)).collect();
-        let outcomes: Vec<_> = stream::iter(replenishing).buffer_unordered(COPIES_PER_LEASE).collect().await;
-        let hold_up = match outcomes.into_iter().collect() {
-            Ok(rows) => {
-                propose(&leader, Housekeeping::Settle { lease, rows }).await.err().map(|it| it.to_string())
-            }
-            Err(hold_up) => Some(hold_up),
+        join_all(chunks.values_mut().map(|chunk| chunk.request_adoption(&leader, timeout))).await;
+        let copying: Vec<_> = chunks.values_mut().map(|chunk| chunk.re_replicate(&leader)).collect();
+        let outcomes: Vec<_> = stream::iter(copying).buffer_unordered(COPIES_PER_LEASE).collect().await;
+        let stuck_reason = match outcomes.into_iter().collect() {
+            Ok(rows) => propose(&leader, Housekeeping::FinalizeSeal { lease, rows })
+                .await
+                .err()
+                .map(|it| it.to_string()),
+            Err(stuck_reason) => Some(stuck_reason),
         };
-        if hold_up.is_none() {
+        if stuck_reason.is_none() {
             // They may have stale replicas, which are no longer needed.
-            originals.into_iter().for_each(|disk| leader.repair.audits.lock().recheck(disk));
+            originals.into_iter().for_each(|disk| leader.repair.audits.lock().request_audit(disk));
             break;
         }
-        leader.repair.mending.lock().0.insert(lease, hold_up);
+        leader.repair.pending_seals.lock().0.insert(lease, stuck_reason);
         runtime::sleep(runtime::jitter(pause)).await;
         (timeout, pause) =
             ((timeout * 2).min(config.order_timeout), (pause * 2).min(config.retry_interval / 2));
     }
-    leader.repair.mending.lock().0.remove(&lease);
+    leader.repair.pending_seals.lock().0.remove(&lease);
 }
 
 /// What has been found out about one provisional chunk, at one version. A new leader just asks again.
-struct Case {
+struct ChunkRecovery {
     handle: Handle,
     version: Version,
     /// The lease's replicas.
@@ -104,21 +105,21 @@ struct Case {
     /// The processes that have said that their disk doesn't.
     lacking: BTreeMap<DiskNumber, Incarnation>,
     /// Something has been learned since its pieces were last tried for a whole.
-    may_be_salvaged: bool,
+    should_try_merge: bool,
     failed_target: Option<DiskNumber>,
 }
 
-impl Case {
+impl ChunkRecovery {
     fn new(handle: Handle, version: Version, originals: [DiskNumber; 3]) -> Self {
         let (confirmed, lacking) = Default::default();
-        Self { handle, version, originals, confirmed, lacking, may_be_salvaged: false, failed_target: None }
+        Self { handle, version, originals, confirmed, lacking, should_try_merge: false, failed_target: None }
     }
 
     fn row(&mut self, leader: &Leader) -> Result<Row, String> {
         leader.read(|catalog| {
             let row = catalog.row_of(self.handle).filter(|row| row.version == self.version);
             let row = *row.ok_or("a chunk changed while it was being mended")?;
-            self.confirmed.retain(|disk| catalog.surviving(&row).any(|holder| holder == *disk));
+            self.confirmed.retain(|disk| catalog.surviving_holders(&row).any(|holder| holder == *disk));
             Ok(row)
         })
     }
@@ -134,81 +135,83 @@ impl Case {
         disks
     }
 
-    fn pleas(&self, catalog: &Catalog, row: &Row) -> Vec<Plea> {
+    fn requests(&self, catalog: &Catalog, row: &Row) -> Vec<AdoptRequest> {
         let unconfirmed = self.candidates(row).into_iter().skip(self.confirmed.len());
-        let pleas = unconfirmed.filter_map(|disk| Plea::new(catalog, self.handle, self.version, disk));
-        let is_open = |Plea { proof, .. }: &Plea| {
-            row.holders.contains(proof.disk) || self.lacking.get(&proof.disk) != Some(&proof.incarnation)
+        let requests =
+            unconfirmed.filter_map(|disk| AdoptRequest::new(catalog, self.handle, self.version, disk));
+        let is_open = |AdoptRequest { receipt, .. }: &AdoptRequest| {
+            row.holders.contains(receipt.disk)
+                || self.lacking.get(&receipt.disk) != Some(&receipt.incarnation)
         };
-        pleas.filter(is_open).collect()
+        requests.filter(is_open).collect()
     }
 
     /// Asks every disk that may have the chunk to adopt it. A late one that matches becomes a holder, and a holder
     /// that doesn't match stops being one.
-    async fn ask_around(&mut self, leader: &Arc<Leader>, timeout: Duration) {
+    async fn request_adoption(&mut self, leader: &Arc<Leader>, timeout: Duration) {
         let Ok(row) = self.row(leader) else { return };
         if !self.confirmed.is_empty() {
             // Nothing else repairs a provisional chunk, however long it stays one.
-            let (_, fleet) = leader.repair.glance(leader);
-            let condition = Condition { fleet: &fleet, handle: self.handle, holders: row.holders };
-            self.confirmed.retain(|disk| condition.standing(*disk) < Standing::Lost);
+            let (_, snapshot) = leader.repair.cached_snapshot(leader);
+            let health = ChunkHealth { snapshot: &snapshot, handle: self.handle, holders: row.holders };
+            self.confirmed.retain(|disk| health.liveness(*disk) < Liveness::Lost);
         }
         if self.confirmed.len() == 3 {
             return;
         }
-        let pleas = leader.read(|catalog| self.pleas(catalog, &row));
-        let mut answers = gather(leader, &pleas, !self.confirmed.is_empty(), timeout).await;
+        let requests = leader.read(|catalog| self.requests(catalog, &row));
+        let mut answers = gather_adopt_replies(leader, &requests, !self.confirmed.is_empty(), timeout).await;
         // A holder with a bad sector says neither yes nor no, but its other frames can be copied.
         let is_damaged = |disk| {
             leader.registry.read().disk_report(disk).is_some_and(|it| it.damaged.contains(&self.handle))
         };
-        self.may_be_salvaged |= row.holders.iter().any(is_damaged);
+        self.should_try_merge |= row.holders.iter().any(is_damaged);
         // Holders first, so that a late disk never displaces one that has answered.
-        answers.sort_by_key(|(plea, _)| !row.holders.contains(plea.proof.disk));
-        for (plea, has_it) in answers {
-            let (disk, handle, version) = (plea.proof.disk, self.handle, self.version);
+        answers.sort_by_key(|(request, _)| !row.holders.contains(request.receipt.disk));
+        for (request, has_it) in answers {
+            let (disk, handle, version) = (request.receipt.disk, self.handle, self.version);
             let Ok(row) = self.row(leader) else { return };
-            let revision = match (has_it, row.holders.contains(disk)) {
+            let change = match (has_it, row.holders.contains(disk)) {
                 (true, true) => None,
                 (true, false) => {
                     runtime::cover("a late replica matched its seal");
-                    Some(plea.enlisting(self.displaced_by(leader, disk, &row)))
+                    Some(request.to_add_holder(self.holder_replaced_by(leader, disk, &row)))
                 }
                 (false, true) => {
                     runtime::cover("a holder lost a chunk between its report and the seal");
-                    Some(Revision::Strike { handle, version, disk })
+                    Some(HolderChange::Remove { handle, version, disk })
                 }
                 (false, false) => None,
             };
-            if let Some(revision) = revision
-                && propose(leader, Housekeeping::Revise(vec![revision])).await.is_err()
+            if let Some(change) = change
+                && propose(leader, Housekeeping::ChangeHolders(vec![change])).await.is_err()
             {
                 continue;
             }
             if has_it {
                 self.confirmed.push(disk);
             } else {
-                self.lacking.insert(disk, plea.proof.incarnation);
-                self.may_be_salvaged = true;
+                self.lacking.insert(disk, request.receipt.incarnation);
+                self.should_try_merge = true;
             }
         }
     }
 
     /// A holder that hasn't confirmed, and that `disk` could take the place of.
-    fn displaced_by(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<DiskNumber> {
+    fn holder_replaced_by(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<DiskNumber> {
         leader.read(|catalog| {
-            let silent = catalog.surviving(row).filter(|holder| !self.confirmed.contains(holder));
+            let silent = catalog.surviving_holders(row).filter(|holder| !self.confirmed.contains(holder));
             silent.max_by_key(|holder| catalog.disk(*holder).server == catalog.disk(disk).server)
         })
     }
 
     /// Copies the chunk until three holders have confirmed it, and gives its row as it then is.
-    async fn replenish(&mut self, leader: &Arc<Leader>) -> Result<Row, String> {
+    async fn re_replicate(&mut self, leader: &Arc<Leader>) -> Result<Row, String> {
         loop {
             let row = self.row(leader)?;
             match self.confirmed.len() {
                 3 => return Ok(row),
-                0 if !std::mem::take(&mut self.may_be_salvaged) => {
+                0 if !std::mem::take(&mut self.should_try_merge) => {
                     return Err(self.reseal(leader, &row).await);
                 }
                 _ => self.copy(leader, &row).await?,
@@ -219,19 +222,20 @@ impl Case {
     async fn copy(&mut self, leader: &Arc<Leader>, row: &Row) -> Result<(), String> {
         let (target, sources) = leader.read(|catalog| {
             let registry = leader.registry.read();
-            let place = |shunned| registry.place_copy(catalog, &self.confirmed, |disk| Some(disk) != shunned);
+            let place =
+                |excluded| registry.place_copy(catalog, &self.confirmed, |disk| Some(disk) != excluded);
             let mut sources = self.candidates(row);
             sources.sort_by_key(|disk| !registry.is_responsive(*disk));
             (place(self.failed_target).or_else(|| place(None)), sources)
         });
-        let target = target.ok_or(errands::NO_TARGET)?;
-        let to = Move { target, instead_of: self.displaced_by(leader, target, row) };
+        let target = target.ok_or(commands::NO_TARGET)?;
+        let to = Move { target, replaces: self.holder_replaced_by(leader, target, row) };
         self.failed_target = Some(target);
         // A dead server leaves an open chunk in each of its leases, just when their writers have a backlog.
         let can_wait = self.confirmed.len() == 2;
         let pace =
             if can_wait { Pace::GiveWayFor(leader.config.repair.order_timeout) } else { Pace::FLAT_OUT };
-        let copied = errands::copy(leader, self.handle, self.version, to, &sources, pace).await;
+        let copied = commands::copy(leader, self.handle, self.version, to, &sources, pace).await;
         if matches!(copied, Err(CopyError::NoSource)) {
             // Those that confirmed it may have lost it since, and it can't be sealed again while they count.
             self.confirmed.clear();
@@ -245,7 +249,7 @@ impl Case {
     /// Seals the chunk again from its stale replicas, if all its holders are destroyed. Either way the mending
     /// has to start over, and this says why.
     async fn reseal(&mut self, leader: &Arc<Leader>, row: &Row) -> String {
-        if leader.read(|catalog| catalog.surviving(row).next().is_some()) {
+        if leader.read(|catalog| catalog.surviving_holders(row).next().is_some()) {
             return "no holder of a sealed chunk answers; bring one back, or `server forget` them".to_owned();
         }
         let [a, b, c] = self.originals.map(|disk| self.examine(leader, disk, row));
@@ -253,15 +257,15 @@ impl Case {
         let disks: Vec<_> =
             (0..3).filter_map(|replica| verified[replica].map(|_| self.originals[replica])).collect();
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
-        let Some(pieced) = leader.merge_replicas(self.handle, &disks, longest, row.digest().length).await
+        let Some(merged) = leader.merge_replicas(self.handle, &disks, longest, row.digest().length).await
         else {
             return "a disk that has part of a sealed chunk doesn't answer".to_owned();
         };
-        if pieced != longest && pieced == row.digest() {
-            self.may_be_salvaged = true;
+        if merged != longest && merged == row.digest() {
+            self.should_try_merge = true;
             return "a sealed chunk has yet to be copied from its pieces".to_owned();
         }
-        let reseal = Reseal { handle: self.handle, version: self.version, verified, pieced };
+        let reseal = Reseal { handle: self.handle, version: self.version, verified, merged };
         if let Err(refusal) = leader.read(|catalog| catalog.choose_new_end(&reseal)) {
             return refusal.to_string();
         }
@@ -277,28 +281,29 @@ impl Case {
             leader.read(|catalog| Some((catalog.holder(disk)?, catalog.log_position())))?;
         let order =
             Examine { log_position, disk: holder.disk, handle: self.handle, at_most: row.digest().length };
-        errands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await.ok()
+        commands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await.ok()
     }
 }
 
 /// Waits for every answer, but once there is a replica to copy from, not for much longer than that one took.
-async fn gather<'a>(
+async fn gather_adopt_replies<'a>(
     leader: &Leader,
-    pleas: &'a [Plea],
+    requests: &'a [AdoptRequest],
     has_source: bool,
     timeout: Duration,
-) -> Vec<(&'a Plea, bool)> {
+) -> Vec<(&'a AdoptRequest, bool)> {
     let began = runtime::now();
     let mut deadline = has_source.then_some(began + timeout);
     let mut asking = FuturesUnordered::new();
-    for plea in pleas {
-        asking.push(async move { (plea, plea.adopt(leader).await) });
+    for request in requests {
+        asking.push(async move { (request, request.send(leader).await) });
     }
     let mut answers = Vec::new();
     let longest = began + leader.config.repair.order_timeout;
-    while let Ok(Some((plea, answer))) = runtime::timeout_at(deadline.unwrap_or(longest), asking.next()).await
+    while let Ok(Some((request, answer))) =
+        runtime::timeout_at(deadline.unwrap_or(longest), asking.next()).await
     {
-        answers.extend(answer.map(|has_it| (plea, has_it)));
+        answers.extend(answer.map(|has_it| (request, has_it)));
         if answer == Some(true) {
             deadline.get_or_insert(runtime::now() + began.elapsed() + timeout);
         }

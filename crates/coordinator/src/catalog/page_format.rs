@@ -20,11 +20,11 @@ pub fn encode(rows: &[Row]) -> Vec<u8> {
     };
     let mut words: Vec<Word> = Vec::with_capacity(2 * WORDS_PER_ROW * rows.len());
     words.push((rows.len() as u32).to_le_bytes());
-    for stretch in rows.chunk_by(follows) {
-        let Row { index, lease, version, holders, .. } = stretch[0];
+    for run in rows.chunk_by(follows) {
+        let Row { index, lease, version, holders, .. } = run[0];
         let [a, b, c] = holders.0.map(|disk| disk.map_or(0, |disk| disk.0.get()));
-        words.extend([stretch.len() as u32, index.0, lease.0, version.0, a, b, c].map(u32::to_le_bytes));
-        for row in stretch {
+        words.extend([run.len() as u32, index.0, lease.0, version.0, a, b, c].map(u32::to_le_bytes));
+        for row in run {
             let own = [row.length_and_padded, row.checksum, row.records, row.finished_uptime_seconds];
             words.extend_from_slice(&own.map(u32::to_le_bytes));
         }
@@ -44,9 +44,9 @@ fn try_decode(bytes: &[u8]) -> Option<Vec<Row>> {
     while let Some((shared, rest)) = words.split_first_chunk() {
         let [length, first, lease, version, a, b, c] = shared.map(u32::from_le_bytes);
         let holders = Holders([a, b, c].map(|disk| NonZeroU32::new(disk).map(DiskNumber)));
-        let (stretch, rest) = rest.split_at_checked(length as usize * WORDS_PER_ROW)?;
+        let (run, rest) = rest.split_at_checked(length as usize * WORDS_PER_ROW)?;
         let indices = first..first.checked_add(length)?;
-        rows.extend(indices.zip(stretch.as_chunks().0).map(|(index, own)| {
+        rows.extend(indices.zip(run.as_chunks().0).map(|(index, own)| {
             let [length_and_padded, checksum, records, finished_uptime_seconds] = own.map(u32::from_le_bytes);
             let (index, lease, version) = (ChunkIndex(index), Version(lease), Version(version));
             Row {

@@ -8,7 +8,7 @@ use crate::catalog::{Catalog, ServerNumber};
 use crate::service::Leader;
 
 /// Shows the budget how appends are faring, once in each heartbeat interval.
-pub async fn keep_yielding(leader: Arc<Leader>) {
+pub async fn throttle_loop(leader: Arc<Leader>) {
     loop {
         runtime::sleep(leader.config.heartbeat_interval).await;
         let latencies = latencies(&leader);

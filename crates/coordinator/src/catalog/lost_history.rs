@@ -20,11 +20,11 @@ const FILES_PER_ENTRY: u64 = 4096;
 const MARGIN_ENTRIES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Losses {
+pub(super) struct LostHistory {
     /// What the catalog's indices are ahead of Raft's.
     pub skipped: u64,
     /// Any decision up to here is either ours or given up.
-    pub written_off: LogIndex,
+    pub abandoned_through: LogIndex,
     /// It came from a backup, and nobody has yet accepted what that lacks.
     is_restored: bool,
     /// The first and last id of each run that a lost history may have used.
@@ -39,30 +39,31 @@ impl Catalog {
 
     /// Readies it for a new Raft log, whose leader will change nothing until the loss is accepted.
     pub fn mark_restored(&mut self) {
-        self.head.losses.skipped = self.head.applied.0;
-        self.head.losses.is_restored = true;
+        self.head.lost_history.skipped = self.head.applied.0;
+        self.head.lost_history.is_restored = true;
     }
 
     pub fn is_restored(&self) -> bool {
-        self.head.losses.is_restored
+        self.head.lost_history.is_restored
     }
 
     /// Whether a lost history may have made this chunk.
     pub(super) fn may_have_lost(&self, Handle { lease, .. }: Handle) -> bool {
-        self.file(lease.file).is_some_and(|file| lease.version <= file.lost_to)
-            || self.skipped_file(lease.file)
+        self.file(lease.file).is_some_and(|file| lease.version <= file.lost_through)
+            || self.is_skipped_file_id(lease.file)
     }
 
-    pub(super) fn skipped_file(&self, id: FileId) -> bool {
-        self.head.losses.files.iter().any(|(first, last)| (first..=last).contains(&&id))
+    pub(super) fn is_skipped_file_id(&self, id: FileId) -> bool {
+        self.head.lost_history.files.iter().any(|(first, last)| (first..=last).contains(&&id))
     }
 
-    pub(super) fn accept_loss(&mut self, newest_shown: LogIndex) -> Result<(), Refusal> {
-        let entries = newest_shown.0.saturating_sub(self.head.applied.0).saturating_add(MARGIN_ENTRIES);
+    pub(super) fn accept_loss(&mut self, newest_seen: LogIndex) -> Result<(), Refusal> {
+        let entries = newest_seen.0.saturating_sub(self.head.applied.0).saturating_add(MARGIN_ENTRIES);
         let files: Vec<_> = self.nodes.keys().copied().filter(|id| self.file(*id).is_some()).collect();
         let has_room = |id: &FileId| {
             let rise = entries.saturating_mul(VERSIONS_PER_ENTRY);
-            let highest = self.file(*id).expect("it is a file").version.0.max(self.frontier(*id).0);
+            let highest =
+                self.file(*id).expect("it is a file").version.0.max(self.first_unleased_chunk(*id).0);
             rise.saturating_add(highest.into()) < u64::from(u32::MAX - u32::MAX / 8)
         };
         if entries > u32::MAX.into() || !files.iter().all(has_room) {
@@ -75,43 +76,43 @@ impl Catalog {
         let (first_lost, head) = (self.head.last_file + 1, &mut self.head);
         head.last_file = head.last_file + entries * FILES_PER_ENTRY;
         head.applied = head.applied + entries;
-        head.losses.files.push((first_lost, head.last_file));
-        head.losses.skipped += entries;
-        (head.losses.written_off, head.losses.is_restored) = (head.applied, false);
+        head.lost_history.files.push((first_lost, head.last_file));
+        head.lost_history.skipped += entries;
+        (head.lost_history.abandoned_through, head.lost_history.is_restored) = (head.applied, false);
         Ok(())
     }
 
     /// The first chunk that no lease of ours covers.
-    fn frontier(&self, id: FileId) -> ChunkIndex {
+    fn first_unleased_chunk(&self, id: FileId) -> ChunkIndex {
         let next = self.file(id).expect("it is a file").next;
         self.leases_of(id).map(|grant| grant.lease.limit).fold(next, ChunkIndex::max)
     }
 
     /// No promise rests on the leap in offsets, a chunk for each entry. It keeps saved cursors behind new records.
     fn skip_file_ahead(&mut self, id: FileId, entries: u32) {
-        let next = self.frontier(id) + entries;
+        let next = self.first_unleased_chunk(id) + entries;
         let current = self.current_lease(id).map(|grant| grant.lease.id);
         for lease in self.leases_of(id).map(|grant| grant.lease.id).collect::<Vec<_>>() {
-            self.abandon(lease, Some(next).filter(|_| Some(lease) == current));
+            self.abandon_lease(lease, Some(next).filter(|_| Some(lease) == current));
         }
         let file = self.file_mut(id);
         file.version = Version(file.version.0 + entries * VERSIONS_PER_ENTRY as u32);
-        (file.lost_to, file.next) = (file.version, next);
+        (file.lost_through, file.next) = (file.version, next);
     }
 
     /// Has a lease sealed from whatever its disks still hold. Its servers may have seen it sealed and forgotten
     /// it, so none counts as a live witness (S10), and its chunks may have been trimmed, so no commit mark holds.
-    fn abandon(&mut self, id: LeaseId, limit: Option<ChunkIndex>) {
+    fn abandon_lease(&mut self, id: LeaseId, limit: Option<ChunkIndex>) {
         let chunk_size = self.chunk_size();
         let grant = Arc::make_mut(&mut self.leases[&id]);
-        for (nobody, replica) in (0..).map(Incarnation).zip(&mut grant.lease.replicas) {
+        for (placeholder, replica) in (0..).map(Incarnation).zip(&mut grant.lease.replicas) {
             self.indices.replicas.remove(&(replica.incarnation, id));
-            replica.incarnation = nobody;
+            replica.incarnation = placeholder;
         }
         grant.lease.limit = limit.unwrap_or(grant.lease.limit);
         grant.stage = Stage::Skipped;
         (grant.commit, grant.open_chunk) =
             (chunk_size.start_of(grant.lease.unrecorded), ChunkDigest::default());
-        self.indices.enter_lease(&grant.lease);
+        self.indices.insert_lease(&grant.lease);
     }
 }

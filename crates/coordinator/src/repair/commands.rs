@@ -10,12 +10,12 @@ use rpc::CallError;
 
 use super::plan::Move;
 use super::propose;
-use crate::catalog::{Answer, Catalog, DiskNumber, Housekeeping, Proof, Revision};
+use crate::catalog::{AdoptReceipt, Answer, Catalog, DiskNumber, HolderChange, Housekeeping};
 use crate::service::Leader;
 
-const DISCARDS_AT_ONCE: usize = 64;
+const CONCURRENT_DISCARDS_MAX: usize = 64;
 /// A copy that is made, but overtaken by a discard on its disk, is vouched for again this many times.
-const VOUCHES: usize = 3;
+const COMMIT_ATTEMPTS: usize = 3;
 
 pub const NO_TARGET: &str = "no other server is up, in service and has room; add one, or free some space";
 
@@ -32,13 +32,13 @@ pub enum CopyError {
 }
 
 /// A request that a disk hold a chunk, and what its success would prove.
-pub struct Plea {
+pub struct AdoptRequest {
     addr: Addr,
     adopt: Adopt,
-    pub proof: Proof,
+    pub receipt: AdoptReceipt,
 }
 
-impl Plea {
+impl AdoptRequest {
     /// All of it comes from one state of the catalog.
     pub fn new(catalog: &Catalog, handle: Handle, version: Version, disk: DiskNumber) -> Option<Self> {
         let digest = catalog.row_of(handle).filter(|row| row.version == version)?.digest();
@@ -46,18 +46,22 @@ impl Plea {
         Some(Self {
             addr: holder.addr,
             adopt: Adopt { log_position, disk: holder.disk, handle, version, digest },
-            proof: Proof { disk, incarnation: catalog.incarnation_of(disk)?, asked_at: log_position.index },
+            receipt: AdoptReceipt {
+                disk,
+                incarnation: catalog.incarnation_of(disk)?,
+                requested_at: log_position.index,
+            },
         })
     }
 
-    pub fn enlisting(&self, instead_of: Option<DiskNumber>) -> Revision {
+    pub fn to_add_holder(&self, replaces: Option<DiskNumber>) -> HolderChange {
         let Adopt { handle, version, .. } = self.adopt;
-        Revision::Enlist { handle, version, proof: self.proof, instead_of }
+        HolderChange::Add { handle, version, receipt: self.receipt, replaces }
     }
 
     /// Whether the disk has the chunk, or `None` if it didn't say.
-    pub async fn adopt(&self, leader: &Leader) -> Option<bool> {
-        call(leader, &self.addr, self.proof.disk, &self.adopt, Duration::ZERO).await.ok()
+    pub async fn send(&self, leader: &Leader) -> Option<bool> {
+        call(leader, &self.addr, self.receipt.disk, &self.adopt, Duration::ZERO).await.ok()
     }
 }
 
@@ -67,13 +71,13 @@ pub async fn call<R: Request>(
     addr: &Addr,
     disk: DiskNumber,
     order: &R,
-    extra_time: Duration,
+    extra_timeout: Duration,
 ) -> Result<R::Reply, CallError> {
     leader.check_history()?;
     let config = &leader.config.repair;
     let missing = async {
         loop {
-            runtime::sleep(config.tick).await;
+            runtime::sleep(config.tick_interval).await;
             if !leader.registry.read().is_up(disk) {
                 return CallError::Lost { addr: addr.clone(), reason: "it has gone missing".to_owned() };
             }
@@ -81,7 +85,7 @@ pub async fn call<R: Request>(
     };
     tokio::select! {
         biased;
-        reply = leader.repair.orders.call(addr, order, config.order_timeout + extra_time) => reply,
+        reply = leader.repair.orders.call(addr, order, config.order_timeout + extra_timeout) => reply,
         error = missing => Err(error),
     }
 }
@@ -96,20 +100,20 @@ pub async fn copy(
     pace: Pace,
 ) -> Result<(), CopyError> {
     let mut outcome = Ok(());
-    for attempt in 0..VOUCHES {
-        let (plea, sources) = leader.read(|catalog| {
+    for attempt in 0..COMMIT_ATTEMPTS {
+        let (request, sources) = leader.read(|catalog| {
             let sources = sources.iter().filter_map(|disk| catalog.holder(*disk)).collect();
-            (Plea::new(catalog, handle, version, to.target), sources)
+            (AdoptRequest::new(catalog, handle, version, to.target), sources)
         });
-        let plea = plea.ok_or(CopyError::Gone)?;
-        let order = MakeCopy { adopt: plea.adopt.clone(), sources, pace };
-        if let Err(error) = call(leader, &plea.addr, to.target, &order, pace.delay()).await {
+        let request = request.ok_or(CopyError::Gone)?;
+        let order = MakeCopy { adopt: request.adopt.clone(), sources, pace };
+        if let Err(error) = call(leader, &request.addr, to.target, &order, pace.delay()).await {
             runtime::cover("a copy failed");
-            tracing::debug!(%handle, to = %plea.addr, %error, "a copy failed");
+            tracing::debug!(%handle, to = %request.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;
             return Err(match error {
                 CallError::Refused(Refusal::NoReplica) => CopyError::NoSource,
-                error => CopyError::Failed { target: plea.addr, error },
+                error => CopyError::Failed { target: request.addr, error },
             });
         }
         if attempt == 0 {
@@ -117,13 +121,15 @@ pub async fn copy(
             totals.copies += 1;
             totals.copied_bytes += u64::from(order.adopt.digest.length);
         }
-        outcome = propose(leader, Housekeeping::Revise(vec![plea.enlisting(to.instead_of)])).await.map(drop);
+        outcome = propose(leader, Housekeeping::ChangeHolders(vec![request.to_add_holder(to.replaces)]))
+            .await
+            .map(drop);
         if outcome.is_ok() {
             return Ok(());
         }
         runtime::cover("a copy was overtaken before it was committed");
     }
-    leader.repair.audits.lock().recheck(to.target);
+    leader.repair.audits.lock().request_audit(to.target);
     outcome.map_err(CopyError::NotCommitted)
 }
 
@@ -133,17 +139,17 @@ pub async fn discard(leader: &Arc<Leader>, command: Housekeeping) -> Result<(), 
         unreachable!("every such command is answered with orders")
     };
     stream::iter(orders)
-        .for_each_concurrent(DISCARDS_AT_ONCE, |(addr, order)| deliver(leader, addr, order))
+        .for_each_concurrent(CONCURRENT_DISCARDS_MAX, |(addr, order)| send_discard(leader, addr, order))
         .await;
     Ok(())
 }
 
-async fn deliver(leader: &Leader, addr: Addr, order: Discard) {
+async fn send_discard(leader: &Leader, addr: Addr, order: Discard) {
     let disk = leader.read(|catalog| catalog.disk_number(order.disk)).expect("a disk is never forgotten");
     let is_responsive = leader.registry.read().is_responsive(disk);
     if is_responsive && call(leader, &addr, disk, &order, Duration::ZERO).await.is_ok() {
         leader.repair.totals.lock().discarded += order.replicas.len() as u64;
     } else {
-        leader.repair.audits.lock().recheck(disk);
+        leader.repair.audits.lock().request_audit(disk);
     }
 }

@@ -35,7 +35,7 @@ impl Catalog {
         self.disks[&disk].state = DiskState::Destroyed;
         let number = self.disk(disk).server;
         let Some(mut server) = self.take_server(number) else { return };
-        let on_disk = self.leases_naming(server.incarnation).filter(|grant| grant.disks.contains(&disk));
+        let on_disk = self.leases_on(server.incarnation).filter(|grant| grant.disks.contains(&disk));
         for lease in on_disk.map(|grant| grant.lease.id).collect::<Vec<_>>() {
             // One that is ending already needs no more than the news.
             let _ = self.end(lease, Reason::Forgotten, Some(server.incarnation));

@@ -3,7 +3,7 @@
 use protocol::{ChunkDigest, Handle, LeaseId, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
-use super::overtaken;
+use super::stale_command;
 use crate::catalog::{Catalog, Change, DiskState, Row};
 
 /// Seals a chunk again, after all its holders were lost.
@@ -14,7 +14,7 @@ pub struct Reseal {
     /// What each of the lease's three disks has verified. `None` only for one that is destroyed.
     pub verified: [Option<ChunkDigest>; 3],
     /// What they hold between them, frame by frame.
-    pub pieced: ChunkDigest,
+    pub merged: ChunkDigest,
 }
 
 impl Catalog {
@@ -30,28 +30,29 @@ impl Catalog {
 
     /// What the chunk would be cut to, by the rule for a seal with no live witness (S10).
     pub fn choose_new_end(&self, reseal: &Reseal) -> Result<ChunkDigest, Refusal> {
-        let Reseal { handle, version, verified, pieced } = reseal;
-        let row = self.row_at(*handle, *version)?;
+        let Reseal { handle, version, verified, merged } = reseal;
+        let row = self.row_at_version(*handle, *version)?;
         let seal = self.provisional(handle.lease).filter(|_| self.is_provisional(*handle));
-        let seal = seal.ok_or_else(|| overtaken("the seal is no longer provisional"))?;
-        if self.surviving(&row).next().is_some() {
-            return Err(overtaken("a holder may still have the whole chunk"));
+        let seal = seal.ok_or_else(|| stale_command("the seal is no longer provisional"))?;
+        if self.surviving_holders(&row).next().is_some() {
+            return Err(stale_command("a holder may still have the whole chunk"));
         }
-        let mut witnesses = seal.disks.iter().zip(verified);
-        if witnesses.any(|(disk, it)| it.is_none() && self.disk(*disk).state != DiskState::Destroyed) {
-            return Err(overtaken(
+        let mut reports = seal.disks.iter().zip(verified);
+        if reports.any(|(disk, it)| it.is_none() && self.disk(*disk).state != DiskState::Destroyed) {
+            return Err(stale_command(
                 "a disk that had the chunk is silent; bring it back, or `server forget` it",
             ));
         }
         let longest = verified.iter().flatten().max_by_key(|digest| digest.length);
-        let longest = *longest.ok_or_else(|| overtaken("all three of the chunk's disks are destroyed"))?;
-        let longest = if pieced.length > longest.length { *pieced } else { longest };
+        let longest =
+            *longest.ok_or_else(|| stale_command("all three of the chunk's disks are destroyed"))?;
+        let longest = if merged.length > longest.length { *merged } else { longest };
         let is_shorter = longest.length < row.digest().length;
         if is_shorter && self.chunk_size().end_of(handle.index, &longest) < seal.commit {
-            return Err(overtaken("no disk that is left has all of the chunk's acknowledged records"));
+            return Err(stale_command("no disk that is left has all of the chunk's acknowledged records"));
         }
         if !is_shorter && longest != row.digest() {
-            return Err(overtaken("a disk has other bytes than were sealed"));
+            return Err(stale_command("a disk has other bytes than were sealed"));
         }
         Ok(longest)
     }
@@ -59,7 +60,7 @@ impl Catalog {
     pub(super) fn reseal(&mut self, reseal: &Reseal) -> Result<(), Refusal> {
         let (handle, lease) = (reseal.handle, reseal.handle.lease);
         let digest = self.choose_new_end(reseal)?;
-        let before = self.row_at(handle, reseal.version)?;
+        let before = self.row_at_version(handle, reseal.version)?;
         if digest != before.digest() {
             // The later chunks would leave a hole in their writers' order.
             for later in self.provisional_rows(lease).iter().filter(|row| row.index > handle.index) {
@@ -77,10 +78,10 @@ impl Catalog {
         Ok(())
     }
 
-    pub(super) fn settle(&mut self, lease: LeaseId, confirmed: &[Row]) -> Result<(), Refusal> {
-        let is_confirmed = |row: &Row| confirmed.contains(row) && self.surviving(row).count() == 3;
+    pub(super) fn finalize_seal(&mut self, lease: LeaseId, confirmed: &[Row]) -> Result<(), Refusal> {
+        let is_confirmed = |row: &Row| confirmed.contains(row) && self.surviving_holders(row).count() == 3;
         if !self.provisional_rows(lease).iter().all(is_confirmed) {
-            return Err(overtaken("a chunk's holders changed after they confirmed it"));
+            return Err(stale_command("a chunk's holders changed after they confirmed it"));
         }
         self.provisional.remove(&lease);
         Ok(())

@@ -43,7 +43,7 @@ impl FromIterator<DiskNumber> for Holders {
         let mut holders = Self::default();
         for disk in disks {
             if !holders.contains(disk) {
-                *holders.0.iter_mut().find(|place| place.is_none()).expect("a fourth holder") = Some(disk);
+                *holders.0.iter_mut().find(|slot| slot.is_none()).expect("a fourth holder") = Some(disk);
             }
         }
         holders
@@ -100,12 +100,12 @@ impl Row {
 
 /// How much there is on one disk, or in the whole table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Holding {
+pub struct Usage {
     pub chunks: u64,
     pub bytes: u64,
 }
 
-impl Holding {
+impl Usage {
     fn count(&mut self, chunks: i64, bytes: i64) {
         self.chunks = self.chunks.strict_add_signed(chunks);
         self.bytes = self.bytes.strict_add_signed(bytes);
@@ -113,21 +113,21 @@ impl Holding {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Table {
+pub struct ChunkTable {
     pub(super) pages: OrdMap<PageId, Page>,
-    ledger: Ledger,
+    aggregates: Aggregates,
 }
 
-/// What is derived from the rows. Every row that comes or goes passes through [`Ledger::count`].
+/// What is derived from the rows. Every row that comes or goes passes through [`Aggregates::count`].
 #[derive(Clone, Debug, Default)]
-struct Ledger {
-    total: Holding,
-    /// By [`DiskNumber::slot`].
-    by_disk: Arc<Vec<Holding>>,
-    short: OrdSet<(FileId, ChunkIndex)>,
+struct Aggregates {
+    total: Usage,
+    /// By [`DiskNumber::index`].
+    by_disk: Arc<Vec<Usage>>,
+    short_of_holders: OrdSet<(FileId, ChunkIndex)>,
 }
 
-impl Ledger {
+impl Aggregates {
     /// `sign` is 1 for rows that come, and -1 for rows that go.
     fn count(&mut self, file: FileId, rows: &[Row], sign: i64) {
         let by_disk = Arc::make_mut(&mut self.by_disk);
@@ -136,27 +136,29 @@ impl Ledger {
             let bytes = sign * rows.iter().map(|row| i64::from(row.digest().length)).sum::<i64>();
             self.total.count(chunks, bytes);
             for disk in holders.iter() {
-                if by_disk.len() <= disk.slot() {
-                    by_disk.resize(disk.slot() + 1, Holding::default());
+                if by_disk.len() <= disk.index() {
+                    by_disk.resize(disk.index() + 1, Usage::default());
                 }
-                by_disk[disk.slot()].count(chunks, bytes);
+                by_disk[disk.index()].count(chunks, bytes);
             }
             match (holders.count(), sign) {
                 (3, _) => {}
-                (_, 1) => self.short.extend(rows.iter().map(|row| (file, row.index))),
-                _ => rows.iter().for_each(|row| _ = self.short.remove(&(file, row.index))),
+                (_, 1) => self.short_of_holders.extend(rows.iter().map(|row| (file, row.index))),
+                _ => rows.iter().for_each(|row| _ = self.short_of_holders.remove(&(file, row.index))),
             }
         }
     }
 }
 
-impl PartialEq for Table {
+impl PartialEq for ChunkTable {
     fn eq(&self, other: &Self) -> bool {
-        self.pages == other.pages && self.total() == other.total() && self.ledger.short == other.ledger.short
+        self.pages == other.pages
+            && self.total() == other.total()
+            && self.aggregates.short_of_holders == other.aggregates.short_of_holders
     }
 }
 
-impl Table {
+impl ChunkTable {
     pub fn row(&self, file: FileId, index: ChunkIndex) -> Option<&Row> {
         let page = self.pages.get(&page_of(file, index))?;
         page.binary_search_by_key(&index, |row| row.index).ok().map(|nth| &page[nth])
@@ -173,17 +175,17 @@ impl Table {
         self.pages.iter().map(|((file, _), page)| (*file, page.as_slice()))
     }
 
-    pub fn total(&self) -> Holding {
-        self.ledger.total
+    pub fn total(&self) -> Usage {
+        self.aggregates.total
     }
 
-    pub fn holding(&self, disk: DiskNumber) -> Holding {
-        self.ledger.by_disk.get(disk.slot()).copied().unwrap_or_default()
+    pub fn usage_of(&self, disk: DiskNumber) -> Usage {
+        self.aggregates.by_disk.get(disk.index()).copied().unwrap_or_default()
     }
 
     /// The chunks whose rows name fewer than three holders, whatever the state of those.
-    pub fn short(&self) -> &OrdSet<(FileId, ChunkIndex)> {
-        &self.ledger.short
+    pub fn short_of_holders(&self) -> &OrdSet<(FileId, ChunkIndex)> {
+        &self.aggregates.short_of_holders
     }
 
     /// Gives the row that it replaces.
@@ -201,8 +203,8 @@ impl Table {
                 None
             }
         };
-        self.ledger.count(file, before.as_slice(), -1);
-        self.ledger.count(file, &[row], 1);
+        self.aggregates.count(file, before.as_slice(), -1);
+        self.aggregates.count(file, &[row], 1);
         before
     }
 
@@ -213,12 +215,12 @@ impl Table {
         if page.is_empty() {
             self.pages.remove(&page_of(file, index));
         }
-        self.ledger.count(file, &[row], -1);
+        self.aggregates.count(file, &[row], -1);
         Some(row)
     }
 
     pub(super) fn restore_page(&mut self, id: PageId, rows: Vec<Row>) {
-        self.ledger.count(id.0, &rows, 1);
+        self.aggregates.count(id.0, &rows, 1);
         self.pages.insert(id, Arc::new(rows));
     }
 }

@@ -12,45 +12,45 @@ use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, ServerNumber};
 use crate::servers::ServerRegistry;
 
 /// A newcomer is filled to this part of the mean.
-const FAIR_SHARE: f64 = 0.9;
+const NEW_DISK_FILL_RATIO: f64 = 0.9;
 /// Any disk is filled if the mean is fuller by this much of its size.
-const TOLERATED_GAP: f64 = 0.15;
+const IMBALANCE_THRESHOLD: f64 = 0.15;
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
+pub enum Liveness {
     Up,
     /// Up, but to be emptied.
     Draining,
     /// Not heard from since a recent election, which isn't the same as missing.
-    Unheard,
+    Unknown,
     /// Missing, and within its grace period.
-    Away,
+    InGrace,
     /// Missing for longer, or failed. It may yet come back.
     Lost,
     #[default]
     Destroyed,
 }
 
-impl Standing {
+impl Liveness {
     pub fn is_up(self) -> bool {
         self <= Self::Draining
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Place {
+pub struct NetworkLocation {
     pub server: ServerNumber,
     /// A hash of its name.
     pub rack: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Site {
-    pub standing: Standing,
-    pub place: Place,
+pub struct DiskStatus {
+    pub liveness: Liveness,
+    pub location: NetworkLocation,
     /// It is in service, has reported itself healthy, and has room.
-    pub accepts: bool,
+    pub accepts_copies: bool,
     /// Its server may leave at any moment, so nothing is moved off it just for balance.
     pub in_maintenance: bool,
     pub has_damage: bool,
@@ -59,14 +59,14 @@ pub struct Site {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Fleet {
-    /// By [`DiskNumber::slot`].
-    pub sites: Vec<Site>,
+pub struct DiskSnapshot {
+    /// By [`DiskNumber::index`].
+    pub statuses: Vec<DiskStatus>,
     pub damaged: BTreeSet<(Handle, DiskNumber)>,
     /// How many racks a chunk could be in: those with a disk that accepts, up to three.
     pub racks: usize,
     /// The disks that should be filled from the others.
-    pub takers: Vec<DiskNumber>,
+    pub underfilled: Vec<DiskNumber>,
 }
 
 /// The times that decide how a missing server stands.
@@ -76,19 +76,19 @@ pub struct Clocks {
     pub rediscovery_timeout: Duration,
 }
 
-impl Fleet {
+impl DiskSnapshot {
     pub fn new(catalog: &Catalog, registry: &ServerRegistry, clocks: &Clocks) -> Self {
-        let slots = catalog.disks().last().map_or(0, |(disk, _)| disk.slot() + 1);
-        let mut fleet = Self { sites: vec![Site::default(); slots], ..Self::default() };
+        let slots = catalog.disks().last().map_or(0, |(disk, _)| disk.index() + 1);
+        let mut snapshot = Self { statuses: vec![DiskStatus::default(); slots], ..Self::default() };
         let mut racks = BTreeSet::new();
         for (number, disk) in catalog.disks().filter(|(_, disk)| disk.state != DiskState::Destroyed) {
             let Some(server) = catalog.server(disk.server) else { continue };
             let report = registry.disk_report(number);
-            let standing = standing(catalog, registry, number, clocks);
-            let site = Site {
-                standing,
-                place: Place { server: disk.server, rack: FxBuildHasher.hash_one(&server.rack) },
-                accepts: standing == Standing::Up
+            let liveness = liveness(catalog, registry, number, clocks);
+            let status = DiskStatus {
+                liveness,
+                location: NetworkLocation { server: disk.server, rack: FxBuildHasher.hash_one(&server.rack) },
+                accepts_copies: liveness == Liveness::Up
                     && server.mode == Mode::InService
                     && report.is_some()
                     && registry.has_space(number),
@@ -96,53 +96,58 @@ impl Fleet {
                 has_damage: report.is_some_and(|report| !report.damaged.is_empty()),
                 total_bytes: report.map_or(0, |report| report.total_bytes),
             };
-            fleet.damaged.extend(report.iter().flat_map(|it| &it.damaged).map(|handle| (*handle, number)));
-            racks.extend(site.accepts.then_some(site.place.rack));
-            fleet.sites[number.slot()] = site;
+            snapshot.damaged.extend(report.iter().flat_map(|it| &it.damaged).map(|handle| (*handle, number)));
+            racks.extend(status.accepts_copies.then_some(status.location.rack));
+            snapshot.statuses[number.index()] = status;
         }
-        fleet.racks = racks.len().min(3);
-        fleet.takers = fleet.find_takers(catalog);
-        fleet
+        snapshot.racks = racks.len().min(3);
+        snapshot.underfilled = snapshot.find_underfilled(catalog);
+        snapshot
     }
 
     /// A disk that registered after this was made counts as one that has yet to be heard from.
-    pub fn site(&self, disk: DiskNumber) -> Site {
-        self.sites
-            .get(disk.slot())
+    pub fn status(&self, disk: DiskNumber) -> DiskStatus {
+        self.statuses
+            .get(disk.index())
             .copied()
-            .unwrap_or(Site { standing: Standing::Unheard, ..Site::default() })
+            .unwrap_or(DiskStatus { liveness: Liveness::Unknown, ..DiskStatus::default() })
     }
 
     pub fn is_damaged(&self, handle: Handle, disk: DiskNumber) -> bool {
-        self.site(disk).has_damage && self.damaged.contains(&(handle, disk))
+        self.status(disk).has_damage && self.damaged.contains(&(handle, disk))
     }
 
-    fn find_takers(&self, catalog: &Catalog) -> Vec<DiskNumber> {
-        let accepting = || catalog.disks().map(|(disk, _)| disk).filter(|disk| self.site(*disk).accepts);
-        let held = |disk| catalog.table().holding(disk).bytes as f64;
-        let total = |disk| self.site(disk).total_bytes as f64;
+    fn find_underfilled(&self, catalog: &Catalog) -> Vec<DiskNumber> {
+        let accepting =
+            || catalog.disks().map(|(disk, _)| disk).filter(|disk| self.status(*disk).accepts_copies);
+        let held = |disk| catalog.table().usage_of(disk).bytes as f64;
+        let total = |disk| self.status(disk).total_bytes as f64;
         let mean = accepting().map(held).sum::<f64>() / accepting().map(total).sum::<f64>();
-        let is_taker = |disk: &DiskNumber| {
-            let wanted = if catalog.is_newcomer(*disk) { mean * FAIR_SHARE } else { mean - TOLERATED_GAP };
+        let is_underfilled = |disk: &DiskNumber| {
+            let wanted = if catalog.is_awaiting_rebalance(*disk) {
+                mean * NEW_DISK_FILL_RATIO
+            } else {
+                mean - IMBALANCE_THRESHOLD
+            };
             held(*disk) < wanted * total(*disk)
         };
-        accepting().filter(is_taker).collect()
+        accepting().filter(is_underfilled).collect()
     }
 }
 
-fn standing(catalog: &Catalog, registry: &ServerRegistry, disk: DiskNumber, clocks: &Clocks) -> Standing {
-    let Some(state) = registry.state_of(catalog.disk(disk).server) else { return Standing::Unheard };
+fn liveness(catalog: &Catalog, registry: &ServerRegistry, disk: DiskNumber, clocks: &Clocks) -> Liveness {
+    let Some(state) = registry.state_of(catalog.disk(disk).server) else { return Liveness::Unknown };
     let mode = state.server.mode;
     if registry.is_up(disk) {
-        return if mode == Mode::Draining { Standing::Draining } else { Standing::Up };
+        return if mode == Mode::Draining { Liveness::Draining } else { Liveness::Up };
     }
     let has_failed = registry.disk_report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
     let silence = state.silence(clocks.now);
     match mode {
-        _ if state.last_heard.is_none() && silence < clocks.rediscovery_timeout => Standing::Unheard,
-        Mode::Maintenance { until } if clocks.wall < until => Standing::Away,
-        _ if has_failed || catalog.disk(disk).state == DiskState::Absent => Standing::Lost,
-        _ if mode != Mode::Draining && silence < catalog.settings().repair_delay => Standing::Away,
-        _ => Standing::Lost,
+        _ if state.last_heard.is_none() && silence < clocks.rediscovery_timeout => Liveness::Unknown,
+        Mode::Maintenance { until } if clocks.wall < until => Liveness::InGrace,
+        _ if has_failed || catalog.disk(disk).state == DiskState::Absent => Liveness::Lost,
+        _ if mode != Mode::Draining && silence < catalog.settings().repair_delay => Liveness::InGrace,
+        _ => Liveness::Lost,
     }
 }

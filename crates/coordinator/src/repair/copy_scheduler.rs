@@ -1,0 +1,237 @@
+//! Starting copies, most needed first, as fast as the budgets allow.
+//!
+//! A survey's list is only a hint. Each chunk is judged again when its turn comes, so a server's return cancels
+//! whatever hadn't begun, and nothing is lost with a leader but the copies that were under way.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::Handle;
+use protocol::messages::orders::Pace;
+use runtime::Instant;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::budget::{Budget, Transfer};
+use super::disk_snapshot::DiskSnapshot;
+use super::plan::{self, Move};
+use super::priority::{ChunkHealth, Priority};
+use super::scan::Queues;
+use super::{commands, gc};
+use crate::catalog::{Catalog, DiskNumber, Row};
+use crate::service::Leader;
+
+/// A cycle looks at this many chunks, so that it is short even when every disk is busy.
+const CHUNKS_PER_CYCLE: usize = 512;
+const CYCLES_PER_TICK: u32 = 12;
+/// However tight the budget, a copy isn't drawn out for longer, so that a new limit soon takes effect.
+const COPY_PACING_MAX: Duration = Duration::from_secs(4);
+const RETRIES_KEPT_MAX: usize = 1 << 14;
+/// A chunk whose copies keep failing waits up to this many times the usual time between tries.
+const BACKOFF_FACTOR_MAX: u32 = 8;
+
+#[derive(Default)]
+pub struct CopyScheduler {
+    queues: Queues,
+    copying: FxHashSet<Handle>,
+    copies_by_disk: FxHashMap<DiskNumber, u32>,
+    retries: FxHashMap<Handle, Retry>,
+    /// Why chunks were passed over, since the last survey and before it.
+    stuck: [BTreeMap<String, u64>; 2],
+}
+
+struct Retry {
+    failures: u32,
+    retry_at: Instant,
+    target: DiskNumber,
+    reason: String,
+}
+
+struct CopyJob {
+    handle: Handle,
+    row: Row,
+    to: Move,
+    sources: Vec<DiskNumber>,
+    pace: Pace,
+}
+
+enum NextAction {
+    Start(CopyJob),
+    /// Its disks or its budgets are busy.
+    Wait,
+    Reclassify(Priority),
+    Stuck(String),
+    Forget,
+}
+
+/// All that one cycle goes by.
+struct CycleContext<'a> {
+    leader: &'a Leader,
+    catalog: &'a Catalog,
+    snapshot: &'a DiskSnapshot,
+    budget: &'a mut Budget,
+    now: Instant,
+}
+
+impl CopyScheduler {
+    pub fn replace_queues(&mut self, queues: Queues) {
+        if queues.iter().all(|queue| queue.is_empty()) {
+            self.retries.clear();
+            self.stuck = Default::default();
+        }
+        self.queues = queues;
+        self.stuck = [BTreeMap::new(), std::mem::take(&mut self.stuck[0])];
+    }
+
+    pub fn is_copying(&self, handle: Handle) -> bool {
+        self.copying.contains(&handle)
+    }
+
+    pub fn copies_under_way(&self) -> usize {
+        self.copying.len()
+    }
+
+    /// Whether any chunk that lacks a replica is waiting its turn.
+    pub fn has_under_replicated(&self) -> bool {
+        self.queues[..=Priority::UnderReplicated as usize].iter().any(|queue| !queue.is_empty())
+    }
+
+    pub fn stuck(&self) -> impl Iterator<Item = (String, u64)> + use<> {
+        self.stuck[usize::from(self.stuck[0].is_empty())].clone().into_iter()
+    }
+
+    /// Nothing starts while a chunk in greater need is waiting for a disk or for budget.
+    fn choose_jobs(&mut self, cycle: &mut CycleContext, may_rebalance: bool) -> Vec<CopyJob> {
+        let mut jobs = Vec::new();
+        for priority in
+            Priority::ALL.into_iter().filter(|priority| *priority < Priority::RackSpread || may_rebalance)
+        {
+            for _ in 0..self.queues[priority as usize].len().min(CHUNKS_PER_CYCLE) {
+                if self.copying.len() >= cycle.leader.config.repair.concurrent_copies_max
+                    || !cycle.budget.allows_anything(priority == Priority::LastCopy, cycle.now)
+                {
+                    return jobs;
+                }
+                let handle = self.queues[priority as usize].pop_front().expect("they were counted");
+                match self.consider(cycle, handle, priority) {
+                    NextAction::Start(job) => {
+                        self.copying.insert(handle);
+                        job.disks().for_each(|disk| *self.copies_by_disk.entry(disk).or_default() += 1);
+                        jobs.push(job);
+                    }
+                    NextAction::Wait => self.queues[priority as usize].push_back(handle),
+                    NextAction::Reclassify(priority) => self.queues[priority as usize].push_back(handle),
+                    NextAction::Stuck(reason) => *self.stuck[0].entry(reason).or_default() += 1,
+                    NextAction::Forget => {}
+                }
+            }
+            if !self.queues[priority as usize].is_empty() {
+                break;
+            }
+        }
+        jobs
+    }
+
+    fn consider(&self, cycle: &mut CycleContext, handle: Handle, queued_as: Priority) -> NextAction {
+        let CycleContext { leader, catalog, snapshot, now, .. } = *cycle;
+        let Some(row) = catalog.row_of(handle).filter(|_| !self.is_copying(handle)) else {
+            return NextAction::Forget;
+        };
+        let health = ChunkHealth { snapshot, handle, holders: row.holders };
+        let priority = match health.priority() {
+            Some(priority) if priority != queued_as => return NextAction::Reclassify(priority),
+            None if queued_as != Priority::Rebalance => return NextAction::Forget,
+            _ => queued_as,
+        };
+        let retry = self.retries.get(&handle);
+        if let Some(retry) = retry.filter(|retry| now < retry.retry_at) {
+            return NextAction::Stuck(retry.reason.clone());
+        }
+
+        let copies = |disk| self.copies_by_disk.get(&disk).copied().unwrap_or(0);
+        let has_slot = |disk| copies(disk) < leader.config.repair.copies_per_disk_max;
+        let to = if priority == Priority::Rebalance {
+            // One at a time, or a taker would be overfilled before the table showed it.
+            match plan::find_move(catalog, &health, row, |target| copies(target) == 0) {
+                None if plan::find_move(catalog, &health, row, |_| true).is_some() => {
+                    return NextAction::Wait;
+                }
+                None => return NextAction::Forget,
+                found => found,
+            }
+        } else {
+            plan::choose_move(catalog, &leader.registry.read(), &health, priority, retry.map(|it| it.target))
+        };
+        let Some(to) = to else { return NextAction::Stuck(commands::NO_TARGET.to_owned()) };
+
+        let sources = plan::sources(&health);
+        let (from, into) = (snapshot.status(sources[0]).location, snapshot.status(to.target).location);
+        let transfer = Transfer { from, to: Some(into), urgent: priority == Priority::LastCopy };
+        if !has_slot(sources[0]) || !has_slot(to.target) || !cycle.budget.allows(&transfer, now) {
+            return NextAction::Wait;
+        }
+        let bytes = row.digest().length.into();
+        cycle.budget.spend(&transfer, bytes, now);
+        let pace = Pace::SpreadOver(cycle.budget.time_for(&transfer, bytes).min(COPY_PACING_MAX));
+        NextAction::Start(CopyJob { handle, row: *row, to, sources, pace })
+    }
+
+    fn finish(&mut self, job: &CopyJob, outcome: Result<(), String>, retry_interval: Duration) {
+        self.copying.remove(&job.handle);
+        job.disks().for_each(|disk| *self.copies_by_disk.entry(disk).or_default() -= 1);
+        let failures = self.retries.remove(&job.handle).map_or(0, |retry| retry.failures);
+        let Err(reason) = outcome else {
+            // It may need another.
+            return self.queues[Priority::UnderReplicated as usize].push_back(job.handle);
+        };
+        if self.retries.len() >= RETRIES_KEPT_MAX {
+            self.retries.clear();
+        }
+        let wait = (retry_interval / 8 * (1 << failures.min(16))).min(retry_interval * BACKOFF_FACTOR_MAX);
+        let retry =
+            Retry { failures: failures + 1, retry_at: runtime::now() + wait, target: job.to.target, reason };
+        self.retries.insert(job.handle, retry);
+    }
+}
+
+impl CopyJob {
+    fn disks(&self) -> impl Iterator<Item = DiskNumber> + use<> {
+        [self.sources[0], self.to.target].into_iter()
+    }
+
+    async fn run(self, leader: Arc<Leader>) {
+        let Self { handle, row, to, .. } = self;
+        let outcome = commands::copy(&leader, handle, row.version, to, &self.sources, self.pace).await;
+        if let (Ok(()), Some(replaced)) = (&outcome, to.replaces) {
+            gc::discard_replicas(&leader, replaced, &[handle]).await;
+        }
+        let outcome = outcome.map_err(|error| error.to_string());
+        leader.repair.scheduler.lock().finish(&self, outcome, leader.config.repair.retry_interval);
+        leader.repair.scheduler_changed.notify_one();
+    }
+}
+
+pub async fn scheduler_loop(leader: Arc<Leader>) {
+    let repair = &leader.repair;
+    loop {
+        if repair.scheduler.lock().queues.iter().all(|queue| queue.is_empty()) {
+            repair.scheduler_changed.notified().await;
+            continue;
+        }
+        let (catalog, snapshot) = repair.cached_snapshot(&leader);
+        // A returning disk may have the very replica that a chunk would be copied for.
+        let may_rebalance = !repair.audits.lock().has_first_pass_pending();
+        let jobs = {
+            let (mut work, mut budget) = (repair.scheduler.lock(), repair.budget.lock());
+            budget.limits = catalog.limits();
+            let (leader, catalog, snapshot, now) = (&*leader, &catalog, &*snapshot, runtime::now());
+            work.choose_jobs(
+                &mut CycleContext { leader, catalog, snapshot, budget: &mut budget, now },
+                may_rebalance,
+            )
+        };
+        drop(catalog);
+        jobs.into_iter().for_each(|job| leader.spawn(job.run(leader.clone())));
+        runtime::sleep(leader.config.repair.tick_interval / CYCLES_PER_TICK).await;
+    }
+}

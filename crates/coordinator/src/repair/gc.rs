@@ -1,0 +1,75 @@
+//! Garbage collection: discarding orphan and excess replicas, once that is safe (S20).
+
+use std::sync::Arc;
+
+use protocol::Handle;
+
+use super::budget::Transfer;
+use super::commands;
+use super::disk_snapshot::{DiskSnapshot, Liveness};
+use super::priority::ChunkHealth;
+use crate::catalog::{Catalog, DiskNumber, Housekeeping, ReplicaState};
+use crate::service::Leader;
+
+/// A disk is told to delete at most this much at once.
+pub const DISCARD_BATCH_BYTES: u32 = 256 << 20;
+/// Deleting this many bytes takes as much of the budget as copying one.
+const DELETIONS_PER_COPY: u64 = 3;
+
+/// Freeing blocks holds up a disk's syncs, and a server that returns after a repair has all of its own to free.
+pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Handle]) {
+    let (catalog, snapshot) = leader.repair.cached_snapshot(leader);
+    let excess_bytes = |handle: &Handle| match catalog.classify_replica(disk, *handle) {
+        ReplicaState::Excess(row) if can_discard(leader, &catalog, &snapshot, disk, *handle) => {
+            row.digest().length.into()
+        }
+        _ => 0,
+    };
+    let bytes: u64 = unwanted.iter().map(excess_bytes).sum();
+    drop(catalog);
+    // A full cluster has no appends, so this never keeps it full.
+    if bytes > 0 && leader.repair.budget.lock().yielded_to().is_some() {
+        let transfer = Transfer { from: snapshot.status(disk).location, to: None, urgent: false };
+        leader.repair.wait_for_budget(leader, &transfer, bytes / DELETIONS_PER_COPY).await;
+    }
+}
+
+/// Has a disk discard those of these replicas that can safely go. Returns whether that was all of them.
+pub async fn discard_replicas(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[Handle]) -> bool {
+    if unwanted.is_empty() {
+        return true;
+    }
+    let (catalog, snapshot) = leader.repair.cached_snapshot(leader);
+    let can_discard = |handle: &Handle| {
+        snapshot.status(disk).liveness.is_up() && can_discard(leader, &catalog, &snapshot, disk, *handle)
+    };
+    let handles: Vec<_> = unwanted.iter().copied().filter(can_discard).collect();
+    drop(catalog);
+    let is_all = handles.len() == unwanted.len();
+    let is_done = !handles.is_empty()
+        && commands::discard(leader, Housekeeping::InvalidateReplicas { disk, handles }).await.is_ok();
+    if !(is_all && is_done) {
+        leader.repair.audits.lock().request_audit(disk);
+    }
+    is_all && is_done
+}
+
+/// The catalog asks for three holders. This asks more: that they are up, aren't known to be damaged, and have been
+/// audited since they last started, and so aren't old images.
+fn can_discard(
+    leader: &Leader,
+    catalog: &Catalog,
+    snapshot: &DiskSnapshot,
+    disk: DiskNumber,
+    handle: Handle,
+) -> bool {
+    match catalog.classify_replica(disk, handle) {
+        ReplicaState::Deleted | ReplicaState::Unknown => true,
+        ReplicaState::Undecided | ReplicaState::Counted(_) => false,
+        ReplicaState::Excess(row) => {
+            let audits = leader.repair.audits.lock();
+            ChunkHealth { snapshot, handle, holders: row.holders }.holder_liveness()[2] <= Liveness::Draining
+                && row.holders.iter().all(|holder| audits.is_verified(holder, catalog.incarnation_of(holder)))
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What a chunk needs, and which of its holders should make way. Values in, values out.
+
+use protocol::Handle;
+
+use super::disk_snapshot::{DiskSnapshot, Liveness};
+use crate::catalog::{DiskNumber, Holders};
+
+/// A move for balance must leave the giver fuller than the taker by this factor, so that none is ever undone.
+const REBALANCE_HYSTERESIS: f64 = 1.05;
+
+/// In order of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// One more failure could lose it, so it gets no grace period.
+    LastCopy,
+    UnderReplicated,
+    Drain,
+    /// It is in fewer racks than it could be.
+    RackSpread,
+    Rebalance,
+}
+
+impl Priority {
+    pub const ALL: [Self; 5] =
+        [Self::LastCopy, Self::UnderReplicated, Self::Drain, Self::RackSpread, Self::Rebalance];
+}
+
+/// A chunk's holders, in the light of the fleet.
+#[derive(Clone, Copy)]
+pub struct ChunkHealth<'a> {
+    pub snapshot: &'a DiskSnapshot,
+    pub handle: Handle,
+    pub holders: Holders,
+}
+
+impl ChunkHealth<'_> {
+    /// How a holder stands for this chunk. A damaged replica is as good as lost.
+    pub fn liveness(&self, disk: DiskNumber) -> Liveness {
+        let liveness = self.snapshot.status(disk).liveness;
+        if self.snapshot.is_damaged(self.handle, disk) { liveness.max(Liveness::Lost) } else { liveness }
+    }
+
+    /// Best first. A vacancy counts as a destroyed holder.
+    pub fn holder_liveness(&self) -> [Liveness; 3] {
+        let mut holder_liveness = [Liveness::Destroyed; 3];
+        holder_liveness.iter_mut().zip(self.holders.iter()).for_each(|(it, disk)| *it = self.liveness(disk));
+        holder_liveness.sort_unstable();
+        holder_liveness
+    }
+
+    pub fn priority(&self) -> Option<Priority> {
+        use Liveness::{Draining, InGrace, Lost, Unknown, Up};
+        match self.holder_liveness() {
+            [Up, Up, Up] => (racks(self.snapshot, self.holders.iter()) < self.snapshot.racks)
+                .then_some(Priority::RackSpread),
+            [Up | Draining, second, third] if second >= InGrace && third >= InGrace => {
+                Some(Priority::LastCopy)
+            }
+            [Up | Draining, _, third] if third >= Lost => Some(Priority::UnderReplicated),
+            holder_liveness @ [Up | Draining, ..] => {
+                holder_liveness.contains(&Draining).then_some(Priority::Drain)
+            }
+            [Unknown, ..] => None,
+            // Damaged replicas may still have a whole chunk between them.
+            _ => self
+                .holders
+                .iter()
+                .any(|disk| self.snapshot.status(disk).liveness.is_up())
+                .then_some(Priority::LastCopy),
+        }
+    }
+
+    /// The holder that a new one should replace, or `None` if there is a vacancy.
+    pub fn holder_to_replace(&self) -> Option<DiskNumber> {
+        if self.holder_liveness()[2] == Liveness::Destroyed {
+            return None;
+        }
+        // One that is away may be back in a moment, but one that is draining has to go.
+        let rank = |disk: &DiskNumber| {
+            let liveness = self.liveness(*disk);
+            let must_go = liveness == Liveness::Draining && self.holder_liveness()[1].is_up();
+            (liveness >= Liveness::Lost, must_go, liveness, racks(self.snapshot, self.without(Some(*disk))))
+        };
+        self.holders.iter().max_by_key(rank)
+    }
+
+    /// The holders that stay if `outgoing` goes.
+    pub fn without(
+        &self,
+        replaced: Option<DiskNumber>,
+    ) -> impl Iterator<Item = DiskNumber> + Clone + use<'_> {
+        let stays = move |disk: &DiskNumber| {
+            Some(*disk) != replaced && self.snapshot.status(*disk).liveness != Liveness::Destroyed
+        };
+        self.holders.iter().filter(stays)
+    }
+
+    /// The racks that the chunk would be in after a swap, or `None` if two holders would share a server.
+    fn racks_after(&self, replaced: Option<DiskNumber>, incoming: DiskNumber) -> Option<usize> {
+        let server = |disk| self.snapshot.status(disk).location.server;
+        let is_apart = self.without(replaced).all(|disk| server(disk) != server(incoming));
+        is_apart.then(|| racks(self.snapshot, self.without(replaced).chain([incoming])))
+    }
+
+    pub fn gains_rack(&self, replaced: Option<DiskNumber>, incoming: DiskNumber) -> bool {
+        self.racks_after(replaced, incoming) > Some(racks(self.snapshot, self.holders.iter()))
+    }
+
+    /// Whether a replica that has turned up on `disk` would leave the chunk better off, in place of `outgoing`.
+    pub fn is_improved_by(&self, disk: DiskNumber, replaced: Option<DiskNumber>) -> bool {
+        let replaced_liveness = replaced.map_or(Liveness::Destroyed, |replaced| self.liveness(replaced));
+        let liveness = self.liveness(disk);
+        let is_better =
+            liveness.is_up() && liveness < replaced_liveness && self.racks_after(replaced, disk).is_some();
+        is_better || (liveness == Liveness::Up && self.gains_rack(replaced, disk))
+    }
+
+    /// The fullest holder that could give its replica to `taker`, without costing the chunk a rack.
+    pub fn rebalance_source(
+        &self,
+        target: DiskNumber,
+        bytes: u32,
+        held: impl Fn(DiskNumber) -> u64,
+    ) -> Option<DiskNumber> {
+        let fullness =
+            |disk, change: f64| (held(disk) as f64 + change) / self.snapshot.status(disk).total_bytes as f64;
+        let can_move_from = |source: &DiskNumber| {
+            self.snapshot.status(*source).total_bytes > 0
+                && !self.snapshot.status(*source).in_maintenance
+                && fullness(*source, -f64::from(bytes))
+                    >= fullness(target, bytes.into()) * REBALANCE_HYSTERESIS
+                && self.racks_after(Some(*source), target) >= Some(racks(self.snapshot, self.holders.iter()))
+        };
+        let is_movable = self.holder_liveness() == [Liveness::Up; 3] && !self.holders.contains(target);
+        let sources = self.holders.iter().filter(|source| is_movable && can_move_from(source));
+        sources.max_by(|a, b| fullness(*a, 0.0).total_cmp(&fullness(*b, 0.0)))
+    }
+}
+
+fn racks(snapshot: &DiskSnapshot, disks: impl Iterator<Item = DiskNumber> + Clone) -> usize {
+    let racks = disks.map(|disk| snapshot.status(disk).location.rack);
+    racks.clone().enumerate().filter(|(nth, rack)| !racks.clone().take(*nth).any(|it| it == *rack)).count()
+}

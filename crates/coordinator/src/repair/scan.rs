@@ -1,0 +1,186 @@
+//! Going through the whole table for chunks that need work: on a clone, and off the threads that serve leases.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::Handle;
+use protocol::messages::housekeeping::ReplicationStats;
+
+use super::disk_snapshot::{DiskSnapshot, DiskStatus, Liveness};
+use super::priority::{ChunkHealth, Priority};
+use super::{SCAN_PAUSE_FACTOR, plan, propose};
+use crate::catalog::{Catalog, Housekeeping, Row};
+use crate::service::Leader;
+
+/// With nothing known to be wrong, the table is scanned only once in this many cycles.
+const IDLE_CYCLES_PER_SCAN: u32 = 60;
+const TICKS_PER_CYCLE: u32 = 2;
+/// About this many chunks are considered for a move to a newcomer, however many there are.
+const REBALANCE_SAMPLE_CHUNKS: u64 = 1 << 14;
+/// An operator gets the last census if a new one takes longer than this.
+const REPLICATION_SCAN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// By [`Priority`].
+pub type Queues = [VecDeque<Handle>; Priority::ALL.len()];
+
+#[derive(Default)]
+pub struct ReplicationScan {
+    pub replication: ReplicationStats,
+    pub queues: Queues,
+}
+
+impl ReplicationScan {
+    pub fn of(catalog: &Catalog, snapshot: &DiskSnapshot, queued_max: usize) -> Self {
+        let mut scan = Self::default();
+        let mut offered = [0; Priority::ALL.len()];
+        let stride = catalog.table().total().chunks.div_ceil(REBALANCE_SAMPLE_CHUNKS).max(1);
+        let phase = runtime::random_below(stride);
+        let healthy_rack = |status: &DiskStatus| {
+            (status.liveness == Liveness::Up && !status.has_damage).then_some(status.location.rack)
+        };
+        let healthy_racks: Vec<_> = snapshot.statuses.iter().map(healthy_rack).collect();
+        for (file, rows) in catalog.table().pages() {
+            for row in rows {
+                scan.replication.chunks += 1;
+                let is_sampled =
+                    !snapshot.underfilled.is_empty() && scan.replication.chunks % stride == phase;
+                if !is_sampled && is_healthy_fast_path(&healthy_racks, row) {
+                    continue;
+                }
+                let health = ChunkHealth { snapshot, handle: row.handle(file), holders: row.holders };
+                let mut priority = health.priority();
+                scan.count(&health, priority);
+                if priority.is_none() && is_sampled {
+                    priority = plan::find_move(catalog, &health, row, |_| true).map(|_| Priority::Rebalance);
+                }
+                if let Some(priority) = priority.filter(|_| !catalog.is_provisional(health.handle)) {
+                    offered[priority as usize] += 1;
+                    reservoir_sample(
+                        &mut scan.queues[priority as usize],
+                        health.handle,
+                        offered[priority as usize],
+                        queued_max,
+                    );
+                }
+            }
+        }
+        scan
+    }
+
+    fn count(&mut self, health: &ChunkHealth, priority: Option<Priority>) {
+        let (replication, holder_liveness) = (&mut self.replication, health.holder_liveness());
+        let up = holder_liveness.iter().filter(|liveness| liveness.is_up()).count();
+        replication.under_replicated += u64::from(up < 3);
+        replication.one_copy += u64::from(up == 1);
+        replication.unavailable += u64::from(up == 0);
+        replication.in_grace += u64::from(up < 3 && up > 0 && priority.is_none());
+        replication.to_drain += u64::from(holder_liveness.contains(&Liveness::Draining));
+        replication.to_spread += u64::from(priority == Some(Priority::RackSpread));
+    }
+}
+
+/// Three sound disks in three racks. That is nearly every chunk, and far quicker to see than its [`ChunkHealth`].
+fn is_healthy_fast_path(healthy_racks: &[Option<u64>], row: &Row) -> bool {
+    let mut racks = row.holders.iter().filter_map(|disk| *healthy_racks.get(disk.index())?);
+    matches!([racks.next(), racks.next(), racks.next()], [Some(a), Some(b), Some(c)] if a != b && b != c && a != c)
+}
+
+/// Keeps a random sample, in random order. In the table's order, long runs of chunks share their three disks.
+fn reservoir_sample(queue: &mut VecDeque<Handle>, handle: Handle, offered: u64, queued_max: usize) {
+    let nth = runtime::random_below(offered) as usize;
+    if queue.len() < queued_max {
+        queue.push_back(handle);
+        let last = queue.len() - 1;
+        queue.swap(nth, last);
+    } else if let Some(place) = queue.get_mut(nth) {
+        *place = handle;
+    }
+}
+
+pub async fn scan_loop(leader: Arc<Leader>) {
+    let (repair, config) = (&leader.repair, &leader.config.repair);
+    // The racks that there were at the last scan, if it found nothing to do.
+    let mut idle_with_racks = None;
+    for cycle in 0.. {
+        let (began, asked) = (runtime::now(), *repair.scan_requests.borrow());
+        let (catalog, snapshot) = repair.fresh_snapshot(&leader);
+        let is_fully_replicated = is_fully_replicated(&catalog, &snapshot);
+        let scan = if is_fully_replicated
+            && idle_with_racks == Some(snapshot.racks)
+            && cycle % IDLE_CYCLES_PER_SCAN != 0
+        {
+            let replication =
+                ReplicationStats { chunks: catalog.table().total().chunks, ..ReplicationStats::default() };
+            ReplicationScan { replication, ..ReplicationScan::default() }
+        } else {
+            if is_fully_replicated {
+                // That is all that most who ask want to know, and they needn't wait for a scan to hear it.
+                let replication = ReplicationStats {
+                    chunks: catalog.table().total().chunks,
+                    ..ReplicationStats::default()
+                };
+                repair
+                    .replication
+                    .send_if_modified(|last| last.is_none() && last.replace((0, replication)).is_none());
+            }
+            let (catalog, snapshot, queued_max) =
+                (catalog.clone(), snapshot.clone(), config.queued_chunks_max);
+            runtime::on_disk_thread(async move { ReplicationScan::of(&catalog, &snapshot, queued_max) }).await
+        };
+        let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
+        idle_with_racks = (is_fully_replicated && scan.replication.to_spread == 0).then_some(snapshot.racks);
+        let is_balanced =
+            scan.replication.under_replicated == 0 && scan.queues.iter().all(VecDeque::is_empty);
+        repair.scheduler.lock().replace_queues(scan.queues);
+        repair.scheduler_changed.notify_one();
+        repair.replication.send_replace(Some((asked, scan.replication)));
+        if is_balanced {
+            finish_rebalance(&leader, &catalog, &snapshot).await;
+        }
+        drop((catalog, snapshot));
+
+        runtime::sleep(pause).await;
+        let mut asking = repair.scan_requests.subscribe();
+        let _ = runtime::timeout(config.tick_interval * TICKS_PER_CYCLE, asking.wait_for(|now| *now > asked))
+            .await;
+    }
+}
+
+/// Whether every chunk can be seen to have three good holders, and no lease is adding any that need spreading,
+/// without looking at the table.
+fn is_fully_replicated(catalog: &Catalog, snapshot: &DiskSnapshot) -> bool {
+    let is_fine =
+        |disk| snapshot.status(disk).liveness == Liveness::Up || catalog.table().usage_of(disk).chunks == 0;
+    catalog.table().short_of_holders().is_empty()
+        && catalog.leases().all(|grant| catalog.rack_count(grant) >= snapshot.racks)
+        && snapshot.damaged.is_empty()
+        && snapshot.underfilled.is_empty()
+        && catalog.disks().all(|(disk, _)| is_fine(disk))
+}
+
+async fn finish_rebalance(leader: &Arc<Leader>, catalog: &Catalog, snapshot: &DiskSnapshot) {
+    let new_disks: Vec<_> =
+        catalog.disks().map(|(disk, _)| disk).filter(|it| catalog.is_awaiting_rebalance(*it)).collect();
+    let was_considered = |disk: &_| {
+        let status = snapshot.status(*disk);
+        status.total_bytes > 0 || status.liveness >= Liveness::InGrace
+    };
+    if let Some(last) = new_disks.last().filter(|_| new_disks.iter().all(was_considered)) {
+        let _ = propose(leader, Housekeeping::SetRebalancedThrough(Some(*last))).await;
+    }
+}
+
+/// A census begun after this call, or the last one if the table is so large that a new one takes long.
+pub async fn replication(leader: &Leader) -> ReplicationStats {
+    let mut ours = 0;
+    leader.repair.scan_requests.send_modify(|asked| {
+        *asked += 1;
+        ours = *asked;
+    });
+    let mut latest = leader.repair.replication.subscribe();
+    let is_fresh = |latest: &Option<(u64, ReplicationStats)>| latest.is_some_and(|(asked, _)| asked >= ours);
+    let _ = runtime::timeout(REPLICATION_SCAN_TIMEOUT, latest.wait_for(is_fresh)).await;
+    let latest = *latest.wait_for(Option::is_some).await.expect("the leader keeps the sender");
+    latest.expect("it was waited for").1
+}
