@@ -133,9 +133,9 @@ Each bug now has a scripted test, and a plant that undoes its fix, so `cargo xta
 |---|---|---|---|
 | A late retry of a creation brings a removed file back | 591 | `create-without-a-nonce` | `a_late_retry_of_a_creation_does_not_bring_a_removed_file_back` |
 | Two coordinators on old images vouch for each other (S18) | 1122 | `count-every-restarted-member` | `four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_image` |
-| A disk that failed to open is never tried again | 9, 200 | `never-reopen-a-disk` | `a_disk_that_fails_to_open_is_tried_again_for_its_testimony` |
+| A disk that failed to open is never tried again | 9, 200 | `never-reopen-a-disk` | `a_disk_that_fails_to_open_is_tried_again_for_its_report` |
 | A lease that took nothing has a successor | 55 and 7 more | `renew-an-unused-lease` | `an_idle_file_is_not_handed_from_lease_to_lease_for_ever` |
-| An audit stops at its first page | 4 and 8 more | `audit-one-page` | `disks_that_each_have_more_than_a_page_of_surplus_do_not_wait_for_each_other` |
+| An audit stops at its first page | 4 and 8 more | `audit-one-page` | `disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each_other` |
 | A holder that has confirmed a seal is never asked again | 819 | `trust-a-confirmation-for-ever` | `a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rotted` |
 | A trim drops a short chunk, and so passes the offset that it was to keep | 497, 655, 1226 | `trim-by-a-chunks-length` | `a_trim_keeps_a_short_chunk_whose_range_holds_the_offset_to_keep` |
 | Two new disks that register one after the other replace no old one | 3363 | `forget-how-many-disks` | `new_disks_that_turn_up_one_at_a_time_replace_the_old_ones_once_all_are_there` |

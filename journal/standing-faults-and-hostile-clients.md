@@ -22,7 +22,7 @@ Bad sectors do stand through the first calm, since they count as losses, just as
 
 ## Do they bite?
 
-These are the tests of `testing/sim/tests/endurance.rs`, on the code before its fixes.
+These are the tests of `testing/sim/tests/permanent_faults_and_attacks.rs`, on the code before its fixes.
 
 | Fault or attack | What failed |
 |---|---|

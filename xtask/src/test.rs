@@ -103,7 +103,8 @@ fn run_stage(workspace: &Workspace, stage: Stage, arguments: &[String]) -> Resul
                 .run()?;
         }
         Stage::Scale => {
-            let scale = "scale table --chunks 20000 --stand-ins 120 --coordinators 3 leader wipe".split(' ');
+            let scale =
+                "scale table --chunks 20000 --fake-servers 120 --coordinators 3 leader wipe".split(' ');
             cmd!(sh, "cargo run --locked --package tallyfs-lab -- {scale...}").run()?;
         }
     }

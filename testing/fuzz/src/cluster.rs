@@ -37,12 +37,12 @@ pub fn addr(machine: &Machine) -> Addr {
     format!("{}:1", machine.name()).into()
 }
 
-pub fn coordinator_config(listen: Addr, dir: PathBuf) -> coordinator::StartOptions {
+pub fn coordinator_options(listen: Addr, dir: PathBuf) -> coordinator::StartOptions {
     let config = coordinator::Config::default();
     coordinator::StartOptions { listen, advertise: None, dir, peers: Vec::new(), credentials: None, config }
 }
 
-pub fn server_config(listen: Addr, dir: PathBuf, coordinator: Addr) -> chunkserver::StartOptions {
+pub fn server_options(listen: Addr, dir: PathBuf, coordinator: Addr) -> chunkserver::StartOptions {
     let (rack, disks, coordinators) = ("rack".to_owned(), vec![dir], vec![coordinator]);
     let config = chunkserver::Config::default();
     chunkserver::StartOptions {
@@ -57,7 +57,7 @@ pub fn server_config(listen: Addr, dir: PathBuf, coordinator: Addr) -> chunkserv
 }
 
 /// Founds the cluster, and waits for its chunkservers.
-pub async fn found(coordinator: Addr, chunk_bytes: u32, servers: usize) -> Client {
+pub async fn init_cluster(coordinator: Addr, chunk_bytes: u32, servers: usize) -> Client {
     let settings = Settings { chunk_size: chunk_bytes.try_into().unwrap(), ..Settings::default() };
     while coordinator::init(std::slice::from_ref(&coordinator), settings.clone(), None).await.is_err() {
         runtime::sleep(POLL_INTERVAL).await;
@@ -70,10 +70,10 @@ pub async fn found(coordinator: Addr, chunk_bytes: u32, servers: usize) -> Clien
 }
 
 impl Cluster {
-    pub async fn start(world: &World, tune: impl FnOnce(&mut coordinator::Config)) -> Self {
+    pub async fn start(world: &World, configure: impl FnOnce(&mut coordinator::Config)) -> Self {
         let (coordinator, running) = (world.machine("coordinator"), Rc::new(RefCell::new(Weak::new())));
-        let (mut options, started) = (coordinator_config(addr(&coordinator), DATA.into()), running.clone());
-        tune(&mut options.config);
+        let (mut options, started) = (coordinator_options(addr(&coordinator), DATA.into()), running.clone());
+        configure(&mut options.config);
         coordinator.spawn(async move {
             let member = Rc::new(Coordinator::start(options).await.unwrap());
             started.replace(Rc::downgrade(&member));
@@ -81,7 +81,7 @@ impl Cluster {
         });
         let servers: Vec<_> = (0..4).map(|nth| world.machine(&format!("server{nth}"))).collect();
         servers.iter().for_each(|server| start_server(server, &coordinator));
-        let client = found(addr(&coordinator), CHUNK_BYTES, servers.len()).await;
+        let client = init_cluster(addr(&coordinator), CHUNK_BYTES, servers.len()).await;
         Self { coordinator, servers, client, running }
     }
 
@@ -113,7 +113,7 @@ pub async fn drain(mut reader: Reader, records: &mut Vec<Record>) -> Result<(), 
 }
 
 fn start_server(machine: &Machine, coordinator: &Machine) {
-    let options = server_config(addr(machine), DATA.into(), addr(coordinator));
+    let options = server_options(addr(machine), DATA.into(), addr(coordinator));
     machine.spawn(async move {
         let _running = Chunkserver::start(options).await;
         pending::<()>().await;

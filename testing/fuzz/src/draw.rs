@@ -1,7 +1,7 @@
 //! Drawing a value of any type that has `Deserialize` from the fuzzer's bytes.
 //!
 //! So a new message, command or field is fuzzed as soon as it compiles, and no shipped crate derives anything for
-//! fuzzing's sake. Random ids would name nothing, so most values are taken from those that are [`Known`].
+//! fuzzing's sake. Random ids would name nothing, so most values are taken from those that are [`KnownValues`].
 
 use std::any::type_name;
 
@@ -14,12 +14,12 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visit
 
 /// Values that mean something in the state at hand, encoded, by the name of their type.
 #[derive(Default)]
-pub struct Known {
+pub struct KnownValues {
     values: FxHashMap<&'static str, Vec<Vec<u8>>>,
     closed: Vec<&'static str>,
 }
 
-impl Known {
+impl KnownValues {
     pub fn add<T: Serialize>(&mut self, values: impl IntoIterator<Item = T>) {
         for value in values {
             self.values.entry(type_name::<T>()).or_default().push(postcard::to_stdvec(&value).unwrap());
@@ -46,7 +46,7 @@ impl<'a> Input<'a> {
     }
 
     /// `None` if the type turns down what was drawn.
-    pub fn draw<T: DeserializeOwned>(&mut self, known: &Known) -> Option<T> {
+    pub fn draw<T: DeserializeOwned>(&mut self, known: &KnownValues) -> Option<T> {
         let mut source = Source { bytes: Unstructured::new(self.0), known };
         let value = source.value(std::marker::PhantomData);
         self.0 = &self.0[self.0.len() - source.bytes.len()..];
@@ -55,18 +55,18 @@ impl<'a> Input<'a> {
 
     /// For a type that takes whatever is drawn, and has no use for known values.
     pub fn any<T: DeserializeOwned>(&mut self) -> T {
-        self.draw(&Known::default()).expect("the type takes any value")
+        self.draw(&KnownValues::default()).expect("the type takes any value")
     }
 
     /// Like [`draw`](Self::draw), but it tries again until the input runs out.
-    pub fn next<T: DeserializeOwned>(&mut self, known: &Known) -> Option<T> {
+    pub fn next<T: DeserializeOwned>(&mut self, known: &KnownValues) -> Option<T> {
         std::iter::from_fn(|| (!self.0.is_empty()).then(|| self.draw(known))).flatten().next()
     }
 }
 
 struct Source<'a> {
     bytes: Unstructured<'a>,
-    known: &'a Known,
+    known: &'a KnownValues,
 }
 
 impl<'a> Source<'a> {

@@ -1,23 +1,23 @@
 //! Runs scenarios of load and faults on real processes, and checks every promise. See `docs/internals/lab.md`.
 //!
 //! A [`scenario`] is played by [`clients`] against a [`rig`], while [`faults`] strike it. The clients write a
-//! [`history`], [`watch`] adds what is on the disks, and [`check`] and [`metrics`] judge the two for the [`report`].
+//! [`history`], [`observe`] adds what is on the disks, and [`check`] and [`metrics`] judge the two for the [`report`].
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
-pub mod ballast;
 pub mod check;
 pub mod clients;
 pub mod faults;
 pub mod history;
 pub mod metrics;
-pub mod mix;
+pub mod observe;
+pub mod random_scenario;
 pub mod remote;
 pub mod report;
-mod retire;
+mod retention;
 pub mod rig;
 pub mod run;
 pub mod scale;
 pub mod scenario;
 pub mod supervise;
-pub mod watch;
+pub mod synthetic;

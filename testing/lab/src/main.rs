@@ -9,12 +9,12 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use protocol::Addr;
-use tallyfs_lab::ballast::stand_in;
 use tallyfs_lab::clients::{Share, worker};
 use tallyfs_lab::report::Report;
 use tallyfs_lab::rig::{SkippedSyncs, workspace};
 use tallyfs_lab::scenario::{Place, Scenario};
-use tallyfs_lab::{mix, remote, run, scale, supervise};
+use tallyfs_lab::synthetic::fake_chunkserver;
+use tallyfs_lab::{random_scenario, remote, run, scale, supervise};
 
 /// Runs scenarios of load and faults on real processes, and checks every promise.
 ///
@@ -48,7 +48,7 @@ enum Cli {
     #[command(hide = true)]
     Work { orders: PathBuf },
     #[command(hide = true)]
-    StandIn { orders: String },
+    FakeChunkservers { orders: String },
     #[command(hide = true)]
     Sweep { dirs: Vec<PathBuf> },
 }
@@ -157,7 +157,7 @@ fn main() -> ExitCode {
         Cli::Run(args) => args.output.show(&args.scenario, args.run()),
         Cli::Soak(args) => args.soak(),
         Cli::Mix { seed, duration_s } => {
-            print!("{}", mix::scenario(seed, duration_s));
+            print!("{}", random_scenario::scenario(seed, duration_s));
             Ok(true)
         }
         Cli::Load(args) => args.load(),
@@ -171,7 +171,7 @@ fn main() -> ExitCode {
         }
         Cli::Build(machine) => machine.binary().map(|path| println!("{}", path.display())).map(|()| true),
         Cli::Work { orders } => worker::work(&orders).map(|()| true),
-        Cli::StandIn { orders } => stand_in::serve(&orders).map(|()| true),
+        Cli::FakeChunkservers { orders } => fake_chunkserver::serve(&orders).map(|()| true),
         Cli::Sweep { dirs } => {
             workspace::sweep(&dirs);
             Ok(true)
@@ -271,7 +271,7 @@ impl SoakArgs {
         for seed in (self.seed..).take_while(|_| began.elapsed().as_secs_f64() < self.minutes * 60.0) {
             let dir = self.report.join(format!("mix-{seed}"));
             std::fs::create_dir_all(&dir).with_context(|| format!("can't create {}", dir.display()))?;
-            std::fs::write(dir.join("scenario.toml"), mix::scenario(seed, self.duration_s))?;
+            std::fs::write(dir.join("scenario.toml"), random_scenario::scenario(seed, self.duration_s))?;
             let mut run = Command::new("/proc/self/exe");
             run.arg("run").arg(dir.join("scenario.toml")).arg("--json").arg("--report").arg(&dir);
             run.arg("--tallyfs").arg(&binary).arg("--dir").arg(self.machine.dir());

@@ -26,8 +26,8 @@ impl Repairs {
     fn seconds(&self, window_s: &Range<f64>) -> f64 {
         let last_short = self.lacking.iter().rposition(|(at, lacking)| window_s.contains(at) && *lacking > 0);
         let since =
-            last_short.unwrap_or_else(|| self.lacking.partition_point(|census| census.0 < window_s.start));
-        match self.lacking[since..].iter().position(|census| census.1 == 0) {
+            last_short.unwrap_or_else(|| self.lacking.partition_point(|sample| sample.0 < window_s.start));
+        match self.lacking[since..].iter().position(|sample| sample.1 == 0) {
             Some(0) => 0.0,
             Some(later) => self.lacking[since + later].0 - window_s.start,
             None => f64::INFINITY,

@@ -11,13 +11,13 @@ use protocol::messages::admin::Status;
 use tokio::runtime::Runtime;
 
 use crate::check::{self, Breach, Evidence};
-use crate::clients::{self, Crew, Names, Share};
+use crate::clients::{self, FileNames, Share, WorkerPool};
 use crate::history::{HistoryFile, Recorder, Tape};
-use crate::report::{Report, Surroundings};
-use crate::retire::Retirer;
+use crate::observe::{Inspector, evidence};
+use crate::report::{Report, RunContext};
+use crate::retention::RetentionTask;
 use crate::rig::workspace::Workspace;
 use crate::scenario::Scenario;
-use crate::watch::{Scout, survey};
 
 /// Plays one share of the clients. The wall clock is read once, to start together; after that it may do anything.
 pub fn load(
@@ -34,26 +34,26 @@ pub fn load(
         );
     }
     let space = Workspace::create(&std::env::temp_dir(), false)?;
-    let (tokio, client) = (Runtime::new()?, Scout::new(cluster.clone()).client);
-    let (sets, own_tape) = (Names::of_every_set(scenario, root), space.dirs.scratch.join("lab.tape"));
+    let (tokio, client) = (Runtime::new()?, Inspector::new(cluster.clone()).client);
+    let (sets, own_tape) = (FileNames::of_every_set(scenario, root), space.dirs.scratch.join("lab.tape"));
     let recorder = Recorder::create(&own_tape)?;
     tokio.block_on(clients::preload(scenario, &sets, share, &client, &recorder))?;
-    let crew = Crew::new(scenario, share, root, &space.dirs.scratch)?;
-    crew.assemble(cluster)?;
+    let worker_pool = WorkerPool::new(scenario, share, root, &space.dirs.scratch)?;
+    worker_pool.start_workers(cluster)?;
     let wait = start_at.map(|at| at.duration_since(SystemTime::now())).transpose();
-    let clock = crew.start_clock(
+    let clock = worker_pool.start_clock(
         wait.context("--start-at had passed before the clients were ready")?.unwrap_or_default(),
     );
-    let retirer = Retirer {
+    let retention = RetentionTask {
         client: &client,
         recorder: &recorder,
         payloads: &Payloads::new(scenario.seed),
         clock,
         share,
     };
-    tokio.block_on(retirer.run(&sets, scenario.end_s()));
+    tokio.block_on(retention.run(&sets, scenario.end_s()));
     clock.block_until(scenario.end_s());
-    let (mut tapes, exits) = crew.finish(clock, scenario.end_s())?;
+    let (mut tapes, exits) = worker_pool.finish(clock, scenario.end_s())?;
     tapes.push(Tape::read(&own_tape, clock.origin)?);
     Ok(HistoryFile { source: scenario.source.clone(), root: root.to_owned(), share, tapes, exits })
 }
@@ -77,15 +77,16 @@ pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> 
     }
 
     let (space, began) = (Workspace::create(&std::env::temp_dir(), false)?, runtime::now());
-    let (tokio, scout, payloads) = (Runtime::new()?, Scout::new(cluster), Payloads::new(scenario.seed));
-    let sets = Names::of_every_set(&scenario, &first.root);
-    let chunk_size = tokio.block_on(scout.client.call(&Status))?.chunk_size;
-    let (replicas, racks) = tokio.block_on(survey::from_servers(&scout, &sets, &payloads))?;
+    let (tokio, inspector, payloads) =
+        (Runtime::new()?, Inspector::new(cluster), Payloads::new(scenario.seed));
+    let sets = FileNames::of_every_set(&scenario, &first.root);
+    let chunk_size = tokio.block_on(inspector.client.call(&Status))?.chunk_size;
+    let (replicas, racks) = tokio.block_on(evidence::from_servers(&inspector, &sets, &payloads))?;
     let evidence = Evidence { chunk_size, racks: racks.min(2), replicas, lacking_in_time: BTreeSet::new() };
     let origin =
         runtime::Instant::BOOT + began.since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
     let mut tapes =
-        tokio.block_on(survey::read_back(&scout, &sets, &payloads, &space.dirs.scratch, origin))?;
+        tokio.block_on(evidence::read_back(&inspector, &sets, &payloads, &space.dirs.scratch, origin))?;
     tapes.extend(histories.iter().flat_map(|history| history.tapes.clone()));
 
     let mut findings = check::check(&tapes, &evidence, if count == 1 { 0.0 } else { skew.as_secs_f64() });
@@ -94,6 +95,6 @@ pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> 
         .flat_map(|history| &history.exits)
         .for_each(|exit| findings.violations.add(Breach::Exit, exit));
     let replicas = evidence.replicas.values().map(Vec::len).sum();
-    let surroundings = Surroundings { replicas, checked_in: began.elapsed(), ..Surroundings::default() };
-    Ok(Report::new(&scenario, &tapes, &findings, surroundings))
+    let context = RunContext { replicas, checked_in: began.elapsed(), ..RunContext::default() };
+    Ok(Report::new(&scenario, &tapes, &findings, context))
 }

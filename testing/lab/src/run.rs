@@ -10,29 +10,29 @@ use load::Payloads;
 use protocol::{ChunkIndex, ChunkSize, FileId};
 use tokio::runtime::Runtime;
 
-use crate::ballast::Ballast;
 use crate::check::{self, Breach, Evidence, Violations};
-use crate::clients::{self, Clock, Crew, Names, Share};
-use crate::faults::{Director, Injuries, Mark};
+use crate::clients::{self, Clock, FileNames, Share, WorkerPool};
+use crate::faults::{FaultInjector, FaultScheduler, FaultSpan};
 use crate::history::{Recorder, Tape, Time};
 use crate::metrics::{LeaseEnds, Repairs, Samples};
-use crate::report::{Report, Surroundings};
-use crate::retire::Retirer;
+use crate::observe::{Inspector, RepairTraffic, ReplicationCheck, ResourceMonitor, evidence};
+use crate::report::{Report, RunContext};
+use crate::retention::RetentionTask;
 use crate::rig::shim::Knob;
 use crate::rig::workspace::{Dirs, free_bytes};
-use crate::rig::{self, Needs, Rig, SkippedSyncs};
-use crate::scenario::{Harm, MIB, Metric, Scenario};
-use crate::watch::{Census, Copies, Scout, Vitals, survey};
+use crate::rig::{self, Requirements, Rig, SkippedSyncs};
+use crate::scenario::{FaultKind, MIB, Metric, Scenario};
+use crate::synthetic::SyntheticChunks;
 
 pub const ROOT: &str = "/lab";
 /// The exit code of a run that gave no verdict.
-const CUT_SHORT: i32 = 3;
-const WATCH_EVERY: Duration = Duration::from_millis(100);
+const EXIT_ABORTED: i32 = 3;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after the end a leader is waited for, to give its counts.
 const ELECTION_TIMEOUT_S: f64 = 5.0;
 const STRANDED_LEAD_S: f64 = 1.0;
 const EDGE_LEAD_S: f64 = 0.05;
-const CENSUS_EVERY: Duration = Duration::from_millis(200);
+const REPLICATION_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Options {
     pub binary: PathBuf,
@@ -52,14 +52,14 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
             "this scenario may need {raw_gb} GB, and there are {free_gb:.0}; it will stop if they run out"
         );
     }
-    let needs = Needs::of(scenario, options.skip_syncs.clone());
-    if needs.namespaces {
+    let requirements = Requirements::of(scenario, options.skip_syncs.clone());
+    if requirements.namespaces {
         rig::network::isolate()?;
     }
     let tokio = Runtime::new()?;
-    let crew = Crew::new(scenario, Share::WHOLE, ROOT, &space.scratch)?;
+    let worker_pool = WorkerPool::new(scenario, Share::WHOLE, ROOT, &space.scratch)?;
     let began = runtime::now();
-    let rig = Rig::start(scenario, needs, &options.binary, space, crew)?;
+    let rig = Rig::start(scenario, requirements, &options.binary, space, worker_pool)?;
     eprintln!("{}: {} nodes ready in {:.1?}", scenario.name, rig.servers.end, began.elapsed());
     let run = Run {
         scenario,
@@ -67,14 +67,14 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
         tokio: &tokio,
         payloads: Payloads::new(scenario.seed),
         over: AtomicBool::new(false),
-        census: Census {
+        replication: ReplicationCheck {
             rig: &rig,
-            injuries: &Injuries::new(scenario, &rig),
-            scout: &Scout::new(rig.addrs(rig.coordinators.clone())),
-            sets: &Names::of_every_set(scenario, ROOT),
+            injector: &FaultInjector::new(scenario, &rig),
+            inspector: &Inspector::new(rig.addrs(rig.coordinators.clone())),
+            sets: &FileNames::of_every_set(scenario, ROOT),
         },
     };
-    let report = run.perform();
+    let report = run.execute();
     if let Some(dir) = &options.logs_to {
         std::fs::create_dir_all(dir)?;
         _ = std::fs::remove_dir_all(dir.join("logs"));
@@ -87,68 +87,79 @@ struct Run<'a> {
     scenario: &'a Scenario,
     space: &'a Dirs,
     tokio: &'a Runtime,
-    census: Census<'a>,
+    replication: ReplicationCheck<'a>,
     payloads: Payloads,
     over: AtomicBool,
 }
 
 /// What was seen between the start of load and the end of settling.
-struct Seen {
-    marks: Vec<Mark>,
+struct Observations {
+    faults: Vec<FaultSpan>,
     skipped: Vec<String>,
     repairs: Repairs,
     samples: Samples,
-    vitals: Vitals,
+    resources: ResourceMonitor,
     lacking_in_time: BTreeSet<(FileId, ChunkIndex)>,
 }
 
 /// What was sampled at regular times.
-struct Watched {
-    vitals: Vitals,
+struct NodeSamples {
+    resources: ResourceMonitor,
     copies: Vec<(Time, u64)>,
     memory: Vec<(Time, u64)>,
 }
 
 impl Run<'_> {
-    fn perform(&self) -> Result<Report> {
-        let (scenario, Census { rig, scout, sets, .. }) = (self.scenario, &self.census);
+    fn execute(&self) -> Result<Report> {
+        let (scenario, ReplicationCheck { rig, inspector, sets, .. }) = (self.scenario, &self.replication);
         let own_tape = self.space.scratch.join("lab.tape");
         let recorder = Recorder::create(&own_tape)?;
         std::thread::scope(|scope| {
-            let _over = Over(&self.over);
-            scope.spawn(|| self.guard_disk());
+            let _over = SetOnDrop(&self.over);
+            scope.spawn(|| self.stop_if_disk_fills());
             scope.spawn(|| {
-                while scenario.has(Harm::Starve) && !self.over.load(Ordering::SeqCst) {
-                    self.census.injuries.throttle.run_period();
+                while scenario.has(FaultKind::Starve) && !self.over.load(Ordering::SeqCst) {
+                    self.replication.injector.throttle.run_period();
                 }
             });
-            let mut ballast =
-                Ballast::load(&scenario.cluster, rig, &scout.client, &self.space.scratch, self.tokio)?;
-            self.tokio.block_on(clients::preload(scenario, sets, Share::WHOLE, &scout.client, &recorder))?;
-            rig.crew.assemble(rig.addrs(rig.coordinators.clone()))?;
-            let clock = rig.crew.start_clock(Duration::ZERO);
-            let seen = self.play(clock, &recorder)?;
-            self.judge(clock, seen, ballast.exits(), Tape::read(&own_tape, clock.origin)?)
+            let mut synthetic = SyntheticChunks::load(
+                &scenario.cluster,
+                rig,
+                &inspector.client,
+                &self.space.scratch,
+                self.tokio,
+            )?;
+            self.tokio.block_on(clients::preload(
+                scenario,
+                sets,
+                Share::WHOLE,
+                &inspector.client,
+                &recorder,
+            ))?;
+            rig.worker_pool.start_workers(rig.addrs(rig.coordinators.clone()))?;
+            let clock = rig.worker_pool.start_clock(Duration::ZERO);
+            let observed = self.run_load_and_faults(clock, &recorder)?;
+            self.judge(clock, observed, synthetic.exits(), Tape::read(&own_tape, clock.origin)?)
         })
     }
 
     /// Ends the whole process if need be, since everything that it started ends with it.
-    fn guard_disk(&self) {
-        let Ok(vitals) = Vitals::new(&self.space.data) else { return };
+    fn stop_if_disk_fills(&self) {
+        let Ok(resources) = ResourceMonitor::new(&self.space.data) else { return };
         while !self.over.load(Ordering::SeqCst) {
-            if let Err(error) = vitals.check_room(&self.space.data) {
+            if let Err(error) = resources.check_room(&self.space.data) {
                 eprintln!("tallyfs-lab: {error:#}");
-                std::process::exit(CUT_SHORT);
+                std::process::exit(EXIT_ABORTED);
             }
-            std::thread::sleep(WATCH_EVERY);
+            std::thread::sleep(SAMPLE_INTERVAL);
         }
     }
 
-    fn play(&self, clock: Clock, recorder: &Recorder) -> Result<Seen> {
-        let (scenario, census) = (self.scenario, &self.census);
-        let director = Director::new(scenario, census, clock, self.tokio.handle().clone());
-        let retirer = Retirer {
-            client: &census.scout.client,
+    fn run_load_and_faults(&self, clock: Clock, recorder: &Recorder) -> Result<Observations> {
+        let (scenario, replication) = (self.scenario, &self.replication);
+        let scheduler = FaultScheduler::new(scenario, replication, clock, self.tokio.handle().clone());
+        let retention = RetentionTask {
+            client: &replication.inspector.client,
             recorder,
             payloads: &self.payloads,
             clock,
@@ -156,32 +167,33 @@ impl Run<'_> {
         };
         std::thread::scope(|scope| {
             let faults = scope.spawn(|| {
-                let outcome = director.run();
+                let outcome = scheduler.run();
                 // As late as can be, but before they end by themselves and pass for survivors.
                 clock.block_until(scenario.duration_s.max(scenario.end_s() - STRANDED_LEAD_S));
-                census.injuries.kill_stranded_clients();
+                replication.injector.kill_stranded_clients();
                 outcome
             });
-            scope.spawn(|| self.tokio.block_on(retirer.run(census.sets, scenario.end_s())));
+            scope.spawn(|| self.tokio.block_on(retention.run(replication.sets, scenario.end_s())));
             let lacking = scope.spawn(|| self.follow_repair(clock));
             let lease_ends = scope.spawn(|| self.tokio.block_on(self.count_lease_ends(clock)));
-            let watched = self.watch(clock);
-            let lacking_in_time = self.tokio.block_on(census.lacking_at_end()).unwrap_or_default();
-            let ((marks, skipped), mut lacking) =
+            let sampled = self.sample_nodes(clock);
+            let lacking_in_time = self.tokio.block_on(replication.lacking_at_end()).unwrap_or_default();
+            let ((faults, skipped), mut lacking) =
                 (faults.join().expect("no panic"), lacking.join().expect("no panic"));
             // A server that is being waited for satisfies the safety rule, but its chunks still lack a replica.
-            let is_anyone_away = census.rig.servers.clone().any(|server| census.injuries.is_away(server));
+            let is_anyone_away =
+                replication.rig.servers.clone().any(|server| replication.injector.is_away(server));
             if !is_anyone_away {
                 lacking.push((scenario.end_s(), lacking_in_time.len()));
             }
-            let Watched { vitals, copies, memory } = watched?;
+            let NodeSamples { resources, copies, memory } = sampled?;
             let samples = Samples { lease_ends: lease_ends.join().expect("no panic"), memory };
-            Ok(Seen {
-                marks,
+            Ok(Observations {
+                faults,
                 skipped,
                 repairs: Repairs { copies, lacking },
                 samples,
-                vitals,
+                resources,
                 lacking_in_time,
             })
         })
@@ -202,27 +214,28 @@ impl Run<'_> {
         for edge in edges {
             // A little early, so that a fault due at the very edge falls in the window that begins there.
             clock.sleep_until((edge.min(end_s) - EDGE_LEAD_S).max(0.0)).await;
-            let ends = self.census.scout.lease_ends(clock.instant(end_s + ELECTION_TIMEOUT_S)).await;
+            let ends = self.replication.inspector.lease_ends(clock.instant(end_s + ELECTION_TIMEOUT_S)).await;
             counts.extend(ends.map(|ends| (edge, ends)));
         }
         counts
     }
 
     /// Returns when the time to settle is up.
-    fn watch(&self, clock: Clock) -> Result<Watched> {
+    fn sample_nodes(&self, clock: Clock) -> Result<NodeSamples> {
         let mut memory = Vec::new();
-        let (mut vitals, mut copied, rig) = (Vitals::new(&self.space.data)?, Vec::new(), self.census.rig);
-        let mut copies = self.expects(Metric::RepairMb).then(Copies::new).transpose()?;
+        let (mut resources, mut copied, rig) =
+            (ResourceMonitor::new(&self.space.data)?, Vec::new(), self.replication.rig);
+        let mut copies = self.expects(Metric::RepairMb).then(RepairTraffic::new).transpose()?;
         for turn in (0..).take_while(|_| clock.now() < self.scenario.end_s()) {
             if turn % 5 == 0 {
-                memory.push((clock.now(), vitals.sample(rig)));
+                memory.push((clock.now(), resources.sample(rig)));
             }
             if let Some(copies) = &mut copies {
                 copied.push((clock.now(), copies.collect(rig)?));
             }
-            clock.block_until(self.scenario.end_s().min(clock.now() + WATCH_EVERY.as_secs_f64()));
+            clock.block_until(self.scenario.end_s().min(clock.now() + SAMPLE_INTERVAL.as_secs_f64()));
         }
-        Ok(Watched { vitals, copies: copied, memory })
+        Ok(NodeSamples { resources, copies: copied, memory })
     }
 
     /// Takes censuses only if a metric needs them, and never so often as to be a load of its own.
@@ -230,49 +243,65 @@ impl Run<'_> {
         let mut lacking = Vec::new();
         while self.expects(Metric::RepairS) && clock.now() < self.scenario.end_s() {
             let began = runtime::now();
-            if let Ok(chunks) = self.tokio.block_on(self.census.lacking()) {
+            if let Ok(chunks) = self.tokio.block_on(self.replication.lacking()) {
                 lacking.push((clock.now(), chunks.len()));
             }
-            std::thread::sleep((began.elapsed() * 3).clamp(CENSUS_EVERY, Duration::from_secs(1)));
+            std::thread::sleep(
+                (began.elapsed() * 3).clamp(REPLICATION_CHECK_INTERVAL, Duration::from_secs(1)),
+            );
         }
         lacking
     }
 
-    fn judge(&self, clock: Clock, seen: Seen, exits: Vec<String>, own_tape: Tape) -> Result<Report> {
-        let (scenario, &Census { rig, injuries, scout, sets }) = (self.scenario, &self.census);
-        let (mut tapes, mut failures) = rig.crew.finish(clock, scenario.end_s())?;
+    fn judge(
+        &self,
+        clock: Clock,
+        observed: Observations,
+        exits: Vec<String>,
+        own_tape: Tape,
+    ) -> Result<Report> {
+        let (scenario, &ReplicationCheck { rig, injector, inspector, sets }) =
+            (self.scenario, &self.replication);
+        let (mut tapes, mut failures) = rig.worker_pool.finish(clock, scenario.end_s())?;
         let began = runtime::now();
-        let read_back = survey::read_back(scout, sets, &self.payloads, &self.space.scratch, clock.origin);
+        let read_back =
+            evidence::read_back(inspector, sets, &self.payloads, &self.space.scratch, clock.origin);
         tapes.extend(self.tokio.block_on(read_back)?.into_iter().chain([own_tape]));
         failures.extend(exits.into_iter().chain(rig.exits()).chain(panics_in(&rig.logs())));
         let evidence = Evidence {
             chunk_size: ChunkSize::try_from((scenario.cluster.chunk_mib * MIB) as u32)
                 .map_err(anyhow::Error::msg)?,
-            racks: injuries.racks_required(),
-            replicas: self.tokio.block_on(survey::from_disks(rig, injuries, scout, sets, &self.payloads)),
-            lacking_in_time: seen.lacking_in_time,
+            racks: injector.racks_required(),
+            replicas: self.tokio.block_on(evidence::from_disks(
+                rig,
+                injector,
+                inspector,
+                sets,
+                &self.payloads,
+            )),
+            lacking_in_time: observed.lacking_in_time,
         };
         let mut violations = Violations::default();
         failures.iter().for_each(|failure| violations.add(Breach::Exit, failure));
-        seen.skipped.iter().for_each(|why| violations.add(Breach::FaultSkipped, why));
+        observed.skipped.iter().for_each(|why| violations.add(Breach::FaultSkipped, why));
         let mut findings = check::check(&tapes, &evidence, 0.0);
         findings.violations.merge(violations);
-        let surroundings = Surroundings {
-            marks: seen.marks,
-            repairs: seen.repairs,
-            samples: seen.samples,
+        let context = RunContext {
+            faults: observed.faults,
+            repairs: observed.repairs,
+            samples: observed.samples,
             effects: disk_effects(rig),
-            usage: Some([&rig.servers, &rig.coordinators].map(|nodes| seen.vitals.usage(nodes))),
+            usage: Some([&rig.servers, &rig.coordinators].map(|nodes| observed.resources.usage(nodes))),
             replicas: evidence.replicas.values().map(Vec::len).sum(),
             checked_in: began.elapsed(),
         };
-        Ok(Report::new(scenario, &tapes, &findings, surroundings))
+        Ok(Report::new(scenario, &tapes, &findings, context))
     }
 }
 
-struct Over<'a>(&'a AtomicBool);
+struct SetOnDrop<'a>(&'a AtomicBool);
 
-impl Drop for Over<'_> {
+impl Drop for SetOnDrop<'_> {
     fn drop(&mut self) {
         self.0.store(true, Ordering::SeqCst);
     }
@@ -297,5 +326,5 @@ fn panics_in(logs: &Path) -> Vec<String> {
     let panicked =
         logs.filter(|log| std::fs::read_to_string(log).is_ok_and(|text| text.contains("panicked at")));
     let name = |log: &Path| log.file_stem().unwrap_or_default().display().to_string();
-    panicked.map(|log| format!("{}: {}", name(&log), rig::last_words(&log))).collect()
+    panicked.map(|log| format!("{}: {}", name(&log), rig::exit_reason(&log))).collect()
 }

@@ -13,8 +13,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::rig::workspace::Workspace;
 
-const POLL: Duration = Duration::from_millis(20);
-const DYING_TIME: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REAP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs this same command line again, adding `--dirs DATA SCRATCH`.
 pub fn in_workspace(under: &Path, keep: bool) -> Result<ExitStatus> {
@@ -39,7 +39,7 @@ pub fn in_workspace(under: &Path, keep: bool) -> Result<ExitStatus> {
             tokio::select! {
                 _ = interrupt.recv() => run.kill()?,
                 _ = terminate.recv() => run.kill()?,
-                () = tokio::time::sleep(POLL) => {}
+                () = tokio::time::sleep(POLL_INTERVAL) => {}
             }
             if let Some(status) = run.try_wait()? {
                 return anyhow::Ok(status);
@@ -50,11 +50,11 @@ pub fn in_workspace(under: &Path, keep: bool) -> Result<ExitStatus> {
         eprintln!("kept {} and {}", space.dirs.data.display(), space.dirs.scratch.display());
     }
     drop(space);
-    let deadline = Instant::now() + DYING_TIME;
+    let deadline = Instant::now() + REAP_TIMEOUT;
     while let Ok(reaped) = rustix::process::wait(WaitOptions::NOHANG) {
         match reaped {
             None if Instant::now() > deadline => break,
-            None => std::thread::sleep(POLL),
+            None => std::thread::sleep(POLL_INTERVAL),
             Some(_) => {}
         }
     }

@@ -6,10 +6,10 @@ use std::ops::Range;
 use load::Label;
 use protocol::{ChunkSize, FileId, Offset, WriterId};
 use tallyfs_lab::check::{self, Evidence};
-use tallyfs_lab::clients::{Cast, Names, Share};
+use tallyfs_lab::clients::{Assignment, FileNames, Share};
 use tallyfs_lab::history::{Event, Tape};
 use tallyfs_lab::metrics::{Measures, Repairs, Samples};
-use tallyfs_lab::mix;
+use tallyfs_lab::random_scenario;
 use tallyfs_lab::scenario::{Metric, Place, Scenario};
 
 const BASE: &str = r#"
@@ -25,7 +25,7 @@ fn with(more: &str) -> Scenario {
 
 #[test]
 fn refuses_whatever_it_cannot_honour() {
-    for (more, complaint) in [
+    for (more, message) in [
         ("colour = 1", "unknown field `colour`"),
         ("cluster = { servers = 7, racks = 3 }", "don't divide equally"),
         ("faults = [{ at_s = 1, do = 'flood', target = 'leader' }]", "unknown variant `flood`"),
@@ -57,7 +57,7 @@ fn refuses_whatever_it_cannot_honour() {
         ("expect = [{ metric = 'p99_ms', of = ['nobody'] }]", "isn't a group"),
     ] {
         let error = format!("{:#}", Scenario::parse(&format!("{BASE}{more}")).unwrap_err());
-        assert!(error.contains(complaint), "{more}: {error}");
+        assert!(error.contains(message), "{more}: {error}");
     }
 }
 
@@ -96,7 +96,7 @@ fn every_scenario_without_faults_limits_its_failovers() {
 
 #[test]
 fn the_mixes_draw_every_kind_of_fault() {
-    let texts: String = (0..100).map(|seed| mix::scenario(seed, 20.0)).collect();
+    let texts: String = (0..100).map(|seed| random_scenario::scenario(seed, 20.0)).collect();
     for drawn in ["hang_disk", "bad_sector", "starve", "forever"] {
         assert!(texts.contains(drawn), "{drawn}");
     }
@@ -104,12 +104,14 @@ fn the_mixes_draw_every_kind_of_fault() {
 
 #[test]
 fn every_mix_is_valid() {
-    (0..300).for_each(|seed| _ = Scenario::parse(&mix::scenario(seed, 6.0 + seed as f64 / 5.0)).unwrap());
+    (0..300).for_each(|seed| {
+        _ = Scenario::parse(&random_scenario::scenario(seed, 6.0 + seed as f64 / 5.0)).unwrap()
+    });
 }
 
 #[test]
 fn a_reshuffle_moves_every_rank_and_a_rotation_renames_every_file() {
-    let names = &Names::of_every_set(&with(""), "/lab")[0];
+    let names = &FileNames::of_every_set(&with(""), "/lab")[0];
     assert!((0..8).all(|rank| names.file_at(rank, 2.9) != names.file_at(rank, 3.0)));
     assert_eq!([0.0, 3.9, 4.0, 9.0, 99.0].map(|at| names.generation_at(at)), [0, 0, 1, 2, 2]);
     assert_eq!(names.parse(&names.path(5, 2)), Some((5, 2)));
@@ -132,10 +134,11 @@ fn shares_play_each_producer_once_and_victims_have_processes_of_their_own() {
     let scenario =
         with("faults = [{ at_s = 1, do = 'kill', target = 'producers:p:50', times = 2, every_s = 1 }]");
     let (mut played, mut struck) = (Vec::new(), [0, 0]);
-    for part in (0..3).flat_map(|index| Cast::new(&scenario, Share { index, count: 3 }, 2, 4096).parts) {
+    for part in (0..3).flat_map(|index| Assignment::new(&scenario, Share { index, count: 3 }, 2, 4096).parts)
+    {
         assert!(part.teams.len() < 200, "too many clients for the file limit");
         played.extend(part.teams.iter().flat_map(|team| team.members.clone()));
-        part.victim_of.iter().for_each(|&(firing, _)| struck[firing] += part.teams.len());
+        part.targeted_by.iter().for_each(|&(firing, _)| struck[firing] += part.teams.len());
     }
     played.sort_unstable();
     assert_eq!((played, struck), (Vec::from_iter(0..3000), [50, 50]));

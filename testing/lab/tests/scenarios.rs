@@ -2,7 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod bites;
+mod fault_effects;
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -14,7 +14,7 @@ use local::process::Signal;
 use local::{LocalCluster, Plan, Shape};
 use parking_lot::{Condvar, Mutex};
 use serde_json::Value;
-use tallyfs_lab::rig::Needs;
+use tallyfs_lab::rig::Requirements;
 use tallyfs_lab::scenario::{Metric, Scenario};
 
 const LAB: &str = env!("CARGO_BIN_EXE_tallyfs-lab");
@@ -58,7 +58,9 @@ impl Drop for Turn {
 }
 
 fn can_run(path: &Path) -> bool {
-    if !Needs::of(&Scenario::read(path).unwrap(), None).namespaces || rustix::process::geteuid().is_root() {
+    if !Requirements::of(&Scenario::read(path).unwrap(), None).namespaces
+        || rustix::process::geteuid().is_root()
+    {
         return true;
     }
     assert!(std::env::var_os("CI").is_none(), "{} needs root", path.display());
@@ -122,7 +124,7 @@ scenarios! {
 #[test]
 fn a_random_mix() {
     let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("mix.toml"), tallyfs_lab::mix::scenario(1, 15.0)).unwrap();
+    std::fs::write(dir.path().join("mix.toml"), tallyfs_lab::random_scenario::scenario(1, 15.0)).unwrap();
     is_safe(&dir.path().join("mix.toml"));
 }
 

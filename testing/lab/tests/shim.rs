@@ -48,7 +48,7 @@ impl Disk {
 }
 
 #[test]
-fn no_call_to_a_hung_disk_returns_until_it_is_mended() {
+fn no_call_to_a_hung_disk_returns_until_the_hang_ends() {
     let disk = Disk::new();
     let by_path = ["cat disk/file", "ls disk", "mkdir disk/a", "mv disk/a disk/b", "rmdir disk/b"];
     for line in by_path.into_iter().chain(["dd", "echo y >&0"]) {

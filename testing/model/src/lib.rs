@@ -31,7 +31,7 @@ pub enum Focus {
     /// Leases run out and are skipped, and a reader asks the old primary for the end of the file.
     Freshness,
     /// Replicas adopt the seal, are copied and are sealed again, and a reader looks back meanwhile.
-    Mending,
+    Repair,
     /// Restarted witnesses fail to read a frame that they have. That may pass, so it isn't one of the losses.
     BadSectors,
 }
@@ -78,7 +78,7 @@ impl Scope {
         Findings {
             states: checker.unique_state_count(),
             broken: promises::promises().iter().filter_map(|it| Some((it.name, steps(it.name)?))).collect(),
-            unreached: promises::sights(self)
+            unreached: promises::coverage_properties(self)
                 .iter()
                 .map(|it| it.name)
                 .filter(|name| steps(name).is_none())
@@ -110,6 +110,6 @@ impl Model for Scope {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        promises::promises().into_iter().chain(promises::sights(*self)).collect()
+        promises::promises().into_iter().chain(promises::coverage_properties(*self)).collect()
     }
 }

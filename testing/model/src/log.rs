@@ -2,12 +2,12 @@
 
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 
-pub const MOST_CHUNKS: usize = 3;
+pub const CHUNKS_MAX: usize = 3;
 const FRAME_BYTES: u32 = 64;
 const CHUNK_BYTES: u32 = 4 * FRAME_BYTES;
 
 /// How many frames of each chunk.
-pub type Lengths = [u8; MOST_CHUNKS];
+pub type Lengths = [u8; CHUNKS_MAX];
 
 /// Records fill one chunk after another, and each full chunk but the last ends in a pad.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,7 +8,7 @@ use protocol::frame::{Header, Kind};
 use protocol::{Offset, Sequence, WriterId};
 use stateright::Property;
 
-use crate::log::{Lengths, Log, MOST_CHUNKS};
+use crate::log::{CHUNKS_MAX, Lengths, Log};
 use crate::state::{Heard, Read, Stage, State};
 use crate::{Focus, Scope, Shortcut};
 
@@ -26,21 +26,21 @@ pub fn promises() -> Vec<Property<Scope>> {
     ]
 }
 
-pub fn sights(scope: Scope) -> Vec<Property<Scope>> {
-    let mut sights = vec![Property::sometimes(
+pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
+    let mut coverage_properties = vec![Property::sometimes(
         "a seal of two chunks keeps records that weren't acknowledged",
         |_, state: &State| state.committed == 0 && state.table[1].frames > 0,
     )];
-    sights.extend(match scope.focus {
+    coverage_properties.extend(match scope.focus {
         Focus::Freshness => [
             Property::sometimes("a lease is skipped, and sealed later", |_, state: &State| {
-                state.stage == Stage::Sealed && state.next_lease == Some(MOST_CHUNKS as u8)
+                state.stage == Stage::Sealed && state.next_lease == Some(CHUNKS_MAX as u8)
             }),
             Property::sometimes("all three confirm a read after the next lease began", |_, state: &State| {
                 state.read == Read::Waiting { confirmed: [true; 3] }
             }),
         ],
-        Focus::Mending => [
+        Focus::Repair => [
             Property::sometimes("a chunk is sealed again", |_, state: &State| {
                 state.table.iter().any(|row| row.resealed)
             }),
@@ -60,7 +60,7 @@ pub fn sights(scope: Scope) -> Vec<Property<Scope>> {
             ),
         ],
     });
-    sights
+    coverage_properties
 }
 
 fn covers(longer: Lengths, shorter: Lengths) -> bool {
@@ -82,7 +82,7 @@ fn current_replicas_are_whole(_: &Scope, state: &State) -> bool {
     let is_whole = |chunk: usize| {
         state.replicas.iter().all(|it| !it.current[chunk] || it.disk[chunk] == state.table[chunk].frames)
     };
-    (0..MOST_CHUNKS).all(is_whole)
+    (0..CHUNKS_MAX).all(is_whole)
 }
 
 fn leases_do_not_overlap(scope: &Scope, state: &State) -> bool {
@@ -118,12 +118,12 @@ pub fn dropped_by_second_split(scope: &Scope, state: &State) -> u8 {
     let file = file(scope, state, 0);
     let (first_lease, second_lease) = file.split_at(file.len() - usize::from(scope.log.records));
     let sealed = &state.table[state.finished.into()..];
-    let settled = sealed.iter().all(|row| row.mended || row.frames == 0)
+    let is_finalized = sealed.iter().all(|row| row.finalized || row.frames == 0)
         || scope.takes(Shortcut::TrustAProvisionalCopy);
-    let firm =
-        if settled { first_lease.len() } else { (state.finished * scope.log.records_per_chunk).into() };
+    let final_frames =
+        if is_finalized { first_lease.len() } else { (state.finished * scope.log.records_per_chunk).into() };
     let all = (1 << scope.log.records) - 1;
-    read(second_lease, &first_lease[..firm])
+    read(second_lease, &first_lease[..final_frames])
         .into_iter()
         .fold(all, |dropped, sequence| dropped & !(1 << sequence))
 }
@@ -135,10 +135,7 @@ fn file(scope: &Scope, state: &State, oldest_outstanding: u8) -> Vec<Frame> {
     let header = |sequence: u8| Header::record(WriterId(1), Sequence(sequence.into()), &[0]);
     let first_sends = scope.log.records(scope.log.prefix(scope.log.frames()));
     let resent = first_sends.skip(oldest_outstanding.into()).map(|(look_back_to, sequence)| {
-        (
-            Log::place(MOST_CHUNKS, sequence),
-            Header { kind: Kind::Resent { look_back_to }, ..header(sequence) },
-        )
+        (Log::place(CHUNKS_MAX, sequence), Header { kind: Kind::Resent { look_back_to }, ..header(sequence) })
     });
     scope
         .log

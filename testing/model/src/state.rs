@@ -1,12 +1,12 @@
 //! Everything that can differ between two moments of the model.
 
-use crate::log::{Lengths, MOST_CHUNKS};
+use crate::log::{CHUNKS_MAX, Lengths};
 
 pub const PRIMARY: usize = 0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    pub replicas: [ReplicaSlot; 3],
+    pub replicas: [Replica; 3],
     /// The most frames that the primary can have acknowledged. An answer may be on its way for any length of time.
     pub committed: u8,
     /// The lease has run out, by the primary's clock and so perhaps by the coordinator's.
@@ -18,7 +18,7 @@ pub struct State {
     /// How many chunks are finished, and outside any seal.
     pub finished: u8,
     pub heard: [Heard; 3],
-    pub table: [Row; MOST_CHUNKS],
+    pub table: [Row; CHUNKS_MAX],
 
     /// The chunk that the second lease starts at, once it has been granted.
     pub next_lease: Option<u8>,
@@ -29,7 +29,7 @@ pub struct State {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct ReplicaSlot {
+pub struct Replica {
     pub process: Process,
     pub fenced: bool,
     /// How many frames it has taken.
@@ -39,7 +39,7 @@ pub struct ReplicaSlot {
     /// What would verify on the disk.
     pub disk: Lengths,
     /// Whether each chunk's replica has the version in the table.
-    pub current: [bool; MOST_CHUNKS],
+    pub current: [bool; CHUNKS_MAX],
     pub has_lost_data: bool,
 }
 
@@ -82,7 +82,7 @@ pub struct Row {
     pub frames: u8,
     pub holders: [bool; 3],
     /// It has three good copies, beyond the reach of this model's losses.
-    pub mended: bool,
+    pub finalized: bool,
     pub resealed: bool,
 }
 

@@ -5,9 +5,9 @@ use protocol::messages::orders::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, Offset};
 
 use crate::Shortcut::*;
-use crate::log::{Lengths, Log, MOST_CHUNKS};
+use crate::log::{CHUNKS_MAX, Lengths, Log};
 use crate::promises::dropped_by_second_split;
-use crate::state::{Heard, PRIMARY, Process, Read, ReplicaSlot, Row, Stage, State};
+use crate::state::{Heard, PRIMARY, Process, Read, Replica, Row, Stage, State};
 use crate::{Focus, Scope};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +83,7 @@ impl Scope {
             steps.extend((0..1 << chunks.len()).map(|kept| Step::Crash { replica, kept }));
             match self.focus {
                 Focus::Freshness => steps.push(Step::Confirm { replica }),
-                Focus::Mending => steps.extend(chunks.clone().map(|chunk| Step::Adopt { replica, chunk })),
+                Focus::Repair => steps.extend(chunks.clone().map(|chunk| Step::Adopt { replica, chunk })),
                 Focus::BadSectors => {
                     steps.extend(chunks.clone().map(|chunk| Step::FenceAtBadSector { replica, chunk }))
                 }
@@ -91,7 +91,7 @@ impl Scope {
         }
         match self.focus {
             Focus::Freshness => steps.extend([Step::Expire, Step::Skip, Step::SendRead, Step::AnswerRead]),
-            Focus::Mending => {
+            Focus::Repair => {
                 steps.extend(chunks.flat_map(|chunk| [Step::Copy { chunk }, Step::Reseal { chunk }]));
             }
             Focus::BadSectors => {}
@@ -128,7 +128,7 @@ impl Scope {
 
     /// S5.
     fn commit_mark(&self, state: &State) -> u8 {
-        let answered = |replica: ReplicaSlot| {
+        let answered = |replica: Replica| {
             if self.takes(AcknowledgeBeforeSync) { replica.taken } else { self.log.unbroken(replica.synced) }
         };
         let mut answers = state.replicas.map(answered);
@@ -149,7 +149,7 @@ impl Scope {
         Some(())
     }
 
-    fn sync(&self, replica: &mut ReplicaSlot, chunk: usize) -> Option<()> {
+    fn sync(&self, replica: &mut Replica, chunk: usize) -> Option<()> {
         only_if(
             replica.process == Process::Named
                 && replica.synced[chunk] < self.log.prefix(replica.taken)[chunk],
@@ -160,10 +160,10 @@ impl Scope {
         Some(())
     }
 
-    fn crash(&self, replica: &mut ReplicaSlot, is_primary: bool, kept: u8) -> Option<()> {
+    fn crash(&self, replica: &mut Replica, is_primary: bool, kept: u8) -> Option<()> {
         only_if(replica.process == Process::Named)?;
         let taken = self.log.prefix(replica.taken);
-        for chunk in (0..MOST_CHUNKS).filter(|chunk| kept & 1 << chunk != 0) {
+        for chunk in (0..CHUNKS_MAX).filter(|chunk| kept & 1 << chunk != 0) {
             only_if(replica.disk[chunk] == replica.synced[chunk] && replica.synced[chunk] < taken[chunk])?;
             replica.disk[chunk] = taken[chunk];
         }
@@ -183,7 +183,7 @@ impl Scope {
             Stage::Ending => {
                 state.replicas[replica].process != Process::Named && state.heard[replica] == Heard::Nothing
             }
-            Stage::Sealed => self.focus == Focus::Mending,
+            Stage::Sealed => self.focus == Focus::Repair,
         })?;
         state.replicas[replica].has_lost_data = true;
         only_if(state.replicas.iter().filter(|replica| replica.has_lost_data).count() <= self.losses)
@@ -257,7 +257,7 @@ impl Scope {
         extend(prefix, &answers).is_some()
     }
 
-    fn witness(&self, state: &State, heard: Heard) -> ReplicaReport {
+    fn report_of(&self, state: &State, heard: Heard) -> ReplicaReport {
         let chunks = |lengths| self.log.digests(lengths, state.finished.into());
         let live =
             |lengths, commit| ReplicaReport::Replied(FenceReply::Live { commit, chunks: chunks(lengths) });
@@ -282,7 +282,7 @@ impl Scope {
             chunk_size: Log::chunk_size(),
             from: ChunkIndex(state.finished.into()),
             commit: self.log.offset(state.known_commit),
-            reports: state.heard.map(|heard| self.witness(state, heard)),
+            reports: state.heard.map(|heard| self.report_of(state, heard)),
             merged: Vec::new(),
         })?;
         let (finished, sealed) = state.table.split_at_mut(state.finished.into());
@@ -290,9 +290,9 @@ impl Scope {
         for (row, kept) in sealed.iter_mut().zip(&verdict.chunks) {
             *row = Row { frames: Log::frames_in(kept.digest), holders: kept.held, ..Row::default() };
         }
-        let has_live_witness = state.heard.iter().any(|heard| matches!(heard, Heard::Live { .. }));
-        only_if(has_live_witness || self.is_end_certain(state) || self.takes(TakeUnreadableForLoss))?;
-        if self.takes(KeepChunksPastAHole) && !has_live_witness {
+        let has_live_replica = state.heard.iter().any(|heard| matches!(heard, Heard::Live { .. }));
+        only_if(has_live_replica || self.is_end_certain(state) || self.takes(TakeUnreadableForLoss))?;
+        if self.takes(KeepChunksPastAHole) && !has_live_replica {
             for (chunk, row) in state.table.iter_mut().enumerate() {
                 let verified =
                     |heard: &Heard| if let Heard::Restarted(disk) = heard { disk[chunk] } else { 0 };
@@ -318,7 +318,7 @@ impl Scope {
             }
             _ => None,
         });
-        let first = after_restarted.or(state.expired.then_some(MOST_CHUNKS))?;
+        let first = after_restarted.or(state.expired.then_some(CHUNKS_MAX))?;
         state.next_lease = Some(state.finished.max(first as u8));
         Some(())
     }
@@ -326,7 +326,7 @@ impl Scope {
     /// S15.
     fn confirm(&self, state: &mut State, replica: usize) -> Option<()> {
         let Read::Waiting { confirmed } = &mut state.read else { return None };
-        let ReplicaSlot { process, fenced, .. } = state.replicas[replica];
+        let Replica { process, fenced, .. } = state.replicas[replica];
         only_if(
             !fenced && (process == Process::Named || replica != PRIMARY && self.takes(LetRestartedConfirm)),
         )?;
@@ -348,7 +348,10 @@ impl Scope {
     fn adopt(&self, state: &mut State, replica: usize, chunk: usize) -> Option<()> {
         let row = &mut state.table[chunk];
         only_if(
-            state.stage == Stage::Sealed && chunk >= state.finished.into() && row.frames > 0 && !row.mended,
+            state.stage == Stage::Sealed
+                && chunk >= state.finished.into()
+                && row.frames > 0
+                && !row.finalized,
         )?;
         let (holds, replica) = (&mut row.holders[replica], &mut state.replicas[replica]);
         if replica.process == Process::Named {
@@ -364,26 +367,26 @@ impl Scope {
     /// S21, twice over.
     fn copy(&self, state: &mut State, chunk: usize) -> Option<()> {
         only_if(state.replicas.iter().any(|replica| replica.current[chunk]))?;
-        state.table[chunk] = Row { frames: state.table[chunk].frames, mended: true, ..Row::default() };
+        state.table[chunk] = Row { frames: state.table[chunk].frames, finalized: true, ..Row::default() };
         state.replicas.iter_mut().for_each(|replica| replica.current[chunk] = false);
         Some(())
     }
 
     /// S13.
     fn reseal(&self, state: &mut State, chunk: usize) -> Option<()> {
-        let Row { frames: before, holders, mended, .. } = state.table[chunk];
-        only_if(before > 0 && chunk >= state.finished.into() && holders == [false; 3] && !mended)?;
+        let Row { frames: before, holders, finalized, .. } = state.table[chunk];
+        only_if(before > 0 && chunk >= state.finished.into() && holders == [false; 3] && !finalized)?;
         // A replica that missed the fence could otherwise sync more after it was examined, and so complete an
         // acknowledgement beyond the new end.
-        let is_still = |replica: &ReplicaSlot| replica.process != Process::Named || replica.fenced;
+        let is_still = |replica: &Replica| replica.process != Process::Named || replica.fenced;
         only_if(state.replicas.iter().all(is_still) || self.takes(ResealWithoutFencing))?;
         let dropped = dropped_by_second_split(self, state);
         let verified = state.replicas.map(|replica| replica.disk[chunk].min(before));
         let frames = verified.into_iter().fold(0, u8::max);
         state.table[chunk] =
-            Row { frames, holders: verified.map(|it| it == frames), mended: false, resealed: true };
+            Row { frames, holders: verified.map(|it| it == frames), finalized: false, resealed: true };
         let changed =
-            if frames < before && !self.takes(KeepLaterChunksAtReseal) { MOST_CHUNKS } else { chunk + 1 };
+            if frames < before && !self.takes(KeepLaterChunksAtReseal) { CHUNKS_MAX } else { chunk + 1 };
         state.table[chunk + 1..changed].fill(Row::default());
         state.replicas.iter_mut().for_each(|replica| replica.current[chunk..changed].fill(false));
         state.dropped = dropped;

@@ -1,4 +1,4 @@
-use tallyfs_model::Focus::{self, BadSectors, Freshness, Mending};
+use tallyfs_model::Focus::{self, BadSectors, Freshness, Repair};
 use tallyfs_model::Shortcut::*;
 use tallyfs_model::{Log, Scope};
 
@@ -16,8 +16,8 @@ fn no_read_is_stale_and_no_seal_is_short() {
 }
 
 #[test]
-fn mending_loses_nothing_and_readers_see_each_record_once() {
-    holds(TWO_CHUNKS, Mending);
+fn repair_loses_nothing_and_readers_see_each_record_once() {
+    holds(TWO_CHUNKS, Repair);
 }
 
 #[test]
@@ -28,35 +28,35 @@ fn a_read_error_that_may_pass_cuts_nothing_off() {
 #[test]
 #[ignore = "takes minutes and gigabytes; run it with --release after changing the protocol"]
 fn the_promises_hold_for_three_records() {
-    for focus in [Freshness, Mending, BadSectors] {
+    for focus in [Freshness, Repair, BadSectors] {
         holds(Log { records: 3, records_per_chunk: 2 }, focus);
     }
 }
 
 #[test]
 fn losing_all_three_replicas_does_lose_records() {
-    let findings = Scope { log: TWO_CHUNKS, focus: Mending, losses: 3, shortcut: None }.explore();
+    let findings = Scope { log: TWO_CHUNKS, focus: Repair, losses: 3, shortcut: None }.explore();
     assert!(!findings.broken.is_empty());
 }
 
 #[test]
 fn every_shortcut_breaks_a_promise() {
     let shortcuts = [
-        (AcknowledgeBeforeSync, Mending),
-        (AcknowledgeOnTwo, Mending),
-        (TrustRestartedAsLive, Mending),
-        (TakeShortestRestarted, Mending),
-        (TakeSilenceForLoss, Mending),
+        (AcknowledgeBeforeSync, Repair),
+        (AcknowledgeOnTwo, Repair),
+        (TrustRestartedAsLive, Repair),
+        (TakeShortestRestarted, Repair),
+        (TakeSilenceForLoss, Repair),
         (TakeUnreadableForLoss, BadSectors),
         (ForgetAnExpiredLease, Freshness),
-        (AdoptWithoutChecking, Mending),
+        (AdoptWithoutChecking, Repair),
         (LetRestartedConfirm, Freshness),
         (ReadAfterExpiry, Freshness),
         (MoveOnAtARestartedFence, Freshness),
-        (KeepChunksPastAHole, Mending),
-        (KeepLaterChunksAtReseal, Mending),
-        (ResealWithoutFencing, Mending),
-        (TrustAProvisionalCopy, Mending),
+        (KeepChunksPastAHole, Repair),
+        (KeepLaterChunksAtReseal, Repair),
+        (ResealWithoutFencing, Repair),
+        (TrustAProvisionalCopy, Repair),
     ];
     for (shortcut, focus) in shortcuts {
         let findings = Scope { log: TWO_CHUNKS, focus, losses: 2, shortcut: Some(shortcut) }.explore();

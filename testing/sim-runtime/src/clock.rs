@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use runtime::Instant;
 
-use crate::timeline::{Appointment, Event, Timeline};
+use crate::timeline::{Event, EventId, Timeline};
 
 const MILLION: u64 = 1_000_000;
 const WALL_TIME_AT_START: Duration = Duration::from_secs(1_800_000_000);
@@ -69,7 +69,7 @@ impl Clock {
     }
 
     pub fn sleep_until(self: &Arc<Self>, deadline: Instant) -> Sleep {
-        Sleep { clock: self.clone(), deadline, appointment: None }
+        Sleep { clock: self.clone(), deadline, event_id: None }
     }
 
     pub fn sleep(self: &Arc<Self>, time: Duration) -> Sleep {
@@ -86,13 +86,13 @@ fn scale(time: Duration, multiplier: u64, divisor: u64) -> Duration {
 pub(crate) struct Sleep {
     clock: Arc<Clock>,
     deadline: Instant,
-    appointment: Option<Appointment>,
+    event_id: Option<EventId>,
 }
 
 impl Sleep {
     fn cancel(&mut self) {
-        if let Some(appointment) = self.appointment.take() {
-            self.clock.timeline.cancel(appointment);
+        if let Some(event_id) = self.event_id.take() {
+            self.clock.timeline.cancel(event_id);
         }
     }
 }
@@ -108,7 +108,7 @@ impl Future for Sleep {
         }
         let true_left = scale(left, MILLION, self.clock.setting.lock().rate) + Duration::from_nanos(2);
         let timeline = &self.clock.timeline;
-        self.appointment =
+        self.event_id =
             Some(timeline.schedule(timeline.now() + true_left, Event::Wake(context.waker().clone())));
         Poll::Pending
     }

@@ -25,8 +25,8 @@ mod scheduler;
 mod timeline;
 mod world;
 
-pub use disk::{Hang, Image, Pace, Volume};
+pub use disk::{DiskLatency, Hang, Image, Volume};
 pub use machine::{CpuQuota, Job, Machine};
-pub use network::{Conditions, Network, Overheard};
+pub use network::{Conditions, Network, TappedBytes};
 pub use random::Random;
 pub use world::{World, run};

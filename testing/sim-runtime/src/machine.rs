@@ -162,7 +162,7 @@ impl Machine {
 
     pub(crate) fn kill(&self) {
         if let Some(process) = self.hardware.process.take() {
-            process.life.end();
+            process.liveness.end();
             self.world.scheduler().reap(&process);
             self.hardware.volumes.borrow().iter().for_each(|(_, volume)| volume.abandon_hung_calls());
         }

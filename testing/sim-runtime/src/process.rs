@@ -15,7 +15,7 @@ use runtime::net::{Listener, Net, Stream};
 use runtime::{Clock, Host, Instant};
 use tokio::sync::oneshot;
 
-use crate::disk::Access;
+use crate::disk::DiskAccess;
 use crate::machine::Hardware;
 use crate::network::MachineId;
 use crate::world::World;
@@ -24,7 +24,7 @@ pub(crate) struct Process {
     this: Weak<Self>,
     world: World,
     pub hardware: Rc<Hardware>,
-    pub life: Life,
+    pub liveness: LivenessFlag,
     /// While it is paused, the tasks that would have run.
     pub paused: RefCell<Option<Vec<Waker>>>,
     steps: Cell<u64>,
@@ -36,11 +36,11 @@ pub(crate) struct Process {
 
 /// Whether a process still lives. What it has opened holds one of these, and is of no use afterwards.
 #[derive(Clone, Default)]
-pub(crate) struct Life {
+pub(crate) struct LivenessFlag {
     over: Arc<AtomicBool>,
 }
 
-impl Life {
+impl LivenessFlag {
     pub fn end(&self) {
         self.over.store(true, Relaxed);
     }
@@ -56,7 +56,7 @@ impl Process {
             this: this.clone(),
             world,
             hardware,
-            life: Life::default(),
+            liveness: LivenessFlag::default(),
             paused: RefCell::default(),
             steps: Cell::new(0),
             period_ends_at: Cell::default(),
@@ -66,7 +66,7 @@ impl Process {
     }
 
     pub fn is_alive(&self) -> bool {
-        !self.life.is_over()
+        !self.liveness.is_over()
     }
 
     pub fn is_driver(&self) -> bool {
@@ -74,9 +74,9 @@ impl Process {
     }
 
     pub fn alarm_after(&self, steps: u64) -> oneshot::Receiver<()> {
-        let (alarm, rung) = oneshot::channel();
+        let (alarm, fired) = oneshot::channel();
         self.alarms.borrow_mut().push((self.steps.get() + steps, alarm));
-        rung
+        fired
     }
 
     /// Takes a step out of the machine's CPU quota. If none is left, the error is the true time of the next period.
@@ -95,8 +95,8 @@ impl Process {
         self.alarms.borrow_mut().retain(|(step, _)| *step > self.steps.get());
     }
 
-    fn access(&self, path: &Path) -> Access {
-        Access::new(self.hardware.volume_of(path), self.life.clone())
+    fn access(&self, path: &Path) -> DiskAccess {
+        DiskAccess::new(self.hardware.volume_of(path), self.liveness.clone())
     }
 }
 
@@ -115,7 +115,7 @@ impl Host for Process {
 
     fn cover(&self, name: &'static str) {
         if self.is_alive() {
-            self.world.count_probe(name, self.hardware.id);
+            self.world.count_coverage_mark(name, self.hardware.id);
         }
     }
 }

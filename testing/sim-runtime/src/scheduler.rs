@@ -15,7 +15,7 @@ use crate::process::Process;
 use crate::timeline::{Event, Timeline};
 
 /// Work takes time, so timers and packets land among the tasks, and a loop that never waits can't stop the clock.
-const STEP_TIME: Duration = Duration::from_micros(1);
+const STEP_DURATION: Duration = Duration::from_micros(1);
 
 pub(crate) struct Scheduler {
     timeline: Arc<Timeline>,
@@ -30,7 +30,7 @@ pub(crate) struct Scheduler {
 struct Task {
     future: LocalBoxFuture<'static, ()>,
     process: Rc<Process>,
-    bell: Arc<Bell>,
+    task_waker: Arc<TaskWaker>,
 }
 
 #[derive(Default)]
@@ -40,20 +40,20 @@ struct Ready {
     others: Vec<u64>,
 }
 
-struct Bell {
+struct TaskWaker {
     task: u64,
     urgent: bool,
-    rung: AtomicBool,
+    is_queued: AtomicBool,
     ready: Arc<Mutex<Ready>>,
 }
 
-impl Wake for Bell {
+impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        if !self.rung.swap(true, Relaxed) {
+        if !self.is_queued.swap(true, Relaxed) {
             let ready = &mut *self.ready.lock();
             if self.urgent { &mut ready.urgent } else { &mut ready.others }.push(self.task);
         }
@@ -77,14 +77,14 @@ impl Scheduler {
             return;
         }
         let task = self.spawned.replace(self.spawned.get() + 1);
-        let bell = Arc::new(Bell {
+        let task_waker = Arc::new(TaskWaker {
             task,
             urgent: process.is_driver(),
-            rung: false.into(),
+            is_queued: false.into(),
             ready: self.ready.clone(),
         });
-        bell.wake_by_ref();
-        self.tasks.borrow_mut().insert(task, Task { future, process, bell });
+        task_waker.wake_by_ref();
+        self.tasks.borrow_mut().insert(task, Task { future, process, task_waker });
     }
 
     /// Runs a task to its next await. False if nothing can ever happen again.
@@ -92,8 +92,8 @@ impl Scheduler {
         let Some(id) = self.choose() else { return self.timeline.skip_ahead() };
         let Some(mut task) = self.tasks.borrow_mut().remove(&id) else { return true };
         let process = task.process.clone();
-        let waker = Waker::from(task.bell.clone());
-        task.bell.rung.store(false, Relaxed);
+        let waker = Waker::from(task.task_waker.clone());
+        task.task_waker.is_queued.store(false, Relaxed);
         if let Some(held_back) = &mut *process.paused.borrow_mut() {
             held_back.push(waker);
             self.tasks.borrow_mut().insert(id, task);
@@ -107,7 +107,7 @@ impl Scheduler {
 
         let _entered = runtime::enter(process.clone());
         *self.running.lock() = process.hardware.name.clone();
-        self.timeline.note(id);
+        self.timeline.add_to_trace(id);
         if task.future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() && process.is_alive() {
             self.tasks.borrow_mut().insert(id, task);
         } else {
@@ -115,7 +115,7 @@ impl Scheduler {
         }
         self.steps.set(self.steps.get() + 1);
         process.count_step();
-        self.timeline.pass(STEP_TIME);
+        self.timeline.advance(STEP_DURATION);
         true
     }
 

@@ -14,17 +14,17 @@ pub(crate) struct Timeline {
     pub random: Random,
     now_ns: AtomicU64,
     trace: AtomicU64,
-    agenda: Mutex<Agenda>,
+    queue: Mutex<EventQueue>,
 }
 
 #[derive(Default)]
-struct Agenda {
-    events: BTreeMap<Appointment, Event>,
-    made: u64,
+struct EventQueue {
+    events: BTreeMap<EventId, Event>,
+    scheduled: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Appointment {
+pub(crate) struct EventId {
     at_ns: u64,
     serial: u64,
 }
@@ -36,42 +36,42 @@ pub(crate) enum Event {
 
 impl Timeline {
     pub fn new(seed: u64) -> Self {
-        Self { random: Random::new(seed), now_ns: 0.into(), trace: 0.into(), agenda: Mutex::default() }
+        Self { random: Random::new(seed), now_ns: 0.into(), trace: 0.into(), queue: Mutex::default() }
     }
 
     pub fn now(&self) -> Duration {
         Duration::from_nanos(self.now_ns.load(Relaxed))
     }
 
-    pub fn schedule(&self, at: Duration, event: Event) -> Appointment {
-        let mut agenda = self.agenda.lock();
-        agenda.made += 1;
-        let appointment =
-            Appointment { at_ns: at.as_nanos().try_into().unwrap_or(u64::MAX), serial: agenda.made };
-        agenda.events.insert(appointment, event);
-        appointment
+    pub fn schedule(&self, at: Duration, event: Event) -> EventId {
+        let mut queue = self.queue.lock();
+        queue.scheduled += 1;
+        let event_id =
+            EventId { at_ns: at.as_nanos().try_into().unwrap_or(u64::MAX), serial: queue.scheduled };
+        queue.events.insert(event_id, event);
+        event_id
     }
 
     pub fn call_at(&self, at: Duration, call: impl FnOnce() + Send + 'static) {
         self.schedule(at, Event::Call(Box::new(call)));
     }
 
-    pub fn cancel(&self, appointment: Appointment) {
-        let _event = self.agenda.lock().events.remove(&appointment);
+    pub fn cancel(&self, event_id: EventId) {
+        let _event = self.queue.lock().events.remove(&event_id);
     }
 
     /// Lets `time` go by, and all that is due in it happen.
-    pub fn pass(&self, time: Duration) {
-        self.pass_until(self.now_ns.load(Relaxed) + time.as_nanos() as u64);
+    pub fn advance(&self, time: Duration) {
+        self.advance_to(self.now_ns.load(Relaxed) + time.as_nanos() as u64);
     }
 
     /// Jumps to the next event. False if there is none.
     pub fn skip_ahead(&self) -> bool {
-        let next = self.agenda.lock().events.first_key_value().map(|(next, _)| next.at_ns);
-        next.filter(|&at_ns| at_ns < u64::MAX).map(|at_ns| self.pass_until(at_ns)).is_some()
+        let next = self.queue.lock().events.first_key_value().map(|(next, _)| next.at_ns);
+        next.filter(|&at_ns| at_ns < u64::MAX).map(|at_ns| self.advance_to(at_ns)).is_some()
     }
 
-    fn pass_until(&self, now_ns: u64) {
+    fn advance_to(&self, now_ns: u64) {
         self.now_ns.store(now_ns.max(self.now_ns.load(Relaxed)), Relaxed);
         while let Some(event) = self.take_due(now_ns) {
             match event {
@@ -82,16 +82,16 @@ impl Timeline {
     }
 
     fn take_due(&self, now_ns: u64) -> Option<Event> {
-        let mut agenda = self.agenda.lock();
-        agenda.events.first_entry().filter(|next| next.key().at_ns <= now_ns).map(|next| next.remove())
+        let mut queue = self.queue.lock();
+        queue.events.first_entry().filter(|next| next.key().at_ns <= now_ns).map(|next| next.remove())
     }
 
     pub fn clear(&self) {
-        let _events = mem::take(&mut self.agenda.lock().events);
+        let _events = mem::take(&mut self.queue.lock().events);
     }
 
     /// Folds something that happened into the trace.
-    pub fn note(&self, what: u64) {
+    pub fn add_to_trace(&self, what: u64) {
         self.trace.store(mix(self.trace() ^ what).wrapping_add(self.now_ns.load(Relaxed)), Relaxed);
     }
 

@@ -22,8 +22,8 @@ use crate::scheduler::Scheduler;
 use crate::timeline::Timeline;
 
 /// A run that gets this far is stuck, with only its timers still going.
-const LONGEST_RUN: Duration = Duration::from_secs(6 * 3600);
-const MOST_STEPS: u64 = 200_000_000;
+const RUN_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+const STEPS_MAX: u64 = 200_000_000;
 
 /// Runs `driver` to its end in a new world, on a machine of its own whose clock is true.
 ///
@@ -52,28 +52,28 @@ pub fn run<T: 'static, F: Future<Output = T> + 'static>(
 }
 
 #[derive(Clone)]
-pub struct World(Rc<Parts>);
+pub struct World(Rc<WorldState>);
 
-struct Parts {
+struct WorldState {
     timeline: Arc<Timeline>,
     scheduler: Scheduler,
     network: Network,
     machines: RefCell<Vec<Rc<Hardware>>>,
-    probes: RefCell<BTreeMap<&'static str, u64>>,
-    probe_watchers: RefCell<Vec<oneshot::Sender<(&'static str, MachineId)>>>,
+    coverage: RefCell<BTreeMap<&'static str, u64>>,
+    coverage_watchers: RefCell<Vec<oneshot::Sender<(&'static str, MachineId)>>>,
     logs: Cell<Option<DefaultGuard>>,
 }
 
 impl World {
     fn new(seed: u64) -> Self {
         let timeline = Arc::new(Timeline::new(seed));
-        Self(Rc::new(Parts {
+        Self(Rc::new(WorldState {
             scheduler: Scheduler::new(timeline.clone()),
             network: Network::new(timeline.clone()),
             timeline,
             machines: RefCell::default(),
-            probes: RefCell::default(),
-            probe_watchers: RefCell::default(),
+            coverage: RefCell::default(),
+            coverage_watchers: RefCell::default(),
             logs: Cell::default(),
         }))
     }
@@ -87,7 +87,7 @@ impl World {
         self.spawn(async move { slot.set(Some(driver(world).await)) });
         loop {
             assert!(self.scheduler().step(), "every task is waiting, and nothing will ever wake one");
-            assert!(self.now() < LONGEST_RUN && self.steps() < MOST_STEPS, "the run doesn't end");
+            assert!(self.now() < RUN_TIMEOUT && self.steps() < STEPS_MAX, "the run doesn't end");
             if let Some(result) = result.take() {
                 return result;
             }
@@ -142,14 +142,14 @@ impl World {
     }
 
     /// How often each `runtime::cover` has been reached.
-    pub fn probes(&self) -> BTreeMap<&'static str, u64> {
-        self.0.probes.borrow().clone()
+    pub fn coverage(&self) -> BTreeMap<&'static str, u64> {
+        self.0.coverage.borrow().clone()
     }
 
     /// Waits for a probe to be reached. The driver goes on before that machine's next step.
-    pub async fn next_probe(&self) -> (&'static str, Machine) {
+    pub async fn next_coverage_mark(&self) -> (&'static str, Machine) {
         let (watcher, reached) = oneshot::channel();
-        self.0.probe_watchers.borrow_mut().push(watcher);
+        self.0.coverage_watchers.borrow_mut().push(watcher);
         let (name, id) = reached.await.expect("watchers are kept until they are told");
         let hardware = self.0.machines.borrow()[id.index()].clone();
         (name, Machine { world: self.clone(), hardware })
@@ -157,16 +157,17 @@ impl World {
 
     /// Prints the logs that pass `filter` to standard error, each with the true time and its machine.
     pub fn show_logs(&self, filter: &str) {
-        let stamp = Stamp { timeline: self.0.timeline.clone(), machine: self.scheduler().running.clone() };
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_timer(stamp).with_ansi(false);
+        let prefix =
+            LogPrefix { timeline: self.0.timeline.clone(), machine: self.scheduler().running.clone() };
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_timer(prefix).with_ansi(false);
         self.0.logs.take();
         self.0.logs.set(Some(tracing::subscriber::set_default(logs.with_writer(std::io::stderr).finish())));
     }
 
-    pub(crate) fn count_probe(&self, name: &'static str, machine: MachineId) {
-        tracing::debug!(target: "probe", "{name}");
-        *self.0.probes.borrow_mut().entry(name).or_default() += 1;
-        for watcher in self.0.probe_watchers.take() {
+    pub(crate) fn count_coverage_mark(&self, name: &'static str, machine: MachineId) {
+        tracing::debug!(target: "cover", "{name}");
+        *self.0.coverage.borrow_mut().entry(name).or_default() += 1;
+        for watcher in self.0.coverage_watchers.take() {
             let _ = watcher.send((name, machine));
         }
     }
@@ -180,12 +181,12 @@ impl World {
     }
 }
 
-struct Stamp {
+struct LogPrefix {
     timeline: Arc<Timeline>,
     machine: Arc<Mutex<Arc<str>>>,
 }
 
-impl FormatTime for Stamp {
+impl FormatTime for LogPrefix {
     fn format_time(&self, line: &mut Writer<'_>) -> fmt::Result {
         write!(line, "{:11.6} {:13}", self.timeline.now().as_secs_f64(), self.machine.lock())
     }

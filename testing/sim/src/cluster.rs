@@ -16,13 +16,13 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::history::History;
 use crate::ledger::Ledger;
-use crate::losses::Losses;
+use crate::loss_budget::LossBudget;
 use crate::node::{Node, Program, Role, Stop};
 use crate::wiretap::{Exchange, Wiretap};
-use crate::{Fault, Settings, promises, secured};
+use crate::{Fault, Settings, promises, security};
 
 /// How long a node that was asked to stop may take over it.
-const LEAVE_TIME: Duration = Duration::from_secs(3);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Cluster {
     pub world: World,
@@ -35,15 +35,15 @@ pub struct Cluster {
     pub(crate) files: RefCell<Vec<QueueFile>>,
     pub(crate) ledger: RefCell<Ledger>,
     pub(crate) history: RefCell<History>,
-    pub(crate) losses: RefCell<Losses>,
+    pub(crate) loss_budget: RefCell<LossBudget>,
     /// The faults that never end, and their victims.
-    pub(crate) standing: RefCell<Vec<(Fault, Rc<Node>)>>,
-    pub(crate) is_calm: Cell<bool>,
+    pub(crate) permanent_faults: RefCell<Vec<(Fault, Rc<Node>)>>,
+    pub(crate) is_liveness_phase: Cell<bool>,
     /// Has every writer append at once, so that a fault finds work under way.
-    pub(crate) flurry: Notify,
+    pub(crate) append_now: Notify,
     /// The workload's, in a secured cluster.
     token: Cell<Option<TokenKey>>,
-    eavesdroppers: RefCell<Vec<(u16, oneshot::Sender<Exchange>)>>,
+    exchange_waiters: RefCell<Vec<(u16, oneshot::Sender<Exchange>)>>,
 }
 
 #[derive(Clone, Debug)]
@@ -69,31 +69,31 @@ impl Cluster {
             files: RefCell::default(),
             ledger: RefCell::new(Ledger::new(settings.cluster.chunk_size)),
             history: RefCell::default(),
-            losses: RefCell::default(),
-            standing: RefCell::default(),
-            is_calm: Cell::new(false),
-            flurry: Notify::new(),
+            loss_budget: RefCell::default(),
+            permanent_faults: RefCell::default(),
+            is_liveness_phase: Cell::new(false),
+            append_now: Notify::new(),
             token: Cell::new(None),
-            eavesdroppers: RefCell::default(),
+            exchange_waiters: RefCell::default(),
             settings,
         });
         world.network().set_conditions(cluster.settings.network.clone());
         cluster
             .nodes()
             .flat_map(|node| node.volumes())
-            .for_each(|disk| disk.set_pace(cluster.settings.disk.clone()));
-        world.spawn(cluster.clone().listen_in(Wiretap::new(world)));
+            .for_each(|disk| disk.set_latency(cluster.settings.disk.clone()));
+        world.spawn(cluster.clone().check_exchanges(Wiretap::new(world)));
         for node in &cluster.coordinators {
             node.install(cluster.coordinator_program(node));
         }
         for (number, node) in cluster.servers.iter().enumerate() {
             node.install(cluster.chunkserver_program(node, number % cluster.settings.racks));
         }
-        cluster.operator.run(cluster.clone().found()).await;
+        cluster.operator.run(cluster.clone().init()).await;
         cluster
     }
 
-    async fn found(self: Rc<Self>) {
+    async fn init(self: Rc<Self>) {
         runtime::sleep(Duration::from_millis(100)).await;
         coordinator::init(
             &self.coordinator_addrs(),
@@ -105,7 +105,7 @@ impl Cluster {
         if self.settings.secured {
             self.token.set(Some(self.create_token(Rights::ADMIN, "/").await));
         }
-        let client = self.patient_client();
+        let client = self.operator_client();
         for number in 0..self.settings.files {
             let path = format!("/queues/{number}");
             let id = client.open(&path, true).await.expect("a file can be created").file;
@@ -156,21 +156,21 @@ impl Cluster {
         }
     }
 
-    async fn listen_in(self: Rc<Self>, mut wiretap: Wiretap) {
+    async fn check_exchanges(self: Rc<Self>, mut wiretap: Wiretap) {
         loop {
             let exchange = wiretap.next().await;
             promises::judge_exchange(&self, &exchange);
-            let mut eavesdroppers = self.eavesdroppers.borrow_mut();
-            for (_, eavesdropper) in eavesdroppers.extract_if(.., |(method, _)| *method == exchange.method) {
-                let _ = eavesdropper.send(exchange.clone());
+            let mut exchange_waiters = self.exchange_waiters.borrow_mut();
+            for (_, waiter) in exchange_waiters.extract_if(.., |(method, _)| *method == exchange.method) {
+                let _ = waiter.send(exchange.clone());
             }
         }
     }
 
     /// Waits until some node answers a request of this kind, and goes on before the answer arrives.
     pub(crate) async fn next_exchange(&self, method: u16) -> Exchange {
-        let (eavesdropper, exchange) = oneshot::channel();
-        self.eavesdroppers.borrow_mut().push((method, eavesdropper));
+        let (waiter, exchange) = oneshot::channel();
+        self.exchange_waiters.borrow_mut().push((method, waiter));
         exchange.await.expect("eavesdroppers are kept until they are told")
     }
 
@@ -220,17 +220,17 @@ impl Cluster {
     pub fn client(&self) -> Client {
         let mut addrs = self.coordinator_addrs();
         self.random().shuffle(&mut addrs);
-        let credentials = self.token.get().map(|token| secured::credentials(None, Some(token)));
+        let credentials = self.token.get().map(|token| security::credentials(None, Some(token)));
         Client::with_credentials(addrs, self.settings.client.clone(), credentials)
     }
 
-    pub fn patient_client(&self) -> Client {
+    pub fn operator_client(&self) -> Client {
         let credentials = self.credentials(protocol::Role::Operator);
         Client::with_credentials(self.coordinator_addrs(), client::Config::default(), credentials)
     }
 
     pub fn client_of(&self, token: TokenKey) -> Client {
-        let credentials = Some(secured::credentials(None, Some(token)));
+        let credentials = Some(security::credentials(None, Some(token)));
         Client::with_credentials(self.coordinator_addrs(), client::Config::default(), credentials)
     }
 
@@ -238,12 +238,12 @@ impl Cluster {
         let (id, secret) = (TokenId(runtime::random()), Secret::draw(runtime::random));
         let (name, scope) = (String::new(), scope.parse().expect("it is a path"));
         let request = CreateToken { id, secret: secret.fingerprint(), name, rights, scope, lasts: None };
-        self.patient_client().change(&request).await.expect("a token can be created");
+        self.operator_client().change(&request).await.expect("a token can be created");
         TokenKey { id, secret }
     }
 
     pub(crate) fn credentials(&self, role: protocol::Role) -> Option<Credentials> {
-        self.settings.secured.then(|| secured::credentials(Some(role), None))
+        self.settings.secured.then(|| security::credentials(Some(role), None))
     }
 }
 
@@ -252,6 +252,6 @@ async fn serve(node: &Node, failed: impl Future<Output: std::error::Error>, leav
     tokio::select! {
         biased;
         error = failed => tracing::warn!(%error, "stopping"),
-        () = node.terminate.notified() => drop(runtime::timeout(LEAVE_TIME, leave()).await),
+        () = node.terminate.notified() => drop(runtime::timeout(LEAVE_TIMEOUT, leave()).await),
     }
 }

@@ -1,22 +1,22 @@
 //! The whole cluster in one thread, under faults drawn from a seed. `docs/internals/simulator.md` is the guide.
 //!
 //! A run starts the real coordinators, chunkservers and clients in a simulated `world`. In the *storm*, a
-//! [`workload`] appends and reads while a [`nemesis`] does its worst. In the [`calm`] that follows, everything
+//! [`workload`] appends and reads while a [`nemesis`] does its worst. In the [`liveness`] phase that follows, everything
 //! must finish and mend. Some runs then go through a second calm, under a fault that never ends or after a
 //! [`hostile`] client's attacks. The [`promises`] are judged throughout, from what clients were told, from what a
 //! [`wiretap`] overhears, and from the disks.
 
-mod calm;
 mod cluster;
-mod durable;
+mod durable_state;
 mod history;
 mod hostile;
 mod ledger;
-mod losses;
+mod liveness;
+mod loss_budget;
 mod nemesis;
 mod node;
 mod promises;
-mod secured;
+mod security;
 mod settings;
 pub mod sweep;
 mod wiretap;
@@ -29,7 +29,7 @@ pub use crate::cluster::{Cluster, QueueFile};
 pub use crate::hostile::Attack;
 pub use crate::nemesis::{Fault, Victim};
 pub use crate::node::{Node, Stop};
-pub use crate::secured::FIRST_SECURED_SEED;
+pub use crate::security::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
 
 /// What a run that kept every promise did.
@@ -40,7 +40,7 @@ pub struct Report {
     pub time: Duration,
     pub steps: u64,
     pub acknowledged: u64,
-    pub probes: BTreeMap<&'static str, u64>,
+    pub coverage: BTreeMap<&'static str, u64>,
 }
 
 /// Runs one seed, and panics if a promise or an invariant is broken. `logs` is a filter such as `debug`.
@@ -56,16 +56,16 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         }
         let cluster = Cluster::start(&world, settings).await;
         workload::start(&cluster);
-        nemesis::storm(&cluster).await;
-        cluster.calm_down().await;
+        nemesis::run_safety_phase(&cluster).await;
+        cluster.run_liveness_phase().await;
         let random = world.random();
         if random.one_in(if cluster.settings.secured { 2 } else { 8 }) {
             let mut attacks = Attack::ALL.to_vec();
             random.shuffle(&mut attacks);
             attacks.truncate(random.spread(1..=4));
-            cluster.withstand(attacks).await;
+            cluster.run_under_attack(attacks).await;
         } else if random.one_in(4) {
-            cluster.outlast(nemesis::standing::draw(&cluster)).await;
+            cluster.run_with_permanent_faults(nemesis::permanent::draw(&cluster)).await;
         }
         cluster.expect_no_alarm();
         let acknowledged = cluster.history.borrow().acknowledged() as u64;
@@ -74,7 +74,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             time: world.now(),
             steps: world.steps(),
             acknowledged,
-            probes: world.probes(),
+            coverage: world.coverage(),
         }
     })
 }

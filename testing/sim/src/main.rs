@@ -56,11 +56,11 @@ fn main() -> ExitCode {
 
 fn print(totals: &Totals) {
     println!("{:>8}  probe", "runs");
-    for (probe, runs) in &totals.probes {
-        println!("{runs:>8}  {probe}");
+    for (mark, runs) in &totals.coverage {
+        println!("{runs:>8}  {mark}");
     }
-    for probe in totals.unreached_probes() {
-        println!("{:>8}  {probe}", "never");
+    for mark in totals.unreached_marks() {
+        println!("{:>8}  {mark}", "never");
     }
     println!(
         "{} seeds passed and {} failed: {:.1} simulated hours, {} million steps, {} records acknowledged",

@@ -11,7 +11,7 @@ use sim_runtime::{Image, Machine, Volume, World};
 use tokio::sync::Notify;
 
 const PORT: u16 = 7000;
-const RESTART_TIME: Duration = Duration::from_millis(300);
+const RESTART_DELAY: Duration = Duration::from_millis(300);
 
 /// Runs for as long as the process does.
 pub(crate) type Program = Box<dyn Fn(Rc<Node>) -> LocalBoxFuture<'static, ()>>;
@@ -92,7 +92,7 @@ impl Node {
         self.world.spawn(async move {
             if process.await.is_some() {
                 node.stop(Stop::Crash);
-                runtime::sleep(RESTART_TIME).await;
+                runtime::sleep(RESTART_DELAY).await;
                 node.restart();
             }
         });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::ChunkSize;
-use sim_runtime::{Conditions, Pace, Random};
+use sim_runtime::{Conditions, DiskLatency, Random};
 
 /// Longer than any run.
 pub(crate) const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
@@ -21,7 +21,7 @@ pub struct Settings {
     pub chunkserver: chunkserver::Config,
     pub client: client::Config,
     pub network: Conditions,
-    pub disk: Pace,
+    pub disk: DiskLatency,
 
     pub writers_per_client: usize,
     pub readers_per_client: usize,
@@ -29,10 +29,10 @@ pub struct Settings {
     pub record_bytes: usize,
     pub burst_records: usize,
     /// Between a writer's bursts, on average.
-    pub rest_time: Duration,
+    pub burst_interval: Duration,
 
-    pub storm_time: Duration,
-    pub troublemakers: usize,
+    pub safety_phase_duration: Duration,
+    pub nemesis_tasks: usize,
     /// Nodes have roles, and the workload has a token.
     pub secured: bool,
 }
@@ -52,20 +52,20 @@ impl Settings {
             chunkserver: chunkserver::Config::default(),
             client: client::Config::default(),
             network: Conditions::default(),
-            disk: Pace::default(),
+            disk: DiskLatency::default(),
             writers_per_client: 0,
             readers_per_client: 0,
             record_bytes: 1,
             burst_records: 1,
-            rest_time: Duration::ZERO,
-            storm_time: Duration::ZERO,
-            troublemakers: 0,
+            burst_interval: Duration::ZERO,
+            safety_phase_duration: Duration::ZERO,
+            nemesis_tasks: 0,
             secured: false,
         }
     }
 
     pub fn draw(random: &Random) -> Self {
-        let dice = Dice(random);
+        let randomizer = ConfigRandomizer(random);
         let chunk_bytes = random.spread(256..=32 << 10);
         let mut settings = Self {
             coordinators: *random.pick(&[3, 3, 5]),
@@ -74,46 +74,46 @@ impl Settings {
             clients: random.between(1..=3),
             files: *random.pick(&[1, 1, 2, 3]),
             network: Conditions {
-                latency: Duration::from_micros(20)..=dice.time_us(100, 10_000),
+                latency: Duration::from_micros(20)..=randomizer.time_us(100, 10_000),
                 window_bytes: random.spread(2 << 10..=1 << 20),
                 partial_one_in: random.spread(4..=1000),
             },
-            disk: Pace {
-                call: Duration::from_micros(2)..=dice.time_us(10, 1000),
-                sync: Duration::from_micros(50)..=dice.time_us(500, 30_000),
+            disk: DiskLatency {
+                call: Duration::from_micros(2)..=randomizer.time_us(10, 1000),
+                sync: Duration::from_micros(50)..=randomizer.time_us(500, 30_000),
             },
             writers_per_client: random.between(1..=3),
             readers_per_client: random.between(1..=2),
             burst_records: random.spread(1..=12),
-            rest_time: dice.time_ms(150, 1500),
-            storm_time: dice.time_ms(4000, 16_000),
-            troublemakers: random.between(1..=3),
+            burst_interval: randomizer.time_ms(150, 1500),
+            safety_phase_duration: randomizer.time_ms(4000, 16_000),
+            nemesis_tasks: random.between(1..=3),
             ..Self::plain(chunk_bytes as u32)
         };
         let most_record_bytes = settings.cluster.chunk_size.max_record_bytes();
         settings.record_bytes = (most_record_bytes / *random.pick(&[1, 4, 16, 64])).max(1);
-        settings.cluster.lease_duration = dice.time_ms(1500, 5000);
-        settings.cluster.repair_delay = dice.time_ms(200, 10_000);
-        settings.cluster.trash_retention = dice.time_ms(200, 10_000);
-        dice.tune_coordinator(&mut settings.coordinator, settings.cluster.lease_duration, chunk_bytes);
-        dice.tune_repair(&mut settings.coordinator.repair);
-        dice.tune_consensus(&mut settings.coordinator.consensus);
-        dice.tune_chunkserver(&mut settings.chunkserver, chunk_bytes);
-        dice.tune_store(&mut settings.chunkserver.store, chunk_bytes);
-        dice.tune_client(&mut settings.client, chunk_bytes);
+        settings.cluster.lease_duration = randomizer.time_ms(1500, 5000);
+        settings.cluster.repair_delay = randomizer.time_ms(200, 10_000);
+        settings.cluster.trash_retention = randomizer.time_ms(200, 10_000);
+        randomizer.vary_coordinator(&mut settings.coordinator, settings.cluster.lease_duration, chunk_bytes);
+        randomizer.vary_repair(&mut settings.coordinator.repair);
+        randomizer.vary_consensus(&mut settings.coordinator.consensus);
+        randomizer.vary_chunkserver(&mut settings.chunkserver, chunk_bytes);
+        randomizer.vary_store(&mut settings.chunkserver.store, chunk_bytes);
+        randomizer.vary_client(&mut settings.client, chunk_bytes);
         settings
     }
 
     pub fn secure(&mut self, random: &Random) {
         self.secured = true;
-        self.coordinator.file_token_lifetime = Dice(random).time_ms(1000, 20_000);
+        self.coordinator.file_token_lifetime = ConfigRandomizer(random).time_ms(1000, 20_000);
     }
 }
 
-struct Dice<'a>(&'a Random);
+struct ConfigRandomizer<'a>(&'a Random);
 
-impl Dice<'_> {
-    fn tune_coordinator(
+impl ConfigRandomizer<'_> {
+    fn vary_coordinator(
         &self,
         config: &mut coordinator::Config,
         lease_duration: Duration,
@@ -136,7 +136,7 @@ impl Dice<'_> {
         self.vary(&mut config.concurrent_lookups_max, 2, 16);
     }
 
-    fn tune_repair(&self, config: &mut coordinator::RepairConfig) {
+    fn vary_repair(&self, config: &mut coordinator::RepairConfig) {
         config.audit_interval = self.time_ms(2000, 30_000);
         // Small replicas count as 64 KiB each, and scrubbing them at the usual pace would be most of a run.
         config.scrub_bytes_per_second = self.0.spread(4 << 20..=64 << 20) as u64;
@@ -153,7 +153,7 @@ impl Dice<'_> {
         self.vary(&mut config.chunks_per_entry, 1, 8);
     }
 
-    fn tune_consensus(&self, config: &mut consensus::Config) {
+    fn vary_consensus(&self, config: &mut consensus::Config) {
         self.vary(&mut config.old_images_tolerated, 1, 1);
         self.vary_ms(&mut config.reply_lifetime, 1000, 4000);
         config.demotion_timeout = if self.0.one_in(2) { self.time_ms(2000, 10_000) } else { NEVER };
@@ -164,7 +164,7 @@ impl Dice<'_> {
         self.vary(&mut config.piece_bytes, 200, 4000);
     }
 
-    fn tune_chunkserver(&self, config: &mut chunkserver::Config, chunk_bytes: usize) {
+    fn vary_chunkserver(&self, config: &mut chunkserver::Config, chunk_bytes: usize) {
         config.idle_timeout = self.time_ms(300, 5000);
         self.vary_ms(&mut config.successor_idle_timeout, 10, config.idle_timeout.as_millis() as u64);
         self.vary(&mut config.batch_bytes, 1, chunk_bytes);
@@ -185,7 +185,7 @@ impl Dice<'_> {
         self.vary(&mut config.listing_items, 1, 16);
     }
 
-    fn tune_store(&self, config: &mut store::Config, chunk_bytes: usize) {
+    fn vary_store(&self, config: &mut store::Config, chunk_bytes: usize) {
         config.reserve_bytes = self.0.spread(1..=2048) as u64;
         config.bad_sector_timeout = Duration::from_secs(20);
         self.vary(&mut config.concurrent_syncs, 1, 4);
@@ -207,7 +207,7 @@ impl Dice<'_> {
         self.vary_ms(&mut config.check_interval, 200, 2000);
     }
 
-    fn tune_client(&self, config: &mut client::Config, chunk_bytes: usize) {
+    fn vary_client(&self, config: &mut client::Config, chunk_bytes: usize) {
         self.vary_ms(&mut config.timeout, 500, 20_000);
         self.vary_ms(&mut config.stall_timeout, 50, 2000);
         self.vary_ms(&mut config.ping_delay, 150, 1500);

@@ -20,25 +20,25 @@ pub struct Totals {
     pub steps: u64,
     pub acknowledged: u64,
     /// How many runs reached each probe.
-    pub probes: BTreeMap<&'static str, u64>,
+    pub coverage: BTreeMap<&'static str, u64>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Failure {
     pub seed: u64,
-    pub complaint: String,
+    pub message: String,
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, complaint } = self;
-        write!(f, "seed {seed} failed: {complaint}\n  cargo run --release -p tallyfs-sim -- replay {seed}")
+        let Self { seed, message } = self;
+        write!(f, "seed {seed} failed: {message}\n  cargo run --release -p tallyfs-sim -- replay {seed}")
     }
 }
 
 thread_local! {
     /// On a sweep's threads, a panic is kept here instead of being printed.
-    static COMPLAINT: RefCell<Option<String>> = const { RefCell::new(None) };
+    static PANIC_MESSAGE: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
 /// Runs seeds until they are used up or `most_failures` have failed, telling `on_failure` of each at once.
@@ -48,7 +48,7 @@ pub fn sweep(
     most_failures: usize,
     on_failure: impl Fn(&Failure) + Sync,
 ) -> Totals {
-    keep_complaints();
+    capture_panic_messages();
     let shared = Mutex::new((seeds, Totals::default()));
     let lock = || shared.lock().expect("nothing panics under the lock");
     let next_seed = || {
@@ -57,9 +57,9 @@ pub fn sweep(
     };
     let work = || {
         while let Some(seed) = next_seed() {
-            COMPLAINT.set(Some(String::new()));
+            PANIC_MESSAGE.set(Some(String::new()));
             let outcome = panic::catch_unwind(|| crate::run(seed, None));
-            let failure = Failure { seed, complaint: COMPLAINT.take().unwrap_or_default() };
+            let failure = Failure { seed, message: PANIC_MESSAGE.take().unwrap_or_default() };
             lock().1.add(outcome.map_err(|_| failure).inspect_err(&on_failure));
         }
     };
@@ -74,14 +74,14 @@ pub fn sweep(
     std::mem::take(&mut lock().1)
 }
 
-fn keep_complaints() {
+fn capture_panic_messages() {
     static HOOKED: Once = Once::new();
     HOOKED.call_once(|| {
         let print = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
-            COMPLAINT.with_borrow_mut(|complaint| match (complaint, panic.location()) {
-                (Some(complaint), Some(place)) if complaint.is_empty() => {
-                    *complaint = format!("{} ({place})", panic.payload_as_str().unwrap_or_default());
+            PANIC_MESSAGE.with_borrow_mut(|message| match (message, panic.location()) {
+                (Some(message), Some(place)) if message.is_empty() => {
+                    *message = format!("{} ({place})", panic.payload_as_str().unwrap_or_default());
                 }
                 _ => print(panic),
             });
@@ -99,27 +99,27 @@ impl Totals {
         self.time += report.time;
         self.steps += report.steps;
         self.acknowledged += report.acknowledged;
-        report.probes.into_keys().for_each(|probe| *self.probes.entry(probe).or_default() += 1);
+        report.coverage.into_keys().for_each(|mark| *self.coverage.entry(mark).or_default() += 1);
     }
 
     /// The probes that no run reached, out of all those in the source that this was built from.
-    pub fn unreached_probes(&self) -> BTreeSet<String> {
-        let mut probes = BTreeSet::new();
+    pub fn unreached_marks(&self) -> BTreeSet<String> {
+        let mut marks = BTreeSet::new();
         for part in
             fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates")).into_iter().flatten().flatten()
         {
-            find_probes(&part.path().join("src"), &mut probes);
+            find_marks(&part.path().join("src"), &mut marks);
         }
-        probes.retain(|probe| !self.probes.contains_key(probe.as_str()));
-        probes
+        marks.retain(|mark| !self.coverage.contains_key(mark.as_str()));
+        marks
     }
 }
 
-fn find_probes(path: &Path, probes: &mut BTreeSet<String>) {
-    fs::read_dir(path).into_iter().flatten().flatten().for_each(|entry| find_probes(&entry.path(), probes));
+fn find_marks(path: &Path, marks: &mut BTreeSet<String>) {
+    fs::read_dir(path).into_iter().flatten().flatten().for_each(|entry| find_marks(&entry.path(), marks));
     let source = fs::read_to_string(path).unwrap_or_default();
     let calls = source.split(concat!("runtime::", "cover(")).skip(1);
-    probes.extend(
+    marks.extend(
         calls.filter_map(|call| Some(call.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned())),
     );
 }

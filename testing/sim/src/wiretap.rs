@@ -10,10 +10,10 @@ use bytes::{Buf, Bytes, BytesMut};
 use protocol::wire::{Envelope, Hello, decode_message, decode_request};
 use protocol::{Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
-use sim_runtime::{Overheard, World};
+use sim_runtime::{TappedBytes, World};
 use tokio::sync::mpsc;
 
-use crate::secured::{BADGE_BYTES, BADGE_FIRST_BYTE};
+use crate::security::{PREAMBLE_BYTES, PREAMBLE_FIRST_BYTE};
 
 /// A request whose reply has just been sent.
 #[derive(Clone)]
@@ -59,7 +59,7 @@ impl Exchange {
 
 pub(crate) struct Wiretap {
     world: World,
-    overheard: mpsc::UnboundedReceiver<Overheard>,
+    tapped: mpsc::UnboundedReceiver<TappedBytes>,
     /// By connection, and whether it is the caller's side.
     streams: FxHashMap<(u64, bool), Stream>,
     /// By connection and call.
@@ -76,10 +76,11 @@ struct Stream {
 impl Stream {
     fn next(&mut self) -> Option<(Envelope, Message)> {
         if !self.greeted {
-            let badge_bytes = if *self.buffer.first()? == BADGE_FIRST_BYTE { BADGE_BYTES } else { 0 };
-            let hello = self.buffer.get(badge_bytes..)?.first_chunk()?;
+            let preamble_bytes =
+                if *self.buffer.first()? == PREAMBLE_FIRST_BYTE { PREAMBLE_BYTES } else { 0 };
+            let hello = self.buffer.get(preamble_bytes..)?.first_chunk()?;
             Hello::decode(hello).expect("a connection starts with a hello");
-            self.buffer.advance(badge_bytes + Hello::BYTES);
+            self.buffer.advance(preamble_bytes + Hello::BYTES);
             self.greeted = true;
         }
         let envelope = Envelope::decode(self.buffer.first_chunk()?).expect("nodes send sound envelopes");
@@ -96,7 +97,7 @@ impl Wiretap {
     pub fn new(world: &World) -> Self {
         Self {
             world: world.clone(),
-            overheard: world.network().tap(),
+            tapped: world.network().tap(),
             streams: FxHashMap::default(),
             unanswered: FxHashMap::default(),
             answered: VecDeque::new(),
@@ -108,12 +109,12 @@ impl Wiretap {
             if let Some(exchange) = self.answered.pop_front() {
                 return exchange;
             }
-            let overheard = self.overheard.recv().await.expect("the network outlasts its tap");
-            self.hear(overheard);
+            let tapped = self.tapped.recv().await.expect("the network outlasts its tap");
+            self.hear(tapped);
         }
     }
 
-    fn hear(&mut self, Overheard { connection, caller, callee, from_caller, bytes }: Overheard) {
+    fn hear(&mut self, TappedBytes { connection, caller, callee, from_caller, bytes }: TappedBytes) {
         let stream = self.streams.entry((connection, from_caller)).or_default();
         stream.buffer.extend_from_slice(&bytes);
         while let Some((Envelope { call, method, .. }, message)) = stream.next() {

@@ -25,7 +25,7 @@ fn story_with(settings: Settings, tell: impl AsyncFn(Rc<Cluster>) + Copy + 'stat
 }
 
 /// For 30 s, keeps giving the files leases as `owner`, and complaining of each as `complainer`. Gives the failovers.
-async fn complain(owner: &Client, complainer: &Client, file_count: usize) -> u64 {
+async fn report_unreachable(owner: &Client, reporter: &Client, file_count: usize) -> u64 {
     let mut files = Vec::<FileId>::new();
     for nth in 0..file_count {
         files.push(owner.open(&format!("/logs/{nth}"), true).await.unwrap().file);
@@ -34,7 +34,7 @@ async fn complain(owner: &Client, complainer: &Client, file_count: usize) -> u64
     while began.elapsed() < 30 * SECOND {
         for &file in &files {
             if let Some(lease) = owner.call(&AwaitLease { file, past: Version(0) }).await.unwrap() {
-                let _ = complainer.call(&CannotReach { lease: lease.id }).await;
+                let _ = reporter.call(&CannotReach { lease: lease.id }).await;
             }
         }
         runtime::sleep(SECOND / 2).await;
@@ -46,7 +46,7 @@ async fn complain(owner: &Client, complainer: &Client, file_count: usize) -> u64
 fn a_read_token_ends_no_lease() {
     story(async |cluster| {
         let reader = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
-        assert_eq!(complain(&cluster.patient_client(), &reader, 3).await, 0);
+        assert_eq!(report_unreachable(&cluster.operator_client(), &reader, 3).await, 0);
     });
 }
 
@@ -54,12 +54,12 @@ fn a_read_token_ends_no_lease() {
 fn an_append_token_ends_only_so_many_leases_however_many_files_it_has() {
     story(async |cluster| {
         let writer = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
-        let failovers = complain(&cluster.patient_client(), &writer, 60).await;
+        let failovers = report_unreachable(&cluster.operator_client(), &writer, 60).await;
         assert!((100..=165).contains(&failovers), "{failovers}");
 
         // It has used up nobody else's allowance.
         let other = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
-        assert!(complain(&cluster.patient_client(), &other, 30).await >= failovers + 90);
+        assert!(report_unreachable(&cluster.operator_client(), &other, 30).await >= failovers + 90);
     });
 }
 
@@ -67,7 +67,7 @@ fn an_append_token_ends_only_so_many_leases_however_many_files_it_has() {
 fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_and_disturbs_nothing() {
     story(async |cluster| {
         let token = cluster.create_token(Rights::READ, "/logs").await;
-        let owner = cluster.patient_client();
+        let owner = cluster.operator_client();
         let appender = owner.appender("/logs/web").await.unwrap();
         appender.append("first").await.unwrap().await.unwrap();
         let lease = cluster.lease(owner.open("/logs/web", false).await.unwrap().file).unwrap();
@@ -106,18 +106,19 @@ fn a_token_gains_no_rights_by_being_relayed_or_by_posing_as_a_follower() {
 #[test]
 fn an_address_in_an_open_cluster_ends_only_so_many_leases_and_an_operator_any_number() {
     story_with(Settings::plain(1 << 20), async |cluster| {
-        let complain_from = async |machine, file_count| {
+        let report_from = async |machine, file_count| {
             let there = cluster.clone();
-            let complaining =
-                async move { complain(&there.patient_client(), &there.client(), file_count).await };
-            cluster.world.machine(machine).run(complaining).await
+            let reporting = async move {
+                report_unreachable(&there.operator_client(), &there.client(), file_count).await
+            };
+            cluster.world.machine(machine).run(reporting).await
         };
-        let failovers = complain_from("complainer", 60).await;
+        let failovers = report_from("complainer", 60).await;
         assert!((100..=165).contains(&failovers), "{failovers}");
-        let failovers_by_both = complain_from("other", 30).await;
+        let failovers_by_both = report_from("other", 30).await;
         assert!(failovers_by_both >= failovers + 90);
 
-        let operator = cluster.patient_client();
+        let operator = cluster.operator_client();
         let file = operator.open("/moved", true).await.unwrap().file;
         for _ in 0..200 {
             fail_over(&operator, file).await;
@@ -142,7 +143,7 @@ async fn fail_over(operator: &Client, file: FileId) -> Lease {
 #[test]
 fn a_lease_that_returns_to_a_server_after_a_partition_does_not_wait_for_tcps_back_off() {
     story_with(Settings::plain(1 << 20), async |cluster| {
-        let (operator, network) = (cluster.patient_client(), cluster.world.network());
+        let (operator, network) = (cluster.operator_client(), cluster.world.network());
         let appender = operator.appender("/queue").await.unwrap();
         let append = async || appender.append("record").await.unwrap().await.unwrap();
         append().await;
@@ -155,7 +156,7 @@ fn a_lease_that_returns_to_a_server_after_a_partition_does_not_wait_for_tcps_bac
         while fail_over(&operator, file).await.primary().addr == lease.primary().addr {}
         append().await;
         runtime::sleep(SECOND).await;
-        network.mend_with_back_off(&cluster.operator, &server, 60 * SECOND);
+        network.heal_link_with_back_off(&cluster.operator, &server, 60 * SECOND);
 
         while fail_over(&operator, file).await.primary().addr != lease.primary().addr {}
         assert!(runtime::timeout(SECOND / 2, append()).await.is_ok());

@@ -9,7 +9,7 @@ use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::messages::housekeeping::{Forget, ListServers};
 use protocol::messages::members::{Condition, ListMembers};
 use runtime::{now, sleep};
-use sim_runtime::{Hang, Pace, Volume};
+use sim_runtime::{DiskLatency, Hang, Volume};
 use tallyfs_sim::{Cluster, Settings, Stop};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -88,7 +88,7 @@ fn appends_leave_a_hung_disk_within_a_second_and_its_chunks_are_copied() {
 
             disk.end_hang();
             status_within(&client, 10 * SECOND, |it| it.healthy).await;
-            cluster.calm_down().await;
+            cluster.run_liveness_phase().await;
         });
     }
 }
@@ -122,7 +122,7 @@ fn a_server_starts_without_a_disk_that_hangs_or_fails_and_takes_it_in_later() {
 
             disk.end_hang();
             disk.fail_reads(0);
-            cluster.calm_down().await;
+            cluster.run_liveness_phase().await;
         });
     }
 }
@@ -157,7 +157,7 @@ fn add_a_disk_while_the_old_one_does_not_open(keep_closed: fn(&Volume)) {
             server.disks[0].1.end_hang();
             server.disks[0].1.fail_reads(0);
         }
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }
 
@@ -188,7 +188,7 @@ fn a_new_disk_serves_beside_a_hung_one_and_replaces_the_old_once_both_have_opene
 }
 
 #[test]
-fn a_live_witness_with_a_hung_disk_testifies_from_memory() {
+fn a_live_replica_with_a_hung_disk_reports_from_memory() {
     tell(async |cluster, client| {
         append_for(cluster, &client, SECOND).await;
         cluster.servers[0].volumes().for_each(|disk| disk.hang(Hang::AllCalls));
@@ -208,9 +208,9 @@ fn a_live_witness_with_a_hung_disk_testifies_from_memory() {
 fn a_slow_disk_and_a_paused_server_are_not_taken_for_hung() {
     tell(async |cluster, client| {
         let server = &cluster.servers[0];
-        server
-            .volumes()
-            .for_each(|disk| disk.set_pace(Pace { sync: SECOND..=3 * SECOND, ..Pace::default() }));
+        server.volumes().for_each(|disk| {
+            disk.set_latency(DiskLatency { sync: SECOND..=3 * SECOND, ..DiskLatency::default() })
+        });
         let pausing = async {
             sleep(20 * SECOND).await;
             server.machine.pause();
@@ -218,7 +218,7 @@ fn a_slow_disk_and_a_paused_server_are_not_taken_for_hung() {
             server.machine.resume();
         };
         futures::join!(append_for(cluster, &client, 60 * SECOND), pausing);
-        assert!(!cluster.world.probes().contains_key("a disk hung"));
+        assert!(!cluster.world.coverage().contains_key("a disk hung"));
     });
 }
 
@@ -241,7 +241,7 @@ fn a_leader_whose_disk_hangs_does_not_stop_the_cluster() {
             assert!(members.iter().all(|it| (it.condition == Condition::DiskHung) == (it.addr == hung.addr)));
 
             hung.volumes().for_each(|disk| disk.end_hang());
-            cluster.calm_down().await;
+            cluster.run_liveness_phase().await;
         });
     }
 }

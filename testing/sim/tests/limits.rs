@@ -15,7 +15,7 @@ fn a_burst_that_needs_more_chunks_than_a_lease_covers_is_still_appended() {
         let appender = cluster.client().appender("/queues/0").await.unwrap();
         let append = async |_| cluster.append(&appender, vec![1; 800].into()).await.unwrap().await.unwrap();
         join_all((0..10).map(append)).await;
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }
 
@@ -50,6 +50,6 @@ fn an_idle_file_is_not_handed_from_lease_to_lease_for_ever() {
         let cluster = Cluster::start(&world, settings).await;
         let appender = cluster.client().appender("/queues/0").await.unwrap();
         cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }

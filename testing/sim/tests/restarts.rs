@@ -107,7 +107,7 @@ async fn rest() {
 fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
     const FILES: usize = 30;
     const CHUNK_BYTES: usize = 100_000;
-    const READ_TIME: Duration = Duration::from_secs(40);
+    const READ_DURATION: Duration = Duration::from_secs(40);
     let settings = || {
         let mut settings = Settings { disks_by_server: vec![1; 3], files: FILES, ..Settings::plain(1 << 20) };
         // Pieces take as long here as whole ones do on a real disk. The scrubber's reads aren't the subject.
@@ -122,10 +122,10 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
         };
         join_all(cluster.files().into_iter().map(|file| fill(file.path))).await;
         let (slow, open_bytes) = (disk(&cluster.servers[0]), (FILES * CHUNK_BYTES) as u64);
-        while_down(&cluster.servers, || slow.set_read_rate(Some(open_bytes / READ_TIME.as_secs())));
+        while_down(&cluster.servers, || slow.set_read_rate(Some(open_bytes / READ_DURATION.as_secs())));
         let before = slow.bytes_read();
 
-        assert!(is_sealed_within(&client, READ_TIME * 3 / 2).await);
+        assert!(is_sealed_within(&client, READ_DURATION * 3 / 2).await);
         sleep(10 * SECOND).await;
         assert!(client.call(&Status).await.unwrap().healthy);
         let read_bytes = slow.bytes_read() - before;
@@ -202,7 +202,7 @@ fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
         while_down(&replicas, || spoil_frame(&replicas[0], &lease, 2));
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         assert_eq!(read(&client).await, "abcde");
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }
 
@@ -374,7 +374,7 @@ fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
             assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT / 2).await);
             assert!(is_sealed_within(&client, BAD_SECTOR_TIMEOUT + 5 * SECOND - restarted.elapsed()).await);
             assert_eq!(read(&client).await, "abcde");
-            cluster.calm_down().await;
+            cluster.run_liveness_phase().await;
         });
     }
 }
@@ -390,7 +390,7 @@ fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening(
         });
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         assert_eq!(read(&client).await, "abcde");
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }
 
@@ -413,7 +413,7 @@ fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
 }
 
 #[test]
-fn a_bad_sector_in_the_identity_file_is_mended() {
+fn a_bad_sector_in_the_identity_file_is_rewritten() {
     for (position, restarts) in [(0, true), (0, false), (4096, true)] {
         tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
@@ -423,7 +423,7 @@ fn a_bad_sector_in_the_identity_file_is_mended() {
             while_down(down, || assert!(disk(&replicas[0]).make_bad_sector(&identity, position)));
             sleep(10 * SECOND).await;
             assert!(!disk(&replicas[0]).has_bad_sector(&identity));
-            cluster.calm_down().await;
+            cluster.run_liveness_phase().await;
         });
     }
 }

@@ -28,23 +28,23 @@ fn a_seed_run_twice_gives_the_same_trace() {
 }
 
 #[test]
-fn every_promise_is_kept_through_storms_that_reach_the_rare_branches() {
+fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
     let totals = all_pass(0..SEEDS_PER_CORE * cores().max(2) as u64);
-    for probe in [
+    for mark in [
         "a restarted witness testifies",
         "a lease that can't be sealed is skipped",
         "a seal cut a replica short",
         "a file holds a duplicate",
         "a reader looks back",
     ] {
-        assert!(totals.probes.contains_key(probe), "no run got as far as: {probe}");
+        assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }
 }
 
 #[test]
 fn every_promise_is_kept_in_a_secured_cluster() {
     let totals = all_pass((FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * cores().max(2)));
-    for probe in ["a client renews a pass", "a chunkserver refuses a pass"] {
-        assert!(totals.probes.contains_key(probe), "no run got as far as: {probe}");
+    for mark in ["a client renews a pass", "a chunkserver refuses a pass"] {
+        assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }
 }

@@ -119,7 +119,7 @@ fn a_primary_paused_under_500_appenders_does_not_become_a_second_writer() {
         // Readers get each writer's two records once, and nothing else.
         assert_eq!(read(&client, false).await, [["b"; 500], ["d"; 500]].concat().join(" "));
         cluster.world.network().heal();
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }
 
@@ -139,7 +139,7 @@ async fn overtake_an_acknowledgement(cluster: &Rc<Cluster>, client: &Client, bac
         sleep(SECOND / 100).await;
     }
     sleep(SECOND / 10).await;
-    network.mend_with_back_off(&primary.machine, &cluster.operator, back_off);
+    network.heal_link_with_back_off(&primary.machine, &cluster.operator, back_off);
     ack.await.unwrap();
 }
 
@@ -150,7 +150,7 @@ fn news_of_a_hand_over_that_overtakes_an_acknowledgement_stores_nothing_twice() 
         tell(async move |cluster, client| {
             overtake_an_acknowledgement(cluster, &client, back_off).await;
             assert_eq!(read(&client, true).await, "a b pad");
-            cluster.calm_down().await;
+            cluster.run_liveness_phase().await;
         });
     }
 }
@@ -161,12 +161,12 @@ fn an_acknowledgement_that_is_later_than_a_writer_waits_costs_only_a_marked_dupl
         overtake_an_acknowledgement(cluster, &client, 2 * SECOND).await;
         assert_eq!(read(&client, true).await, "a b pad (b)");
         assert_eq!(read(&client, false).await, "a b");
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }
 
 #[test]
-fn an_append_after_a_lull_waits_no_longer_for_a_paused_server() {
+fn an_append_to_an_idle_lease_waits_no_longer_for_a_paused_server() {
     tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         let append = async || cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
@@ -181,7 +181,7 @@ fn an_append_after_a_lull_waits_no_longer_for_a_paused_server() {
             assert!(paused.elapsed() < SECOND * 6 / 10, "replica {replica} took {:?}", paused.elapsed());
             frozen.resume();
         }
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }
 
@@ -213,7 +213,7 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
         let urgent = runtime::timeout(SECOND, order(0, vec![], Pace::FLAT_OUT)).await;
         assert_eq!(urgent.unwrap(), Err(CallError::Refused(Refusal::NoReplica)));
         frozen.resume();
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }
 
@@ -251,7 +251,7 @@ fn a_partial_append_leaves_padding_and_a_duplicate_that_readers_skip() {
         // The short replica comes back. Its version is stale, so it is never served, and it is soon replaced.
         cluster.world.network().heal();
         assert_eq!(read(&client, false).await, "a b c d e");
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
         assert_eq!(on_disk(&far, &old), "");
     });
 }
@@ -279,6 +279,6 @@ fn coordinators_that_all_go_back_in_time_stop_and_raise_the_alarm() {
 
         // With their newest disks back, nothing has been lost.
         cluster.restore_coordinators(&newest);
-        cluster.calm_down().await;
+        cluster.run_liveness_phase().await;
     });
 }

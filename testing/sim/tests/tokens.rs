@@ -42,12 +42,12 @@ async fn append_for(appender: &Appender, time: Duration) -> Option<AppendError> 
 fn a_writer_follows_a_file_within_its_scope_and_loses_one_that_leaves_it() {
     story(async |cluster| {
         let (operator, file_token_lifetime) =
-            (cluster.patient_client(), cluster.settings.coordinator.file_token_lifetime);
+            (cluster.operator_client(), cluster.settings.coordinator.file_token_lifetime);
         let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
         let appender = client.appender(FILE).await.unwrap();
         operator.rename(FILE, "/logs/web.1", false).await.unwrap();
         assert_eq!(append_for(&appender, 3 * file_token_lifetime).await, None);
-        assert!(!cluster.world.probes().contains_key("a chunkserver refuses a file token"));
+        assert!(!cluster.world.coverage().contains_key("a chunkserver refuses a file token"));
 
         operator.rename("/logs", "/archive", false).await.unwrap();
         let refusal = append_for(&appender, file_token_lifetime + SECOND).await;
@@ -61,14 +61,14 @@ fn a_revocation_stops_a_busy_writer_within_two_heartbeats() {
         let token = cluster.create_token(Rights::APPEND, "/").await;
         let appender = cluster.client_of(token).appender(FILE).await.unwrap();
         assert_eq!(append_for(&appender, SECOND).await, None);
-        cluster.patient_client().change(&RevokeToken { id: token.id }).await.unwrap();
+        cluster.operator_client().change(&RevokeToken { id: token.id }).await.unwrap();
         let refusal = append_for(&appender, 2 * cluster.settings.coordinator.heartbeat_interval).await;
         assert!(matches!(refusal, Some(AppendError::Refused(Error::Unauthenticated(_)))), "{refusal:?}");
     });
 }
 
 #[test]
-fn appends_need_no_coordinator_while_their_lease_and_their_pass_last() {
+fn appends_need_no_coordinator_while_their_lease_and_their_file_token_last() {
     story(async |cluster| {
         let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/").await);
         let appender = client.appender(FILE).await.unwrap();
@@ -83,7 +83,7 @@ fn appends_need_no_coordinator_while_their_lease_and_their_pass_last() {
 }
 
 #[test]
-fn a_writer_and_a_reader_that_rest_for_longer_than_a_pass_carry_on() {
+fn a_writer_and_a_reader_that_are_idle_for_longer_than_a_file_token_lasts_carry_on() {
     story(async |cluster| {
         let client = cluster.client_of(cluster.create_token(Rights::READ | Rights::APPEND, "/").await);
         let appender = client.appender(FILE).await.unwrap();

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use protocol::Refusal;
-use sim_runtime::Pace;
+use sim_runtime::DiskLatency;
 use tallyfs_consensus::{Config, InitError};
 
 use crate::cluster::{Cluster, millis, seconds};
@@ -43,7 +43,9 @@ fn a_commit_takes_one_sync_and_a_confirmation_none() {
         let cluster = Cluster::new(&world, 5).await;
         cluster.settle().await;
         for node in &cluster.nodes {
-            node.machine.disk().set_pace(Pace { sync: millis(20)..=millis(20), ..Pace::default() });
+            node.machine
+                .disk()
+                .set_latency(DiskLatency { sync: millis(20)..=millis(20), ..DiskLatency::default() });
         }
         let leader = cluster.leader().await;
         for _ in 0..20 {
@@ -67,7 +69,9 @@ fn slow_disks_cause_no_election_and_prevent_none() {
                 Cluster::blank(&world, "m", 5, Config { snapshot_after_bytes: 2000, ..Config::default() });
             cluster.init().await;
             for node in &cluster.nodes {
-                node.machine.disk().set_pace(Pace { sync: millis(300)..=millis(900), ..Pace::default() });
+                node.machine
+                    .disk()
+                    .set_latency(DiskLatency { sync: millis(300)..=millis(900), ..DiskLatency::default() });
             }
             cluster.commit(60).await;
             assert_eq!(cluster.referee.borrow().terms, 1);

@@ -3,7 +3,7 @@
 use protocol::messages::members::{AddMember, Condition, ForgetMember, Role};
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{ClusterId, Refusal};
-use sim_runtime::{Job, Machine, Pace, World};
+use sim_runtime::{DiskLatency, Job, Machine, World};
 use tallyfs_consensus::{Backup, Config, StartError};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
@@ -26,7 +26,7 @@ fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
         cluster.start(&wiped);
         cluster.settle().await;
         assert_eq!(cluster.referee.borrow().terms, 1);
-        assert!(world.probes().contains_key("a coordinator receives a snapshot"));
+        assert!(world.coverage().contains_key("a coordinator receives a snapshot"));
     });
 }
 
@@ -44,7 +44,7 @@ fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
         wipe(&wiped);
         cluster.start(&wiped);
         cluster.settle().await;
-        assert!(world.probes().contains_key("a coordinator receives a snapshot"));
+        assert!(world.coverage().contains_key("a coordinator receives a snapshot"));
         assert!(wiped.tally() == leader.tally());
 
         let backup = Backup { cluster: ClusterId(1), machine: leader.tally().unwrap() };
@@ -65,13 +65,13 @@ fn a_member_that_stops_at_any_step_of_taking_a_snapshot_catches_up() {
             cluster.commit(300).await;
             cluster.start(&behind);
             let receiving =
-                async { while world.next_probe().await.0 != "a coordinator receives a snapshot" {} };
+                async { while world.next_coverage_mark().await.0 != "a coordinator receives a snapshot" {} };
             runtime::timeout(seconds(60), receiving).await.unwrap();
             behind.machine.steps(steps).await;
             stop(&behind.machine);
             cluster.start(&behind);
             cluster.settle().await;
-            world.probes().contains_key("a coordinator's snapshot is ahead of its log")
+            world.coverage().contains_key("a coordinator's snapshot is ahead of its log")
         })
     };
     for stop in [Machine::crash, Machine::cut_power] {
@@ -96,7 +96,7 @@ fn a_deposed_leaders_work_never_sees_the_machine_go_back() {
             assert!(count() > 0);
             deposed.machine.steps(1).await;
         }
-        assert!(world.probes().contains_key("a coordinator receives a snapshot"));
+        assert!(world.coverage().contains_key("a coordinator receives a snapshot"));
     });
 }
 
@@ -130,7 +130,7 @@ fn rot_does_not_gather_on_running_members() {
         cluster.nodes.iter().for_each(|node| node.machine.cut_power());
         cluster.start_all();
         cluster.settle().await;
-        assert!(!world.probes().contains_key("a coordinator's damaged data is set aside"));
+        assert!(!world.coverage().contains_key("a coordinator's damaged data is set aside"));
     });
 }
 
@@ -212,7 +212,10 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
         assert_eq!(cluster.member(&forgetful).await.unwrap().condition, Condition::Waiting);
 
         // Nor is it enough to have heard from the leader, if that goes before passing the command on.
-        leader.machine.disk().set_pace(Pace { sync: millis(900)..=millis(900), ..Pace::default() });
+        leader
+            .machine
+            .disk()
+            .set_latency(DiskLatency { sync: millis(900)..=millis(900), ..DiskLatency::default() });
         cluster.start(&leader);
         let is_up =
             async || cluster.member(&forgetful).await.is_some_and(|member| member.condition == Condition::Up);
@@ -220,7 +223,7 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
         leader.machine.cut_power();
         cluster.stays_leaderless().await;
 
-        leader.machine.disk().set_pace(Pace::default());
+        leader.machine.disk().set_latency(DiskLatency::default());
         cluster.start(&leader);
         cluster.settle().await;
     });

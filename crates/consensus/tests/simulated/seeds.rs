@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use parking_lot::Mutex;
-use sim_runtime::{Image, Pace, World};
+use sim_runtime::{DiskLatency, Image, World};
 use tallyfs_consensus::Config;
 
 use crate::cluster::{Cluster, Node, millis, seconds};
@@ -34,7 +34,7 @@ fn nothing_committed_is_lost_and_no_confirmed_read_is_stale() {
     let (remaining, reached) = (Mutex::new(seeds.clone()), Mutex::new(BTreeSet::new()));
     let run_some = || {
         for seed in std::iter::from_fn(|| remaining.lock().next()) {
-            let probes = sim_runtime::run(seed, run).probes();
+            let probes = sim_runtime::run(seed, run).coverage();
             reached.lock().extend(probes.into_keys());
         }
     };
@@ -128,9 +128,10 @@ async fn disturb(cluster: &Cluster) {
         9 if other.name() != machine.name() => network.cut(machine, other),
         9..=11 => network.heal(),
         12 => network.reset_connections(machine, 2),
-        13 => machine
-            .disk()
-            .set_pace(Pace { sync: millis(1)..=random.time(millis(2)..=seconds(2)), ..Pace::default() }),
+        13 => machine.disk().set_latency(DiskLatency {
+            sync: millis(1)..=random.time(millis(2)..=seconds(2)),
+            ..DiskLatency::default()
+        }),
         14 if random.one_in(2) => machine.disk().fail_syncs(1),
         14 => machine.disk().fail_writes(1),
         _ => {
@@ -173,7 +174,7 @@ fn calm(cluster: &Cluster) {
     cluster.world.network().heal();
     for node in &cluster.nodes {
         let disk = node.machine.disk();
-        disk.set_pace(Pace::default());
+        disk.set_latency(DiskLatency::default());
         disk.fail_syncs(0);
         disk.fail_writes(0);
         node.machine.resume();

@@ -139,7 +139,7 @@ fn a_client_that_cannot_reach_the_leader_is_served_through_a_follower_with_no_el
         for _ in 0..10 {
             runtime::sleep(SECOND).await;
             cluster.status().await;
-            relayed.push(cluster.world.probes()["a follower relays a call"]);
+            relayed.push(cluster.world.coverage()["a follower relays a call"]);
         }
         assert_eq!(relayed[7], relayed[9]);
     });

@@ -6,7 +6,7 @@ use client::ReadOptions;
 use protocol::ChunkIndex;
 use protocol::messages::housekeeping::{Keep, Trim};
 use runtime::disk::Mode;
-use sim_runtime::Pace;
+use sim_runtime::DiskLatency;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, FILE, scripted};
@@ -113,7 +113,9 @@ fn a_spare_is_not_deleted_on_the_strength_of_a_holder_whose_replica_was_listed_s
         replicas[0].disk().restore(&old);
         cluster.restart(&replicas[0]);
         cluster.until_catalog(|it| it.server_run_by(lease.replicas[0].incarnation).is_none()).await;
-        replicas[0].disk().set_pace(Pace { sync: 2 * SECOND..=2 * SECOND, ..Pace::default() });
+        replicas[0]
+            .disk()
+            .set_latency(DiskLatency { sync: 2 * SECOND..=2 * SECOND, ..DiskLatency::default() });
 
         let mut idle =
             cluster.servers.iter().filter(|it| replicas.iter().all(|replica| replica.name() != it.name()));

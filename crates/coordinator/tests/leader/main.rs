@@ -16,7 +16,7 @@ use cluster::{FILE, addr, scripted};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::housekeeping::AskRepair;
-use sim_runtime::Pace;
+use sim_runtime::DiskLatency;
 use tallyfs_coordinator::catalog::Stage;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -206,9 +206,9 @@ fn coordinators_restored_from_a_backup_stop_and_raise_an_alarm() {
 #[test]
 fn a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone() {
     scripted(6, |cluster| async move {
-        let slow = Pace { sync: SECOND..=2 * SECOND, ..Pace::default() };
+        let slow = DiskLatency { sync: SECOND..=2 * SECOND, ..DiskLatency::default() };
         let (first, [_, laggard, _]) = cluster.lease().await;
-        laggard.disk().set_pace(slow);
+        laggard.disk().set_latency(slow);
         while cluster.lease().await.0.id == first.id {
             cluster.append(1).await;
         }
@@ -219,8 +219,8 @@ fn a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone() {
         );
 
         // Every trio has a laggard now, so moving gains nothing.
-        let erratic = Pace { sync: SECOND / 100..=2 * SECOND, ..Pace::default() };
-        cluster.servers[..4].iter().for_each(|server| server.disk().set_pace(erratic.clone()));
+        let erratic = DiskLatency { sync: SECOND / 100..=2 * SECOND, ..DiskLatency::default() };
+        cluster.servers[..4].iter().for_each(|server| server.disk().set_latency(erratic.clone()));
         let until = cluster.world.now() + 300 * SECOND;
         while cluster.world.now() < until {
             cluster.append(1).await;

@@ -53,8 +53,8 @@ fn fences_do_not_wait_out_the_back_off_of_tcp_when_the_servers_are_back() {
         replicas.iter().for_each(Machine::pause);
         cluster.until_it_is_fenced(&lease).await;
         for replica in &replicas {
-            network.mend(replica, &leader);
-            network.mend_with_back_off(&leader, replica, 30 * SECOND);
+            network.heal_link(replica, &leader);
+            network.heal_link_with_back_off(&leader, replica, 30 * SECOND);
             replica.resume();
         }
         cluster.until_catalog(|it| it.lease(lease.id).is_none()).await;

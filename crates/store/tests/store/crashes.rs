@@ -238,7 +238,7 @@ async fn lives(world: World) -> BTreeSet<&'static str> {
             machine.crash();
         }
     }
-    world.probes().into_keys().collect()
+    world.coverage().into_keys().collect()
 }
 
 #[test]

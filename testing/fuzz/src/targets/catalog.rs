@@ -25,7 +25,7 @@ use protocol::{
 use serde::Deserialize;
 
 use crate::cluster::CHUNK_BYTES;
-use crate::draw::{Input, Known};
+use crate::draw::{Input, KnownValues};
 use crate::encode;
 
 const STEPS_MAX: usize = 100;
@@ -64,7 +64,7 @@ struct Log {
 }
 
 pub fn run(input: &[u8]) {
-    static START: LazyLock<Log> = LazyLock::new(Log::lived_in);
+    static START: LazyLock<Log> = LazyLock::new(Log::populated);
     let mut log = START.clone();
     log.take_steps(&mut Input::new(input), STEPS_MAX);
     log.snapshot();
@@ -73,7 +73,7 @@ pub fn run(input: &[u8]) {
 impl Log {
     /// A lease at each stage, chunks both finished and provisional, a retention and some trash. From an empty
     /// catalog, most commands would be many lucky steps away from doing anything.
-    fn lived_in() -> Self {
+    fn populated() -> Self {
         let mut log = Self::default();
         let chunk_size = CHUNK_BYTES.try_into().unwrap();
         log.apply(Command::Init(Settings { chunk_size, ..Settings::default() }));
@@ -249,8 +249,8 @@ pub fn check_invariants(catalog: &Catalog) {
 }
 
 /// What commands and requests could name in this catalog, and what its servers could plausibly report.
-pub fn known_in(catalog: &Catalog) -> Known {
-    let (mut known, nodes, applied) = (Known::default(), nodes(catalog), catalog.info().index);
+pub fn known_in(catalog: &Catalog) -> KnownValues {
+    let (mut known, nodes, applied) = (KnownValues::default(), nodes(catalog), catalog.info().index);
     let ends = nodes.iter().take(CHOICES).chain(nodes.iter().skip(CHOICES).rev().take(CHOICES));
     let files = nodes.iter().filter(|id| catalog.file(**id).is_some()).take(CHOICES);
     known.add(ends.filter_map(|id| catalog.path_of(*id).parse::<FilePath>().ok()));

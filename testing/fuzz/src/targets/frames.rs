@@ -9,7 +9,7 @@ use protocol::{ChunkDigest, Handle, Offset, Sequence, WriterId};
 use serde::Deserialize;
 
 use crate::damage::{self, Edit};
-use crate::draw::{Input, Known};
+use crate::draw::{Input, KnownValues};
 
 #[derive(Deserialize)]
 enum Subject {
@@ -65,7 +65,7 @@ pub fn run(input: &[u8]) {
                 )
                 .ok()
             };
-            let headers = std::iter::from_fn(|| input.next(&Known::default())).filter_map(header);
+            let headers = std::iter::from_fn(|| input.next(&KnownValues::default())).filter_map(header);
             deliver(&Vec::from_iter(headers.take(256)), start.into(), remembered);
         }
     }

@@ -48,14 +48,14 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let (client, gateway, nodes) = runtime.block_on(async {
         let (dir, listen) = (tempfile::tempdir().unwrap(), || "127.0.0.1:0".into());
-        let options = cluster::coordinator_config(listen(), dir.path().join("coordinator"));
+        let options = cluster::coordinator_options(listen(), dir.path().join("coordinator"));
         let (coordinator, mut servers) = (Coordinator::start(options).await.unwrap(), Vec::new());
         let addr = coordinator.addr().clone();
         for nth in 0..3 {
-            let options = cluster::server_config(listen(), dir.path().join(nth.to_string()), addr.clone());
+            let options = cluster::server_options(listen(), dir.path().join(nth.to_string()), addr.clone());
             servers.push(Chunkserver::start(options).await.unwrap());
         }
-        let client = cluster::found(addr.clone(), CHUNK_BYTES, servers.len()).await;
+        let client = cluster::init_cluster(addr.clone(), CHUNK_BYTES, servers.len()).await;
         let retention = Some(Retention { age: None, bytes: Some(1 << 20) });
         client.call(&SetRetention { path: protocol::FilePath::root(), retention }).await.unwrap();
         client.appender("/small").await.unwrap().append("record").await.unwrap().await.unwrap();

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::damage::{self, Edit};
-use crate::draw::{Input, Known};
+use crate::draw::{Input, KnownValues};
 use crate::{encode, within_memory};
 
 /// The most that a byte on the wire may become in memory: an empty element of the widest type, in a list that has
@@ -144,7 +144,7 @@ impl Message<'_> {
 
     /// A `T` with some damage, or the rest of the input as it is.
     fn bytes_like<T: Serialize + DeserializeOwned>(&mut self) -> Vec<u8> {
-        let mut known = Known::default();
+        let mut known = KnownValues::default();
         known.add([ChunkSize::DEFAULT]);
         let Some(Some((edits, value))) = self.input.draw::<Option<(Vec<Edit>, T)>>(&known) else {
             return self.input.rest().to_vec();

@@ -29,10 +29,10 @@ struct Written {
 /// A directory with several layers and several segments, and a backup of it.
 static WRITTEN: LazyLock<Written> = LazyLock::new(|| {
     simulate(&[], async |world, _| {
-        let tune = |config: &mut coordinator::Config| {
+        let configure = |config: &mut coordinator::Config| {
             (config.consensus.snapshot_after_bytes, config.consensus.segment_bytes) = (600, 300);
         };
-        let cluster = Cluster::start(&world, tune).await;
+        let cluster = Cluster::start(&world, configure).await;
         for nth in 0..4 {
             let appender = cluster.client.appender(&format!("/queues/{nth}")).await.unwrap();
             for _ in 0..3 {
@@ -52,9 +52,9 @@ static WRITTEN: LazyLock<Written> = LazyLock::new(|| {
         }
         cluster.coordinator.crash();
         let directory = Files::on(&cluster.coordinator);
-        let (_, badge) = directory.0.iter().find(|(path, _)| name_of(path) == "member").unwrap();
+        let (_, identity) = directory.0.iter().find(|(path, _)| name_of(path) == "member").unwrap();
         let (.., member): ([u8; 8], u16, ClusterId, u64) =
-            postcard::from_bytes(&badge[BLOCK_HEADER_BYTES..]).unwrap();
+            postcard::from_bytes(&identity[BLOCK_HEADER_BYTES..]).unwrap();
         for (path, bytes) in &directory.0 {
             assert!(forge(path, member, bytes, None) == *bytes, "a format has changed under `forge`");
         }
@@ -94,7 +94,7 @@ pub fn run(input: &[u8]) {
                 Err(error) => assert!(!damage.is_empty(), "{error}"),
             }
             if starts {
-                let options = cluster::coordinator_config("driver:1".into(), DATA.into());
+                let options = cluster::coordinator_options("driver:1".into(), DATA.into());
                 let _running = Coordinator::start(coordinator::StartOptions {
                     advertise: Some("coordinator:1".into()),
                     ..options

@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::cluster::{self, Cluster, drain, simulate};
 use crate::damage::{Edit, FileDamage, Files};
-use crate::draw::{Input, Known};
+use crate::draw::{Input, KnownValues};
 
 const FILE: &str = "/queue";
 const STEPS_MAX: usize = 24;
@@ -60,7 +60,7 @@ pub fn run(input: &[u8]) {
             ..client::Config::default()
         };
         cluster.client = Client::new([cluster::addr(&cluster.coordinator)], config);
-        let (opened, mut known) = (cluster.client.open(FILE, false).await.unwrap(), Known::default());
+        let (opened, mut known) = (cluster.client.open(FILE, false).await.unwrap(), KnownValues::default());
         known.add([opened.file]);
         known.add([opened.chunk_size]);
         known.add(all.iter().map(|record| record.offset));
@@ -89,7 +89,7 @@ async fn write(cluster: &Cluster, input: &mut Input<'_>) -> usize {
     let other = Client::new([cluster::addr(&cluster.coordinator)], client::Config::default());
     let appenders = [cluster.client.appender(FILE).await.unwrap(), other.appender(FILE).await.unwrap()];
     let mut appended = 0;
-    for step in std::iter::from_fn(|| input.next(&Known::default())).take(STEPS_MAX) {
+    for step in std::iter::from_fn(|| input.next(&KnownValues::default())).take(STEPS_MAX) {
         match step {
             Write::Append { writer, records, bytes } => {
                 for _ in 0..=records % 4 {

@@ -19,13 +19,13 @@ use super::frames::Frame;
 use super::{catalog, messages};
 use crate::cluster::{self, Cluster, simulate};
 use crate::damage::{self, Edit};
-use crate::draw::{Input, Known};
+use crate::draw::{Input, KnownValues};
 
 const TENANT: &str = "/a";
 const TENANT_FILE: &str = "/a/a";
 const BYSTANDER: &str = "/z";
 const STEPS_MAX: u64 = 24;
-const STEP_TIME: Duration = Duration::from_millis(20);
+const STEP_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Deserialize)]
 enum Step {
@@ -84,10 +84,10 @@ pub fn run(input: &[u8]) {
             if let Some(sent) = sent {
                 is_tenant &= sent.is_tenant;
                 for node in &mut nodes {
-                    _ = runtime::timeout(STEP_TIME, node.write_all(&sent.bytes)).await;
+                    _ = runtime::timeout(STEP_INTERVAL, node.write_all(&sent.bytes)).await;
                 }
             }
-            runtime::sleep(STEP_TIME).await;
+            runtime::sleep(STEP_INTERVAL).await;
         }
 
         runtime::sleep(Duration::from_millis(1100)).await;
@@ -150,7 +150,7 @@ impl Sent {
 
 struct Draw<'a, 'i> {
     input: &'a mut Input<'i>,
-    known: &'a Known,
+    known: &'a KnownValues,
     bystander: FileId,
 }
 

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tls::{Authority, Certificate};
 
 use crate::damage::{self, Edit};
-use crate::draw::{Input, Known};
+use crate::draw::{Input, KnownValues};
 use crate::encode;
 
 /// The command line is a binary, with no library to depend on.
@@ -45,7 +45,7 @@ enum Subject {
 
 pub fn run(input: &[u8]) {
     let mut input = Input::new(input);
-    let Some(subject) = input.draw(&Known::default()) else { return };
+    let Some(subject) = input.draw(&KnownValues::default()) else { return };
     let edits: Vec<Edit> = if matches!(subject, Subject::Anything) { Vec::new() } else { input.any() };
     let edited = |text: &str| String::from_utf8_lossy(&edited_bytes(text.into(), &edits)).into_owned();
     match subject {

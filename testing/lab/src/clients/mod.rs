@@ -1,22 +1,22 @@
 //! The scenario's producers, readers and attackers, spread over worker processes.
 
+mod assignment;
 mod attackers;
-mod board;
-mod cast;
-mod crew;
-mod names;
+mod file_names;
 mod producers;
 mod readers;
+mod shared_state;
 pub mod worker;
+mod worker_pool;
 
 use std::time::Duration;
 
-pub use cast::{Cast, Share};
-pub use crew::Crew;
-pub use names::Names;
+pub use assignment::{Assignment, Share};
+pub use file_names::FileNames;
 pub use producers::preload;
 pub use readers::read_back;
 use runtime::Instant;
+pub use worker_pool::WorkerPool;
 
 use crate::history::Time;
 
@@ -46,7 +46,7 @@ impl Clock {
 
 /// The independent streams of a scenario's seed.
 #[derive(Clone, Copy)]
-pub enum Draw {
+pub enum RngStream {
     Ranks = 1,
     Victims,
     Rates,
@@ -59,7 +59,7 @@ pub enum Draw {
     Attacks,
 }
 
-impl Draw {
+impl RngStream {
     pub fn rng(self, seed: u64, a: usize, b: usize) -> load::Rng {
         load::rng(seed, &[self as u64, a as u64, b as u64])
     }

@@ -11,14 +11,14 @@ use load::{
     Arrivals, Attempt, Label, Observer, Outcome, Pace, Payloads, Producer, Record, Retry, Route, Zipf,
 };
 
-use super::board::Posted;
-use super::worker::Stage;
-use super::{Draw, Names, Share};
+use super::shared_state::LatestAck;
+use super::worker::WorkerContext;
+use super::{FileNames, RngStream, Share};
 use crate::history::{Event, PRELOAD, Recorder};
 use crate::scenario::{MB, Mode, Pick, ReaderKind, Scenario};
 
 /// A producer's id is its place among all producers, under the number of times that it has been restarted.
-const LIFE_SHIFT: u32 = 22;
+const RESTARTS_SHIFT: u32 = 22;
 const PRELOAD_RECORD_BYTES: usize = 64 << 10;
 
 /// Each producer's records a second, by group.
@@ -26,7 +26,7 @@ pub(super) fn rates(scenario: &Scenario) -> Vec<Vec<f64>> {
     let of_group = |(index, group): (usize, &crate::scenario::ProducerGroup)| {
         let records_s = group.mb_s.map_or(0.0, |mb_s| mb_s * MB / group.sizes.mean_bytes());
         let shares =
-            load::spread(group.count, group.rate_sigma, &mut Draw::Rates.rng(scenario.seed, index, 0));
+            load::spread(group.count, group.rate_sigma, &mut RngStream::Rates.rng(scenario.seed, index, 0));
         shares.iter().map(|share| share * records_s).collect()
     };
     scenario.producers.iter().enumerate().map(of_group).collect()
@@ -36,42 +36,58 @@ fn producers_before(scenario: &Scenario, group: usize) -> usize {
     scenario.producers[..group].iter().map(|group| group.count).sum()
 }
 
-pub(super) async fn produce(stage: Arc<Stage>, client: Client, group: usize, member: usize, records_s: f64) {
-    let (scenario, clock, life) = (&stage.scenario, stage.clock, stage.orders.life);
+pub(super) async fn produce(
+    context: Arc<WorkerContext>,
+    client: Client,
+    group: usize,
+    member: usize,
+    records_s: f64,
+) {
+    let (scenario, clock, restarts) = (&context.scenario, context.clock, context.options.restarts);
     let given = &scenario.producers[group];
-    let rng = |draw: Draw| draw.rng(scenario.seed, group, member);
-    let id = (life << LIFE_SHIFT) | (producers_before(scenario, group) + member) as u32;
+    let rng = |draw: RngStream| draw.rng(scenario.seed, group, member);
+    let id = (restarts << RESTARTS_SHIFT) | (producers_before(scenario, group) + member) as u32;
     let span_s = given.span_s(scenario);
     let pace = match given.mode {
         Mode::Closed => Pace::Closed,
         Mode::Open => {
-            let from_s = if life == 0 { span_s.start } else { span_s.start.max(clock.now()) };
+            let from_s = if restarts == 0 { span_s.start } else { span_s.start.max(clock.now()) };
             let arrivals = Arrivals::new(
                 given.arrival(),
                 given.rate(records_s),
                 from_s..span_s.end,
-                rng(Draw::Arrivals),
+                rng(RngStream::Arrivals),
             );
-            Pace::Open { timer: stage.timer.clone(), origin: clock.origin, arrivals }
+            Pace::Open { timer: context.timer.clone(), origin: clock.origin, arrivals }
         }
     };
     let set = scenario.set(&given.files);
     let zipf = Zipf::new(scenario.files[set].count, scenario.files[set].zipf_s);
     let rank = match given.pick {
-        Pick::Fixed => Rank::Fixed(zipf.draw(&mut rng(Draw::Picks))),
+        Pick::Fixed => Rank::Fixed(zipf.draw(&mut rng(RngStream::Picks))),
         Pick::PerRecord => Rank::Drawn(zipf),
     };
-    let spotted = scenario
+    let has_spot_readers = scenario
         .readers
         .iter()
         .any(|readers| readers.kind == ReaderKind::Spot && readers.files == given.files);
-    let script =
-        Script { stage: &stage, group, set, rank, spotted, stop_s: span_s.end, taken: Taken::default() };
+    let observer = ScenarioObserver {
+        context: &context,
+        group,
+        set,
+        rank,
+        has_spot_readers,
+        stop_s: span_s.end,
+        next_sequence: NextSequence::default(),
+    };
     let mut producer =
-        Producer::new(id, client, stage.payloads.clone(), given.sizes.clone(), rng(Draw::Sizes));
+        Producer::new(id, client, context.payloads.clone(), given.sizes.clone(), rng(RngStream::Sizes));
     clock.sleep_until(span_s.start).await;
-    _ = runtime::timeout_at(clock.instant(scenario.end_s()), producer.run(pace, given.in_flight(), &script))
-        .await;
+    _ = runtime::timeout_at(
+        clock.instant(scenario.end_s()),
+        producer.run(pace, given.in_flight(), &observer),
+    )
+    .await;
 }
 
 enum Rank {
@@ -79,33 +95,33 @@ enum Rank {
     Drawn(Zipf),
 }
 
-struct Script<'a> {
-    stage: &'a Stage,
+struct ScenarioObserver<'a> {
+    context: &'a WorkerContext,
     group: usize,
     set: usize,
     rank: Rank,
-    spotted: bool,
+    has_spot_readers: bool,
     stop_s: f64,
-    taken: Taken,
+    next_sequence: NextSequence,
 }
 
 /// Tells a new record from one that is being tried again.
 #[derive(Default)]
-struct Taken(AtomicU32);
+struct NextSequence(AtomicU32);
 
-impl Taken {
+impl NextSequence {
     fn is_new(&self, record: &Record) -> bool {
         self.0.fetch_max(record.label.sequence + 1, Ordering::Relaxed) <= record.label.sequence
     }
 }
 
-impl Script<'_> {
+impl ScenarioObserver<'_> {
     /// What becomes of a new record, unless it is to be sent.
-    fn turn_away(&self, record: &Record, now_s: f64) -> Option<Route> {
-        let Stage { scenario, recorder, board, orders, .. } = self.stage;
+    fn stop_or_skip(&self, record: &Record, now_s: f64) -> Option<Route> {
+        let WorkerContext { scenario, recorder, shared, options, .. } = self.context;
         let given = &scenario.producers[self.group];
-        let shares = orders.share.count.min(given.clients()) as f64;
-        let spent = |max_mb| board.spend(self.group, record.bytes) as f64 >= max_mb * MB / shares;
+        let shares = options.share.count.min(given.clients()) as f64;
+        let spent = |max_mb| shared.count_sent_bytes(self.group, record.bytes) as f64 >= max_mb * MB / shares;
         if (given.mode == Mode::Closed && now_s >= self.stop_s) || given.max_mb.is_some_and(spent) {
             return Some(Route::Stop);
         }
@@ -117,35 +133,41 @@ impl Script<'_> {
     }
 }
 
-impl Observer for Script<'_> {
+impl Observer for ScenarioObserver<'_> {
     fn route(&self, record: &Record) -> Route {
-        let (stage, now_s) = (self.stage, self.stage.clock.now());
-        if self.taken.is_new(record) {
-            if let Some(route) = self.turn_away(record, now_s) {
+        let (context, now_s) = (self.context, self.context.clock.now());
+        if self.next_sequence.is_new(record) {
+            if let Some(route) = self.stop_or_skip(record, now_s) {
                 return route;
             }
-            record_due(&stage.recorder, self.group as u16, record);
+            record_due(&context.recorder, self.group as u16, record);
         }
         let Label { producer, sequence } = record.label;
         let rank = match &self.rank {
             Rank::Fixed(rank) => *rank,
-            Rank::Drawn(zipf) => {
-                zipf.draw(&mut Draw::Picks.rng(stage.scenario.seed, producer as usize, sequence as usize))
-            }
+            Rank::Drawn(zipf) => zipf.draw(&mut RngStream::Picks.rng(
+                context.scenario.seed,
+                producer as usize,
+                sequence as usize,
+            )),
         };
-        Route::To(stage.names[self.set].path_at(rank, now_s))
+        Route::To(context.names[self.set].path_at(rank, now_s))
     }
 
     fn sending(&self, record: &Record, attempt: &Attempt) {
-        record_sending(&self.stage.recorder, record, attempt);
+        record_sending(&self.context.recorder, record, attempt);
     }
 
     fn settled(&self, record: &Record, attempt: Option<&Attempt>, outcome: Outcome) -> Retry {
-        let retry = record_outcome(&self.stage.recorder, record, attempt, &outcome);
-        if let (true, Some(attempt), Ok((offset, _))) = (self.spotted, attempt, outcome) {
+        let retry = record_outcome(&self.context.recorder, record, attempt, &outcome);
+        if let (true, Some(attempt), Ok((offset, _))) = (self.has_spot_readers, attempt, outcome) {
             let (place, generation) =
-                self.stage.names[self.set].parse(&attempt.path).expect("the path is ours");
-            self.stage.board.post_ack(self.set, place, Posted { file: attempt.file, generation, offset });
+                self.context.names[self.set].parse(&attempt.path).expect("the path is ours");
+            self.context.shared.publish_ack(
+                self.set,
+                place,
+                LatestAck { file: attempt.file, generation, offset },
+            );
         }
         retry
     }
@@ -190,7 +212,7 @@ fn record_outcome(
 /// Creates every set's first files, and fills a share of them evenly with `preload_mb`.
 pub async fn preload(
     scenario: &Scenario,
-    names: &[Names],
+    names: &[FileNames],
     share: Share,
     client: &Client,
     recorder: &Recorder,
@@ -206,14 +228,14 @@ pub async fn preload(
     let fill = |(index, (path, records)): (usize, (Arc<str>, usize))| async move {
         client.open(&path, true).await.with_context(|| format!("can't create {path}"))?;
         let sizes = format!("fixed:{PRELOAD_RECORD_BYTES}").parse()?;
-        let rng = Draw::Sizes.rng(scenario.seed, 0, 0);
+        let rng = RngStream::Sizes.rng(scenario.seed, 0, 0);
         let mut producer =
             Producer::new((first_id + index) as u32, client.clone(), payloads.clone(), sizes, rng);
         let records = if share.has(index) { records } else { 0 };
-        let filling = Filling { recorder, path, records, taken: Taken::default() };
+        let observer = PreloadObserver { recorder, path, records, next_sequence: NextSequence::default() };
         // Enough for a megabyte a second.
         let limit = Duration::from_secs(60 + records as u64 / 16);
-        runtime::timeout(limit, producer.run(Pace::Closed, 32, &filling))
+        runtime::timeout(limit, producer.run(Pace::Closed, 32, &observer))
             .await
             .ok()
             .context("the preload is stuck")
@@ -221,19 +243,19 @@ pub async fn preload(
     futures::stream::iter(files.enumerate()).map(fill).buffer_unordered(32).try_collect().await
 }
 
-struct Filling<'a> {
+struct PreloadObserver<'a> {
     recorder: &'a Recorder,
     path: Arc<str>,
     records: usize,
-    taken: Taken,
+    next_sequence: NextSequence,
 }
 
-impl Observer for Filling<'_> {
+impl Observer for PreloadObserver<'_> {
     fn route(&self, record: &Record) -> Route {
         if record.label.sequence as usize >= self.records {
             return Route::Stop;
         }
-        if self.taken.is_new(record) {
+        if self.next_sequence.is_new(record) {
             record_due(self.recorder, PRELOAD, record);
         }
         Route::To(self.path.clone())

@@ -12,13 +12,13 @@ use rand::RngExt;
 use tokio::task::JoinSet;
 
 use super::attackers::HOSTILE_PAYLOAD;
-use super::board::Posted;
-use super::worker::Stage;
-use super::{Draw, Names};
+use super::shared_state::LatestAck;
+use super::worker::WorkerContext;
+use super::{FileNames, RngStream};
 use crate::history::{Event, Found, Manner, PRELOAD, PassId, Recorder, Seen, Time};
 use crate::scenario::{MB, ReaderGroup, ReaderKind};
 
-const FAILURE_PAUSE: Duration = Duration::from_millis(50);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long a tail stays with a file that its rank has left, for the appends that were under way.
 const LINGER_S: f64 = 2.0;
 const MAX_SPOT_READS: usize = 256;
@@ -95,49 +95,51 @@ pub async fn read_back(
     Ok(pass.reader.cursor().file())
 }
 
-pub(super) async fn read(stage: Arc<Stage>, group: usize, reader: usize) {
-    let given = stage.scenario.readers[group].clone();
-    let (ranks, set) = (given.ranks_of(reader, &stage.scenario), stage.scenario.set(&given.files));
-    let (clock, duration_s) = (stage.clock, stage.scenario.duration_s);
+pub(super) async fn read(context: Arc<WorkerContext>, group: usize, reader: usize) {
+    let given = context.scenario.readers[group].clone();
+    let (ranks, set) = (given.ranks_of(reader, &context.scenario), context.scenario.set(&given.files));
+    let (clock, duration_s) = (context.clock, context.scenario.duration_s);
     clock.sleep_until(given.start_s).await;
-    let client = stage.new_client();
-    let actor = Arc::new(Actor { stage, client, given, group, set });
+    let client = context.new_client();
+    let scenario_reader = Arc::new(ScenarioReader { context, client, given, group, set });
     let stop = clock.instant(duration_s);
-    match actor.given.kind {
-        ReaderKind::Tail => _ = join_all(ranks.iter().map(|&rank| actor.clone().tail(rank))).await,
-        ReaderKind::Batch => _ = runtime::timeout_at(stop, actor.batch(&ranks)).await,
-        ReaderKind::Spot => _ = runtime::timeout_at(stop, actor.spot(&ranks, reader)).await,
+    match scenario_reader.given.kind {
+        ReaderKind::Tail => _ = join_all(ranks.iter().map(|&rank| scenario_reader.clone().tail(rank))).await,
+        ReaderKind::Batch => _ = runtime::timeout_at(stop, scenario_reader.batch(&ranks)).await,
+        ReaderKind::Spot => _ = runtime::timeout_at(stop, scenario_reader.spot(&ranks, reader)).await,
     }
 }
 
-struct Actor {
-    stage: Arc<Stage>,
+struct ScenarioReader {
+    context: Arc<WorkerContext>,
     client: Client,
     given: ReaderGroup,
     group: usize,
     set: usize,
 }
 
-impl Actor {
-    fn names(&self) -> &Names {
-        &self.stage.names[self.set]
+impl ScenarioReader {
+    fn names(&self) -> &FileNames {
+        &self.context.names[self.set]
     }
 
     async fn open(&self, path: &str, manner: Manner) -> Result<Pass<'_>, Error> {
-        let tools = (&self.stage.recorder, &self.stage.payloads);
+        let tools = (&self.context.recorder, &self.context.payloads);
         Pass::open(&self.client, path, (self.group as u16, manner), tools).await
     }
 
     async fn note(&self, error: &Error) {
-        self.stage.recorder.record_failure(error);
-        runtime::sleep(FAILURE_PAUSE).await;
+        self.context.recorder.record_failure(error);
+        runtime::sleep(RETRY_DELAY).await;
     }
 
-    async fn obey_cap(&self, bytes: usize) {
+    async fn throttle(&self, bytes: usize) {
         if let Some(mb_s) = self.given.mb_s {
-            let shares = self.stage.orders.share.count.min(self.given.count) as f64;
-            let paid =
-                self.stage.board.book(self.group, Duration::from_secs_f64(bytes as f64 * shares / MB / mb_s));
+            let shares = self.context.options.share.count.min(self.given.count) as f64;
+            let paid = self
+                .context
+                .shared
+                .reserve_read_time(self.group, Duration::from_secs_f64(bytes as f64 * shares / MB / mb_s));
             if paid > runtime::now() {
                 runtime::sleep_until(paid).await;
             }
@@ -148,7 +150,7 @@ impl Actor {
     async fn drain(&self, pass: &mut Pass<'_>) {
         loop {
             match pass.next().await {
-                Ok(Some(bytes)) => self.obey_cap(bytes).await,
+                Ok(Some(bytes)) => self.throttle(bytes).await,
                 Ok(None) | Err(Error::Removed) => return,
                 Err(error) => self.note(&error).await,
             }
@@ -160,7 +162,9 @@ impl Actor {
         loop {
             for &rank in ranks {
                 let mut pass = loop {
-                    match self.open(&self.names().path_at(rank, self.stage.clock.now()), Manner::Batch).await
+                    match self
+                        .open(&self.names().path_at(rank, self.context.clock.now()), Manner::Batch)
+                        .await
                     {
                         Ok(pass) => break Some(pass),
                         Err(Error::NotFound(_)) => break None,
@@ -181,11 +185,11 @@ impl Actor {
 
     /// Follows a rank from file to file. A new file is read from its start, and one with a past from its end.
     async fn tail(self: Arc<Self>, rank: usize) {
-        let (names, clock) = (self.names(), self.stage.clock);
+        let (names, clock) = (self.names(), self.context.clock);
         let mut follows = JoinSet::new();
         let mut is_new =
-            self.given.start_s == 0.0 && self.stage.orders.life == 0 && names.set.preload_mb == 0.0;
-        let mut from_s = if self.stage.orders.life == 0 { self.given.start_s } else { clock.now() };
+            self.given.start_s == 0.0 && self.context.options.restarts == 0 && names.set.preload_mb == 0.0;
+        let mut from_s = if self.context.options.restarts == 0 { self.given.start_s } else { clock.now() };
         loop {
             let path = names.path_at(rank, from_s);
             let mut changes = std::iter::successors(names.next_change(from_s), |&at| names.next_change(at));
@@ -201,7 +205,7 @@ impl Actor {
     }
 
     async fn follow(self: Arc<Self>, path: Arc<str>, manner: Manner, until_s: Option<Time>, rotates: bool) {
-        let (clock, end_s) = (self.stage.clock, self.stage.scenario.end_s());
+        let (clock, end_s) = (self.context.clock, self.context.scenario.end_s());
         let mut leave =
             pin!(clock.sleep_until(until_s.map_or(end_s, |until_s| end_s.min(until_s + LINGER_S))));
         let mut pass = loop {
@@ -222,30 +226,30 @@ impl Actor {
         while rotates && clock.now() < end_s {
             match runtime::timeout(Duration::from_secs(1), pass.next()).await {
                 Ok(Ok(Some(bytes))) => {
-                    _ = runtime::timeout_at(clock.instant(end_s), self.obey_cap(bytes)).await
+                    _ = runtime::timeout_at(clock.instant(end_s), self.throttle(bytes)).await
                 }
                 Ok(Ok(None) | Err(Error::Removed)) => return,
                 _ => break,
             }
         }
-        self.stage.recorder.record(&Event::Left { pass: pass.id });
+        self.context.recorder.record(&Event::Left { pass: pass.id });
     }
 
     /// Each turn reads the latest acknowledgement of some file that has had one since the last turn.
     async fn spot(self: Arc<Self>, ranks: &[usize], reader: usize) {
-        let stage = &self.stage;
+        let context = &self.context;
         let gap =
             Duration::from_secs_f64(self.given.count as f64 / self.given.per_s.expect("it was checked"));
-        let mut rng = Draw::Spots.rng(stage.scenario.seed, self.group, reader);
+        let mut rng = RngStream::Spots.rng(context.scenario.seed, self.group, reader);
         let (mut due, mut reads) = (runtime::now() + gap.mul_f64(rng.random()), JoinSet::new());
         let mut seen = vec![None; self.names().set.count];
         loop {
-            stage.timer.sleep_until(due).await;
+            context.timer.sleep_until(due).await;
             due = due + gap;
-            let now_s = stage.clock.now();
+            let now_s = context.clock.now();
             let files = ranks.iter().map(|&rank| self.names().file_at(rank, now_s));
             let latest: Vec<_> =
-                files.filter_map(|file| Some((file, stage.board.latest_ack(self.set, file)?))).collect();
+                files.filter_map(|file| Some((file, context.shared.latest_ack(self.set, file)?))).collect();
             let fresh: Vec<_> =
                 latest.iter().filter(|(file, ack)| seen[*file].replace(*ack) != Some(*ack)).collect();
             let choice = if fresh.is_empty() { latest.iter().collect() } else { fresh };
@@ -254,20 +258,20 @@ impl Actor {
                 let &(file, ack) = choice[rng.random_range(0..choice.len())];
                 reads.spawn(self.clone().read_one(file, ack));
             }
-            self.obey_cap(0).await;
+            self.throttle(0).await;
         }
     }
 
     fn may_be_retired(&self, generation: usize) -> bool {
         let set = &self.names().set;
         let (Some(every_s), Some(keep)) = (set.rotate_every_s, set.keep_generations) else { return false };
-        self.stage.clock.now() >= (generation + keep as usize) as f64 * every_s
+        self.context.clock.now() >= (generation + keep as usize) as f64 * every_s
     }
 
-    async fn read_one(self: Arc<Self>, place: usize, Posted { file, generation, offset }: Posted) {
-        let (recorder, path) = (&self.stage.recorder, self.names().path(place, generation));
+    async fn read_one(self: Arc<Self>, place: usize, LatestAck { file, generation, offset }: LatestAck) {
+        let (recorder, path) = (&self.context.recorder, self.names().path(place, generation));
         let found = match self.client.read_at(&path, offset).await {
-            Ok(record) => Found::Record(see(&record, &self.stage.payloads)),
+            Ok(record) => Found::Record(see(&record, &self.context.payloads)),
             Err(Error::NoRecord { .. } | Error::NotFound(_) | Error::Removed) => Found::Nothing,
             Err(error) => return recorder.record_failure(error),
         };
@@ -282,7 +286,7 @@ impl Actor {
         }
         recorder.record(&Event::Spot { group: self.group as u16, file, offset, found });
         if let Found::Record(seen) = found {
-            self.obey_cap(seen.bytes as usize).await;
+            self.throttle(seen.bytes as usize).await;
         }
     }
 }

@@ -9,8 +9,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rustix::fs::Advice;
 
+use crate::observe::replica_files::ReplicaFile;
 use crate::rig::{Node, tool};
-use crate::watch::shelf::Shelved;
 
 pub fn empty(dir: &Path) -> Result<()> {
     fs::remove_dir_all(dir)
@@ -29,7 +29,7 @@ pub fn replace(to: &Path, from: &Path) -> Result<()> {
 }
 
 /// What a fault puts on a disk is on the medium, and not just in a cache that a power cut would empty.
-pub fn settle(node: &Node) -> Result<()> {
+pub fn make_durable(node: &Node) -> Result<()> {
     node.directory_log.iter().try_for_each(|log| fs::write(log, ""))?;
     match &node.volume {
         Some(volume) => Ok(rustix::fs::syncfs(File::open(&volume.root)?)?),
@@ -44,7 +44,7 @@ pub fn restore_power(node: &Node) -> Result<()> {
     if let lost @ 1.. = super::directories::lose_unsynced(log, &node.dir)? {
         eprintln!("           {} lost {lost} unsynced directory entries", node.name);
     }
-    settle(node)
+    make_durable(node)
 }
 
 pub fn files_under(path: &Path) -> Vec<PathBuf> {
@@ -70,7 +70,7 @@ pub struct Flip {
 
 impl Flip {
     /// `None` if the replica has no record yet, or has just gone.
-    pub fn make(replica: &Shelved, rng: &mut load::Rng) -> Option<Self> {
+    pub fn make(replica: &ReplicaFile, rng: &mut load::Rng) -> Option<Self> {
         let payload = replica.payloads().choose(rng)?.clone();
         let (file, position) =
             (File::options().read(true).write(true).open(&replica.path).ok()?, rng.random_range(payload));

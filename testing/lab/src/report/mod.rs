@@ -10,11 +10,11 @@ use anyhow::Result;
 use serde::Serialize;
 
 use crate::check::Findings;
-use crate::faults::Mark;
+use crate::faults::FaultSpan;
 use crate::history::{Event, PRELOAD, Tape};
 use crate::metrics::{Measures, Repairs, Samples, quantile};
+use crate::observe::Usage;
 use crate::scenario::{Expect, MIB, Metric, ReaderKind, Scenario};
-use crate::watch::Usage;
 
 /// A worker this busy, or a timer this late, was in the way of the measurement.
 const SATURATED_PCT: u8 = 90;
@@ -22,8 +22,8 @@ const LATE_US: u64 = 20_000;
 
 /// What is known of a run besides its history.
 #[derive(Default)]
-pub struct Surroundings {
-    pub marks: Vec<Mark>,
+pub struct RunContext {
+    pub faults: Vec<FaultSpan>,
     pub repairs: Repairs,
     pub samples: Samples,
     /// What the faults were seen to do, a sentence each.
@@ -56,9 +56,9 @@ pub struct Verdict {
 }
 
 impl Report {
-    pub fn new(scenario: &Scenario, tapes: &[Tape], findings: &Findings, around: Surroundings) -> Self {
+    pub fn new(scenario: &Scenario, tapes: &[Tape], findings: &Findings, context: RunContext) -> Self {
         let (measures, ledger) = (
-            Measures { scenario, findings, repairs: &around.repairs, samples: &around.samples },
+            Measures { scenario, findings, repairs: &context.repairs, samples: &context.samples },
             &findings.ledger,
         );
         let verdict = |expect: &Expect| {
@@ -82,17 +82,17 @@ impl Report {
             expects,
             acked_records: acked.count(),
             text: String::new(),
-            plot: plot::draw(&measures, &around.marks),
+            plot: plot::draw(&measures, &context.faults),
         };
         let sections = [
-            report.digest(&measures, &around),
+            report.summary(&measures, &context),
             report.expectations(scenario),
             producers(&measures),
             steps(&measures),
             readers(&measures),
             attackers(scenario, tapes),
-            faults(&around.marks),
-            notes(tapes, findings, &around),
+            fault_table(&context.faults),
+            notes(tapes, findings, &context),
         ];
         report.text =
             sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n");
@@ -116,7 +116,7 @@ impl Report {
         )?)
     }
 
-    fn digest(&self, measures: &Measures, around: &Surroundings) -> String {
+    fn summary(&self, measures: &Measures, context: &RunContext) -> String {
         let about = &measures.scenario.about;
         let mut text = format!("# {}: {}\n\n", self.name, if self.passed { "passed" } else { "FAILED" });
         if !about.is_empty() {
@@ -127,8 +127,8 @@ impl Report {
             "{} records acknowledged, {} read and {} replicas examined; the check took {:.1?}. {}",
             self.acked_records,
             measures.findings.readings.records,
-            around.replicas,
-            around.checked_in,
+            context.replicas,
+            context.checked_in,
             if self.violations.is_empty() { "No violation." } else { "Violations:\n" },
         );
         self.violations.iter().for_each(|violation| _ = writeln!(text, "- {violation}"));
@@ -211,25 +211,25 @@ fn attackers(scenario: &Scenario, tapes: &[Tape]) -> String {
     )
 }
 
-fn faults(marks: &[Mark]) -> String {
-    let row = |mark: &Mark| {
+fn fault_table(faults: &[FaultSpan]) -> String {
+    let row = |fault: &FaultSpan| {
         vec![
-            mark.harm.to_string(),
-            format!("{:.2}", mark.from),
-            format!("{:.2}", mark.to),
-            mark.nodes.clone(),
+            fault.kind.to_string(),
+            format!("{:.2}", fault.from),
+            format!("{:.2}", fault.to),
+            fault.nodes.clone(),
         ]
     };
-    table(&["fault", "from s", "to s", "nodes"], marks.iter().map(row))
+    table(&["fault", "from s", "to s", "nodes"], faults.iter().map(row))
 }
 
-fn notes(tapes: &[Tape], findings: &Findings, around: &Surroundings) -> String {
-    let mut text = format!("- {}\n", generator(tapes));
-    for (who, usage) in ["Chunkservers", "Coordinators"].into_iter().zip(around.usage.iter().flatten()) {
+fn notes(tapes: &[Tape], findings: &Findings, context: &RunContext) -> String {
+    let mut text = format!("- {}\n", load_generator_note(tapes));
+    for (who, usage) in ["Chunkservers", "Coordinators"].into_iter().zip(context.usage.iter().flatten()) {
         let (cpu_s, peak_mib) = (usage.cpu.as_secs_f64(), usage.peak_bytes as f64 / MIB);
         _ = writeln!(text, "- {who} used {cpu_s:.1} s of CPU in all, and at most {peak_mib:.0} MiB each.");
     }
-    around.effects.iter().for_each(|effect| _ = writeln!(text, "- {effect}"));
+    context.effects.iter().for_each(|effect| _ = writeln!(text, "- {effect}"));
     if let shed @ 1.. = findings.ledger.shed.len() {
         _ = writeln!(
             text,
@@ -246,7 +246,7 @@ fn notes(tapes: &[Tape], findings: &Findings, around: &Surroundings) -> String {
 }
 
 /// Whether the figures are the product's, or the load generator's own.
-fn generator(tapes: &[Tape]) -> String {
+fn load_generator_note(tapes: &[Tape]) -> String {
     let pulses = |tape: &Tape| {
         let pulse = |(_, event)| match event {
             Event::Pulse { busy_pct, late_us } => Some((busy_pct, late_us)),
@@ -265,15 +265,15 @@ fn generator(tapes: &[Tape]) -> String {
     let worst_pct = workers.iter().map(in_the_way).max().unwrap_or(0);
     let all = || workers.iter().flatten();
     let late_ms = quantile(&mut all().map(|pulse| pulse.1 as f64 / 1e3).collect::<Vec<_>>(), 0.99);
-    let info = format!(
+    let figures = format!(
         "its busiest process peaked at {}% of its threads, and its timers were up to {} ms late",
         all().map(|pulse| pulse.0).max().unwrap_or(0),
         figure(late_ms),
     );
     if worst_pct >= 10 {
-        format!("THE GENERATOR WAS A LIMIT, for {worst_pct}% of the time: {info}.")
+        format!("THE GENERATOR WAS A LIMIT, for {worst_pct}% of the time: {figures}.")
     } else {
-        format!("The generator kept up: {info}.")
+        format!("The generator kept up: {figures}.")
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt::Write as _;
 
-use crate::faults::Mark;
+use crate::faults::FaultSpan;
 use crate::history::{PRELOAD, Time};
 use crate::metrics::{Measures, quantile};
 use crate::scenario::MB;
@@ -29,14 +29,14 @@ struct Plot {
     slice_s: f64,
 }
 
-pub fn draw(measures: &Measures, marks: &[Mark]) -> String {
+pub fn draw(measures: &Measures, faults: &[FaultSpan]) -> String {
     let scenario = measures.scenario;
     let span_s = scenario.duration_s + scenario.settle_s.min(scenario.duration_s / 8.0);
     let mut plot = Plot { svg: String::new(), span_s, slice_s: round_step(span_s / 200.0) };
-    let top = plot.lanes(marks, 40.0) + 30.0;
+    let top = plot.lanes(faults, 40.0) + 30.0;
     let lower = top + PANEL_HEIGHT + PANEL_GAP;
     for panel_top in [top, lower] {
-        plot.shade(marks, panel_top);
+        plot.shade(faults, panel_top);
     }
     plot.linear_panel(top, "MB/s", &plot.throughput(measures));
     plot.log_panel(lower, "Append latency in ms, by intended send time", &plot.latency(measures));
@@ -97,16 +97,16 @@ impl Plot {
     }
 
     /// Each fault as a labelled bar, in the first lane with room for it. Gives the height at which they end.
-    fn lanes(&mut self, marks: &[Mark], top: f64) -> f64 {
+    fn lanes(&mut self, faults: &[FaultSpan], top: f64) -> f64 {
         let mut lanes: Vec<f64> = Vec::new();
-        for mark in marks {
-            let label = if marks.len() > 24 {
-                mark.harm.to_string()
+        for fault in faults {
+            let label = if faults.len() > 24 {
+                fault.kind.to_string()
             } else {
-                format!("{} {}", mark.harm, mark.nodes)
+                format!("{} {}", fault.kind, fault.nodes)
             };
             let (from, to, label_width) =
-                (self.x(mark.from), self.x(mark.to), label.len() as f64 * LETTER_WIDTH);
+                (self.x(fault.from), self.x(fault.to), label.len() as f64 * LETTER_WIDTH);
             let label_x = from.min(WIDTH - label_width);
             let lane = lanes.iter().position(|&taken| taken < label_x).unwrap_or(lanes.len());
             lanes.resize(lanes.len().max(lane + 1), 0.0);
@@ -122,9 +122,9 @@ impl Plot {
         top + lanes.len() as f64 * LANE_HEIGHT
     }
 
-    fn shade(&mut self, marks: &[Mark], top: f64) {
-        for mark in marks {
-            let (x, width) = (self.x(mark.from), self.x(mark.to) - self.x(mark.from));
+    fn shade(&mut self, faults: &[FaultSpan], top: f64) {
+        for fault in faults {
+            let (x, width) = (self.x(fault.from), self.x(fault.to) - self.x(fault.from));
             let place = format!("x='{x:.1}' y='{top}' height='{PANEL_HEIGHT}' fill='{RED}'");
             _ = writeln!(
                 self.svg,

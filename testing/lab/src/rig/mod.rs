@@ -19,9 +19,9 @@ use parking_lot::Mutex;
 use protocol::Addr;
 use rayon::prelude::*;
 
-use crate::ballast;
-use crate::clients::Crew;
-use crate::scenario::{Harm, MIB, Scenario, Target};
+use crate::clients::WorkerPool;
+use crate::scenario::{FaultKind, MIB, Scenario, Target};
+use crate::synthetic;
 use network::Network;
 use shim::{Knob, Knobs};
 use volume::Volume;
@@ -73,7 +73,7 @@ pub enum SkippedSyncs {
 
 /// A scenario gets only the machinery that its faults call for, so that the rest costs it nothing.
 #[derive(Clone)]
-pub struct Needs {
+pub struct Requirements {
     pub namespaces: bool,
     server_volumes: bool,
     coordinator_volumes: bool,
@@ -85,27 +85,29 @@ pub struct Needs {
     skip_syncs: Option<SkippedSyncs>,
 }
 
-impl Needs {
+impl Requirements {
     pub fn of(scenario: &Scenario, skip_syncs: Option<SkippedSyncs>) -> Self {
         let volumes_for = |kind| {
-            let mut on_volumes =
-                scenario.faults.iter().filter(|fault| matches!(fault.harm, Harm::PowerLoss | Harm::DiskFull));
+            let mut on_volumes = scenario
+                .faults
+                .iter()
+                .filter(|fault| matches!(fault.kind, FaultKind::PowerLoss | FaultKind::DiskFull));
             on_volumes.any(|fault| fault.may_hit(kind, scenario))
         };
-        let harms = [Harm::Partition, Harm::Lossy, Harm::PowerLoss, Harm::DiskFull];
-        let namespaces = harms.into_iter().any(|harm| scenario.has(harm));
+        let kinds = [FaultKind::Partition, FaultKind::Lossy, FaultKind::PowerLoss, FaultKind::DiskFull];
+        let namespaces = kinds.into_iter().any(|kind| scenario.has(kind));
         let own_addresses = namespaces || !scenario.attackers.is_empty();
         let cluster = &scenario.cluster;
-        let disk_calls = scenario.faults.iter().any(|fault| fault.harm.is_in_disk_calls())
+        let disk_calls = scenario.faults.iter().any(|fault| fault.kind.is_in_disk_calls())
             || cluster.sync_ms.or(cluster.disk_mib_s).is_some();
         Self {
             namespaces,
             server_volumes: volumes_for(Target::is_servers),
             coordinator_volumes: volumes_for(Target::is_coordinators),
-            power_loss: scenario.has(Harm::PowerLoss),
+            power_loss: scenario.has(FaultKind::PowerLoss),
             disk_calls,
             own_addresses,
-            shim: own_addresses || disk_calls || skip_syncs.is_some() || scenario.has(Harm::ClockStep),
+            shim: own_addresses || disk_calls || skip_syncs.is_some() || scenario.has(FaultKind::ClockStep),
             skip_syncs,
         }
     }
@@ -117,21 +119,21 @@ pub struct Rig {
     pub coordinators: Range<NodeId>,
     pub servers: Range<NodeId>,
     pub workers: Range<NodeId>,
-    pub stand_ins: Range<NodeId>,
-    pub crew: Crew,
+    pub fake_servers: Range<NodeId>,
+    pub worker_pool: WorkerPool,
     cluster: Mutex<LocalCluster>,
     network: Option<Network>,
-    needs: Needs,
+    requirements: Requirements,
 }
 
 impl Rig {
     /// Starts the cluster. The crew waits to be started.
     pub fn start(
         scenario: &Scenario,
-        needs: Needs,
+        requirements: Requirements,
         binary: &Path,
         space: &Dirs,
-        mut crew: Crew,
+        mut worker_pool: WorkerPool,
     ) -> Result<Self> {
         let given = &scenario.cluster;
         let shape = Shape {
@@ -144,15 +146,15 @@ impl Rig {
             repair_delay: given.repair_delay_s.map(Duration::from_secs_f64),
         };
         let delays = scenario.faults.iter().any(|fault| fault.delay_ms.is_some());
-        let network = needs.namespaces.then(|| Network::new(delays)).transpose()?;
+        let network = requirements.namespaces.then(|| Network::new(delays)).transpose()?;
         let mut plan = Plan::new(binary, &space.data.join("cluster"), shape)?;
         let library = shim::install(&space.data)?;
         let bare = |id: NodeId, name: String| -> Result<Node> {
             let ip = network::address_of(id);
             let path = space.scratch.join(format!("{name}.knobs"));
-            let knobs = needs.shim.then(|| Knobs::create(&library, &path)).transpose()?;
+            let knobs = requirements.shim.then(|| Knobs::create(&library, &path)).transpose()?;
             if let Some(knobs) = &knobs {
-                knobs.set(Knob::SourceIp, if needs.own_addresses { ip.to_bits().into() } else { 0 });
+                knobs.set(Knob::SourceIp, if requirements.own_addresses { ip.to_bits().into() } else { 0 });
             }
             Ok(Node {
                 name,
@@ -165,29 +167,40 @@ impl Rig {
                 knobs,
             })
         };
-        let equip = |(id, planned): (NodeId, &mut PlannedNode)| {
-            equip(bare(id, planned.name.clone())?, planned, scenario, &needs, space)
+        let set_up_node = |(id, planned): (NodeId, &mut PlannedNode)| {
+            set_up_node(bare(id, planned.name.clone())?, planned, scenario, &requirements, space)
         };
-        let mut nodes = plan.nodes.par_iter_mut().enumerate().map(equip).collect::<Result<Vec<_>>>()?;
+        let mut nodes = plan.nodes.par_iter_mut().enumerate().map(set_up_node).collect::<Result<Vec<_>>>()?;
         let servers = given.coordinators..nodes.len();
-        for worker in 0..crew.size() {
-            nodes.push(bare(servers.end + worker, Crew::name(worker))?);
-            crew.set_env(worker, nodes[servers.end + worker].env());
+        for worker in 0..worker_pool.size() {
+            nodes.push(bare(servers.end + worker, WorkerPool::name(worker))?);
+            worker_pool.set_env(worker, nodes[servers.end + worker].env());
         }
         let (coordinators, workers) = (0..servers.start, servers.end..nodes.len());
-        for process in 0..ballast::processes(given) {
+        for process in 0..synthetic::processes(given) {
             nodes.push(bare(workers.end + process, format!("ballast{process}"))?);
         }
-        let stand_ins = workers.end..nodes.len();
+        let fake_servers = workers.end..nodes.len();
         let cluster = Mutex::new(LocalCluster::start(plan)?);
         if !given.repair_throttle {
             let addrs = cluster.lock().addrs();
             tool::run(&binary.to_string_lossy(), &[&"repair", &"limit", &"--off", &"--cluster", &addrs])?;
         }
-        let rig = Self { nodes, coordinators, servers, workers, stand_ins, crew, cluster, network, needs };
+        let rig = Self {
+            nodes,
+            coordinators,
+            servers,
+            workers,
+            fake_servers,
+            worker_pool,
+            cluster,
+            network,
+            requirements,
+        };
         rig.check_shim()?;
         // Only now, so that what is at stake is records, and not the formatting of the disks.
-        for server in rig.nodes[rig.servers.clone()].iter().filter(|_| rig.needs.skip_syncs.is_some()) {
+        for server in rig.nodes[rig.servers.clone()].iter().filter(|_| rig.requirements.skip_syncs.is_some())
+        {
             server.knobs().set(Knob::SkipSyncs, 1);
         }
         Ok(rig)
@@ -195,12 +208,12 @@ impl Rig {
 
     /// A fault that silently did nothing would make a run look better than it was.
     fn check_shim(&self) -> Result<()> {
-        for node in self.nodes[..self.servers.end].iter().filter(|_| self.needs.shim) {
+        for node in self.nodes[..self.servers.end].iter().filter(|_| self.requirements.shim) {
             ensure!(
                 node.knobs().get(Knob::Loaded) != 0,
                 "the shim didn't load; is `tallyfs` linked statically?"
             );
-            let seen = !self.needs.disk_calls || node.knobs().get(Knob::BytesWritten) > 0;
+            let seen = !self.requirements.disk_calls || node.knobs().get(Knob::BytesWritten) > 0;
             ensure!(
                 seen,
                 "{} writes by calls that the shim doesn't see, so its disk can't be given faults",
@@ -233,7 +246,7 @@ impl Rig {
     }
 
     pub fn pid(&self, id: NodeId) -> Option<u32> {
-        self.worker(id).map_or_else(|| self.cluster.lock().pid(id), |worker| self.crew.pid(worker))
+        self.worker(id).map_or_else(|| self.cluster.lock().pid(id), |worker| self.worker_pool.pid(worker))
     }
 
     pub fn signal(&self, ids: &[NodeId], signal: Signal) {
@@ -244,7 +257,7 @@ impl Rig {
     pub fn freeze(&self, ids: &[NodeId]) {
         self.signal(ids, Signal::STOP);
         for pid in ids.iter().filter_map(|&id| self.pid(id)) {
-            while !is_still(pid) {
+            while !is_stopped(pid) {
                 std::thread::sleep(Duration::from_millis(1));
             }
         }
@@ -253,12 +266,12 @@ impl Rig {
     pub fn kill(&self, ids: &[NodeId]) {
         let (workers, nodes): (Vec<_>, Vec<_>) = ids.iter().partition(|&&id| self.workers.contains(&id));
         self.cluster.lock().kill_together(&nodes);
-        workers.iter().for_each(|id| self.crew.kill(id - self.workers.start));
+        workers.iter().for_each(|id| self.worker_pool.kill(id - self.workers.start));
     }
 
     pub fn restart(&self, id: NodeId) -> Result<()> {
         match self.worker(id) {
-            Some(worker) => self.crew.restart(worker),
+            Some(worker) => self.worker_pool.restart(worker),
             None => Ok(self.cluster.lock().restart(id)?),
         }
     }
@@ -269,7 +282,7 @@ impl Rig {
         let exited = cluster.exited().into_iter();
         let describe = |(id, status): (NodeId, _)| {
             let log = cluster.plan().log(&cluster.plan().nodes[id]);
-            format!("{} ended ({status}): {}", self.nodes[id].name, last_words(&log))
+            format!("{} ended ({status}): {}", self.nodes[id].name, exit_reason(&log))
         };
         exited.map(describe).collect()
     }
@@ -279,31 +292,32 @@ impl Rig {
     }
 }
 
-fn equip(
+fn set_up_node(
     mut node: Node,
     planned: &mut PlannedNode,
     scenario: &Scenario,
-    needs: &Needs,
+    requirements: &Requirements,
     space: &Dirs,
 ) -> Result<Node> {
     let is_server = planned.rack.is_some();
-    if needs.namespaces {
+    if requirements.namespaces {
         planned.addr = planned.addr.replace("127.0.0.1", &node.ip.to_string());
     }
-    if if is_server { needs.server_volumes } else { needs.coordinator_volumes } {
+    if if is_server { requirements.server_volumes } else { requirements.coordinator_volumes } {
         node.volume =
             Some(Volume::create(&planned.dir).with_context(|| format!("can't give {} a disk", node.name))?);
         planned.dir.push("disk");
-        node.directory_log = needs.power_loss.then(|| space.scratch.join(format!("{}.names", node.name)));
+        node.directory_log =
+            requirements.power_loss.then(|| space.scratch.join(format!("{}.names", node.name)));
     }
     if let Some(knobs) = &mut node.knobs {
         knobs.set_disk(&planned.dir);
         node.directory_log.iter().for_each(|log| knobs.set_directory_log(log));
-        if let Some(SkippedSyncs::OfDirectory(dir)) = &needs.skip_syncs {
+        if let Some(SkippedSyncs::OfDirectory(dir)) = &requirements.skip_syncs {
             knobs.set_skipped_directory(&planned.dir.join(dir).components().collect::<PathBuf>());
         }
     }
-    if is_server && needs.shim {
+    if is_server && requirements.shim {
         set_disk_speed(&node, scenario.cluster.sync_ms, scenario.cluster.disk_mib_s);
     }
     planned.env.extend(node.env());
@@ -320,7 +334,7 @@ pub fn set_disk_speed(node: &Node, sync_ms: Option<f64>, mib_s: Option<f64>) {
     node.knobs().set(Knob::BytesPerSecond, mib_s.map_or(0, |mib_s| (mib_s * MIB).ceil() as i64));
 }
 
-fn is_still(pid: u32) -> bool {
+fn is_stopped(pid: u32) -> bool {
     std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().all(|thread| {
         let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
         stat.rsplit_once(") ").is_none_or(|(_, state)| state.starts_with(['T', 'Z', 'X']))
@@ -328,7 +342,7 @@ fn is_still(pid: u32) -> bool {
 }
 
 /// Why a process ended, as far as its log says.
-pub fn last_words(log: &Path) -> String {
+pub fn exit_reason(log: &Path) -> String {
     let text = std::fs::read_to_string(log).unwrap_or_default();
     let lines: Vec<_> = text.lines().collect();
     let from =

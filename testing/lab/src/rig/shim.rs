@@ -95,7 +95,7 @@ impl Knobs {
         Ok(slot)
     }
 
-    pub fn mend_sector(&self, slot: usize) {
+    pub fn clear_bad_sector(&self, slot: usize) {
         self.slots()[slot][0].store(0, Ordering::SeqCst);
     }
 

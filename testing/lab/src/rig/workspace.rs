@@ -25,7 +25,7 @@ pub struct Dirs {
 
 pub struct Workspace {
     pub dirs: Dirs,
-    janitor: Option<Child>,
+    cleaner: Option<Child>,
     _locks: [File; 2],
 }
 
@@ -36,19 +36,19 @@ impl Workspace {
         let memory = if roomy { Path::new(MEMORY) } else { &under };
         let name = format!("{}{:08x}", if keep { "tallyfs-kept-" } else { PREFIX }, runtime::random() as u32);
         let (data, scratch) = (under.join(&name), memory.join(format!("{name}-tapes")));
-        let mut janitor = Command::new(std::env::current_exe()?);
-        janitor.arg("sweep").args([&data, &scratch]).process_group(0);
-        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        let janitor = (!keep).then(|| janitor.spawn()).transpose()?;
+        let mut cleaner = Command::new(std::env::current_exe()?);
+        cleaner.arg("sweep").args([&data, &scratch]).process_group(0);
+        cleaner.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        let cleaner = (!keep).then(|| cleaner.spawn()).transpose()?;
         [&under, memory].into_iter().for_each(remove_abandoned);
-        Ok(Self { _locks: [claim(&data)?, claim(&scratch)?], dirs: Dirs { data, scratch }, janitor })
+        Ok(Self { _locks: [claim(&data)?, claim(&scratch)?], dirs: Dirs { data, scratch }, cleaner })
     }
 }
 
 impl Drop for Workspace {
     fn drop(&mut self) {
         // Waiting closes the pipe.
-        _ = self.janitor.as_mut().map(Child::wait);
+        _ = self.cleaner.as_mut().map(Child::wait);
     }
 }
 

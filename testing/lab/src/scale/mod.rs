@@ -1,11 +1,11 @@
 //! `tallyfs-lab scale`: the figures of `docs/scale.md` that a scenario can't give.
 
-mod demands;
-mod gauge;
+mod background_load;
+mod full_table;
+mod latency;
 mod outages;
 mod servers;
-mod strains;
-mod table;
+mod stress_tests;
 
 use std::fmt::Display;
 use std::ops::Range;
@@ -17,12 +17,12 @@ use client::Client;
 use runtime::Instant;
 use tokio::runtime::Runtime;
 
-use crate::clients::{Crew, Share};
+use crate::clients::{Share, WorkerPool};
 use crate::rig::workspace::Workspace;
-use crate::rig::{Needs, NodeId, Rig};
+use crate::rig::{NodeId, Requirements, Rig};
 use crate::scenario::Scenario;
 
-const POLL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(clap::Subcommand)]
@@ -32,7 +32,7 @@ pub enum Measurement {
     /// How soon a real chunkserver with many replicas serves again
     Restart(servers::Restart),
     /// Real coordinators with a full table, through failures and under load
-    Table(table::Options),
+    Table(full_table::Options),
 }
 
 impl Measurement {
@@ -61,8 +61,8 @@ impl Bench {
         let scenario =
             Scenario::parse(&format!("name = 'scale'\nduration_s = 1\ncluster = {{ {cluster} }}"))?;
         let (space, began) = (Workspace::create(under, false)?, runtime::now());
-        let crew = Crew::new(&scenario, Share::WHOLE, crate::run::ROOT, &space.dirs.scratch)?;
-        let rig = Rig::start(&scenario, Needs::of(&scenario, None), binary, &space.dirs, crew)?;
+        let worker_pool = WorkerPool::new(&scenario, Share::WHOLE, crate::run::ROOT, &space.dirs.scratch)?;
+        let rig = Rig::start(&scenario, Requirements::of(&scenario, None), binary, &space.dirs, worker_pool)?;
         show("ready", format!("{} processes in {:.1?}", rig.servers.end, began.elapsed()));
         Ok(Self { tokio: Runtime::new()?, client: new_client(&rig), rig, scenario, space })
     }
@@ -73,7 +73,7 @@ impl Bench {
     }
 
     /// How long a node's present threads have been ready to run, with no core to run on.
-    fn time_kept_waiting(&self, node: NodeId) -> Duration {
+    fn run_queue_wait(&self, node: NodeId) -> Duration {
         let threads = self.rig.pid(node).and_then(|pid| std::fs::read_dir(format!("/proc/{pid}/task")).ok());
         let waited = |thread: std::fs::DirEntry| {
             std::fs::read_to_string(thread.path().join("schedstat"))
@@ -113,7 +113,7 @@ fn show(what: &str, figure: impl Display) {
 async fn until(since: Instant, what: &str, holds: impl AsyncFn() -> Result<bool>) -> Result<Duration> {
     while !holds().await? {
         ensure!(since.elapsed() < TIMEOUT, "gave up waiting until {what}");
-        runtime::sleep(POLL).await;
+        runtime::sleep(POLL_INTERVAL).await;
     }
     Ok(since.elapsed())
 }

@@ -9,30 +9,30 @@ use protocol::messages::members::{Condition, ListMembers, Role};
 use protocol::{Offset, Version};
 use runtime::Instant;
 
-use super::demands::{Demands, next_lease};
-use super::gauge::Gauge;
-use super::table::Table;
+use super::background_load::{BackgroundLoad, next_lease};
+use super::full_table::FullTable;
+use super::latency::LatencyRecorder;
 use super::{Bench, append_one, new_client, show, until};
 use crate::faults::disks;
 
 /// Longer than the roll call and the repair delay, so that needless repair would have begun.
-const REPAIR_WATCH: Duration = Duration::from_secs(20);
+const REPAIR_WATCH_DURATION: Duration = Duration::from_secs(20);
 
 fn new_path() -> String {
     format!("/real/{:x}", runtime::random())
 }
 
-impl Table<'_> {
+impl FullTable<'_> {
     pub async fn kill_leader(&self) -> Result<()> {
         let Bench { rig, client, .. } = self.bench;
         let (leader, file) = (self.leader().await?, client.open(&new_path(), true).await?.file);
-        let (demands, appends) = self.begin_appending().await?;
+        let (load, appends) = self.begin_appending().await?;
         let killed = runtime::now();
         rig.signal(&[leader], local::process::Signal::KILL);
         next_lease(client, file, Version(0)).await?;
         show("next lease", format!("{:.2?}", killed.elapsed()));
         self.await_servers(killed).await?;
-        demands.stop().await?;
+        load.stop().await?;
         show("appends", appends.all());
         rig.restart(leader)?;
         self.await_members(runtime::now()).await.map(drop)
@@ -42,7 +42,7 @@ impl Table<'_> {
         let Bench { rig, client, .. } = self.bench;
         let (members, written) = (Vec::from_iter(rig.coordinators.clone()), new_path());
         let offset = append_one(client, &written, 1024).await?;
-        let (demands, appends) = self.begin_appending().await?;
+        let (load, appends) = self.begin_appending().await?;
         members.iter().filter(|_| is_cold).for_each(|&member| disks::drop_cache(&rig.nodes[member].dir));
         let killed = runtime::now();
         rig.kill(&members);
@@ -52,19 +52,19 @@ impl Table<'_> {
             tokio::try_join!(self.append_afresh(killed), self.read_afresh(killed, &written, offset))?;
         show("new clients", format!("append after {appended:.2?}, and read after {read:.2?}"));
         self.await_servers(killed).await?;
-        demands.stop().await?;
+        load.stop().await?;
         show("appends", appends.all());
-        runtime::sleep(REPAIR_WATCH).await;
+        runtime::sleep(REPAIR_WATCH_DURATION).await;
         let totals = client.call(&AskRepair).await?.totals;
         show("copies ordered", totals.copies + totals.failed_copies);
         Ok(())
     }
 
-    async fn begin_appending(&self) -> Result<(Demands, Gauge)> {
-        let mut demands = Demands::default();
-        let appends = demands.append(&self.bench.client, &[(); 4].map(|()| new_path())).await?;
+    async fn begin_appending(&self) -> Result<(BackgroundLoad, LatencyRecorder)> {
+        let mut load = BackgroundLoad::default();
+        let appends = load.append(&self.bench.client, &[(); 4].map(|()| new_path())).await?;
         runtime::sleep(Duration::from_secs(1)).await;
-        Ok((demands, appends))
+        Ok((load, appends))
     }
 
     async fn append_afresh(&self, since: Instant) -> Result<Duration> {

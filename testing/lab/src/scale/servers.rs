@@ -11,7 +11,7 @@ use protocol::messages::data::Read;
 use super::{Bench, append_one, new_client, show, until};
 use crate::faults::disks;
 
-const SPELL: Duration = Duration::from_secs(10);
+const MEASUREMENT_DURATION: Duration = Duration::from_secs(10);
 const FILES_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
@@ -44,9 +44,9 @@ fn watch(bench: &Bench, what: &str) {
     let rig = &bench.rig;
     let cpu = || [&rig.servers, &rig.coordinators].map(|nodes| bench.cpu(nodes.clone()));
     let (before, began) = (cpu(), runtime::now());
-    std::thread::sleep(SPELL);
-    let (spell, after) = (began.elapsed(), cpu());
-    let [servers, members] = [0, 1].map(|nth| (after[nth] - before[nth]).div_duration_f64(spell));
+    std::thread::sleep(MEASUREMENT_DURATION);
+    let (elapsed, after) = (began.elapsed(), cpu());
+    let [servers, members] = [0, 1].map(|nth| (after[nth] - before[nth]).div_duration_f64(elapsed));
     let [resident, own] =
         ["VmRSS", "RssAnon"].map(|key| bench.memory(rig.servers.clone(), key) as f64 / f64::from(1 << 20));
     let memory = format!("the largest server has {resident:.1} MiB, {own:.1} without the program");
@@ -98,7 +98,7 @@ async fn restart(bench: &Bench) -> Result<()> {
     disks::drop_cache(&rig.nodes[server].dir);
     let (began, client) = (runtime::now(), new_client(rig));
     rig.restart(server)?;
-    let answers = async || Ok(client.call_server(&holder.addr, &read, SPELL).await.is_ok());
+    let answers = async || Ok(client.call_server(&holder.addr, &read, MEASUREMENT_DURATION).await.is_ok());
     show("serves a read", format!("{:.2?}", until(began, "it serves", answers).await?));
     append_one(&client, "/after", 1024).await?;
     show("takes an append", format!("{:.2?}", began.elapsed()));

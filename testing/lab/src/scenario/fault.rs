@@ -12,7 +12,7 @@ use super::{Scenario, Target, not_negative, one, one_or_many, only_with, positiv
 pub struct Fault {
     pub at_s: f64,
     #[serde(rename = "do")]
-    pub harm: Harm,
+    pub kind: FaultKind,
     #[serde(default, deserialize_with = "one_or_many")]
     target: Vec<Target>,
     pub for_s: Option<f64>,
@@ -38,7 +38,7 @@ pub struct Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Harm {
+pub enum FaultKind {
     Kill,
     Pause,
     Partition,
@@ -57,7 +57,7 @@ pub enum Harm {
     Starve,
 }
 
-impl Harm {
+impl FaultKind {
     pub fn is_on_network(self) -> bool {
         matches!(self, Self::Partition | Self::Lossy)
     }
@@ -74,7 +74,7 @@ impl Harm {
 
     /// The node goes on serving, if badly.
     pub fn is_mild(self) -> bool {
-        use Harm::{BadSector, ClockStep, Corrupt, DropCache, Lossy, SlowDisk, Starve};
+        use FaultKind::{BadSector, ClockStep, Corrupt, DropCache, Lossy, SlowDisk, Starve};
         matches!(self, Lossy | SlowDisk | ClockStep | BadSector | Starve | Corrupt | DropCache)
     }
 
@@ -85,7 +85,7 @@ impl Harm {
     }
 }
 
-impl fmt::Display for Harm {
+impl fmt::Display for FaultKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Kill => "kill",
@@ -127,7 +127,7 @@ pub struct Firing {
 
 impl Fault {
     pub fn target(&self) -> &[Target] {
-        if self.target.is_empty() && self.harm == Harm::DropCache {
+        if self.target.is_empty() && self.kind == FaultKind::DropCache {
             &[Target::AllServers]
         } else {
             &self.target
@@ -135,7 +135,7 @@ impl Fault {
     }
 
     pub fn peer(&self) -> &[Target] {
-        if self.peer.is_empty() && self.harm.is_on_network() { &[Target::Rest] } else { &self.peer }
+        if self.peer.is_empty() && self.kind.is_on_network() { &[Target::Rest] } else { &self.peer }
     }
 
     fn times_s(&self) -> impl Iterator<Item = f64> {
@@ -179,36 +179,39 @@ impl Fault {
         only_with("a fault that isn't `forever`", !self.forever, &[("for_s", self.for_s.is_some())])?;
         let in_time = |at_s| (0.0..=scenario.duration_s).contains(&at_s);
         ensure!(self.times_s().all(in_time), "it must strike between 0 and `duration_s`");
-        let harm = self.harm;
-        ensure!(!harm.needs_disk() || !self.may_hit(Target::is_clients, scenario), "clients have no disk");
+        let kind = self.kind;
+        ensure!(!kind.needs_disk() || !self.may_hit(Target::is_clients, scenario), "clients have no disk");
         let on_coordinators = self.may_hit(Target::is_coordinators, scenario);
-        ensure!(harm != Harm::Corrupt || !on_coordinators, "coordinators have no chunks");
-        let snapshot = |fault: &Self| fault.harm == Harm::Snapshot && fault.at_s <= self.at_s;
+        ensure!(kind != FaultKind::Corrupt || !on_coordinators, "coordinators have no chunks");
+        let snapshot = |fault: &Self| fault.kind == FaultKind::Snapshot && fault.at_s <= self.at_s;
         ensure!(
-            harm != Harm::Restore || scenario.faults.iter().any(snapshot),
+            kind != FaultKind::Restore || scenario.faults.iter().any(snapshot),
             "no `snapshot` comes before it"
         );
         self.validate_settings()
     }
 
     fn validate_settings(&self) -> Result<()> {
-        let harm = self.harm;
+        let kind = self.kind;
         let sides = [("peer", !self.peer.is_empty()), ("direction", self.direction.is_some())];
-        only_with("`partition` and `lossy`", harm.is_on_network(), &sides)?;
-        let hits_chunks = matches!(harm, Harm::Corrupt | Harm::BadSector);
+        only_with("`partition` and `lossy`", kind.is_on_network(), &sides)?;
+        let hits_chunks = matches!(kind, FaultKind::Corrupt | FaultKind::BadSector);
         only_with("`corrupt` and `bad_sector`", hits_chunks, &[("chunks", self.chunks.is_some())])?;
-        let settings: [(Harm, &[(&str, bool)]); 4] = [
-            (Harm::Starve, &[("cpu_pct", self.cpu_pct.is_some())]),
+        let settings: [(FaultKind, &[(&str, bool)]); 4] = [
+            (FaultKind::Starve, &[("cpu_pct", self.cpu_pct.is_some())]),
             (
-                Harm::SlowDisk,
+                FaultKind::SlowDisk,
                 &[("sync_ms", self.sync_ms.is_some()), ("disk_mib_s", self.disk_mib_s.is_some())],
             ),
-            (Harm::Lossy, &[("loss_pct", self.loss_pct.is_some()), ("delay_ms", self.delay_ms.is_some())]),
-            (Harm::ClockStep, &[("by_s", self.by_s.is_some())]),
+            (
+                FaultKind::Lossy,
+                &[("loss_pct", self.loss_pct.is_some()), ("delay_ms", self.delay_ms.is_some())],
+            ),
+            (FaultKind::ClockStep, &[("by_s", self.by_s.is_some())]),
         ];
         for (owner, keys) in settings {
-            only_with(&format!("`{owner}`"), harm == owner, keys)?;
-            ensure!(harm != owner || keys.iter().any(|key| key.1), "`{owner}` needs `{}`", keys[0].0);
+            only_with(&format!("`{owner}`"), kind == owner, keys)?;
+            ensure!(kind != owner || keys.iter().any(|key| key.1), "`{owner}` needs `{}`", keys[0].0);
         }
         ensure!(self.chunks != Some(0), "`chunks` must be at least 1");
         for (key, pct) in [("loss_pct", self.loss_pct), ("cpu_pct", self.cpu_pct)] {
@@ -236,7 +239,7 @@ impl Scenario {
         self.faults.iter().position(|fault| fault.label.as_deref() == Some(label))
     }
 
-    pub fn has(&self, harm: Harm) -> bool {
-        self.faults.iter().any(|fault| fault.harm == harm)
+    pub fn has(&self, kind: FaultKind) -> bool {
+        self.faults.iter().any(|fault| fault.kind == kind)
     }
 }

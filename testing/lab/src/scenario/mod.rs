@@ -14,7 +14,7 @@ use serde::Deserialize;
 
 pub use attackers::{Attack, AttackerGroup};
 pub use expect::{Expect, Metric};
-pub use fault::{Direction, Fault, Firing, Harm};
+pub use fault::{Direction, Fault, FaultKind, Firing};
 pub use groups::{FileSet, Mode, Pick, ProducerGroup, ReaderGroup, ReaderKind};
 pub use target::Target;
 

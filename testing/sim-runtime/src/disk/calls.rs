@@ -12,9 +12,9 @@ use rustc_hash::FxBuildHasher;
 use tokio::sync::oneshot;
 
 use super::contents::{Change, Inode};
-use super::names::{Node, key};
-use super::{Hang, ROOMY_BYTES, State, Volume, inode};
-use crate::process::Life;
+use super::directories::{Node, key};
+use super::{Hang, State, UNLIMITED_BYTES, Volume, inode};
+use crate::process::LivenessFlag;
 
 const EIO: i32 = 5;
 
@@ -26,14 +26,14 @@ enum Call {
 }
 
 #[derive(Clone)]
-pub(crate) struct Access {
+pub(crate) struct DiskAccess {
     volume: Volume,
-    life: Life,
+    liveness: LivenessFlag,
 }
 
-impl Access {
-    pub fn new(volume: Volume, life: Life) -> Self {
-        Self { volume, life }
+impl DiskAccess {
+    pub fn new(volume: Volume, liveness: LivenessFlag) -> Self {
+        Self { volume, liveness }
     }
 
     fn call<T: Send + 'static>(
@@ -51,12 +51,12 @@ impl Access {
     ) -> io::Result<T> {
         let (timeline, ends_at) = {
             let mut state = self.volume.0.lock();
-            (state.timeline.clone(), state.book(call))
+            (state.timeline.clone(), state.schedule_call(call))
         };
         let (done, result) = oneshot::channel();
         let volume = self.volume.clone();
         let finish = move |state: &mut State| {
-            if !self.life.is_over() {
+            if !self.liveness.is_over() {
                 let _ = done.send(effect(state));
             }
         };
@@ -75,11 +75,12 @@ impl Access {
     pub fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
         let (access, path) = (self.clone(), key(path));
         self.call(move |state| {
-            if mode == Mode::Create && !state.names.cached.contains_key(&path) {
-                state.names.change(None, Some((path.clone(), Node::File(Inode::default()))))?;
+            if mode == Mode::Create && !state.directories.cached.contains_key(&path) {
+                state.directories.change(None, Some((path.clone(), Node::File(Inode::default()))))?;
             }
-            let handle = Arc::new(access.life.clone());
-            Ok(Arc::new(OpenFile { access, inode: state.names.file(&path)?, mode, handle }) as Arc<dyn File>)
+            let handle = Arc::new(access.liveness.clone());
+            Ok(Arc::new(OpenFile { access, inode: state.directories.file(&path)?, mode, handle })
+                as Arc<dyn File>)
         })
     }
 
@@ -87,23 +88,23 @@ impl Access {
         let path = key(path);
         self.call(move |state| {
             for end in path.match_indices('/').map(|(end, _)| end).chain([path.len()]) {
-                if !state.names.cached.contains_key(&path[..end]) {
-                    state.names.change(None, Some((path[..end].to_owned(), Node::Directory)))?;
+                if !state.directories.cached.contains_key(&path[..end]) {
+                    state.directories.change(None, Some((path[..end].to_owned(), Node::Directory)))?;
                 }
             }
-            state.names.expect_directory(&path)
+            state.directories.expect_directory(&path)
         })
     }
 
     pub fn sync_dir(&self, path: &Path) -> Io<()> {
         let (access, path) = (self.clone(), key(path));
         Box::pin(async move {
-            let up_to = access.volume.0.lock().names.changes;
+            let up_to = access.volume.0.lock().directories.changes;
             let effect = move |state: &mut State| {
-                state.names.expect_directory(&path)?;
+                state.directories.expect_directory(&path)?;
                 state.syncs += 1;
                 fail_if_due(&mut state.failing_syncs)?;
-                state.names.sync(&path, up_to);
+                state.directories.sync(&path, up_to);
                 Ok(())
             };
             access.perform(Call::Sync, effect).await
@@ -113,8 +114,8 @@ impl Access {
     pub fn list(&self, dir: &Path) -> Io<Vec<Entry>> {
         let dir = key(dir);
         self.call(move |state| {
-            state.names.expect_directory(&dir)?;
-            let entries = state.names.children(&dir).map(|(name, node)| {
+            state.directories.expect_directory(&dir)?;
+            let entries = state.directories.children(&dir).map(|(name, node)| {
                 let length = inode(node).map(|inode| inode.lock().cached.len() as u64);
                 Entry { name: name.to_owned(), length: length.unwrap_or(0), is_dir: length.is_none() }
             });
@@ -125,23 +126,23 @@ impl Access {
     pub fn rename(&self, from: &Path, to: &Path) -> Io<()> {
         let (from, to) = (key(from), key(to));
         self.call(move |state| {
-            let file = Node::File(state.names.file(&from)?);
-            state.names.change(Some(from), Some((to, file)))
+            let file = Node::File(state.directories.file(&from)?);
+            state.directories.change(Some(from), Some((to, file)))
         })
     }
 
     pub fn remove(&self, file: &Path) -> Io<()> {
         let file = key(file);
         self.call(move |state| {
-            state.names.file(&file)?;
-            state.names.change(Some(file), None)
+            state.directories.file(&file)?;
+            state.directories.change(Some(file), None)
         })
     }
 
     pub fn space(&self) -> Io<Space> {
         self.call(|state| {
             Ok(Space {
-                total_bytes: state.capacity_bytes.unwrap_or(ROOMY_BYTES),
+                total_bytes: state.capacity_bytes.unwrap_or(UNLIMITED_BYTES),
                 free_bytes: state.free_bytes(),
             })
         })
@@ -150,15 +151,15 @@ impl Access {
 
 impl State {
     /// When a call that begins now will end. Reads at a limited rate wait for the reads before them.
-    fn book(&mut self, call: Call) -> Duration {
+    fn schedule_call(&mut self, call: Call) -> Duration {
         let mut starts_at = self.timeline.now();
         if let (Call::Read { bytes }, Some(rate)) = (call, self.read_bytes_per_second) {
             let transfer_time = Duration::from_secs_f64(bytes as f64 / rate as f64);
             self.reads_end_at = self.reads_end_at.max(starts_at) + transfer_time;
             starts_at = self.reads_end_at;
         }
-        let pace = if call == Call::Sync { &self.pace.sync } else { &self.pace.call };
-        starts_at + self.timeline.random.time(pace.clone())
+        let latency = if call == Call::Sync { &self.latency.sync } else { &self.latency.call };
+        starts_at + self.timeline.random.time(latency.clone())
     }
 }
 
@@ -169,11 +170,11 @@ fn fail_if_due(failures_left: &mut u64) -> io::Result<()> {
 }
 
 struct OpenFile {
-    access: Access,
+    access: DiskAccess,
     inode: Inode,
     mode: Mode,
     /// What a lock points to, so that it ends with this handle.
-    handle: Arc<Life>,
+    handle: Arc<LivenessFlag>,
 }
 
 impl OpenFile {
@@ -224,7 +225,7 @@ impl File for OpenFile {
                 bytes.truncate(room);
                 outcome = Err(ErrorKind::StorageFull.into());
             }
-            state.timeline.note(FxBuildHasher.hash_one(&bytes));
+            state.timeline.add_to_trace(FxBuildHasher.hash_one(&bytes));
             inode.lock().change(Change::Write { position: position as usize, bytes });
             outcome
         })
@@ -272,7 +273,7 @@ impl File for OpenFile {
         self.access.call(move |_| {
             let lock = &mut inode.lock().lock;
             let holder = lock.as_ref().filter(|holder| !holder.ptr_eq(&handle)).and_then(Weak::upgrade);
-            if holder.is_some_and(|life| !life.is_over()) {
+            if holder.is_some_and(|liveness| !liveness.is_over()) {
                 return Err(ErrorKind::WouldBlock.into());
             }
             *lock = Some(handle);

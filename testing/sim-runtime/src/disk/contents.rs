@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::Random;
-use crate::process::Life;
+use crate::process::LivenessFlag;
 
 /// The most that a disk writes all or nothing.
 pub(super) const SECTOR_BYTES: usize = 512;
@@ -24,7 +24,7 @@ pub(super) struct Contents {
     /// The numbers of the sectors that can't be read.
     pub bad_sectors: BTreeSet<usize>,
     /// Held for as long as the process lives and its handle is open.
-    pub lock: Option<Weak<Life>>,
+    pub lock: Option<Weak<LivenessFlag>>,
 }
 
 pub(super) enum Change {

@@ -2,7 +2,7 @@
 
 mod calls;
 mod contents;
-mod names;
+mod directories;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -13,12 +13,12 @@ use std::{iter, mem};
 
 use parking_lot::Mutex;
 
-pub(crate) use self::calls::Access;
+pub(crate) use self::calls::DiskAccess;
 use self::contents::{Contents, Inode, SECTOR_BYTES};
-use self::names::{Names, Node, Tree, key, parent};
+use self::directories::{Directories, Node, Tree, key, parent};
 use crate::timeline::Timeline;
 
-const ROOMY_BYTES: u64 = 1 << 40;
+const UNLIMITED_BYTES: u64 = 1 << 40;
 
 /// One disk, as the driver sees it. Paths are those that the machine's process uses.
 #[derive(Clone)]
@@ -27,8 +27,8 @@ pub struct Volume(Arc<Mutex<State>>);
 struct State {
     timeline: Arc<Timeline>,
     mount_point: String,
-    names: Names,
-    pace: Pace,
+    directories: Directories,
+    latency: DiskLatency,
     capacity_bytes: Option<u64>,
     failing_syncs: u64,
     failing_writes: u64,
@@ -57,12 +57,12 @@ pub enum Hang {
 
 /// How long calls take.
 #[derive(Clone, Debug)]
-pub struct Pace {
+pub struct DiskLatency {
     pub call: RangeInclusive<Duration>,
     pub sync: RangeInclusive<Duration>,
 }
 
-impl Default for Pace {
+impl Default for DiskLatency {
     fn default() -> Self {
         Self {
             call: Duration::from_micros(5)..=Duration::from_micros(200),
@@ -80,9 +80,9 @@ impl Volume {
         let mount_point = key(mount_point);
         Self(Arc::new(Mutex::new(State {
             timeline,
-            names: Names::holding(empty_tree(&mount_point)),
+            directories: Directories::holding(empty_tree(&mount_point)),
             mount_point,
-            pace: Pace::default(),
+            latency: DiskLatency::default(),
             capacity_bytes: None,
             failing_syncs: 0,
             failing_writes: 0,
@@ -97,8 +97,8 @@ impl Volume {
         })))
     }
 
-    pub fn set_pace(&self, pace: Pace) {
-        self.0.lock().pace = pace;
+    pub fn set_latency(&self, latency: DiskLatency) {
+        self.0.lock().latency = latency;
     }
 
     /// Writes that would take the files past this fail with `StorageFull`. `None` is room without end.
@@ -151,7 +151,7 @@ impl Volume {
     ///
     /// The sector is good again once it is written whole or cut off the file. A write to part of it fails.
     pub fn make_bad_sector(&self, path: impl AsRef<Path>, position: usize) -> bool {
-        let Ok(inode) = self.0.lock().names.file(&key(path.as_ref())) else { return false };
+        let Ok(inode) = self.0.lock().directories.file(&key(path.as_ref())) else { return false };
         let mut contents = inode.lock();
         let exists = position < contents.cached.len();
         if exists {
@@ -163,12 +163,12 @@ impl Volume {
     /// Every bad sector reads again, with the bytes that it had.
     pub fn clear_bad_sectors(&self) {
         let state = self.0.lock();
-        let all = files(&state.names.cached).chain(files(&state.names.durable));
+        let all = files(&state.directories.cached).chain(files(&state.directories.durable));
         all.for_each(|(_, inode)| inode.lock().bad_sectors.clear());
     }
 
     pub fn has_bad_sector(&self, path: impl AsRef<Path>) -> bool {
-        let inode = self.0.lock().names.file(&key(path.as_ref()));
+        let inode = self.0.lock().directories.file(&key(path.as_ref()));
         inode.is_ok_and(|inode| !inode.lock().bad_sectors.is_empty())
     }
 
@@ -194,14 +194,14 @@ impl Volume {
 
     pub fn wipe(&self) {
         let mut state = self.0.lock();
-        state.names = Names::holding(empty_tree(&state.mount_point));
+        state.directories = Directories::holding(empty_tree(&state.mount_point));
     }
 
     pub fn image(&self) -> Image {
-        let mut names = Names::holding(self.0.lock().names.durable.clone());
-        names.cut_power(|| false);
+        let mut directories = Directories::holding(self.0.lock().directories.durable.clone());
+        directories.cut_power(|| false);
         let bytes = |node| inode(&node).map(|inode| inode.lock().durable.clone());
-        Image(names.durable.into_iter().map(|(path, node)| (path, bytes(node))).collect())
+        Image(directories.durable.into_iter().map(|(path, node)| (path, bytes(node))).collect())
     }
 
     pub fn restore(&self, image: &Image) {
@@ -209,35 +209,37 @@ impl Volume {
             bytes.map_or(Node::Directory, |bytes| Node::File(Contents::holding(bytes)))
         };
         let tree = image.0.iter().map(|(path, bytes)| (path.clone(), node(bytes.clone())));
-        self.0.lock().names = Names::holding(tree.collect());
+        self.0.lock().directories = Directories::holding(tree.collect());
     }
 
     /// Every file that a process would find, with its length.
     pub fn files(&self) -> Vec<(PathBuf, usize)> {
         let state = self.0.lock();
-        files(&state.names.cached).map(|(path, inode)| (path.into(), inode.lock().cached.len())).collect()
+        files(&state.directories.cached)
+            .map(|(path, inode)| (path.into(), inode.lock().cached.len()))
+            .collect()
     }
 
     /// What a process would read.
     pub fn read(&self, path: impl AsRef<Path>) -> Option<Vec<u8>> {
-        Some(self.0.lock().names.file(&key(path.as_ref())).ok()?.lock().cached.clone())
+        Some(self.0.lock().directories.file(&key(path.as_ref())).ok()?.lock().cached.clone())
     }
 
     /// Looks at what is sure to outlast a power cut, if the file's name is.
     pub fn with_durable<T>(&self, path: impl AsRef<Path>, look: impl FnOnce(&[u8]) -> T) -> Option<T> {
         let state = self.0.lock();
-        Some(look(&inode(state.names.durable.get(&key(path.as_ref()))?)?.lock().durable))
+        Some(look(&inode(state.directories.durable.get(&key(path.as_ref()))?)?.lock().durable))
     }
 
     /// Whether `test` holds for the path and durable bytes of any file whose name is durable.
     pub fn any_durable(&self, mut test: impl FnMut(&str, &[u8]) -> bool) -> bool {
-        files(&self.0.lock().names.durable).any(|(path, inode)| test(path, &inode.lock().durable))
+        files(&self.0.lock().directories.durable).any(|(path, inode)| test(path, &inode.lock().durable))
     }
 
     /// Flips a bit on the disk. The page cache hides that until [`evict`](Self::evict), or a power cut.
     pub fn rot(&self, path: impl AsRef<Path>, position: usize) -> bool {
         let state = self.0.lock();
-        let Ok(inode) = state.names.file(&key(path.as_ref())) else { return false };
+        let Ok(inode) = state.directories.file(&key(path.as_ref())) else { return false };
         inode
             .lock()
             .durable
@@ -248,7 +250,7 @@ impl Volume {
 
     /// Drops every clean page from the page cache.
     pub fn evict(&self) {
-        files(&self.0.lock().names.cached).for_each(|(_, inode)| inode.lock().evict());
+        files(&self.0.lock().directories.cached).for_each(|(_, inode)| inode.lock().evict());
     }
 
     /// Drops the calls that hang, which refer to this disk and would keep it in memory after the run.
@@ -260,18 +262,18 @@ impl Volume {
         let mut state = self.0.lock();
         let random = state.timeline.random.clone();
         let thirds_kept = random.below(4);
-        state.names.cut_power(|| random.below(3) < thirds_kept);
-        files(&state.names.durable).for_each(|(_, inode)| inode.lock().cut_power(&random));
+        state.directories.cut_power(|| random.below(3) < thirds_kept);
+        files(&state.directories.durable).for_each(|(_, inode)| inode.lock().cut_power(&random));
     }
 }
 
 impl State {
     fn used_bytes(&self) -> u64 {
-        files(&self.names.cached).map(|(_, inode)| inode.lock().cached.len() as u64).sum()
+        files(&self.directories.cached).map(|(_, inode)| inode.lock().cached.len() as u64).sum()
     }
 
     fn free_bytes(&self) -> u64 {
-        self.capacity_bytes.map_or(ROOMY_BYTES, |capacity| capacity.saturating_sub(self.used_bytes()))
+        self.capacity_bytes.map_or(UNLIMITED_BYTES, |capacity| capacity.saturating_sub(self.used_bytes()))
     }
 }
 

@@ -1,7 +1,7 @@
 //! TCP between machines. A partition holds bytes back and never loses them, as retransmission would.
 
 mod socket;
-mod wires;
+mod tcp;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -14,13 +14,13 @@ use runtime::net::{Listener, Stream};
 use tokio::sync::mpsc;
 
 use self::socket::{Port, stream};
-use self::wires::Wires;
+use self::tcp::TcpState;
 use crate::Machine;
 use crate::clock::Clock;
 use crate::timeline::Timeline;
 
 /// How long the kernel waits before it asks again for a connection, and how often it does.
-const CONNECT_RETRY_TIME: Duration = Duration::from_secs(1);
+const CONNECT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_TRIES: u32 = 127;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,7 +55,7 @@ impl Default for Conditions {
 }
 
 /// Bytes that a process has just written to a connection. They may never arrive.
-pub struct Overheard {
+pub struct TappedBytes {
     pub connection: u64,
     pub caller: Arc<str>,
     pub callee: Arc<str>,
@@ -64,57 +64,57 @@ pub struct Overheard {
 }
 
 #[derive(Clone)]
-pub struct Network(Arc<Mutex<Wires>>);
+pub struct Network(Arc<Mutex<TcpState>>);
 
 impl Network {
     pub(crate) fn new(timeline: Arc<Timeline>) -> Self {
-        Self(Arc::new_cyclic(|this| Mutex::new(Wires::new(timeline, this.clone()))))
+        Self(Arc::new_cyclic(|this| Mutex::new(TcpState::new(timeline, this.clone()))))
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {
-        self.wires().conditions = conditions;
+        self.tcp().conditions = conditions;
     }
 
     /// Everything that is sent from now on. A driver that reads this sees each write before any other task runs.
-    pub fn tap(&self) -> mpsc::UnboundedReceiver<Overheard> {
-        let (tap, overheard) = mpsc::unbounded_channel();
-        self.wires().tap = Some(tap);
-        overheard
+    pub fn tap(&self) -> mpsc::UnboundedReceiver<TappedBytes> {
+        let (tap, tapped) = mpsc::unbounded_channel();
+        self.tcp().tap = Some(tap);
+        tapped
     }
 
     /// Adds up to `delay` to everything that `machine` sends.
     pub fn set_delay(&self, machine: &Machine, delay: Duration) {
-        self.wires().cards[machine.hardware.id.0].delay = delay;
+        self.tcp().interfaces[machine.hardware.id.0].delay = delay;
     }
 
     /// Holds back what `from` sends to `to`. No connection can be opened either way, but old ones still carry
-    /// bytes the other way. Cuts nest: each needs its own [`mend`](Self::mend).
+    /// bytes the other way. Cuts nest: each needs its own [`heal_link`](Self::heal_link).
     pub fn cut(&self, from: &Machine, to: &Machine) {
-        self.wires().cuts.push((from.hardware.id, to.hardware.id));
+        self.tcp().cuts.push((from.hardware.id, to.hardware.id));
     }
 
-    pub fn mend(&self, from: &Machine, to: &Machine) {
-        let mut wires = self.wires();
-        remove_one(&mut wires.cuts, from, to);
-        wires.retransmit();
+    pub fn heal_link(&self, from: &Machine, to: &Machine) {
+        let mut tcp = self.tcp();
+        remove_one(&mut tcp.cuts, from, to);
+        tcp.retransmit();
     }
 
-    /// Like [`mend`](Self::mend), for a story that has to know how long the held bytes then take to be sent again.
-    pub fn mend_with_back_off(&self, from: &Machine, to: &Machine, back_off: Duration) {
-        let mut wires = self.wires();
-        remove_one(&mut wires.cuts, from, to);
-        wires.retransmit_after(|_| back_off);
+    /// Like [`heal_link`](Self::heal_link), for a story that has to know how long the held bytes then take to be sent again.
+    pub fn heal_link_with_back_off(&self, from: &Machine, to: &Machine, back_off: Duration) {
+        let mut tcp = self.tcp();
+        remove_one(&mut tcp.cuts, from, to);
+        tcp.retransmit_after(|_| back_off);
     }
 
     /// Holds back both directions of every connection that `caller` opens to `callee`, and of no other.
     pub fn raise_firewall(&self, caller: &Machine, callee: &Machine) {
-        self.wires().firewalls.push((caller.hardware.id, callee.hardware.id));
+        self.tcp().firewalls.push((caller.hardware.id, callee.hardware.id));
     }
 
     pub fn lower_firewall(&self, caller: &Machine, callee: &Machine) {
-        let mut wires = self.wires();
-        remove_one(&mut wires.firewalls, caller, callee);
-        wires.retransmit();
+        let mut tcp = self.tcp();
+        remove_one(&mut tcp.firewalls, caller, callee);
+        tcp.retransmit();
     }
 
     /// Cuts both ways between the two sides.
@@ -129,36 +129,36 @@ impl Network {
 
     /// Ends every cut, firewall and delay.
     pub fn heal(&self) {
-        let mut wires = self.wires();
-        wires.cuts.clear();
-        wires.firewalls.clear();
-        wires.cards.iter_mut().for_each(|card| card.delay = Duration::ZERO);
-        wires.retransmit();
+        let mut tcp = self.tcp();
+        tcp.cuts.clear();
+        tcp.firewalls.clear();
+        tcp.interfaces.iter_mut().for_each(|interface| interface.delay = Duration::ZERO);
+        tcp.retransmit();
     }
 
     /// Resets one in so many of the machine's connections.
     pub fn reset_connections(&self, machine: &Machine, one_in: usize) {
-        self.wires().reset_some(machine.hardware.id, one_in);
+        self.tcp().reset_some(machine.hardware.id, one_in);
     }
 
     pub(crate) fn attach(&self, name: &str) -> MachineId {
-        self.wires().attach(name)
+        self.tcp().attach(name)
     }
 
     pub(crate) fn close_all(&self, machine: MachineId) {
-        self.wires().close_all(machine);
+        self.tcp().close_all(machine);
     }
 
     pub(crate) fn cut_power(&self, machine: MachineId) {
-        self.wires().cut_power(machine);
+        self.tcp().cut_power(machine);
     }
 
     pub(crate) fn boot(&self, machine: MachineId) {
-        self.wires().boot(machine);
+        self.tcp().boot(machine);
     }
 
     pub(crate) fn listen(&self, machine: MachineId, addr: &str) -> io::Result<Box<dyn Listener>> {
-        let (binding, addr) = self.wires().bind(machine, split(addr)?.1)?;
+        let (binding, addr) = self.tcp().bind(machine, split(addr)?.1)?;
         Ok(Box::new(Port { network: self.clone(), binding, addr }))
     }
 
@@ -169,25 +169,25 @@ impl Network {
         addr: String,
     ) -> io::Result<Stream> {
         let (name, port) = split(&addr)?;
-        let callee = self.wires().resolve(caller, name)?;
+        let callee = self.tcp().resolve(caller, name)?;
         for _ in 0..CONNECT_TRIES {
             let (there, back) = {
-                let wires = self.wires();
-                (wires.latency(caller), wires.latency(callee))
+                let tcp = self.tcp();
+                (tcp.latency(caller), tcp.latency(callee))
             };
             clock.sleep(there).await;
-            let answer = self.wires().open(caller, callee, port);
+            let answer = self.tcp().open(caller, callee, port);
             if let Some(answer) = answer {
                 let opened = answer.map(|end| stream(&self, end));
                 clock.sleep(back).await;
                 return opened;
             }
-            clock.sleep(CONNECT_RETRY_TIME).await;
+            clock.sleep(CONNECT_RETRY_INTERVAL).await;
         }
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    fn wires(&self) -> MutexGuard<'_, Wires> {
+    fn tcp(&self) -> MutexGuard<'_, TcpState> {
         self.0.lock()
     }
 }

@@ -11,7 +11,7 @@ use runtime::net::{Listener, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::Network;
-use super::wires::{BindingId, EndId};
+use super::tcp::{BindingId, EndId};
 
 pub(super) fn stream(network: &Network, end: EndId) -> Stream {
     Stream { reader: Box::new(Reader(network.clone(), end)), writer: Box::new(Writer(network.clone(), end)) }
@@ -25,13 +25,13 @@ impl AsyncRead for Reader {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.0.wires().read(self.1, into, context.waker())
+        self.0.tcp().read(self.1, into, context.waker())
     }
 }
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        self.0.wires().drop_half(self.1);
+        self.0.tcp().drop_half(self.1);
     }
 }
 
@@ -47,7 +47,7 @@ impl AsyncWrite for Writer {
         context: &mut Context<'_>,
         pieces: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.0.wires().write(self.1, pieces, context.waker())
+        self.0.tcp().write(self.1, pieces, context.waker())
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -59,16 +59,16 @@ impl AsyncWrite for Writer {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.0.wires().finish(self.1);
+        self.0.tcp().finish(self.1);
         Poll::Ready(Ok(()))
     }
 }
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        let mut wires = self.0.wires();
-        wires.finish(self.1);
-        wires.drop_half(self.1);
+        let mut tcp = self.0.tcp();
+        tcp.finish(self.1);
+        tcp.drop_half(self.1);
     }
 }
 
@@ -82,7 +82,7 @@ impl Listener for Port {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<(Stream, IpAddr)>> {
         Box::pin(async {
             let (end, peer) =
-                poll_fn(|context| self.network.wires().accept(self.binding, context.waker())).await;
+                poll_fn(|context| self.network.tcp().accept(self.binding, context.waker())).await;
             Ok((stream(&self.network, end), peer))
         })
     }
@@ -94,6 +94,6 @@ impl Listener for Port {
 
 impl Drop for Port {
     fn drop(&mut self) {
-        self.network.wires().unbind(self.binding);
+        self.network.tcp().unbind(self.binding);
     }
 }

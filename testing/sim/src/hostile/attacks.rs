@@ -17,7 +17,7 @@ use super::{Attacker, HOME};
 use crate::history::RecordId;
 
 /// How long connections are left as they are, before new ones take their place.
-const HOLD_TIME: Duration = Duration::from_secs(30);
+const HOLD_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attack {
@@ -63,7 +63,7 @@ impl Attacker {
         match attack {
             Attack::ForgedWriter => self.forge_a_writer().await,
             Attack::PoisonedLookBacks => self.poison_look_backs().await,
-            Attack::DeepPaths => self.bury_files().await,
+            Attack::DeepPaths => self.make_deep_paths().await,
             Attack::FalseReports => self.report_false_failures().await,
             Attack::PesteredFollower => self.pester_a_follower().await,
             Attack::UnfinishedPayloads => self.leave_payloads_unfinished().await,
@@ -126,7 +126,7 @@ impl Attacker {
         Ok(())
     }
 
-    async fn bury_files(&self) -> Result<(), Error> {
+    async fn make_deep_paths(&self) -> Result<(), Error> {
         let (client, top) = (&self.home.client, format!("{HOME}/{:x}", self.cluster.random().number()));
         let create = async |number| self.create(&format!("{top}/0/{number}")).await;
         let files = try_join_all((0..32).map(create)).await?;
@@ -146,7 +146,7 @@ impl Attacker {
         let fail_over =
             async |file| client.call(&CannotReach { lease: self.home.lease(file).await?.id }).await;
         try_join_all(files.into_iter().map(fail_over)).await?;
-        sleep(HOLD_TIME).await;
+        sleep(HOLD_DURATION).await;
         Ok(())
     }
 
@@ -162,7 +162,7 @@ impl Attacker {
                 socket.send(&Check { disk: replica.disk, handle }, &[]).await?;
             }
             self.queues.client.call(&CannotReach { lease: lease.id }).await?;
-            self.cluster.dawdle(20, 200).await;
+            self.cluster.sleep_between_ms(20, 200).await;
         }
     }
 
@@ -218,7 +218,7 @@ impl Attacker {
             }
             std::future::pending::<Result<(), Error>>().await
         };
-        let _ = runtime::timeout(HOLD_TIME, join_all((0..12).map(ask))).await;
+        let _ = runtime::timeout(HOLD_DURATION, join_all((0..12).map(ask))).await;
         Ok(())
     }
 
@@ -228,14 +228,14 @@ impl Attacker {
         let sockets = try_join_all((0..2000).map(|_| runtime::net::connect(addr))).await;
         let _sockets = sockets.map_err(broken)?;
         runtime::cover("a hostile client opens silent sockets");
-        sleep(HOLD_TIME).await;
+        sleep(HOLD_DURATION).await;
         Ok(())
     }
 
     /// Returns when the file has a newer lease, which is then the one to attack.
     async fn hold_while_current(&self, lease: &Lease) {
         let began = runtime::now();
-        while began.elapsed() < HOLD_TIME
+        while began.elapsed() < HOLD_DURATION
             && self.cluster.lease(lease.id.file).is_some_and(|it| it.id == lease.id)
         {
             sleep(Duration::from_millis(100)).await;

@@ -4,7 +4,7 @@
 //! token for each, and nothing else. No other fault is active, so any election or long stall is its doing.
 
 mod attacks;
-mod extremes;
+mod extreme_numbers;
 mod socket;
 
 use std::rc::Rc;
@@ -23,7 +23,7 @@ use crate::promises::no_denial;
 use crate::{Cluster, QueueFile, workload};
 
 const HOME: &str = "/hostile";
-const ATTACK_TIME: Duration = Duration::from_secs(12);
+const ATTACK_DURATION: Duration = Duration::from_secs(12);
 
 struct Attacker {
     cluster: Rc<Cluster>,
@@ -44,7 +44,7 @@ struct Access {
 impl Cluster {
     /// Runs the workload under these attacks, and then the calm. The attacker is frozen for that, and not killed, so
     /// its connections stay as it left them.
-    pub async fn withstand(self: &Rc<Self>, attacks: Vec<Attack>) {
+    pub async fn run_under_attack(self: &Rc<Self>, attacks: Vec<Attack>) {
         tracing::info!("a hostile client begins, with {attacks:?}");
         let cluster = self.clone();
         let tokens = async move {
@@ -59,15 +59,15 @@ impl Cluster {
         workload::resume(self);
         machine.spawn(async move {
             let [home, queues] = tokens.map(|token| Access {
-                client: token.map_or_else(|| cluster.patient_client(), |token| cluster.client_of(token)),
+                client: token.map_or_else(|| cluster.operator_client(), |token| cluster.client_of(token)),
                 token,
             });
             let attacker = Attacker { victim: cluster.files()[0].clone(), cluster, home, queues };
             join_all(attacks.iter().map(|attack| attacker.keep_making(*attack))).await;
         });
-        self.operator.run(no_denial::honest_clients_go_on(self.clone(), ATTACK_TIME)).await;
+        self.operator.run(no_denial::honest_clients_go_on(self.clone(), ATTACK_DURATION)).await;
         machine.pause();
-        self.calm_down().await;
+        self.run_liveness_phase().await;
         no_denial::no_elections(self, epochs_before);
     }
 }
@@ -75,7 +75,7 @@ impl Cluster {
 impl Attacker {
     async fn keep_making(&self, attack: Attack) {
         loop {
-            self.cluster.dawdle(100, 2000).await;
+            self.cluster.sleep_between_ms(100, 2000).await;
             if let Err(error) = self.make(attack).await {
                 tracing::debug!(?attack, %error, "an attack is cut short");
             }

@@ -8,7 +8,7 @@ use runtime::Task;
 use runtime::net::{self, ReadHalf, Stream, WriteHalf};
 use tokio::io::AsyncWriteExt;
 
-use crate::secured;
+use crate::security;
 
 pub(super) struct Socket {
     /// Until replies are discarded. Nothing reads it.
@@ -28,7 +28,8 @@ impl Socket {
     ) -> Result<Self, Error> {
         let mut stream = net::connect(addr).await.map_err(broken)?;
         if authorization.is_some() {
-            stream = secured::credentials(None, None).shield.connect(stream, callee).await.map_err(broken)?;
+            stream =
+                security::credentials(None, None).shield.connect(stream, callee).await.map_err(broken)?;
         }
         let Stream { reader, mut writer } = stream;
         writer.write_all(&Hello { cluster: None }.encode()).await.map_err(broken)?;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use sim_runtime::{CpuQuota, Hang, Pace, Volume};
+use sim_runtime::{CpuQuota, DiskLatency, Hang, Volume};
 
 use super::Nemesis;
 use crate::node::{Node, Role, Stop};
@@ -20,11 +20,11 @@ pub enum Fault {
 
     Isolate,
     /// Cut off from some nodes, both ways.
-    Estrange,
+    PartialPartition,
     /// Some nodes don't hear it.
-    Mute,
+    CutOutgoing,
     /// It doesn't hear some nodes.
-    Deafen,
+    CutIncoming,
     /// Some nodes can't call it, though it can call them. Or the other way about.
     Firewall,
     Delay,
@@ -63,9 +63,9 @@ impl Fault {
             Pause,
             Starve,
             Isolate,
-            Estrange,
-            Mute,
-            Deafen,
+            PartialPartition,
+            CutOutgoing,
+            CutIncoming,
             Firewall,
             Delay,
             ResetConnections,
@@ -92,7 +92,7 @@ impl Fault {
 const MOST_DRIFT_PPM: i64 = 10_000;
 
 impl Nemesis {
-    pub(super) async fn inflict(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
+    pub(super) async fn inject(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
         tracing::info!("{fault:?} {} for {time:?}", node.name());
         let (random, network) = (self.random(), self.cluster.world.network());
         match fault {
@@ -114,9 +114,11 @@ impl Nemesis {
                 node.machine.set_cpu_quota(None);
             }
             Fault::Isolate => self.partition(std::slice::from_ref(node), &self.all_but(node), time).await,
-            Fault::Estrange => self.partition(std::slice::from_ref(node), &self.some_but(node), time).await,
-            Fault::Mute => self.cut(std::slice::from_ref(node), &self.some_but(node), time).await,
-            Fault::Deafen => self.cut(&self.some_but(node), std::slice::from_ref(node), time).await,
+            Fault::PartialPartition => {
+                self.partition(std::slice::from_ref(node), &self.some_but(node), time).await
+            }
+            Fault::CutOutgoing => self.cut(std::slice::from_ref(node), &self.some_but(node), time).await,
+            Fault::CutIncoming => self.cut(&self.some_but(node), std::slice::from_ref(node), time).await,
             Fault::Firewall => self.firewall(node, time).await,
             Fault::Delay => {
                 network
@@ -133,7 +135,7 @@ impl Nemesis {
             }
             _ if node.role == Role::Client => {}
             Fault::SlowDisk | Fault::FailSyncs | Fault::FailWrites | Fault::FailReads | Fault::FillDisk => {
-                self.ail_disk(fault, node, time).await;
+                self.degrade_disk(fault, node, time).await;
             }
             Fault::HangDisk => self.hang_disk(node, time).await,
             Fault::Rot => self.rot(node),
@@ -167,7 +169,7 @@ impl Nemesis {
         let pairs = || from.iter().flat_map(|from| to.iter().map(move |to| (&from.machine, &to.machine)));
         pairs().for_each(|(from, to)| network.cut(from, to));
         runtime::sleep(time).await;
-        pairs().for_each(|(from, to)| network.mend(from, to));
+        pairs().for_each(|(from, to)| network.heal_link(from, to));
     }
 
     async fn firewall(&self, node: &Rc<Node>, time: Duration) {
@@ -180,14 +182,17 @@ impl Nemesis {
         pairs().for_each(|(caller, callee)| network.lower_firewall(&caller.machine, &callee.machine));
     }
 
-    async fn ail_disk(&self, fault: Fault, node: &Node, time: Duration) {
+    async fn degrade_disk(&self, fault: Fault, node: &Node, time: Duration) {
         let random = self.random();
         let (_, disk) = random.pick(&node.disks);
         let count = *random.pick(&[1, 1, 3, u64::MAX]);
         match fault {
             Fault::SlowDisk => {
                 let slowest = random.time(Duration::from_millis(20)..=Duration::from_secs(4));
-                disk.set_pace(Pace { call: slowest / 1000..=slowest / 10, sync: slowest / 4..=slowest });
+                disk.set_latency(DiskLatency {
+                    call: slowest / 1000..=slowest / 10,
+                    sync: slowest / 4..=slowest,
+                });
             }
             Fault::FailSyncs => disk.fail_syncs(count),
             Fault::FailWrites => disk.fail_writes(count),
@@ -195,7 +200,7 @@ impl Nemesis {
             _ => disk.set_capacity(Some(disk.used_bytes() + random.spread(0..=4096) as u64)),
         }
         runtime::sleep(time).await;
-        disk.set_pace(self.cluster.settings.disk.clone());
+        disk.set_latency(self.cluster.settings.disk.clone());
         disk.fail_syncs(0);
         disk.fail_writes(0);
         disk.fail_reads(0);
@@ -216,12 +221,12 @@ impl Nemesis {
     }
 
     fn try_lose(&self, fault: Fault, node: &Node) -> bool {
-        let mut losses = self.cluster.losses.borrow_mut();
+        let mut loss_budget = self.cluster.loss_budget.borrow_mut();
         match node.role {
             Role::Coordinator => {
-                losses.try_lose_coordinator(&node.addr, fault != Fault::Wipe, &self.cluster.settings)
+                loss_budget.try_lose_coordinator(&node.addr, fault != Fault::Wipe, &self.cluster.settings)
             }
-            Role::Chunkserver => losses.try_lose_server(&node.addr),
+            Role::Chunkserver => loss_budget.try_lose_server(&node.addr),
             Role::Client => false,
         }
     }
@@ -230,14 +235,14 @@ impl Nemesis {
         if !self.try_lose(fault, node) {
             return;
         }
-        let (random, albums) = (self.random(), self.albums.borrow());
-        let album = &albums[&node.addr];
-        let images = &album[album.len() - random.spread(1..=album.len())];
+        let (random, disk_images) = (self.random(), self.disk_images.borrow());
+        let history = &disk_images[&node.addr];
+        let images = &history[history.len() - random.spread(1..=history.len())];
         let spared = random.below(2 * node.disks.len());
         for (number, (disk, image)) in node.volumes().zip(images).enumerate() {
             if number != spared || node.disks.len() == 1 {
                 tracing::info!("{} loses disk {number}", node.name());
-                if fault == Fault::Wipe || self.cluster.losses.borrow().destroyed.contains(&node.addr) {
+                if fault == Fault::Wipe || self.cluster.loss_budget.borrow().destroyed.contains(&node.addr) {
                     disk.wipe()
                 } else {
                     disk.restore(image)
@@ -310,7 +315,9 @@ impl Nemesis {
         for _ in 0..random.spread(1..=4).min(files.len()) {
             let (path, length) = &files[files.len() - random.spread(1..=files.len())];
             let tolerated = match store::replica_at(path) {
-                Some((handle, _)) => self.cluster.losses.borrow_mut().try_lose_replica(&node.addr, handle),
+                Some((handle, _)) => {
+                    self.cluster.loss_budget.borrow_mut().try_lose_replica(&node.addr, handle)
+                }
                 None => self.try_lose(Fault::Rot, node),
             };
             let position = random.below(*length);
@@ -320,12 +327,12 @@ impl Nemesis {
     }
 
     fn destroy(&self, node: &Node) {
-        let survivors = self.cluster.servers.len() - self.cluster.losses.borrow().destroyed.len() - 1;
+        let survivors = self.cluster.servers.len() - self.cluster.loss_budget.borrow().destroyed.len() - 1;
         if node.role == Role::Chunkserver && survivors >= 3 && self.try_lose(Fault::Destroy, node) {
             tracing::info!("{} is destroyed", node.name());
             node.stop(Stop::PowerCut);
             node.volumes().for_each(|disk| disk.wipe());
-            self.cluster.losses.borrow_mut().destroyed.insert(node.addr.clone());
+            self.cluster.loss_budget.borrow_mut().destroyed.insert(node.addr.clone());
         }
     }
 }

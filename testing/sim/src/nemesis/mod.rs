@@ -1,11 +1,11 @@
 //! The storm. Several troublemakers work at once, so their faults overlap.
 //!
-//! Nothing bounds them but [`Losses`](crate::losses::Losses): every node may be down or cut off together.
+//! Nothing bounds them but [`LossBudget`](crate::loss_budget::LossBudget): every node may be down or cut off together.
 
 mod faults;
 mod operator;
-mod plots;
-pub(crate) mod standing;
+pub(crate) mod permanent;
+mod schedules;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ use protocol::Addr;
 use sim_runtime::{Image, Random};
 
 pub use self::faults::Fault;
-pub use self::standing::Victim;
+pub use self::permanent::Victim;
 use crate::Cluster;
 use crate::node::Node;
 use crate::promises::saved_on_three;
@@ -27,60 +27,63 @@ struct Nemesis {
     /// This run's kinds. With only a few, each gets further than it would among all the others.
     faults: Vec<Fault>,
     /// Images of each node's disks, oldest first.
-    albums: RefCell<BTreeMap<Addr, Vec<Vec<Image>>>>,
+    disk_images: RefCell<BTreeMap<Addr, Vec<Vec<Image>>>>,
     ends: Duration,
 }
 
 /// Returns when every fault has run its course.
-pub(crate) async fn storm(cluster: &Rc<Cluster>) {
+pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
     let random = cluster.random();
     let mut faults = Fault::ALL.to_vec();
     random.shuffle(&mut faults);
     faults.truncate(random.between(2..=faults.len()));
     let nemesis = Nemesis::new(cluster, faults);
     tracing::info!("the storm begins, with {:?}", nemesis.faults);
-    cluster.nodes().for_each(|node| nemesis.photograph(node));
-    let troublemakers = join_all((0..cluster.settings.troublemakers).map(|_| nemesis.make_trouble()));
-    futures::join!(troublemakers, nemesis.keep_watch());
+    cluster.nodes().for_each(|node| nemesis.save_disk_images(node));
+    let nemesis_tasks = join_all((0..cluster.settings.nemesis_tasks).map(|_| nemesis.run_schedules()));
+    futures::join!(nemesis_tasks, nemesis.save_images_and_check_replicas());
 }
 
 impl Nemesis {
     fn new(cluster: &Rc<Cluster>, faults: Vec<Fault>) -> Self {
-        let ends = cluster.world.now() + cluster.settings.storm_time;
-        Self { cluster: cluster.clone(), faults, albums: RefCell::default(), ends }
+        let ends = cluster.world.now() + cluster.settings.safety_phase_duration;
+        Self { cluster: cluster.clone(), faults, disk_images: RefCell::default(), ends }
     }
 
-    async fn make_trouble(&self) {
+    async fn run_schedules(&self) {
         loop {
-            self.cluster.dawdle(100, 3000).await;
+            self.cluster.sleep_between_ms(100, 3000).await;
             if self.is_over() {
                 return;
             }
             match self.random().below(17) {
-                0..=2 => self.strike_at_random().await,
-                3..=5 => self.strike_on_cue().await,
-                6 | 7 => self.strike_at_a_probe().await,
-                8..=11 => self.ambush_a_lease().await,
-                12 => self.maroon_a_lease().await,
-                13 => self.turn_a_coordinator().await,
-                14 => self.strike_many().await,
-                15 => self.lose_answers().await,
+                0..=2 => self.fail_any_node().await,
+                3..=5 => self.fail_node_at_reply().await,
+                6 | 7 => self.fail_node_at_coverage_mark().await,
+                8..=11 => self.fail_replicas_of_a_lease().await,
+                12 => self.isolate_replicas_from_coordinators().await,
+                13 => self.roll_back_a_coordinator().await,
+                14 => self.fail_many_nodes().await,
+                15 => self.lose_acknowledgements().await,
                 _ => self.operate().await,
             }
         }
     }
 
-    async fn keep_watch(&self) {
+    async fn save_images_and_check_replicas(&self) {
         while !self.is_over() {
-            self.cluster.dawdle(500, 2000).await;
-            self.cluster.nodes().filter(|_| self.random().one_in(3)).for_each(|node| self.photograph(node));
+            self.cluster.sleep_between_ms(500, 2000).await;
+            self.cluster
+                .nodes()
+                .filter(|_| self.random().one_in(3))
+                .for_each(|node| self.save_disk_images(node));
             let handles: Vec<_> = self.cluster.ledger.borrow().chunks.keys().copied().collect();
             saved_on_three::copies_are_kept(&self.cluster, handles.into_iter());
         }
     }
 
-    fn photograph(&self, node: &Node) {
-        self.albums.borrow_mut().entry(node.addr.clone()).or_default().push(node.images());
+    fn save_disk_images(&self, node: &Node) {
+        self.disk_images.borrow_mut().entry(node.addr.clone()).or_default().push(node.images());
     }
 
     fn is_over(&self) -> bool {
@@ -96,7 +99,7 @@ impl Nemesis {
     }
 
     /// From a blink to well past the end of a lease.
-    fn any_time(&self) -> Duration {
+    fn any_duration(&self) -> Duration {
         let lease_duration = self.cluster.settings.cluster.lease_duration;
         let shortest =
             *self.random().pick(&[Duration::from_millis(1), Duration::from_millis(200), lease_duration]);

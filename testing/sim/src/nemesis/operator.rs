@@ -15,13 +15,13 @@ use crate::{Cluster, QueueFile};
 
 impl Nemesis {
     pub(super) async fn operate(&self) {
-        let (cluster, time) = (self.cluster.clone(), self.any_time());
-        self.cluster.operator.run(chore(cluster, time)).await;
+        let (cluster, time) = (self.cluster.clone(), self.any_duration());
+        self.cluster.operator.run(routine_operation(cluster, time)).await;
     }
 }
 
 /// Any of these may fail, or be left in doubt.
-async fn chore(cluster: Rc<Cluster>, time: Duration) {
+async fn routine_operation(cluster: Rc<Cluster>, time: Duration) {
     let (client, random, files) = (cluster.client(), cluster.random(), cluster.files());
     // The first file is always left whole.
     match (random.below(5), files[1..].last()) {

@@ -12,8 +12,8 @@
 
 /// Ends the run unless `holds`, naming the checker that it is used in.
 macro_rules! require {
-    ($holds:expr, $($complaint:tt)+) => {
-        assert!($holds, "{}: {}", module_path!().rsplit("::").next().unwrap_or_default(), format_args!($($complaint)+))
+    ($holds:expr, $($message:tt)+) => {
+        assert!($holds, "{}: {}", module_path!().rsplit("::").next().unwrap_or_default(), format_args!($($message)+))
     };
 }
 

@@ -18,7 +18,7 @@ pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
     while began.elapsed() < time {
         let append = async {
             let options = AppendOptions { create: false, ..AppendOptions::default() };
-            let appender = cluster.patient_client().appender_with(&file.path, options).await?;
+            let appender = cluster.operator_client().appender_with(&file.path, options).await?;
             Ok(cluster.append(&appender, "honest".into()).await?.await?)
         };
         let offset = promptly("append", append).await;

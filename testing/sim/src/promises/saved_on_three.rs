@@ -40,7 +40,7 @@ pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = H
         });
     }
     for (handle, holders) in holders {
-        let lost = cluster.losses.borrow().of(handle);
+        let lost = cluster.loss_budget.borrow().of(handle);
         require!(
             holders.len() + lost >= 3,
             "the {} acknowledged bytes of chunk {handle} are durable only on {holders:?}, and at most {lost} copies were lost",
@@ -66,7 +66,7 @@ pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Con
 }
 
 fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
-    let destroyed = &cluster.losses.borrow().destroyed;
+    let destroyed = &cluster.loss_budget.borrow().destroyed;
     let servers = chunk.holders.iter().map(|holder| &holder.addr).filter(|addr| !destroyed.contains(addr));
     let servers: BTreeSet<_> = servers.collect();
     if chunk.provisional || servers.len() != 3 || chunk.holders.len() != 3 {

@@ -2,7 +2,7 @@
 
 mod namespace;
 pub(crate) mod readers;
-mod straggler;
+mod stale_reader;
 pub(crate) mod writers;
 
 use std::rc::Rc;
@@ -25,12 +25,12 @@ pub(crate) fn start(cluster: &Rc<Cluster>) {
             .boxed_local()
         }));
     }
-    cluster.operator.spawn(straggler::run(cluster.clone()));
+    cluster.operator.spawn(stale_reader::run(cluster.clone()));
 }
 
 /// Starts the workload again after a calm, on fresh client processes, or else for the first time.
 pub(crate) fn resume(cluster: &Rc<Cluster>) {
-    cluster.is_calm.set(false);
+    cluster.is_liveness_phase.set(false);
     cluster.history.borrow_mut().closers.clear();
     cluster.clients.iter().for_each(|node| node.machine.crash());
     start(cluster);
@@ -67,7 +67,7 @@ impl Cluster {
     }
 
     /// Sleeps for a time in `shortest_ms..=longest_ms`, short ones being likelier.
-    pub(crate) async fn dawdle(&self, shortest_ms: u64, longest_ms: u64) {
+    pub(crate) async fn sleep_between_ms(&self, shortest_ms: u64, longest_ms: u64) {
         runtime::sleep(
             self.random().time(Duration::from_millis(shortest_ms)..=Duration::from_millis(longest_ms)),
         )

@@ -10,7 +10,7 @@ use crate::Cluster;
 use crate::promises::one_history::on_answer;
 
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
-    while !cluster.is_calm.get() {
+    while !cluster.is_liveness_phase.get() {
         let dir = format!("/users/{:x}", cluster.random().number());
         // After an outcome in doubt it no longer knows, and starts afresh.
         if let Err(error) =
@@ -19,7 +19,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
                 .await
         {
             assert!(error.kind() != ErrorKind::Failed, "a sound change to the namespace failed: {error}");
-            cluster.dawdle(50, 500).await;
+            cluster.sleep_between_ms(50, 500).await;
         }
     }
 }
@@ -35,8 +35,8 @@ struct User<'a> {
 impl User<'_> {
     async fn work(mut self) -> Result<(), Error> {
         self.client.make_directory(&self.dir).await?;
-        while !self.cluster.is_calm.get() {
-            self.cluster.dawdle(20, 1000).await;
+        while !self.cluster.is_liveness_phase.get() {
+            self.cluster.sleep_between_ms(20, 1000).await;
             let random = self.cluster.random();
             let known = self.files.keys().nth(random.below(self.files.len())).cloned();
             match (known, random.below(5)) {

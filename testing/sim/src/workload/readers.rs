@@ -11,40 +11,42 @@ use crate::promises::{read_once, same_bytes};
 use crate::{Cluster, QueueFile};
 
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
-    while !cluster.is_calm.get() {
-        let visit = Visit { cluster: &cluster, client: &client, file: cluster.any_file() };
+    while !cluster.is_liveness_phase.get() {
+        let reader = FileReader { cluster: &cluster, client: &client, file: cluster.any_file() };
         let outcome = match cluster.random().below(12) {
-            0 => visit.follow().await,
-            1 => visit.scan(Start::Beginning, None).await,
-            2 => visit.scan_splits().await,
-            3 => visit.scan_by_cursors().await,
-            4 => visit.scan(Start::Last(cluster.random().spread(1..=20) as u64), None).await,
-            5 | 6 => visit.scan(Start::Offset(visit.recent_offset()), Some(visit.recent_offset())).await,
-            7..=9 => visit.scan(Start::Offset(visit.recent_offset()), None).await,
-            _ => visit.read_at().await,
+            0 => reader.follow().await,
+            1 => reader.scan(Start::Beginning, None).await,
+            2 => reader.scan_splits().await,
+            3 => reader.scan_by_cursors().await,
+            4 => reader.scan(Start::Last(cluster.random().spread(1..=20) as u64), None).await,
+            5 | 6 => reader.scan(Start::Offset(reader.recent_offset()), Some(reader.recent_offset())).await,
+            7..=9 => reader.scan(Start::Offset(reader.recent_offset()), None).await,
+            _ => reader.read_at().await,
         };
         if let Err(error) = outcome {
-            visit.excuse(&error);
+            reader.check_error(&error);
         }
-        cluster.dawdle(50, 1500).await;
+        cluster.sleep_between_ms(50, 1500).await;
     }
 }
 
 impl Cluster {
     /// Reads a file to its end, for a story. The calm judges what was delivered.
     pub async fn scan(&self, file: &QueueFile, from: Start) -> Result<(), Error> {
-        Visit { cluster: self, client: &self.patient_client(), file: file.clone() }.scan(from, None).await
+        FileReader { cluster: self, client: &self.operator_client(), file: file.clone() }
+            .scan(from, None)
+            .await
     }
 }
 
 /// A client's visit to one file.
-pub(crate) struct Visit<'a> {
+pub(crate) struct FileReader<'a> {
     pub cluster: &'a Cluster,
     pub client: &'a Client,
     pub file: QueueFile,
 }
 
-impl Visit<'_> {
+impl FileReader<'_> {
     /// Reads to the end of the file, or to `to`.
     pub async fn scan(&self, from: Start, to: Option<Offset>) -> Result<(), Error> {
         let (kind, start) = match from {
@@ -96,7 +98,7 @@ impl Visit<'_> {
             match runtime::timeout(timeout, self.advance(reading, &mut reader)).await {
                 Ok(Ok(more)) => assert!(more, "a reader that follows a file came to its end"),
                 Ok(Err(error)) if error.is_transient() => {
-                    self.cluster.dawdle(10, 500).await;
+                    self.cluster.sleep_between_ms(10, 500).await;
                     if self.cluster.random().one_in(2) {
                         reader = self.open(options(resume(&reader))).await?;
                     }
@@ -122,7 +124,7 @@ impl Visit<'_> {
     }
 
     /// A reader may fail during a storm, but only with an error that is true.
-    pub fn excuse(&self, error: &Error) {
+    pub fn check_error(&self, error: &Error) {
         tracing::debug!(file = %self.file.id, %error, "a reader gives up");
         let released_below = self.cluster.ledger.borrow_mut().file(self.file.id).released_below;
         let is_true = match error {

@@ -16,7 +16,7 @@ use crate::promises::never_false;
 /// Opens one appender after another, each of them a new writer.
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     let random = cluster.random();
-    while !cluster.is_calm.get() {
+    while !cluster.is_liveness_phase.get() {
         let options = AppendOptions {
             create: false,
             give_up_after: random.time(Duration::from_millis(100)..=Duration::from_secs(60)),
@@ -24,19 +24,20 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
         };
         match client.appender_with(&cluster.any_file().path, options).await {
             Ok(appender) => write_bursts(&cluster, &appender, random.spread(1..=100)).await,
-            Err(_) => cluster.dawdle(50, 500).await,
+            Err(_) => cluster.sleep_between_ms(50, 500).await,
         }
     }
 }
 
 async fn write_bursts(cluster: &Cluster, appender: &Appender, bursts: usize) {
     let (random, mut outcomes) = (cluster.random(), FuturesUnordered::new());
-    for _ in (0..bursts).take_while(|_| !cluster.is_calm.get()) {
-        let mut rest = runtime::sleep(cluster.settings.rest_time.mul_f64(random.below(200) as f64 / 100.0));
+    for _ in (0..bursts).take_while(|_| !cluster.is_liveness_phase.get()) {
+        let mut rest =
+            runtime::sleep(cluster.settings.burst_interval.mul_f64(random.below(200) as f64 / 100.0));
         loop {
             tokio::select! {
                 () = &mut rest => break,
-                () = cluster.flurry.notified() => break,
+                () = cluster.append_now.notified() => break,
                 Some(_) = outcomes.next() => {}
             }
         }

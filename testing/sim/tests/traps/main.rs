@@ -14,7 +14,7 @@ use protocol::messages::layout::{AwaitLease, Locate};
 use protocol::{ChunkIndex, Lease, Offset, Request, Sequence, Version, WriterId};
 use rpc::{Connection, Identity, Pending};
 use runtime::sleep;
-use sim_runtime::Pace;
+use sim_runtime::DiskLatency;
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -37,7 +37,7 @@ fn set_trap_on(mut settings: Settings, story: impl AsyncFn(&Cluster) + Copy + 's
                 story(&cluster).await;
                 cluster.expect_no_alarm();
                 cluster.world.network().heal();
-                cluster.calm_down().await;
+                cluster.run_liveness_phase().await;
             };
             operator.run(telling).await;
         });
@@ -88,7 +88,7 @@ fn stop_copies(cluster: &Cluster) {
 }
 
 /// Keeps these replicas from the coordinators, and returns once their lease has been replaced.
-async fn depose_unawares(cluster: &Cluster, old: &Lease, replicas: &[&Node]) {
+async fn depose_unnoticed(cluster: &Cluster, old: &Lease, replicas: &[&Node]) {
     wall_off(cluster, replicas);
     lease_after(cluster, old.id.version).await;
 }
@@ -108,12 +108,12 @@ fn pairs<'a>(cluster: &'a Cluster, replicas: &'a [&Node]) -> impl Iterator<Item 
 }
 
 #[test]
-fn a_restarted_secondary_does_not_vouch_for_a_deposed_primary() {
+fn a_restarted_secondary_does_not_confirm_a_deposed_primary() {
     set_trap(async |cluster| {
         // One secondary is fenced. The other two replicas hear nothing, and the lease has seconds left to run.
         let old = lease_after(cluster, Version(0)).await;
         let [primary, fenced, unaware] = cluster.replicas(&old);
-        depose_unawares(cluster, &old, &[&primary, &unaware]).await;
+        depose_unnoticed(cluster, &old, &[&primary, &unaware]).await;
 
         // It restarts, and so forgets the fence. The file grows under its next lease.
         fenced.stop(Stop::Crash);
@@ -125,12 +125,12 @@ fn a_restarted_secondary_does_not_vouch_for_a_deposed_primary() {
 }
 
 #[test]
-fn a_trio_that_is_cut_off_together_stops_answering_when_its_lease_runs_out() {
+fn three_replicas_that_are_cut_off_together_stop_answering_when_their_lease_runs_out() {
     set_trap(async |cluster| {
         // Nobody can be fenced, so the file goes on past the lease, while its replicas still answer each other.
         let old = lease_after(cluster, Version(0)).await;
         let [primary, near, far] = cluster.replicas(&old);
-        depose_unawares(cluster, &old, &[&primary, &near, &far]).await;
+        depose_unnoticed(cluster, &old, &[&primary, &near, &far]).await;
         append(cluster).await;
         ask(&primary, &end_of_file(&old)).await;
     });
@@ -141,8 +141,8 @@ fn an_old_image_does_not_give_a_deposed_leader_its_quorum_back() {
     set_trap(async |cluster| {
         // The leader is cut off. The other two elect another, and the file gets its first record.
         let (deposed, network) = (cluster.leader().clone(), cluster.world.network());
-        let turncoat = cluster.coordinators.iter().find(|member| member.addr != deposed.addr).unwrap();
-        let images = turncoat.images();
+        let rolled_back = cluster.coordinators.iter().find(|member| member.addr != deposed.addr).unwrap();
+        let images = rolled_back.images();
         let others = cluster.nodes().filter(|node| node.addr != deposed.addr);
         network.partition(
             std::slice::from_ref(&deposed.machine),
@@ -154,16 +154,19 @@ fn an_old_image_does_not_give_a_deposed_leader_its_quorum_back() {
         append(cluster).await;
 
         // One of them goes back to before all that, and can reach only the old leader.
-        turncoat.stop(Stop::PowerCut);
-        turncoat.restore(&images);
-        for loyal in
-            cluster.coordinators.iter().filter(|it| ![&deposed.addr, &turncoat.addr].contains(&&it.addr))
+        rolled_back.stop(Stop::PowerCut);
+        rolled_back.restore(&images);
+        for current in
+            cluster.coordinators.iter().filter(|it| ![&deposed.addr, &rolled_back.addr].contains(&&it.addr))
         {
-            network.partition(std::slice::from_ref(&turncoat.machine), std::slice::from_ref(&loyal.machine));
+            network.partition(
+                std::slice::from_ref(&rolled_back.machine),
+                std::slice::from_ref(&current.machine),
+            );
         }
-        network.mend(&deposed.machine, &turncoat.machine);
-        network.mend(&turncoat.machine, &deposed.machine);
-        turncoat.restart();
+        network.heal_link(&deposed.machine, &rolled_back.machine);
+        network.heal_link(&rolled_back.machine, &deposed.machine);
+        rolled_back.restart();
         sleep(10 * SECOND).await;
         ask(&deposed, &Locate { file: cluster.files()[0].id, from: ChunkIndex(0), limit: 1 }).await;
     });
@@ -179,10 +182,12 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
         let appended = append_by_hand(cluster, &old).await;
 
         // One witness seals the lease with that record. Before it can pass it on, both copies are lost.
-        witness.disks[0].1.set_pace(Pace { sync: 9 * SECOND..=9 * SECOND, ..Pace::default() });
-        depose_unawares(cluster, &old, &[&primary, &late]).await;
+        witness.disks[0]
+            .1
+            .set_latency(DiskLatency { sync: 9 * SECOND..=9 * SECOND, ..DiskLatency::default() });
+        depose_unnoticed(cluster, &old, &[&primary, &late]).await;
         cluster.rot(&primary, old.id.handle(old.first), |_| 0);
-        witness.disks[0].1.set_pace(Pace::default());
+        witness.disks[0].1.set_latency(DiskLatency::default());
         cluster.wipe(&witness);
 
         // The first fences never arrive: those still waiting for a connection go when the attempt is given up.
@@ -193,13 +198,13 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
             network.reset_connections(&coordinator.machine, 1);
             network.lower_firewall(&coordinator.machine, &replica.machine);
         }
-        while !cluster.world.probes().contains_key("a chunk is sealed again") {
+        while !cluster.world.coverage().contains_key("a chunk is sealed again") {
             sleep(SECOND / 100).await;
         }
 
         // Only now does the batch arrive.
         sleep(SECOND / 10).await;
-        network.mend(&primary.machine, &late.machine);
+        network.heal_link(&primary.machine, &late.machine);
         drop(appended.await);
     });
 }

@@ -8,7 +8,7 @@ use sim_runtime::Hang;
 use super::*;
 
 #[test]
-fn a_disk_that_fails_to_open_is_tried_again_for_its_testimony() {
+fn a_disk_that_fails_to_open_is_tried_again_for_its_report() {
     let settings = Settings { disks_by_server: vec![2; 6], ..Settings::plain(1 << 20) };
     set_trap_on(settings, async |cluster| {
         append(cluster).await;
@@ -48,7 +48,7 @@ fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rot
 }
 
 #[test]
-fn disks_that_each_have_more_than_a_page_of_surplus_do_not_wait_for_each_other() {
+fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each_other() {
     let mut settings = Settings { disks_by_server: vec![1; 4], racks: 4, files: 4, ..Settings::plain(1000) };
     settings.chunkserver.listing_items = 1;
     settings.chunkserver.idle_timeout = SECOND;

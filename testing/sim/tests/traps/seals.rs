@@ -16,14 +16,16 @@ async fn append_unreported(cluster: &Cluster, replicas: &[&Node]) {
 fn an_acknowledgement_waits_for_the_slowest_sync() {
     set_trap(async |cluster| {
         let [.., slow] = cluster.replicas(&lease_after(cluster, Version(0)).await);
-        slow.disks[0].1.set_pace(Pace { sync: SECOND / 10..=SECOND / 10, ..Pace::default() });
+        slow.disks[0]
+            .1
+            .set_latency(DiskLatency { sync: SECOND / 10..=SECOND / 10, ..DiskLatency::default() });
         append(cluster).await;
-        slow.disks[0].1.set_pace(Pace::default());
+        slow.disks[0].1.set_latency(DiskLatency::default());
     });
 }
 
 #[test]
-fn an_old_image_that_is_the_only_witness_neither_seals_a_lease_nor_starts_the_next() {
+fn an_old_image_that_alone_reports_neither_seals_a_lease_nor_starts_the_next() {
     set_trap(async |cluster| {
         let [primary, near, far] = cluster.replicas(&lease_after(cluster, Version(0)).await);
         let images = far.images();
@@ -38,7 +40,7 @@ fn an_old_image_that_is_the_only_witness_neither_seals_a_lease_nor_starts_the_ne
 }
 
 #[test]
-fn an_old_image_among_three_restarted_witnesses_does_not_shorten_the_seal() {
+fn an_old_image_among_three_restarted_replicas_does_not_shorten_the_seal() {
     set_trap(async |cluster| {
         let [primary, near, far] = cluster.replicas(&lease_after(cluster, Version(0)).await);
         let images = far.images();

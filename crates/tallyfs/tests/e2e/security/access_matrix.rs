@@ -15,7 +15,7 @@ use protocol::messages::relay::{Hop, Relayed};
 use protocol::{FilePath, Nonce, TokenId};
 use rpc::Pool;
 
-use self::draw::{Input, Known};
+use self::draw::{Input, KnownValues};
 use super::*;
 
 /// The file that requests name. `OTHER`'s directory is a prefix of its path as text, but not as a path.
@@ -64,7 +64,7 @@ struct Principal {
 
 struct Sweep<'a> {
     secured: &'a Secured,
-    known: &'a Known,
+    known: &'a KnownValues,
     leader: &'a Addr,
     root: TokenId,
     principal: Principal,
@@ -196,7 +196,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
 
     let chunk = secured.tokio.block_on(secured.client(&root).locate(TARGET)).unwrap().remove(0);
     let (handle, disk, file) = (chunk.handle, chunk.holders[0].disk, chunk.handle.lease.file);
-    let mut known = Known::default();
+    let mut known = KnownValues::default();
     known.add([TARGET.parse::<FilePath>().unwrap()]);
     known.add([file]);
     known.add([handle]);

@@ -1,0 +1,174 @@
+//! Gathering the evidence for the final check: every file through a reader, and every replica by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use client::Client;
+use futures::StreamExt;
+use load::Payloads;
+use parking_lot::Mutex;
+use protocol::messages::data::{MAX_READ_BYTES, Read};
+use protocol::messages::housekeeping::ListServers;
+use protocol::{ChunkIndex, FileId, Handle, Holder, Version};
+use rayon::prelude::*;
+use runtime::Instant;
+use tokio::task::JoinSet;
+
+use super::{Inspector, Placement, replica_files};
+use crate::check::{Presence, Replica};
+use crate::clients::{self, FileNames};
+use crate::faults::FaultInjector;
+use crate::history::{Recorder, Tape};
+use crate::rig::Rig;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const READ_BACK_TASKS: usize = 16;
+
+pub type Replicas = BTreeMap<(FileId, ChunkIndex), Vec<Replica>>;
+
+/// Reads every file back. What can't be read is simply missing from the tapes, and the checker says so.
+pub async fn read_back(
+    inspector: &Inspector,
+    sets: &[FileNames],
+    payloads: &Payloads,
+    scratch: &Path,
+    origin: Instant,
+) -> Result<Vec<Tape>> {
+    let files = Arc::new(Mutex::new(inspector.files(sets, TIMEOUT).await.unwrap_or_default().into_iter()));
+    let mut tasks = JoinSet::new();
+    for task in 0..READ_BACK_TASKS {
+        let path = scratch.join(format!("read-back{task}.tape"));
+        let (recorder, client) = (Recorder::create(&path)?, inspector.client.clone());
+        let (files, payloads) = (files.clone(), payloads.clone());
+        tasks.spawn(async move {
+            while let Some((file, _)) = { files.lock().next() } {
+                if let Err(error) = clients::read_back(&client, &file, &recorder, &payloads).await {
+                    // Each failure takes a reader's whole patience, so a lane stops at its first.
+                    recorder.record_failure(format_args!("reading {file} back: {error}"));
+                    break;
+                }
+            }
+            Tape::read(&path, origin)
+        });
+    }
+    tasks.join_all().await.into_iter().collect()
+}
+
+/// Stops the cluster for good, and reads the servers' disks. They freeze before the table is asked for, so that
+/// the two describe the same moment.
+pub async fn from_disks(
+    rig: &Rig,
+    injector: &FaultInjector<'_>,
+    inspector: &Inspector,
+    sets: &[FileNames],
+    payloads: &Payloads,
+) -> Replicas {
+    let servers = Vec::from_iter(rig.servers.clone());
+    servers.iter().for_each(|&server| injector.throttle.set_share(server, 0.0));
+    let presences: BTreeMap<_, _> =
+        servers.iter().map(|&server| (server, injector.final_presence(server))).collect();
+    let placements = inspector.placements(sets, TIMEOUT).await.unwrap_or_default();
+    rig.kill(&Vec::from_iter(0..rig.servers.end));
+    let files = servers.iter().flat_map(|&server| {
+        let dir = &rig.nodes[server].dir;
+        let in_place = replica_files::list(dir).into_iter().map(move |file| (server, file, true));
+        in_place
+            .chain(replica_files::list_quarantined(dir).into_iter().map(move |file| (server, file, false)))
+    });
+    let ours: Vec<_> =
+        files.filter(|(_, file, _)| placements.contains_key(&file.handle.lease.file)).collect();
+    let examine = |(server, file, in_place): (usize, replica_files::ReplicaFile, bool)| {
+        let (node, placement) = (&rig.nodes[server], &placements[&file.handle.lease.file]);
+        let addr = node.addr.as_ref().expect("a server listens");
+        let mut bytes = std::fs::read(&file.path).unwrap_or_default();
+        for sector in node.bad_sectors_of(&file.path) {
+            bytes
+                .iter_mut()
+                .take(sector.end as usize)
+                .skip(sector.start as usize)
+                .for_each(|byte| *byte = !*byte);
+        }
+        Replica {
+            server: node.name.clone(),
+            rack: node.rack.clone().unwrap_or_default(),
+            handle: file.handle,
+            current: in_place && placement.is_current(addr, file.handle, file.version),
+            tampered: injector.was_tampered_with(server),
+            presence: presences[&server],
+            frames: replica_files::intact_frames(&bytes, file.handle, payloads),
+        }
+    };
+    by_chunk(ours.into_par_iter().map(examine).collect())
+}
+
+fn by_chunk(replicas: Vec<Replica>) -> Replicas {
+    let mut chunks = Replicas::new();
+    for replica in replicas {
+        chunks.entry((replica.handle.lease.file, replica.handle.index)).or_default().push(replica);
+    }
+    chunks
+}
+
+/// Where the disks are on other machines, has each listed holder send its raw bytes. Also gives the number of
+/// racks.
+pub async fn from_servers(
+    inspector: &Inspector,
+    sets: &[FileNames],
+    payloads: &Payloads,
+) -> Result<(Replicas, usize)> {
+    let servers = inspector.client.call(&ListServers).await?;
+    let racks: &BTreeMap<_, _> = &servers.into_iter().map(|server| (server.addr, server.rack)).collect();
+    let pool = &rpc::Pool::new(rpc::Identity::client());
+    let fetch = |(holder, handle, version): (Holder, Handle, Version)| async move {
+        let bytes = fetch(pool, &holder, handle, version).await?;
+        Some(Replica {
+            server: holder.addr.to_string(),
+            rack: racks.get(&holder.addr).cloned().unwrap_or_default(),
+            handle,
+            current: true,
+            tampered: false,
+            presence: Presence::Here,
+            frames: replica_files::intact_frames(&bytes, handle, payloads),
+        })
+    };
+    let mut wanted = Vec::new();
+    for placement in inspector.placements(sets, TIMEOUT).await?.values() {
+        wanted.extend(listed(placement, &inspector.client).await);
+    }
+    let replicas: Vec<_> =
+        futures::stream::iter(wanted).map(fetch).buffer_unordered(2 * READ_BACK_TASKS).collect().await;
+    Ok((by_chunk(replicas.into_iter().flatten().collect()), racks.values().collect::<BTreeSet<_>>().len()))
+}
+
+async fn listed(placement: &Placement, client: &Client) -> Vec<(Holder, Handle, Version)> {
+    let mut listed = Vec::new();
+    for chunk in placement.chunks.values() {
+        listed.extend(chunk.holders.iter().map(|holder| (holder.clone(), chunk.handle, chunk.version)));
+    }
+    let Some(lease) = &placement.open else { return listed };
+    for handle in (lease.unrecorded.0..lease.limit.0).map(|index| lease.id.handle(ChunkIndex(index))) {
+        let (primary, version) = (lease.primary(), lease.id.version);
+        let peek = Read { disk: primary.disk, handle, version, position: 0, length: 1 };
+        if client.call_server(&primary.addr, &peek, TIMEOUT).await.is_err() {
+            break;
+        }
+        listed.extend(lease.replicas.iter().map(|slot| (slot.holder(), handle, version)));
+    }
+    listed
+}
+
+async fn fetch(pool: &rpc::Pool, holder: &Holder, handle: Handle, version: Version) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    loop {
+        let read =
+            Read { disk: holder.disk, handle, version, position: bytes.len() as u32, length: MAX_READ_BYTES };
+        let ((), piece) = pool.get(&holder.addr).transfer(&read, &[], TIMEOUT).await.ok()?;
+        bytes.extend_from_slice(&piece);
+        if piece.len() < MAX_READ_BYTES as usize {
+            return Some(bytes);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Asking the coordinators where things are, for aiming faults and for finding replicas.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use client::Client;
+use futures::future::select_ok;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use protocol::messages::admin::Status;
+use protocol::messages::layout::{LayoutTail, Locate};
+use protocol::messages::namespace::{List, Open, Stat};
+use protocol::{Addr, Chunk, ChunkIndex, FileId, FilePath, Handle, Lease, Request, Version};
+
+use crate::clients::FileNames;
+use crate::metrics::LeaseEnds;
+
+/// A leader that takes longer than this is no use for aiming.
+const TARGETING_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// It asks every member at once, so that it never waits on one that a fault has stopped.
+pub struct Inspector {
+    pub client: Client,
+    members: Vec<Addr>,
+    leases: Mutex<BTreeMap<String, Lease>>,
+}
+
+/// Where the coordinator sends a file's readers.
+#[derive(Clone, Default)]
+pub struct Placement {
+    pub chunks: BTreeMap<ChunkIndex, Chunk>,
+    pub open: Option<Lease>,
+    /// The first chunk of a lease whose end isn't known.
+    pub unsealed: Option<ChunkIndex>,
+}
+
+impl Placement {
+    pub fn is_current(&self, server: &Addr, handle: Handle, version: Version) -> bool {
+        if let Some(chunk) = self.chunks.get(&handle.index) {
+            let listed = chunk.holders.iter().any(|holder| holder.addr == *server);
+            return listed && (chunk.handle, chunk.version) == (handle, version);
+        }
+        self.open.as_ref().is_some_and(|lease| {
+            let is_replica = lease.replicas.iter().any(|replica| replica.addr == *server);
+            is_replica && (lease.id, lease.id.version) == (handle.lease, version)
+        })
+    }
+}
+
+impl Inspector {
+    pub fn new(members: Vec<Addr>) -> Self {
+        Self {
+            client: Client::new(members.clone(), client::Config::default()),
+            members,
+            leases: Mutex::default(),
+        }
+    }
+
+    /// The answer, and which member gave it.
+    async fn ask<R: Request>(&self, request: &R, limit: Duration) -> Result<(usize, R::Reply)> {
+        let ask = |(index, member)| {
+            let call = runtime::timeout(limit, self.client.call_server(member, request, limit));
+            async move { anyhow::Ok((index, call.await.ok().context("no coordinator answers")??)) }.boxed()
+        };
+        Ok(select_ok(self.members.iter().enumerate().map(ask)).await?.0)
+    }
+
+    /// The member that can show a quorum behind it.
+    pub async fn leader(&self) -> Option<usize> {
+        self.ask(&Stat { path: FilePath::root() }, TARGETING_TIMEOUT).await.ok().map(|answer| answer.0)
+    }
+
+    /// A file's lease. While no coordinator leads, leases stay where they were last seen.
+    pub async fn lease(&self, path: &str) -> Option<Lease> {
+        let fresh = async {
+            let (_, opened) =
+                self.ask(&Open { path: path.parse()?, create: None }, TARGETING_TIMEOUT).await?;
+            let locate = Locate { file: opened.file, from: ChunkIndex(u32::MAX), limit: 1 };
+            anyhow::Ok(self.ask(&locate, TARGETING_TIMEOUT).await?.1.beyond)
+        };
+        let fresh = fresh.await;
+        let mut leases = self.leases.lock();
+        match fresh {
+            Ok(LayoutTail::Open(lease)) => leases.insert(path.to_owned(), lease),
+            Ok(_) => leases.remove(path),
+            Err(_) => None,
+        };
+        leases.get(path).cloned()
+    }
+
+    /// A file's lease when [`lease`](Self::lease) was last called.
+    pub fn last_lease(&self, path: &str) -> Option<Lease> {
+        self.leases.lock().get(path).cloned()
+    }
+
+    /// How many leases the cluster has ever ended. Waits for a leader, without which none can end.
+    pub async fn lease_ends(&self, deadline: runtime::Instant) -> Option<LeaseEnds> {
+        loop {
+            match self.ask(&Status, Duration::from_secs(2)).await {
+                Ok((_, status)) => return Some(LeaseEnds::of(&status)),
+                Err(_) if runtime::now() < deadline => runtime::sleep(Duration::from_millis(20)).await,
+                Err(_) => return None,
+            }
+        }
+    }
+
+    /// Every file of the scenario's that exists now.
+    pub async fn files(&self, sets: &[FileNames], limit: Duration) -> Result<Vec<(String, FileId)>> {
+        let mut files = Vec::new();
+        for names in sets {
+            let mut request = List { path: names.dir.parse()?, after: None };
+            loop {
+                let page = self.ask(&request, limit).await?.1;
+                request.after = page.entries.last().map(|entry| entry.name.clone());
+                let named = |entry: &client::Entry| {
+                    Some((format!("{}/{}", names.dir, entry.name), entry.file.as_ref()?.id))
+                };
+                files.extend(page.entries.iter().filter_map(named));
+                if !page.more {
+                    break;
+                }
+            }
+        }
+        Ok(files)
+    }
+
+    pub async fn placements(
+        &self,
+        sets: &[FileNames],
+        limit: Duration,
+    ) -> Result<BTreeMap<FileId, Placement>> {
+        let files = futures::stream::iter(self.files(sets, limit).await?);
+        files.map(|(_, file)| self.placement(file, limit)).buffer_unordered(16).try_collect().await
+    }
+
+    async fn placement(&self, file: FileId, limit: Duration) -> Result<(FileId, Placement)> {
+        let (mut placement, mut from) = (Placement::default(), ChunkIndex(0));
+        loop {
+            let layout = self.ask(&Locate { file, from, limit: u32::MAX }, limit).await?.1;
+            from = layout.chunks.last().map_or(from, |chunk| chunk.handle.index + 1);
+            placement.chunks.extend(layout.chunks.into_iter().map(|chunk| (chunk.handle.index, chunk)));
+            match layout.beyond {
+                LayoutTail::More => continue,
+                LayoutTail::Open(lease) => placement.open = Some(lease),
+                LayoutTail::Unsealed { .. } => placement.unsealed = Some(from),
+                LayoutTail::End { .. } => {}
+            }
+            return Ok((file, placement));
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Looking on from outside: where things are, what the disks hold, and how the processes are doing.
+
+pub mod evidence;
+mod inspector;
+mod repair_traffic;
+pub mod replica_files;
+mod replication;
+mod resources;
+
+pub use inspector::{Inspector, Placement};
+pub use repair_traffic::RepairTraffic;
+pub use replication::ReplicationCheck;
+pub use resources::{ResourceMonitor, Usage};

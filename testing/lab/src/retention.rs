@@ -1,0 +1,68 @@
+//! `keep_generations`: each generation that falls out is read back, and then removed.
+
+use std::time::Duration;
+
+use client::{Client, Error};
+use futures::StreamExt;
+use load::Payloads;
+
+use crate::clients::{self, Clock, FileNames, Share};
+use crate::history::{Event, Recorder};
+
+/// Lets the appends that were under way at a rotation finish first.
+const REMOVAL_DELAY_S: f64 = 1.0;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub struct RetentionTask<'a> {
+    pub client: &'a Client,
+    pub recorder: &'a Recorder,
+    pub payloads: &'a Payloads,
+    pub clock: Clock,
+    pub share: Share,
+}
+
+impl RetentionTask<'_> {
+    /// What it hasn't got to by `end_s` is left for the final check.
+    pub async fn run(&self, sets: &[FileNames], end_s: f64) {
+        let all = futures::future::join_all(sets.iter().map(|names| self.retire_set(names)));
+        _ = runtime::timeout_at(self.clock.instant(end_s), all).await;
+    }
+
+    async fn retire_set(&self, names: &FileNames) {
+        let (Some(every_s), Some(keep)) = (names.set.rotate_every_s, names.set.keep_generations) else {
+            return;
+        };
+        for (old, newest) in (keep as usize..names.generations()).enumerate() {
+            self.clock.sleep_until(newest as f64 * every_s + REMOVAL_DELAY_S).await;
+            let files = futures::stream::iter((0..names.set.count).filter(|&file| self.share.has(file)));
+            files
+                .for_each_concurrent(8, |file| async move { self.retire(&names.path(file, old)).await })
+                .await;
+        }
+    }
+
+    async fn retire(&self, path: &str) {
+        let file = loop {
+            match clients::read_back(self.client, path, self.recorder, self.payloads).await {
+                Ok(file) => break file,
+                Err(Error::NotFound(_)) => return,
+                Err(error) => self.recorder.record_failure(error),
+            }
+            runtime::sleep(RETRY_DELAY).await;
+        };
+        self.recorder.record(&Event::Retired { file });
+        while let Err(error) = self.client.remove(path, false).await {
+            // An earlier try may have worked, and a late producer have made the name again.
+            if self
+                .client
+                .open(path, false)
+                .await
+                .map_or_else(|error| !error.is_transient(), |now| now.file != file)
+            {
+                return;
+            }
+            self.recorder.record_failure(error);
+            runtime::sleep(RETRY_DELAY).await;
+        }
+    }
+}

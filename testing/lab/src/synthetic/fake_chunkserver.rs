@@ -1,0 +1,205 @@
+//! A chunkserver as the coordinator sees one, with its own address and connections, but no bytes.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use protocol::inventory::{Bucket, Item, Listing};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply, Register};
+use protocol::messages::orders::{
+    Adopt, Audit, Discard, Fence, FenceReply, MakeCopy, NotifyLease, Pace, Scrub, Scrubbed,
+};
+use protocol::{Addr, ChunkIndex, ChunkSize, DiskId, Handle, Incarnation, LogPosition, Offset, Refusal};
+use rpc::{CallError, Coordinators, Identity, Router};
+use serde::{Deserialize, Serialize};
+
+use super::manifest::Manifest;
+
+const FIRST_DISK: u64 = 0xba11_a570_0000_0000;
+const DISK_BYTES: u64 = 1 << 44;
+const TIMEOUT: Duration = Duration::from_secs(2);
+const LISTING_ITEMS: usize = 10_000;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct FakeOptions {
+    pub numbers: Range<usize>,
+    pub racks: usize,
+    pub ip: Ipv4Addr,
+    pub cluster: Vec<Addr>,
+    pub manifest: PathBuf,
+}
+
+pub(super) fn number_of(disk: DiskId) -> u64 {
+    disk.0.wrapping_sub(FIRST_DISK)
+}
+
+/// Prints each stand-in's address, and runs until killed.
+pub fn serve(options: &str) -> Result<()> {
+    local::process::die_with_launcher();
+    let options: FakeOptions = serde_json::from_str(options)?;
+    let manifest = Arc::new(Manifest::open(&options.manifest)?);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .max_blocking_threads(2)
+        .enable_all()
+        .build()?
+        .block_on(async {
+            for number in options.numbers {
+                let (listener, identity) =
+                    (runtime::net::listen(&format!("{}:0", options.ip)).await?, Identity::client());
+                println!("{}", listener.addr());
+                let fake = Arc::new(FakeChunkserver {
+                    addr: listener.addr().into(),
+                    rack: number % options.racks,
+                    disk: DiskId(FIRST_DISK + number as u64),
+                    incarnation: Incarnation(runtime::random()),
+                    coordinators: Coordinators::new(options.cluster.clone(), identity.clone()),
+                    manifest: manifest.clone(),
+                    chunk_size: OnceLock::new(),
+                    log_position: Mutex::default(),
+                    changes: Mutex::default(),
+                });
+                runtime::spawn(rpc::serve(listener, identity, fake.router()));
+                runtime::spawn(fake.send_heartbeats());
+            }
+            std::future::pending().await
+        })
+}
+
+struct FakeChunkserver {
+    addr: Addr,
+    rack: usize,
+    disk: DiskId,
+    incarnation: Incarnation,
+    coordinators: Coordinators,
+    manifest: Arc<Manifest>,
+    chunk_size: OnceLock<ChunkSize>,
+    log_position: Mutex<Option<LogPosition>>,
+    /// What it has copied or discarded, which overrides the manifest.
+    changes: Mutex<BTreeMap<Handle, Option<Item>>>,
+}
+
+impl FakeChunkserver {
+    fn router(self: &Arc<Self>) -> Router {
+        let mut router = Router::default();
+        router
+            .call(self, Self::notify_lease)
+            .call(self, Self::audit)
+            .call(self, Self::discard)
+            .call(self, Self::copy)
+            .call(self, Self::adopt);
+        router.call(self, |_, _: Fence| async {
+            Ok(FenceReply::Live { commit: Offset(0), chunks: Vec::new() })
+        });
+        router.call(self, |_, Scrub { bytes, .. }| async move {
+            Ok(Scrubbed { bytes: bytes.max(64 << 20), finished_pass: false })
+        });
+        router
+    }
+
+    async fn send_heartbeats(self: Arc<Self>) {
+        let mut interval = Duration::from_secs(1);
+        runtime::sleep(interval.mul_f64(runtime::random_below(1000) as f64 / 1e3)).await;
+        loop {
+            match self.heartbeat().await {
+                Ok(reply) => interval = reply.interval,
+                Err(CallError::Refused(Refusal::NotRegistered)) if self.register().await.is_ok() => continue,
+                Err(_) => {}
+            }
+            runtime::sleep(interval).await;
+        }
+    }
+
+    async fn register(&self) -> Result<(), CallError> {
+        let (addr, rack, log_position) =
+            (self.addr.clone(), format!("ballast{}", self.rack), *self.log_position.lock());
+        let register =
+            Register { addr, rack, incarnation: self.incarnation, disks: vec![self.disk], log_position };
+        let registered = self.coordinators.call(&register, TIMEOUT).await?;
+        self.chunk_size.get_or_init(|| registered.chunk_size);
+        Ok(())
+    }
+
+    async fn heartbeat(&self) -> Result<HeartbeatReply, CallError> {
+        if self.manifest.is_dead(self.rack) {
+            return Err(Refusal::InDoubt.into());
+        }
+        let report = DiskReport {
+            disk: self.disk,
+            health: DiskHealth::Healthy,
+            total_bytes: DISK_BYTES,
+            free_bytes: DISK_BYTES / 2,
+            append_bytes_per_second: 0,
+            append_latency: Duration::ZERO,
+            damaged: Vec::new(),
+            stalled: false,
+        };
+        let (incarnation, log_position) = (self.incarnation, *self.log_position.lock());
+        let request = Heartbeat {
+            incarnation,
+            log_position,
+            disks: vec![report],
+            progress: Vec::new(),
+            leaving: false,
+            appends: None,
+            failed_disks: Vec::new(),
+        };
+        let reply = self.coordinators.call(&request, TIMEOUT).await?;
+        let mut log_position = self.log_position.lock();
+        *log_position = log_position.max(Some(reply.log_position));
+        Ok(reply)
+    }
+
+    async fn notify_lease(self: Arc<Self>, NotifyLease { lease }: NotifyLease) -> Result<(), Refusal> {
+        let reply = self.heartbeat().await.map_err(|_| Refusal::NoLease)?;
+        reply
+            .assignments
+            .iter()
+            .any(|assignment| assignment.lease.id == lease)
+            .then_some(())
+            .ok_or(Refusal::NoLease)
+    }
+
+    fn items(&self) -> Vec<Item> {
+        let length = self.chunk_size.get().map_or(0, |&size| super::digest(size).length);
+        let changes = self.changes.lock().clone();
+        let ranges = self.manifest.ranges().filter(|range| range.holders.contains(&number_of(self.disk)));
+        let handles = ranges.flat_map(|range| {
+            (0..range.count).map(move |nth| range.lease.handle(ChunkIndex(range.first.0 + nth)))
+        });
+        let held = handles.filter(|handle| !changes.contains_key(handle));
+        let items = held.map(|handle| Item { handle, version: handle.lease.version, length });
+        items.chain(changes.values().flatten().copied()).collect()
+    }
+
+    async fn audit(self: Arc<Self>, order: Audit) -> Result<Listing, Refusal> {
+        let first = Bucket(runtime::random() as u8);
+        Ok(runtime::on_disk_thread(async move {
+            Listing::of_differences(&self.items(), &order.expected, first, LISTING_ITEMS)
+        })
+        .await)
+    }
+
+    async fn adopt(self: Arc<Self>, order: Adopt) -> Result<bool, Refusal> {
+        Ok(self.items().iter().any(|item| (item.handle, item.version) == (order.handle, order.version)))
+    }
+
+    async fn copy(self: Arc<Self>, order: MakeCopy) -> Result<(), Refusal> {
+        let Adopt { handle, version, digest, .. } = order.adopt;
+        if let Pace::SpreadOver(time) = order.pace {
+            runtime::sleep(time).await;
+        }
+        self.changes.lock().insert(handle, Some(Item { handle, version, length: digest.length }));
+        Ok(())
+    }
+
+    async fn discard(self: Arc<Self>, order: Discard) -> Result<(), Refusal> {
+        self.changes.lock().extend(order.replicas.iter().map(|replica| (replica.0, None)));
+        Ok(())
+    }
+}

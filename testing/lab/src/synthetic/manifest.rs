@@ -1,0 +1,78 @@
+//! What the stand-ins have in place of disks: one shared list of the leases that they were given.
+
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use protocol::{ChunkIndex, FileId, LeaseId, Version};
+
+use crate::rig::sys::SharedWords;
+
+const COUNT: usize = 0;
+/// One more than the number of the rack that plays dead, or 0.
+const DEAD_RACK: usize = 1;
+const FIRST_RANGE: usize = 2;
+const WORDS_PER_RANGE: usize = 7;
+
+/// Consecutive chunks of one lease, and the numbers of the stand-ins that hold them.
+#[derive(Clone, Copy)]
+pub struct ChunkRange {
+    pub lease: LeaseId,
+    pub first: ChunkIndex,
+    pub count: u32,
+    pub holders: [u64; 3],
+}
+
+/// One process writes it.
+pub struct Manifest {
+    words: SharedWords,
+    adding: Mutex<()>,
+}
+
+impl Manifest {
+    /// The file is sparse, so room to spare costs nothing.
+    pub fn create(path: &Path, chunks: u64) -> Result<Self> {
+        Self::of(path, FIRST_RANGE + WORDS_PER_RANGE * (chunks as usize / 8 + 1_000_000))
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        Self::of(path, path.metadata()?.len() as usize / size_of::<u64>())
+    }
+
+    fn of(path: &Path, words: usize) -> Result<Self> {
+        Ok(Self { words: SharedWords::open(path, words)?, adding: Mutex::default() })
+    }
+
+    pub fn set_dead_rack(&self, rack: Option<usize>) {
+        self.words[DEAD_RACK].store(rack.map_or(0, |rack| rack as u64 + 1), SeqCst);
+    }
+
+    pub fn is_dead(&self, rack: usize) -> bool {
+        self.words[DEAD_RACK].load(SeqCst) == rack as u64 + 1
+    }
+
+    pub fn add(&self, ChunkRange { lease, first, count, holders: [a, b, c] }: ChunkRange) -> Result<()> {
+        let _adding = self.adding.lock();
+        let from = FIRST_RANGE + WORDS_PER_RANGE * self.words[COUNT].load(SeqCst) as usize;
+        let words =
+            self.words.get(from..from + WORDS_PER_RANGE).context("the ballast took too many leases")?;
+        let values = [lease.file.0, lease.version.0.into(), first.0.into(), count.into(), a, b, c];
+        words.iter().zip(values).for_each(|(word, value)| word.store(value, SeqCst));
+        self.words[COUNT].fetch_add(1, SeqCst);
+        Ok(())
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = ChunkRange> {
+        self.words[FIRST_RANGE..]
+            .as_chunks::<WORDS_PER_RANGE>()
+            .0
+            .iter()
+            .take(self.words[COUNT].load(SeqCst) as usize)
+            .map(|words| {
+                let [file, version, first, count, a, b, c] = words.each_ref().map(|word| word.load(SeqCst));
+                let lease = LeaseId { file: FileId(file), version: Version(version as u32) };
+                ChunkRange { lease, first: ChunkIndex(first as u32), count: count as u32, holders: [a, b, c] }
+            })
+    }
+}

@@ -1,0 +1,210 @@
+//! After the storm: everything must finish and mend by itself, and then the whole history is judged.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{AppendOptions, Client, Error, Start};
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{EmptyTrash, Forget, ListServers, Mode, SetMode};
+use protocol::messages::layout::{LayoutTail, Locate};
+use protocol::{Chunk, ChunkIndex, FileId, FilePath};
+use sim_runtime::Volume;
+
+use crate::ledger::FileLedger;
+use crate::node::Role;
+use crate::promises::{Contents, never_false, one_history, read_once, saved_on_three};
+use crate::workload::readers::FileReader;
+use crate::{Cluster, Fault, QueueFile};
+
+/// How long each step of the recovery may take.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl Cluster {
+    /// Fails if the coordinators have said that they lost history, which would stall the calm and name no promise.
+    pub fn expect_no_alarm(&self) {
+        one_history::no_alarm(self);
+    }
+
+    /// Ends the workload, waits for the cluster to be whole again, and checks every promise.
+    pub async fn run_liveness_phase(self: &Rc<Self>) {
+        tracing::info!("the calm begins");
+        self.is_liveness_phase.set(true);
+        self.append_now.notify_waiters();
+        let cluster = self.clone();
+        self.operator
+            .run(async move { LivenessPhase { cluster: &cluster, client: cluster.operator_client() }.run().await })
+            .await;
+    }
+}
+
+struct LivenessPhase<'a> {
+    cluster: &'a Cluster,
+    client: Client,
+}
+
+impl LivenessPhase<'_> {
+    async fn run(&self) {
+        if self.cluster.permanent_faults.borrow().is_empty() {
+            eventually("the operator's last chores", async || self.finish_operator_work().await).await;
+        }
+        let is_kept = |file: &QueueFile| {
+            self.cluster.ledger.borrow_mut().file(file.id).released_below != FileLedger::ALL
+        };
+        let files: Vec<_> = self.cluster.files().into_iter().filter(is_kept).collect();
+
+        eventually("the writers' outcomes", async || self.are_done(|actor| actor == "writer")).await;
+        for file in &files {
+            eventually("one more append", async || self.close(file).await).await;
+        }
+        eventually("the end of every client's work", async || self.are_done(|_| true)).await;
+        let contents = eventually("three good copies of each chunk, and no more", async || {
+            self.read_disks(&files).await
+        })
+        .await;
+        eventually("a clean bill of health", async || self.is_healthy().await).await;
+
+        for (file, contents) in files.iter().zip(&contents) {
+            saved_on_three::at_the_end(self.cluster, file.id, contents);
+            let reads = self.read_every_way(file).await;
+            reads.unwrap_or_else(|error| panic!("a healthy cluster can't read file {}: {error}", file.id));
+            never_false::at_the_end(self.cluster, file.id, contents);
+            read_once::at_the_end(self.cluster, file.id, contents);
+        }
+    }
+
+    /// The one thing that needs a person is to say that a server is never coming back (S10). The rest is to
+    /// finish what the operator began.
+    async fn finish_operator_work(&self) -> Result<(), Error> {
+        for file in self.cluster.files() {
+            if self.cluster.ledger.borrow_mut().file(file.id).released_below == FileLedger::ALL {
+                match self.client.remove(&file.path, false).await {
+                    Ok(()) | Err(Error::NotFound(_)) => {
+                        self.client.change(&EmptyTrash { within: FilePath::root() }).await?
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        for server in self.client.call(&ListServers).await? {
+            let addr = server.addr;
+            if self.cluster.loss_budget.borrow().destroyed.contains(&addr) {
+                self.client.change(&Forget { addr, disk: None }).await?;
+            } else if server.mode != Mode::InService {
+                self.client.change(&SetMode { addr, mode: Mode::InService }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn are_done(&self, counts: impl Fn(&str) -> bool) -> Result<(), String> {
+        let history = self.cluster.history.borrow();
+        history
+            .busy
+            .iter()
+            .find(|actor| counts(actor))
+            .map_or(Ok(()), |actor| Err(format!("a {actor} is still busy")))
+    }
+
+    async fn close(&self, file: &QueueFile) -> Result<(), Error> {
+        let options =
+            AppendOptions { create: false, give_up_after: RECOVERY_TIMEOUT, ..AppendOptions::default() };
+        let appender = self.client.appender_with(&file.path, options).await?;
+        self.cluster.history.borrow_mut().closers.insert(file.id, appender.writer());
+        self.cluster.append(&appender, "the end".into()).await?.await?;
+        Ok(())
+    }
+
+    async fn read_disks(&self, files: &[QueueFile]) -> Result<Vec<Contents>, String> {
+        let (mut contents, mut expected) = (Vec::new(), BTreeSet::new());
+        for file in files {
+            let chunks = self.locate(file.id).await?;
+            contents.push(saved_on_three::read_from_disks(self.cluster, &chunks)?);
+            for Chunk { handle, holders, .. } in chunks {
+                expected.extend(holders.into_iter().map(|holder| (holder.addr, handle)));
+            }
+        }
+        for server in &self.cluster.servers {
+            let disks = server.volumes().filter(|disk| !self.cluster.is_out_for_good(server, disk));
+            let replicas = disks.flat_map(Volume::files).filter_map(|(path, _)| store::replica_at(&path));
+            for (handle, version) in replicas {
+                let is_hostile = self.cluster.ledger.borrow_mut().file(handle.lease.file).is_hostile;
+                if !expected.remove(&(server.addr.clone(), handle)) && !is_hostile {
+                    return Err(format!("{} still has version {version} of chunk {handle}", server.name()));
+                }
+            }
+        }
+        Ok(contents)
+    }
+
+    /// All of a file's chunks, once its last lease has been given back.
+    async fn locate(&self, file: FileId) -> Result<Vec<Chunk>, String> {
+        let mut chunks = Vec::<Chunk>::new();
+        loop {
+            let from = chunks.last().map_or(ChunkIndex(0), |chunk| chunk.handle.index + 1);
+            let layout = self
+                .client
+                .call(&Locate { file, from, limit: u32::MAX })
+                .await
+                .map_err(|error| error.to_string())?;
+            chunks.extend(layout.chunks);
+            match layout.beyond {
+                LayoutTail::More => {}
+                LayoutTail::End { .. } => return Ok(chunks),
+                open => return Err(format!("file {file} ends in {open:?}")),
+            }
+        }
+    }
+
+    /// Under a standing fault the cluster may raise alarms, and must for a hung disk, but has nothing left to repair.
+    async fn is_healthy(&self) -> Result<(), String> {
+        let status = self.client.call(&Status).await.map_err(|error| error.to_string())?;
+        let permanent_faults = self.cluster.permanent_faults.borrow();
+        if permanent_faults.is_empty() {
+            return if status.healthy { Ok(()) } else { Err(status.alarms.join("; ")) };
+        }
+        if status.under_replicated + status.unsealed_leases > 0 {
+            return Err(format!("repair isn't done: {}", status.alarms.join("; ")));
+        }
+        for (fault, node) in permanent_faults.iter().filter(|(_, node)| node.role == Role::Chunkserver) {
+            if *fault == Fault::HangDisk && !status.alarms.iter().any(|alarm| alarm.contains(&*node.addr)) {
+                return Err(format!("no alarm names the hung disk of {}", node.name()));
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_every_way(&self, file: &QueueFile) -> Result<(), Error> {
+        let reader = FileReader { cluster: self.cluster, client: &self.client, file: file.clone() };
+        reader.scan(Start::Beginning, None).await?;
+        reader.scan_splits().await?;
+        reader.scan_by_cursors().await?;
+        for _ in 0..3 {
+            for outcome in
+                [reader.scan(Start::Offset(reader.recent_offset()), None).await, reader.read_at().await]
+            {
+                match outcome {
+                    Err(error @ Error::Trimmed { .. }) => reader.check_error(&error),
+                    other => other?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Tries until it succeeds, and ends the run if that takes too long.
+async fn eventually<T, E: Display>(what: &str, mut attempt: impl AsyncFnMut() -> Result<T, E>) -> T {
+    let (began, mut message) = (runtime::now(), "no answer".to_owned());
+    while began.elapsed() < RECOVERY_TIMEOUT {
+        match runtime::timeout_at(began + RECOVERY_TIMEOUT, attempt()).await {
+            Ok(Ok(done)) => return done,
+            Ok(Err(error)) => message = error.to_string(),
+            Err(runtime::Elapsed) => break,
+        }
+        tracing::debug!("waiting for {what}: {message}");
+        runtime::sleep(Duration::from_millis(200) + began.elapsed() / 8).await;
+    }
+    panic!("recovery: waited {RECOVERY_TIMEOUT:?} in the calm for {what}: {message}")
+}

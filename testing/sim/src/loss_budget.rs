@@ -1,0 +1,102 @@
+//! The data that the nemesis has destroyed, and how much more the promises allow it to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::rc::Rc;
+
+use protocol::{Addr, Handle};
+use sim_runtime::{Image, Volume};
+
+use crate::settings::{NEVER, Settings};
+use crate::{Cluster, Node, Stop};
+
+/// An acknowledged record survives the loss of any two of its three replicas.
+const TOLERATED: usize = 2;
+
+#[derive(Default)]
+pub(crate) struct LossBudget {
+    /// Those that were wiped, put back to an old image, or destroyed. Any replica on them may have been lost.
+    servers: BTreeSet<Addr>,
+    rotten: BTreeMap<Handle, BTreeSet<Addr>>,
+    /// With whether it may not have been able to tell.
+    coordinators: BTreeMap<Addr, bool>,
+    /// Servers that are never coming back.
+    pub destroyed: BTreeSet<Addr>,
+}
+
+impl LossBudget {
+    /// The most servers that can have lost their replica of `handle`.
+    pub fn of(&self, handle: Handle) -> usize {
+        self.rotten.get(&handle).map_or(self.servers.len(), |rotten| rotten.union(&self.servers).count())
+    }
+
+    /// Counts all of a server's replicas as lost, unless that would be more than is tolerated.
+    pub fn try_lose_server(&mut self, addr: &Addr) -> bool {
+        let mut servers = self.servers.clone();
+        servers.insert(addr.clone());
+        let tolerated = servers.len() <= TOLERATED
+            && self.rotten.values().all(|rotten| rotten.union(&servers).count() <= TOLERATED);
+        if tolerated {
+            self.servers = servers;
+        }
+        tolerated
+    }
+
+    pub fn try_lose_replica(&mut self, addr: &Addr, handle: Handle) -> bool {
+        let rotten = self.rotten.entry(handle).or_default();
+        let tolerated = rotten.union(&self.servers).filter(|lost| *lost != addr).count() < TOLERATED;
+        if tolerated {
+            rotten.insert(addr.clone());
+        }
+        tolerated
+    }
+
+    /// A minority of the voters may lose their disks, and some of those without being able to tell (S18). Where
+    /// absent members are demoted, the voters may be down to two, and the other then stands in for one.
+    pub fn try_lose_coordinator(&mut self, addr: &Addr, unawares: bool, settings: &Settings) -> bool {
+        let others = || self.coordinators.iter().filter(|(lost, _)| *lost != addr);
+        let config = &settings.coordinator.consensus;
+        let most = if config.demotion_timeout == NEVER { settings.coordinators / 2 } else { 1 };
+        let tolerated = others().count() < most
+            && (!unawares
+                || others().filter(|(_, unawares)| **unawares).count() < config.old_images_tolerated);
+        if tolerated {
+            *self.coordinators.entry(addr.clone()).or_default() |= unawares;
+        }
+        tolerated
+    }
+}
+
+/// Destruction for scripted stories, which is held to the same bounds as a storm's.
+impl Cluster {
+    /// Restarts a server with empty disks.
+    pub fn wipe(&self, server: &Rc<Node>) {
+        self.lose_disks(server, || server.volumes().for_each(|disk| disk.wipe()));
+    }
+
+    /// Restarts a server on old images of its disks.
+    pub fn roll_back(&self, server: &Rc<Node>, images: &[Image]) {
+        self.lose_disks(server, || server.restore(images));
+    }
+
+    fn lose_disks(&self, server: &Rc<Node>, replace_them: impl FnOnce()) {
+        assert!(self.loss_budget.borrow_mut().try_lose_server(&server.addr), "no promise survives this loss");
+        server.stop(Stop::PowerCut);
+        replace_them();
+        server.restart();
+    }
+
+    /// Spoils one byte of a replica, which `position` picks from the replica's length.
+    pub fn rot(&self, server: &Node, handle: Handle, position: impl Fn(usize) -> usize) {
+        assert!(
+            self.loss_budget.borrow_mut().try_lose_replica(&server.addr, handle),
+            "no promise survives this loss"
+        );
+        let is_it = |path: &Path| store::replica_at(path).is_some_and(|(held, _)| held == handle);
+        let rots = |disk: &Volume| {
+            disk.files().iter().any(|(path, length)| is_it(path) && disk.rot(path, position(*length)))
+        };
+        assert!(server.volumes().any(rots), "there is no such replica");
+        server.volumes().for_each(|disk| disk.evict());
+    }
+}
