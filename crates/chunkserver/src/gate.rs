@@ -3,7 +3,7 @@
 use parking_lot::RwLock;
 use protocol::messages::data::Append;
 use protocol::{Access, Authorization, FileTokenRules, Refusal, TokenId, WriterId};
-use rpc::Guard;
+use rpc::Authorizer;
 use runtime::Instant;
 
 #[derive(Default)]
@@ -25,7 +25,7 @@ impl Gate {
     }
 }
 
-impl Guard for Gate {
+impl Authorizer for Gate {
     fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal> {
         match (authorization, access, &*self.rules.read()) {
             (Authorization::FileToken(file_token), Access::File(needed, file), Some((rules, asked))) => {

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use protocol::messages::commands::NotifyLease;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial, Registered};
-use protocol::messages::orders::NotifyLease;
 use protocol::{ChunkSize, LeaderEpoch, Refusal};
 use rpc::{CallError, Connection, Identity};
 use runtime::Instant;

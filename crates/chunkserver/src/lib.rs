@@ -158,7 +158,7 @@ impl Drop for Chunkserver {
 fn routes(server: &Arc<Server>) -> Router {
     let mut router = Router::default();
     router
-        .guard(server.gate.clone())
+        .authorizer(server.gate.clone())
         .limits(server.config.connections)
         .in_order::<Append>(server)
         .transfer_as(server, |server, request, _, call| primary::tail(server, request, call))

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coordinator_client::CoordinatorClient;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::messages::heartbeat::{Cause, ReportFailure};
 use protocol::{Addr, DiskId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal};
-use rpc::{CallError, Coordinators, Identity};
+use rpc::{CallError, Identity};
 use store::Store;
 use tokio::sync::{Notify, Semaphore};
 
@@ -41,7 +42,7 @@ pub(crate) struct Server {
     pub identity: Identity,
     pub config: Config,
     pub disks: Disks,
-    pub coordinators: Coordinators,
+    pub coordinators: CoordinatorClient,
     pub gate: Arc<Gate>,
     pub leases: Leases,
     pub peers: Peers,
@@ -64,7 +65,7 @@ impl Server {
             addr,
             rack: options.rack,
             incarnation: Incarnation(runtime::random()),
-            coordinators: Coordinators::new(options.coordinators, identity.clone()),
+            coordinators: CoordinatorClient::new(options.coordinators, identity.clone()),
             gate: Arc::default(),
             leases: Leases::default(),
             peers: Peers::new(identity.clone(), &options.config),

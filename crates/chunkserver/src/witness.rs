@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Refusal;
-use protocol::messages::orders::{Fence, FenceReply};
+use protocol::messages::commands::{Fence, FenceReply};
 use store::Store;
 
 use crate::server::Server;

@@ -4,11 +4,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coordinator_client::{CoordinatorClient, FileTokenCache};
 use protocol::messages::data::Ping;
 use protocol::messages::layout::CannotReach;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
 use protocol::{Access, Addr, FilePath, Lease, Nonce, Request, Token};
-use rpc::{CallError, Coordinators, Credentials, FileTokens, Identity, Pool};
+use rpc::{CallError, Credentials, Identity, Pool};
 
 use crate::append::Outlets;
 use crate::read::Reputations;
@@ -24,9 +25,9 @@ pub struct Client {
 
 pub(crate) struct Shared {
     pub config: Config,
-    pub coordinators: Arc<Coordinators>,
+    pub coordinators: Arc<CoordinatorClient>,
     /// `None` without a token.
-    file_tokens: Option<Arc<FileTokens>>,
+    file_tokens: Option<Arc<FileTokenCache>>,
     /// A server pushes back on appends by not reading them, so nothing else may queue behind them.
     pub appends: Pool,
     /// The appends of files that are being pushed back on.
@@ -80,9 +81,13 @@ impl Client {
     ) -> Self {
         let token = credentials.as_ref().and_then(|credentials| credentials.token);
         let identity = Identity::client().with(credentials);
-        let coordinators = Arc::new(Coordinators::new(coordinators.into_iter().collect(), identity.clone()));
-        let file_tokens = token.map(|token| FileTokens::new(token, coordinators.clone()));
-        let identity = identity.with_file_tokens(file_tokens.clone());
+        let coordinators =
+            Arc::new(CoordinatorClient::new(coordinators.into_iter().collect(), identity.clone()));
+        let file_tokens = token.map(|token| FileTokenCache::new(token, coordinators.clone()));
+        let identity = match file_tokens.clone() {
+            Some(file_tokens) => identity.with_authorization_source(file_tokens),
+            None => identity,
+        };
         let shared = Shared {
             config,
             coordinators,

@@ -86,6 +86,6 @@ impl Default for Config {
 impl Config {
     /// The wait after `failures` earlier failures in a row.
     pub(crate) fn backoff(&self, failures: u32) -> Duration {
-        self.backoff_max.min(self.backoff_min * (1 << failures.min(16)))
+        runtime::Backoff::new(self.backoff_min, self.backoff_max).delay(failures)
     }
 }

@@ -63,7 +63,7 @@ impl Client {
                 let state = ChunkState::Recorded { digest: chunk.digest, provisional: chunk.provisional };
                 locations.push(Location::new(chunk, state));
             }
-            match layout.beyond {
+            match layout.tail {
                 LayoutTail::More => continue,
                 LayoutTail::Open(lease) => {
                     locations.extend(self.locate_open(&lease, opened.chunk_size).await)

@@ -54,7 +54,7 @@ async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) 
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
     let survey = || member.surveyor.pool.call(&addr, &Survey, member.peers.call_time());
     // One that was started a moment ago turns callers away until its directory is ready.
-    let (mut found, deadline) = (survey().await, runtime::now() + AddMember::HOLD / 2);
+    let (mut found, deadline) = (survey().await, runtime::now() + AddMember::MAX_WAIT / 2);
     while found.is_err() && runtime::now() < deadline {
         runtime::sleep(member.config().heartbeat_interval).await;
         found = survey().await;

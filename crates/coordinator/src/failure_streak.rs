@@ -29,8 +29,8 @@ impl FailureStreak {
 
     /// How long to hold off after the last strike, if the first `forgiven` cost nothing.
     pub fn wait(&self, forgiven: u32, config: &Config) -> Duration {
-        let doubled = |times: u32| config.backoff_min.saturating_mul(1 << times.min(30));
-        self.strikes.checked_sub(forgiven + 1).map_or(Duration::ZERO, doubled).min(config.backoff_max)
+        let backoff = runtime::Backoff::new(config.backoff_min, config.backoff_max);
+        self.strikes.checked_sub(forgiven + 1).map_or(Duration::ZERO, |earlier| backoff.delay(earlier))
     }
 
     pub fn has_waited(&self, time: Duration, now: Instant) -> bool {

@@ -96,11 +96,11 @@ impl Coordinator {
             config: config.consensus.clone(),
         };
         let (consensus, listener) =
-            rpc::turn_away_during(listener, Consensus::start(member, &mut router)).await;
+            rpc::reject_connections_during(listener, Consensus::start(member, &mut router)).await;
         let consensus = consensus?;
         let service = Arc::new(CoordinatorService::new(consensus.clone(), &identity));
         service.add_routes(&mut router);
-        router.guard(service.clone()).limits(config.connections);
+        router.authorizer(service.clone()).limits(config.connections);
         let probed = service.clone();
         watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || probed.stats()));
         let background = [

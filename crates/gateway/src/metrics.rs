@@ -9,7 +9,7 @@ use axum::http::{Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use monitor::Scrape;
-use protocol::messages::recovery::AskLoss;
+use protocol::messages::recovery::GetLoss;
 use protocol::messages::traffic::AppendTally;
 use protocol::{Access, Role};
 
@@ -56,7 +56,7 @@ pub async fn handle(
 ) -> Result<Response, Failure> {
     if shared.certificate.is_some() && !role.is_some_and(|role| role.may(Access::Observer)) {
         let Admitted { session, deadline, request_claim: _claim } = admitted?;
-        deadline.run("checking the token", session.client.call(&AskLoss)).await?;
+        deadline.run("checking the token", session.client.call(&GetLoss)).await?;
     }
     let mut scrape = Scrape::new("gateway");
     let meter = shared.meter.lock();

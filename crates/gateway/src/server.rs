@@ -15,7 +15,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use protocol::TokenId;
-use rpc::{Door, Place, Principal};
+use rpc::{ConnectionLimiter, Principal};
 use runtime::Task;
 use runtime::net::Stream;
 use rustix::net::sockopt;
@@ -64,10 +64,10 @@ impl Gateway {
     }
 }
 
-/// A connection's place at the door, which each of its requests carries.
+/// A connection's permit at the limiter, which each of its requests carries.
 #[derive(Clone)]
 pub(crate) struct ConnectionPermit {
-    place: Arc<Mutex<Place>>,
+    permit: Arc<Mutex<rpc::ConnectionPermit>>,
     peer: IpAddr,
 }
 
@@ -75,18 +75,19 @@ impl ConnectionPermit {
     /// Counts the connection as a client's, now that its token is known to be good or none is needed.
     pub fn authenticated(&self, token: Option<TokenId>) -> Result<(), Failure> {
         let principal = token.map_or(Principal::at(self.peer), Principal::Token);
-        self.place.lock().stay_as_client(principal).map_err(Failure::busy)
+        self.permit.lock().promote_to_client(principal).map_err(Failure::busy)
     }
 }
 
 async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<watch::Sender<()>>) {
-    let (routes, door) = (crate::routes(shared.clone()), Door::new(shared.config.connections));
+    let (routes, limiter) =
+        (crate::routes(shared.clone()), ConnectionLimiter::new(shared.config.connections));
     loop {
         match listener.accept().await {
             Ok((socket, peer)) => {
-                let place = door.enter(peer.ip()).await;
-                let (evicted, open) = (place.evicted(), connections.subscribe());
-                let permit = ConnectionPermit { place: Arc::new(Mutex::new(place)), peer: peer.ip() };
+                let permit = limiter.admit(peer.ip()).await;
+                let (evicted, open) = (permit.evicted(), connections.subscribe());
+                let permit = ConnectionPermit { permit: Arc::new(Mutex::new(permit)), peer: peer.ip() };
                 let serving = serve(socket, permit, routes.clone(), shared.clone());
                 runtime::spawn(async {
                     tokio::select! {
@@ -111,7 +112,7 @@ async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, 
     let (reader, writer) = socket.into_split();
     let mut stream = Stream { reader: Box::new(reader), writer: Box::new(writer) };
     if let Some(certificate) = &shared.certificate {
-        let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, certificate.credentials.shield.accept(stream));
+        let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, certificate.credentials.transport.accept(stream));
         let Ok(Ok((private, role))) = handshake.await else { return };
         stream = private;
         if let Some(role) = role {

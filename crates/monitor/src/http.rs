@@ -13,7 +13,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use protocol::{Access, Refusal};
-use rpc::{Visit, Visitor};
+use rpc::{HttpConnection, Peer};
 
 use crate::{AllowedHosts, Scrape};
 
@@ -40,16 +40,16 @@ pub fn host(
         .route("/health", get(move || std::future::ready(health())))
         .fallback((StatusCode::NOT_FOUND, "there is nothing here; try /health or /metrics\n"))
         .layer(middleware::map_response(async |response| harden(response)));
-    node.visits(move |visit| serve(visit, routes.clone()));
+    node.http(move |connection| serve(connection, routes.clone()));
 }
 
 pub fn metrics(scrape: Scrape) -> Response {
     ([(header::CONTENT_TYPE, Scrape::CONTENT_TYPE)], scrape.finish()).into_response()
 }
 
-async fn serve(Visit { stream, visitor }: Visit, routes: Router) {
+async fn serve(HttpConnection { stream, peer }: HttpConnection, routes: Router) {
     let socket = TokioIo::new(tokio::io::join(stream.reader, stream.writer));
-    let service = TowerToHyperService::new(routes.layer(Extension(visitor)));
+    let service = TowerToHyperService::new(routes.layer(Extension(peer)));
     let mut http = http1::Builder::new();
     http.header_read_timeout(None).max_buf_size(BUFFER_BYTES).half_close(true);
     let mut connection = Box::pin(http.serve_connection(socket, service));
@@ -66,16 +66,16 @@ pub async fn check_site(State(hosts): State<Option<AllowedHosts>>, request: Requ
     }
 }
 
-async fn guard(Extension(visitor): Extension<Visitor>, request: Request, next: Next) -> Response {
-    match denial(&visitor, request.headers(), Access::Observer) {
+async fn guard(Extension(peer): Extension<Peer>, request: Request, next: Next) -> Response {
+    match denial(&peer, request.headers(), Access::Observer) {
         Some(denial) => denial,
         None => next.run(request).await,
     }
 }
 
 /// The response that turns a request down, unless its certificate or its token gives `access`.
-pub fn denial(visitor: &Visitor, headers: &HeaderMap, access: Access) -> Option<Response> {
-    let reason = match visitor.check(token(headers).as_deref(), access).err()? {
+pub fn denial(peer: &Peer, headers: &HeaderMap, access: Access) -> Option<Response> {
+    let reason = match peer.check(token(headers).as_deref(), access).err()? {
         refusal @ Refusal::Forbidden(_) => {
             return Some((StatusCode::FORBIDDEN, format!("{refusal}\n")).into_response());
         }

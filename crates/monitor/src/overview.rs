@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use coordinator_client::CoordinatorClient;
 use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::messages::housekeeping::{AskRepair, ListServers, RepairInfo, ServerInfo};
 use protocol::messages::members::{ListMembers, Member};
-use protocol::messages::recovery::AskLoss;
-use protocol::messages::traffic::{AskTraffic, Traffic};
+use protocol::messages::recovery::GetLoss;
+use protocol::messages::traffic::{GetTraffic, Traffic};
 use protocol::{Addr, Request};
-use rpc::{CallError, Coordinators, Identity};
+use rpc::{CallError, Identity};
 use runtime::Instant;
 use tokio::sync::Mutex;
 
@@ -18,7 +19,7 @@ const CACHE_MAX_AGE: Duration = Duration::from_millis(900);
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Observer {
-    coordinators: Coordinators,
+    coordinators: CoordinatorClient,
     latest: Mutex<Option<(Instant, Arc<Overview>)>>,
 }
 
@@ -33,7 +34,7 @@ pub struct Overview {
 
 impl Observer {
     pub fn new(addr: Addr, identity: Identity) -> Self {
-        Self { coordinators: Coordinators::new(vec![addr], identity), latest: Mutex::default() }
+        Self { coordinators: CoordinatorClient::new(vec![addr], identity), latest: Mutex::default() }
     }
 
     pub async fn ask<R: Request>(&self, request: R) -> Result<R::Reply, CallError> {
@@ -47,11 +48,11 @@ impl Observer {
         }
         let (status, loss, members, servers, repair, traffic) = tokio::join!(
             self.ask(Status),
-            self.ask(AskLoss),
+            self.ask(GetLoss),
             self.ask(ListMembers),
             self.ask(ListServers),
             self.ask(AskRepair),
-            self.ask(AskTraffic),
+            self.ask(GetTraffic),
         );
         let overview = Arc::new(Overview {
             status,

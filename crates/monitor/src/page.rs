@@ -13,7 +13,7 @@ use protocol::messages::housekeeping::{DiskInfo, Mode, ServerInfo};
 use protocol::messages::namespace::{Entry, List};
 use protocol::messages::traffic::Sample;
 use protocol::{FilePath, Refusal, Request};
-use rpc::{CallError, Visitor};
+use rpc::{CallError, Peer};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -73,7 +73,7 @@ struct ListQuery {
 /// The leader is asked in this coordinator's name, so the caller's own right to list is checked here.
 async fn files(
     State(observer): State<Arc<Observer>>,
-    Extension(visitor): Extension<Visitor>,
+    Extension(peer): Extension<Peer>,
     headers: HeaderMap,
     Query(query): Query<ListQuery>,
 ) -> Response {
@@ -83,7 +83,7 @@ async fn files(
         Err(error) => return failure(StatusCode::BAD_REQUEST, error.to_string()),
     };
     let list = List { path, after: query.after };
-    if let Some(denial) = http::denial(&visitor, &headers, list.access()) {
+    if let Some(denial) = http::denial(&peer, &headers, list.access()) {
         return denial;
     }
     match observer.ask(list).await {

@@ -24,7 +24,7 @@ pub trait Request: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
     const METHOD: u16;
 
     /// How long the receiver may hold the request on purpose, waiting for something to happen.
-    const HOLD: Duration = Duration::ZERO;
+    const MAX_WAIT: Duration = Duration::ZERO;
 
     /// Answering changes nothing and can stop at any point, so it is cancelled if the caller hangs up.
     const IS_READ_ONLY: bool = false;

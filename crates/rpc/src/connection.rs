@@ -144,7 +144,7 @@ impl Connection {
         limit: Duration,
     ) -> Result<(R::Reply, Bytes), CallError> {
         let answered_before = self.shared.calls.lock().answered;
-        let outcome = runtime::timeout(R::HOLD + limit, self.send(request, payload)).await;
+        let outcome = runtime::timeout(R::MAX_WAIT + limit, self.send(request, payload)).await;
         outcome.unwrap_or_else(|_| {
             if self.shared.calls.lock().answered == answered_before {
                 self.close("timed out");
@@ -241,7 +241,7 @@ impl Shared {
 
     fn decode_reply<R: Request>(&self, message: &[u8]) -> Result<R::Reply, CallError> {
         match decode_message::<Result<R::Reply, Refusal>>(message) {
-            Ok(reply) => Ok(reply.inspect_err(|refusal| self.identity.note(refusal))?),
+            Ok(reply) => Ok(reply.inspect_err(|refusal| self.identity.handle_refusal(refusal))?),
             Err(error) => Err(CallError::Lost { addr: self.addr.clone(), reason: error.to_string() }),
         }
     }

@@ -10,8 +10,8 @@ use runtime::net::Stream;
 /// How a node or a client proves who it is, and knows the cluster's nodes from impostors.
 #[derive(Clone)]
 pub struct Credentials {
-    pub shield: Arc<dyn Shield>,
-    /// A client's. Nodes and operators have certificates instead, which the shield shows.
+    pub transport: Arc<dyn TransportSecurity>,
+    /// A client's. Nodes and operators have certificates instead, which the transport shows.
     pub token: Option<TokenKey>,
 }
 
@@ -22,7 +22,7 @@ impl fmt::Debug for Credentials {
 }
 
 /// Makes a stream private, and finds out who is at its other end. Its first byte is 22, as it is in TLS.
-pub trait Shield: Send + Sync {
+pub trait TransportSecurity: Send + Sync {
     /// Fails unless the other end proves that it is a `callee` of this cluster.
     fn connect(&self, stream: Stream, callee: Role) -> BoxFuture<'_, io::Result<Stream>>;
 
@@ -30,7 +30,16 @@ pub trait Shield: Send + Sync {
     fn accept(&self, stream: Stream) -> BoxFuture<'_, io::Result<(Stream, Option<Role>)>>;
 }
 
+/// Supplies the authorization to send with each request to a chunkserver. It must not wait.
+pub trait AuthorizationSource: Send + Sync {
+    /// It takes an `Arc` so that it can start a renewal in the background.
+    fn authorization(self: Arc<Self>, access: Access) -> Option<Authorization>;
+
+    /// Sees every refusal, since one may say that an authorization has gone stale.
+    fn handle_refusal(&self, refusal: &Refusal);
+}
+
 /// Judges what callers without a certificate show. It is asked about every request, so it must not wait.
-pub trait Guard: Send + Sync {
+pub trait Authorizer: Send + Sync {
     fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal>;
 }

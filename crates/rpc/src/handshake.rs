@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use protocol::wire::{Hello, MAGIC};
-use protocol::{Access, Authorization, ClusterId, Refusal, Request, Role};
+use protocol::{Authorization, ClusterId, Refusal, Request, Role};
 use runtime::net::Stream;
 use serde::{Serialize, Serializer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::visit::Proof;
-use crate::{Credentials, FileTokens};
+use crate::peer::Proof;
+use crate::{AuthorizationSource, Credentials};
 
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 const TLS_FIRST_BYTE: u8 = 22;
@@ -25,7 +25,7 @@ pub struct Identity {
     adopts: bool,
     credentials: Option<Credentials>,
     calls_coordinators: bool,
-    file_tokens: Option<Arc<FileTokens>>,
+    authorization_source: Option<Arc<dyn AuthorizationSource>>,
 }
 
 /// What an accepted connection turned out to speak.
@@ -45,8 +45,8 @@ impl Identity {
         Self { credentials, ..self }
     }
 
-    pub fn with_file_tokens(self, file_tokens: Option<Arc<FileTokens>>) -> Self {
-        Self { file_tokens, ..self }
+    pub fn with_authorization_source(self, source: Arc<dyn AuthorizationSource>) -> Self {
+        Self { authorization_source: Some(source), ..self }
     }
 
     pub fn to_coordinators(&self) -> Self {
@@ -72,7 +72,7 @@ impl Identity {
     pub(crate) async fn call_on(&self, mut stream: Stream) -> io::Result<Stream> {
         if let Some(credentials) = &self.credentials {
             let callee = if self.calls_coordinators { Role::Coordinator } else { Role::Chunkserver };
-            stream = credentials.shield.connect(stream, callee).await?;
+            stream = credentials.transport.connect(stream, callee).await?;
         }
         say(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
         self.meet(&hear(&mut stream).await?).map(|()| stream)
@@ -87,7 +87,7 @@ impl Identity {
             (Some(_), false) => Proof::Unencrypted,
             (Some(credentials), true) => {
                 let role;
-                (stream, role) = credentials.shield.accept(put_back(first, stream)).await?;
+                (stream, role) = credentials.transport.accept(put_back(first, stream)).await?;
                 first = hear(&mut stream).await?;
                 role.map_or(Proof::NoCertificate, Proof::Certificate)
             }
@@ -113,19 +113,17 @@ impl Identity {
 
     /// A token goes only to coordinators, so a chunkserver that has been broken into can't collect any.
     pub(crate) fn with_authorization<'a, R: Request>(&self, request: &'a R) -> Warranted<'a, R> {
-        let authorization = match (&self.credentials, &self.file_tokens, request.access()) {
-            (Some(credentials), ..) if self.calls_coordinators => credentials.token.map(Authorization::Token),
-            (_, Some(file_tokens), Access::File(_, file)) => {
-                file_tokens.show(file).map(Authorization::FileToken)
-            }
+        let authorization = match (&self.credentials, &self.authorization_source) {
+            (Some(credentials), _) if self.calls_coordinators => credentials.token.map(Authorization::Token),
+            (_, Some(source)) => source.clone().authorization(request.access()),
             _ => None,
         };
         Warranted(request, authorization)
     }
 
-    pub(crate) fn note(&self, refusal: &Refusal) {
-        if let (Some(file_tokens), Refusal::BadFileToken(file)) = (&self.file_tokens, refusal) {
-            file_tokens.doubt(*file);
+    pub(crate) fn handle_refusal(&self, refusal: &Refusal) {
+        if let Some(source) = &self.authorization_source {
+            source.handle_refusal(refusal);
         }
     }
 }

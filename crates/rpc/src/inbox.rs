@@ -23,7 +23,7 @@ impl Inbox {
         Self { reader, buffer: BytesMut::new() }
     }
 
-    /// The next envelope, which is left in place. Its message and then its payload must be taken before the one after.
+    /// The next envelope, which is left in permit. Its message and then its payload must be taken before the one after.
     pub async fn peek(&mut self) -> io::Result<Envelope> {
         self.fill(Envelope::BYTES).await?;
         Envelope::decode(self.buffer.first_chunk().expect("just filled")).map_err(io::Error::other)

@@ -1,39 +1,35 @@
 //! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
 
 mod budget;
-mod caller;
 mod connection;
-mod coordinators;
 mod credentials;
-mod door;
-mod file_tokens;
+mod fair_mutex;
 mod handshake;
 mod inbox;
+mod incoming;
+mod limiter;
 mod outbox;
+mod peer;
 mod pool;
 mod replies;
 mod router;
 mod server;
-mod turns;
-mod visit;
-mod wire;
+mod writer;
 
 use protocol::{Addr, Refusal};
 
 pub use connection::{Connection, Pending};
-pub use coordinators::Coordinators;
-pub use credentials::{Credentials, Guard, Shield};
-pub use door::{Door, Limits, Place};
-pub use file_tokens::FileTokens;
+pub use credentials::{AuthorizationSource, Authorizer, Credentials, TransportSecurity};
+pub use fair_mutex::{FairMutex, FairMutexGuard, WeakMap};
 pub use handshake::Identity;
+pub use limiter::{ConnectionLimiter, ConnectionPermit, Limits};
 pub use outbox::Payload;
+pub use peer::{HttpConnection, Peer};
 pub use pool::Pool;
 pub use protocol::Principal;
 pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
-pub use server::{serve, turn_away_during};
-pub use turns::{Turn, Turns, WeakMap};
-pub use visit::{Visit, Visitor};
+pub use server::{reject_connections_during, serve};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {

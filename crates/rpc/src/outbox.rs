@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 
 use crate::Charge;
 use crate::budget::{ALLOWANCE_BYTES, Progress, STALL_CHECK_INTERVAL};
-use crate::wire::Wire;
+use crate::writer::Wire;
 
 /// Copying a piece shorter than this costs less than having the kernel gather it.
 const COPY_BELOW_BYTES: usize = 2 << 10;
@@ -169,7 +169,7 @@ impl Outbox {
         loop {
             self.filled.notified().await;
             // Tasks that were woken together each have something to send, and one write can carry it all.
-            runtime::give_way().await;
+            runtime::yield_now().await;
             self.load(&mut plug.wire());
             let stalling = async {
                 let mut progress = Progress::new(plug.wire().written_bytes());

@@ -9,19 +9,19 @@ use protocol::wire::Envelope;
 use protocol::{Principal, Refusal, Request};
 use rustc_hash::FxHashMap;
 
-use crate::caller::{Caller, Dispatch};
-use crate::{Call, Guard, Limits, Responder, Visit};
+use crate::incoming::{Caller, Dispatch};
+use crate::{Authorizer, Call, HttpConnection, Limits, Responder};
 
 type Route =
     Box<dyn for<'a> Fn(&'a mut Caller, Envelope, BytesMut) -> BoxFuture<'a, io::Result<()>> + Send + Sync>;
 
-type Host = Box<dyn Fn(Visit) -> BoxFuture<'static, ()> + Send + Sync>;
+type Host = Box<dyn Fn(HttpConnection) -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// No request reaches its route unless the caller has the [`Access`](protocol::Access) that it declares.
 #[derive(Default)]
 pub struct Router {
     routes: FxHashMap<u16, Route>,
-    pub(crate) guard: Option<Arc<dyn Guard>>,
+    pub(crate) authorizer: Option<Arc<dyn Authorizer>>,
     pub(crate) host: Option<Host>,
     pub(crate) limits: Limits,
 }
@@ -148,9 +148,9 @@ impl Router {
         )
     }
 
-    /// Without a guard, a secured node answers only those who have certificates.
-    pub fn guard(&mut self, guard: Arc<dyn Guard>) -> &mut Self {
-        self.guard = Some(guard);
+    /// Without a authorizer, a secured node answers only those who have certificates.
+    pub fn authorizer(&mut self, authorizer: Arc<dyn Authorizer>) -> &mut Self {
+        self.authorizer = Some(authorizer);
         self
     }
 
@@ -160,11 +160,11 @@ impl Router {
     }
 
     /// Hands over each connection that speaks something else, such as HTTP. It is for `host` to limit its time.
-    pub fn visits<F: Future<Output = ()> + Send + 'static>(
+    pub fn http<F: Future<Output = ()> + Send + 'static>(
         &mut self,
-        host: impl Fn(Visit) -> F + Send + Sync + 'static,
+        host: impl Fn(HttpConnection) -> F + Send + Sync + 'static,
     ) -> &mut Self {
-        self.host = Some(Box::new(move |visit| Box::pin(host(visit))));
+        self.host = Some(Box::new(move |connection| Box::pin(host(connection))));
         self
     }
 

@@ -10,12 +10,12 @@ use protocol::wire::BadWire;
 use runtime::net::{Listener, Stream};
 
 use crate::budget::Budget;
-use crate::caller::Caller;
-use crate::door::{Door, Place};
 use crate::handshake::{HANDSHAKE_TIME, Language};
+use crate::incoming::Caller;
+use crate::limiter::{ConnectionLimiter, ConnectionPermit};
+use crate::peer::Proof;
 use crate::replies::Replies;
-use crate::visit::Proof;
-use crate::{Identity, Principal, Router, Visit, Visitor};
+use crate::{HttpConnection, Identity, Peer, Principal, Router};
 
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
@@ -34,7 +34,7 @@ struct Node {
 /// Answers everyone who connects, until this is dropped. Bad bytes cost their sender its connection, and
 /// nothing more.
 pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: Router) {
-    let door = Door::new(router.limits);
+    let limiter = ConnectionLimiter::new(router.limits);
     let node = Arc::new(Node {
         payloads: Budget::new(router.limits.payload_bytes),
         replies: Budget::new(router.limits.reply_bytes),
@@ -44,14 +44,14 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: 
     let serving = tokio::sync::watch::Sender::new(());
     loop {
         match listener.accept().await {
-            Ok((stream, peer)) => {
+            Ok((stream, ip)) => {
                 let (node, mut stopped) = (node.clone(), serving.subscribe());
-                let place = door.enter(peer).await;
+                let permit = limiter.admit(ip).await;
                 runtime::spawn(async move {
-                    let evicted = place.evicted();
+                    let evicted = permit.evicted();
                     tokio::select! {
                         biased;
-                        Err(error) = answer(stream, peer, place, &node) => {
+                        Err(error) = answer(stream, ip, permit, &node) => {
                             tracing::debug!(%error, "a connection ended");
                         }
                         () = evicted => {}
@@ -68,7 +68,7 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: 
 }
 
 /// Hangs up on everyone until `starting` is done, so that they try another node rather than wait for this one.
-pub async fn turn_away_during<T>(
+pub async fn reject_connections_during<T>(
     mut listener: Box<dyn Listener>,
     starting: impl Future<Output = T>,
 ) -> (T, Box<dyn Listener>) {
@@ -90,32 +90,37 @@ pub async fn turn_away_during<T>(
     (outcome, turning_away.await)
 }
 
-async fn answer(stream: Stream, peer: IpAddr, mut place: Place, node: &Node) -> io::Result<Infallible> {
+async fn answer(
+    stream: Stream,
+    ip: IpAddr,
+    mut permit: ConnectionPermit,
+    node: &Node,
+) -> io::Result<Infallible> {
     let Node { identity, router, .. } = node;
     // Boxed, so that a connection doesn't carry the handshake's state for life.
     let handshake = runtime::timeout(HANDSHAKE_TIME, Box::pin(identity.answer_on(stream)));
     let (stream, proof, language) = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
-    let visitor = Visitor { proof, peer, guard: router.guard.clone() };
+    let peer = Peer { proof, ip, authorizer: router.authorizer.clone() };
     if language == Language::Other {
         if let Some(host) = &router.host {
-            host(Visit { stream, visitor }).await;
+            host(HttpConnection { stream, peer }).await;
         }
         return Err(io::Error::other(BadWire::NotTallyfs));
     }
-    if visitor.is_trusted() {
-        place.stop_counting();
+    if peer.is_trusted() {
+        permit.stop_counting();
     } else if proof == Proof::NotNeeded {
         // If there is no room, its requests are told so.
-        let _ = place.stay_as_client(Principal::at(peer));
+        let _ = permit.promote_to_client(Principal::at(ip));
     }
     let replies = Replies::new(node.replies.clone());
-    let mut caller = Caller::new(visitor, place, stream.reader, replies.clone(), node.payloads.clone());
+    let mut caller = Caller::new(peer, permit, stream.reader, replies.clone(), node.payloads.clone());
     let dispatching = async {
         loop {
             for _ in 0..REQUESTS_PER_TURN {
                 router.dispatch_next(&mut caller).await?;
             }
-            runtime::give_way().await;
+            runtime::yield_now().await;
         }
     };
     tokio::select! {

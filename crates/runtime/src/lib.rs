@@ -3,6 +3,7 @@
 //! Every function here asks the thread's current [`Host`]. That is the real machine, under a tokio runtime,
 //! unless a simulator has [`enter`]ed a host of its own. Code above this crate can't tell which.
 
+mod backoff;
 mod clock;
 pub mod disk;
 mod host;
@@ -10,6 +11,7 @@ mod machine;
 pub mod net;
 mod task;
 
+pub use backoff::Backoff;
 pub use clock::{Clock, Elapsed, Instant, now, sleep, sleep_until, timeout, timeout_at, wall_time};
 pub use host::{Entered, Host, cover, enter, jitter, random, random_below};
-pub use task::{Task, give_way, on_disk_thread, spawn, spawn_on_disk_thread};
+pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, yield_now};

@@ -30,7 +30,7 @@ pub fn on_disk_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 
 }
 
 /// Lets the tasks that are ready run first. With none, it costs no trip to another thread.
-pub async fn give_way() {
+pub async fn yield_now() {
     let mut given = false;
     poll_fn(|context| {
         if mem::replace(&mut given, true) {

@@ -3,24 +3,24 @@
 use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
+use runtime::Backoff;
 
 use crate::output::say;
 use crate::units::show_count;
 
-const POLL_INTERVAL_MIN: Duration = Duration::from_millis(100);
-const POLL_INTERVAL_MAX: Duration = Duration::from_secs(1);
+const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 /// Without a terminal, each report is a line of its own, so there are fewer.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Progress {
     bar: ProgressBar,
-    pause: Duration,
+    polls: u32,
     last_line: Option<(Instant, String)>,
 }
 
 impl Progress {
     pub fn new() -> Self {
-        Self { bar: ProgressBar::new_spinner(), pause: POLL_INTERVAL_MIN, last_line: None }
+        Self { bar: ProgressBar::new_spinner(), polls: 0, last_line: None }
     }
 
     /// Shows where things stand, and returns when it is time to look again.
@@ -28,8 +28,8 @@ impl Progress {
         let reasons =
             stuck.iter().map(|(reason, count)| format!("\n  stuck: {}", describe_stuck(reason, *count)));
         self.update(left.to_owned() + &reasons.collect::<String>());
-        tokio::time::sleep(self.pause).await;
-        self.pause = POLL_INTERVAL_MAX.min(self.pause * 2);
+        tokio::time::sleep(POLL_BACKOFF.delay(self.polls)).await;
+        self.polls += 1;
     }
 
     pub fn update(&mut self, text: String) {

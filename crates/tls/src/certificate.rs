@@ -10,7 +10,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{RootCertStore, ServerConfig};
 
-use crate::shield::{self, Tls};
+use crate::transport::{self, Tls};
 use crate::{Error, name_of};
 
 /// A key and its certificate, ready for use.
@@ -32,20 +32,20 @@ impl Certificate {
 
         let mut roots = RootCertStore::empty();
         roots.add(root.clone())?;
-        let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), shield::provider());
+        let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), transport::provider());
         let callers = callers.allow_unauthenticated().build().map_err(|_| malformed())?;
         callers.verify_client_cert(own, &[], UnixTime::now())?;
-        let mut answering = ServerConfig::builder_with_provider(shield::provider())
-            .with_protocol_versions(shield::VERSIONS)?
+        let mut answering = ServerConfig::builder_with_provider(transport::provider())
+            .with_protocol_versions(transport::VERSIONS)?
             .with_client_cert_verifier(callers)
             .with_single_cert(chain.clone(), key.clone_key())?;
         // Connections last, so resuming one would save little.
         answering.session_storage = Arc::new(NoServerSessionStorage {});
         answering.send_tls13_tickets = 0;
 
-        let calling = shield::trusting(authority).with_client_auth_cert(chain, key)?;
-        let shield = Arc::new(Tls::new(calling, Some(answering)));
-        Ok(Self { role, authority, credentials: Credentials { shield, token: None } })
+        let calling = transport::trusting(authority).with_client_auth_cert(chain, key)?;
+        let transport = Arc::new(Tls::new(calling, Some(answering)));
+        Ok(Self { role, authority, credentials: Credentials { transport, token: None } })
     }
 }
 
@@ -55,8 +55,8 @@ pub fn impostor(own_pem: &str, their_authority_pem: &str) -> Option<Credentials>
     let key = PrivateKeyDer::from_pem_slice(own_pem.as_bytes()).ok()?;
     let chain = CertificateDer::pem_slice_iter(own_pem.as_bytes()).map_while(Result::ok).collect();
     let theirs = CertificateDer::from_pem_slice(their_authority_pem.as_bytes()).ok()?;
-    let calling = shield::trusting(Fingerprint::of(&theirs)).with_client_auth_cert(chain, key).ok()?;
-    Some(Credentials { shield: Arc::new(Tls::new(calling, None)), token: None })
+    let calling = transport::trusting(Fingerprint::of(&theirs)).with_client_auth_cert(chain, key).ok()?;
+    Some(Credentials { transport: Arc::new(Tls::new(calling, None)), token: None })
 }
 
 pub fn role_of(certificate: &CertificateDer) -> Option<Role> {

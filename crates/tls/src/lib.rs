@@ -6,14 +6,14 @@
 mod authority;
 mod certificate;
 mod pin;
-mod shield;
+mod transport;
 
 use protocol::Role;
 use rustls::pki_types::ServerName;
 
 pub use authority::Authority;
 pub use certificate::{Certificate, impostor};
-pub use shield::for_token;
+pub use transport::for_token;
 
 /// No real host can be in this domain.
 const ROLE_DOMAIN: &str = ".tallyfs.invalid";

@@ -1,7 +1,7 @@
 //! What can happen. Each step returns `None` where it can't.
 
 use coordinator::lease::seal::{Continuation, ReplicaReport, SealInput, choose_end, extend};
-use protocol::messages::orders::FenceReply;
+use protocol::messages::commands::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, Offset};
 
 use crate::Shortcut::*;

@@ -237,7 +237,7 @@ impl Cluster {
     pub async fn create_token(&self, rights: Rights, scope: &str) -> TokenKey {
         let (id, secret) = (TokenId(runtime::random()), Secret::draw(runtime::random));
         let (name, scope) = (String::new(), scope.parse().expect("it is a path"));
-        let request = CreateToken { id, secret: secret.fingerprint(), name, rights, scope, lasts: None };
+        let request = CreateToken { id, secret: secret.fingerprint(), name, rights, scope, lifetime: None };
         self.operator_client().change(&request).await.expect("a token can be created");
         TokenKey { id, secret }
     }

@@ -149,7 +149,7 @@ impl LivenessPhase<'_> {
                 .await
                 .map_err(|error| error.to_string())?;
             chunks.extend(layout.chunks);
-            match layout.beyond {
+            match layout.tail {
                 LayoutTail::More => {}
                 LayoutTail::End { .. } => return Ok(chunks),
                 open => return Err(format!("file {file} ends in {open:?}")),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use protocol::{Role, TokenKey};
-use rpc::{Credentials, Shield};
+use rpc::{Credentials, TransportSecurity};
 use runtime::net::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -19,7 +19,7 @@ pub(crate) const PREAMBLE_FIRST_BYTE: u8 = 22;
 struct PlaintextSecurity(Option<Role>);
 
 pub fn credentials(role: Option<Role>, token: Option<TokenKey>) -> Credentials {
-    Credentials { shield: Arc::new(PlaintextSecurity(role)), token }
+    Credentials { transport: Arc::new(PlaintextSecurity(role)), token }
 }
 
 impl PlaintextSecurity {
@@ -32,7 +32,7 @@ impl PlaintextSecurity {
     }
 }
 
-impl Shield for PlaintextSecurity {
+impl TransportSecurity for PlaintextSecurity {
     fn connect(&self, stream: Stream, callee: Role) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
             let (stream, role) = self.exchange(stream).await?;

@@ -20,8 +20,8 @@ fn under_load(secured: bool, mark: &'static str, trial: impl AsyncFn(&Rc<Cluster
             ..Settings::plain(16 << 10)
         };
         // These only shorten the waiting, and lessen the crowd that an attack needs.
-        settings.chunkserver.connections.strangers = 64;
-        settings.coordinator.connections.strangers = 64;
+        settings.chunkserver.connections.unauthenticated = 64;
+        settings.coordinator.connections.unauthenticated = 64;
         settings.cluster.repair_delay = Duration::from_secs(10);
         settings.chunkserver.idle_timeout = Duration::from_secs(20);
         settings.coordinator.consensus.snapshot_after_bytes = 20_000;

@@ -8,8 +8,8 @@ use client::{Client, ErrorKind, ReadOptions, RecordKind};
 use futures::future::join_all;
 use protocol::frame::{Header, Kind};
 use protocol::messages::admin::Status;
+use protocol::messages::commands::{Adopt, MakeCopy, Pace};
 use protocol::messages::data::{Append, Tail};
-use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::{
     ChunkDigest, ChunkIndex, FileId, LeaderEpoch, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal,
     Sequence, WriterId,
@@ -206,11 +206,11 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
         let frozen = cluster.replicas(&lease)[1].machine.clone();
         frozen.pause();
         let _patient: Vec<_> =
-            (1..50).map(|index| order(index, vec![source.holder()], Pace::GiveWayFor(20 * SECOND))).collect();
+            (1..50).map(|index| order(index, vec![source.holder()], Pace::YieldFor(20 * SECOND))).collect();
         sleep(SECOND / 10).await;
 
         // One with no source says so as soon as it has its turn.
-        let urgent = runtime::timeout(SECOND, order(0, vec![], Pace::FLAT_OUT)).await;
+        let urgent = runtime::timeout(SECOND, order(0, vec![], Pace::UNTHROTTLED)).await;
         assert_eq!(urgent.unwrap(), Err(CallError::Refused(Refusal::NoReplica)));
         frozen.resume();
         cluster.run_liveness_phase().await;

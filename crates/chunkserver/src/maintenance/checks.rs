@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked, ReportDamage};
 use protocol::{DiskId, Handle, Refusal};
-use rpc::{Principal, Turns, WeakMap};
+use rpc::{FairMutex, Principal, WeakMap};
 use tokio::sync::SetOnce;
 
 use crate::server::Server;
@@ -18,7 +18,7 @@ use crate::server::Server;
 pub struct Checks {
     checks: Waiting<Checked>,
     reports: Waiting<()>,
-    turns: Mutex<BTreeMap<DiskId, Arc<Turns<Principal>>>>,
+    turns: Mutex<BTreeMap<DiskId, Arc<FairMutex<Principal>>>>,
 }
 
 /// The outcomes of scans that have yet to begin.
@@ -37,7 +37,7 @@ impl Checks {
         let turn = tokio::select! {
             biased;
             shared = outcome.wait() => return shared.clone(),
-            turn = runtime::timeout(CHECK_QUEUE_TIMEOUT, turns.take(principal)) => turn.map_err(|_| busy())?,
+            turn = runtime::timeout(CHECK_QUEUE_TIMEOUT, turns.lock(principal)) => turn.map_err(|_| busy())?,
         };
         // Whoever scanned last set its outcome before giving up the turn.
         if let Some(shared) = outcome.get() {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use protocol::frame::{self, BadFrame};
+use protocol::messages::commands::{Adopt, MakeCopy, Pace};
 use protocol::messages::data::{MAX_READ_BYTES, ReportDamage};
-use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::messages::replication::Fetch;
 use protocol::{ChunkDigest, Holder, Refusal};
 use runtime::Instant;
@@ -49,7 +49,7 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
         Err(refusal) => return Err(refusal),
     }
     let Maintenance { paced_copy_slots, urgent_copy_slots, .. } = &server.maintenance;
-    let slots = if order.pace == Pace::FLAT_OUT { urgent_copy_slots } else { paced_copy_slots };
+    let slots = if order.pace == Pace::UNTHROTTLED { urgent_copy_slots } else { paced_copy_slots };
     let _slot =
         runtime::timeout_at(deadline, slots.acquire()).await.map_err(busy)?.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
@@ -60,7 +60,7 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
         // a second old. The copies after a failover are over sooner than that, so only the disk can time them.
         match order.pace {
             Pace::SpreadOver(time) => trickle(&mut incoming, frames, chunk.digest, began, time).await?,
-            Pace::GiveWayFor(time) => incoming.write_between_appends(frames, began + time).await?,
+            Pace::YieldFor(time) => incoming.write_between_appends(frames, began + time).await?,
         }
     }
     Ok(incoming.finish().await?)

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::orders::{Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest};
+use protocol::messages::commands::{Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest};
 use protocol::{ChunkDigest, DiskId, Handle, Refusal};
 use rpc::{Call, Identity, Pool, Router};
 use tokio::sync::Semaphore;

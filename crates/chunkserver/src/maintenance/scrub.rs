@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::Refusal;
-use protocol::messages::orders::{Scrub, Scrubbed};
+use protocol::messages::commands::{Scrub, Scrubbed};
 
 use crate::server::Server;
 

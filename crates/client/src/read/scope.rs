@@ -45,7 +45,7 @@ impl Scope {
     /// Adds to `stretch` what may be read of `layout`.
     pub fn cover(&self, layout: Layout, stretch: &mut Stretch) -> Stop {
         stretch.end = self.at.max(layout.start);
-        self.cover_chunks(layout.chunks, stretch).unwrap_or_else(|| self.cover_beyond(layout.beyond, stretch))
+        self.cover_chunks(layout.chunks, stretch).unwrap_or_else(|| self.cover_beyond(layout.tail, stretch))
     }
 
     /// `None` if the stretch gets past all of them.

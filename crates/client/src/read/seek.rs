@@ -29,7 +29,7 @@ impl Source {
     pub async fn find_end(&self) -> Result<Offset, Error> {
         let mut survey = Survey::new(self.clone(), Purpose::Snapshot);
         loop {
-            let end = match self.locate(ChunkIndex(u32::MAX), 1).await?.beyond {
+            let end = match self.locate(ChunkIndex(u32::MAX), 1).await?.tail {
                 LayoutTail::End { next } => Ok(self.chunk_size.start_of(next)),
                 LayoutTail::Open(lease) => survey.commit_mark(&lease).await,
                 LayoutTail::Unsealed { indices, .. } => {
@@ -86,7 +86,7 @@ impl Source {
             let layout = self.locate(from, last.0 - from.0 + 1).await?;
             let recorded = layout.chunks.iter().map(|chunk| chunk.handle.index);
             found = recorded.clone().rfind(|index| *index <= last).or(found);
-            match (layout.beyond, recorded.max()) {
+            match (layout.tail, recorded.max()) {
                 (LayoutTail::More, Some(listed)) if listed < last => from = listed + 1,
                 (LayoutTail::Open(lease), _) if lease.unrecorded <= last => {
                     break Ok(Some(self.chunk_size.start_of(last)));

@@ -40,7 +40,7 @@ impl Source {
                 stored += bytes_from(start).min(bytes.into());
                 at = self.chunk_size.start_of(chunk.handle.index + 1);
             }
-            at = match layout.beyond {
+            at = match layout.tail {
                 LayoutTail::More => at,
                 LayoutTail::Unsealed { indices, .. } if self.chunk_size.index_of(at) < indices.end => {
                     self.chunk_size.start_of(indices.end)

@@ -103,7 +103,7 @@ impl Survey {
 
     fn holds_back(&mut self, layout: &Layout) -> bool {
         let is_unsettled = layout.chunks.iter().any(|chunk| chunk.provisional)
-            || matches!(layout.beyond, LayoutTail::Unsealed { .. });
+            || matches!(layout.tail, LayoutTail::Unsealed { .. });
         let waits = is_unsettled && self.purpose == Purpose::Follow;
         self.held_since = waits.then(|| self.held_since.unwrap_or_else(runtime::now));
         self.held_since.is_some_and(|since| since.elapsed() < self.source.hold_back_for)

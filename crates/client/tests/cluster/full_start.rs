@@ -1,9 +1,9 @@
 //! A power cut on full disks, which then have no room to replay their journals.
 
+use protocol::messages::commands::{Discard, DiscardMode};
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Heartbeat;
 use protocol::messages::housekeeping::EmptyTrash;
-use protocol::messages::orders::{Discard, DiscardMode};
 use protocol::{FilePath, Handle};
 use runtime::disk::{self, Mode};
 use sim_runtime::Machine;

@@ -1,9 +1,9 @@
 //! Running out of space, and orders to a disk that cross.
 
+use protocol::messages::commands::{Adopt, Discard, DiscardMode};
 use protocol::messages::data::{Check, Ping};
 use protocol::messages::heartbeat::Heartbeat;
 use protocol::messages::housekeeping::{EmptyTrash, Keep, Trim, Undelete};
-use protocol::messages::orders::{Adopt, Discard, DiscardMode};
 use protocol::{FilePath, Incarnation, LogIndex, LogPosition, Nonce, Offset};
 use tallyfs_client::*;
 

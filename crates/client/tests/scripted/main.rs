@@ -93,7 +93,7 @@ fn an_unsealed_lease_gives_what_is_verified_and_then_an_error_or_a_wait() {
         let mut sealed = stage.script().layout.clone();
         let mut verified = std::mem::take(&mut stage.script().layout.chunks);
         verified[0].digest.length = 2 * FRAME_BYTES as u32;
-        stage.script().layout.beyond = LayoutTail::Unsealed {
+        stage.script().layout.tail = LayoutTail::Unsealed {
             lease: verified[0].handle.lease,
             indices: ChunkIndex(0)..ChunkIndex(9),
             verified,
@@ -429,7 +429,7 @@ fn the_last_records_are_found_across_gaps_without_reading_the_rest() {
     on_stage(async |stage| {
         (0..50).for_each(|chunk| stage.add_chunk(chunk, (0..4).map(|n| first(u64::from(chunk) * 4 + n))));
         stage.add_chunk(9000, (200..202).map(first));
-        stage.script().layout.beyond = LayoutTail::End { next: ChunkIndex(20_000) };
+        stage.script().layout.tail = LayoutTail::End { next: ChunkIndex(20_000) };
         assert_eq!(stage.read(Start::Last(7)).await, Vec::from_iter(195..202));
         assert!(stage.script().bytes_served as u64 <= 20 * FRAME_BYTES);
         assert_eq!(stage.read(Start::Last(u64::MAX)).await, Vec::from_iter(0..202));

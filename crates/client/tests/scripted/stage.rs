@@ -50,14 +50,9 @@ pub fn again(sequence: u64) -> (u64, Kind) {
 
 impl Stage {
     fn new(world: &World) -> Self {
-        let beyond = LayoutTail::End { next: ChunkIndex(0) };
-        let layout = Layout {
-            version: Version(1),
-            start: Offset(0),
-            trimmed_to: Offset(0),
-            chunks: Vec::new(),
-            beyond,
-        };
+        let tail = LayoutTail::End { next: ChunkIndex(0) };
+        let layout =
+            Layout { version: Version(1), start: Offset(0), trimmed_to: Offset(0), chunks: Vec::new(), tail };
         let script = Script {
             layout,
             replicas: BTreeMap::new(),
@@ -112,7 +107,7 @@ impl Stage {
             holders: holders.collect(),
             provisional: false,
         });
-        script.layout.beyond = LayoutTail::End { next: handle.index + 1 };
+        script.layout.tail = LayoutTail::End { next: handle.index + 1 };
     }
 
     pub fn spoil(&self, server: u64, chunk: u32, spoil: impl FnOnce(&mut Version, &mut Vec<u8>)) {
@@ -166,7 +161,7 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
             layout.chunks.retain(|chunk| chunk.handle.index >= from);
             if layout.chunks.len() > limit as usize {
                 layout.chunks.truncate(limit as usize);
-                layout.beyond = LayoutTail::More;
+                layout.tail = LayoutTail::More;
             }
             Ok(layout)
         })

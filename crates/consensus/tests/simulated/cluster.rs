@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use coordinator_client::CoordinatorClient;
 use protocol::messages::members::{Condition, ListMembers, Member, Role};
 use protocol::{Addr, Refusal, Request};
-use rpc::{CallError, Coordinators, Identity, Router};
+use rpc::{CallError, Identity, Router};
 use sim_runtime::{Machine, World};
 use tallyfs_consensus::{Config, Consensus, Leadership, StartError, StartOptions};
 
@@ -249,7 +250,7 @@ impl Cluster {
     }
 
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
-        Coordinators::new(self.addrs(), Identity::client()).call(request, seconds(10)).await
+        CoordinatorClient::new(self.addrs(), Identity::client()).call(request, seconds(10)).await
     }
 
     pub async fn member(&self, node: &Node) -> Option<Member> {

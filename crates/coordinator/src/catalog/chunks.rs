@@ -74,7 +74,7 @@ impl Catalog {
 
         let mut rows = self.table.rows(locate.file, from).take_while(|row| row.index < until);
         let chunks = self.chunks(locate.file, rows.by_ref().take(locate.limit as usize), is_up);
-        let beyond = match unsealed {
+        let tail = match unsealed {
             _ if rows.next().is_some() => LayoutTail::More,
             None => LayoutTail::End { next: file.next },
             Some(grant) if grant.stage.is_open() => LayoutTail::Open(grant.lease.clone()),
@@ -84,7 +84,7 @@ impl Catalog {
                 verified: Vec::new(),
             },
         };
-        Ok(Layout { version: file.version, start: file.start, trimmed_to: file.trimmed_to, chunks, beyond })
+        Ok(Layout { version: file.version, start: file.start, trimmed_to: file.trimmed_to, chunks, tail })
     }
 
     /// Sets or clears the row at an index. This is the one way in which the table changes.

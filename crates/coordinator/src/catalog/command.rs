@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use protocol::messages::admin::Reason;
+use protocol::messages::commands::Discard;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::namespace::{Remove, Rename};
-use protocol::messages::orders::Discard;
 use protocol::messages::quotas::SetQuota;
 use protocol::messages::tokens::CreateToken;
 use protocol::{

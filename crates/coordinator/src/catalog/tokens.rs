@@ -75,12 +75,12 @@ impl Catalog {
         key: &TokenKey,
         file: FileId,
         now: SystemTime,
-        lasts: Duration,
+        lifetime: Duration,
     ) -> Result<FileToken, Refusal> {
         self.authorise(key, Access::File(Rights::ANY, file), now)?;
         self.live_file(file)?;
         let token = self.authenticate(key, now)?;
-        let until = token.expires.map_or(now + lasts, |expires| expires.min(now + lasts));
+        let until = token.expires.map_or(now + lifetime, |expires| expires.min(now + lifetime));
         let signing_key =
             self.head.file_tokens.key.as_ref().expect("a leader with credentials begins by making one");
         Ok(FileToken::new(signing_key, token.id, file, token.rights, since_epoch(until)))
@@ -116,7 +116,7 @@ impl Catalog {
     }
 
     pub(super) fn create_token(&mut self, request: CreateToken) -> Result<(), Refusal> {
-        let CreateToken { id, secret, name, rights, scope, lasts } = request;
+        let CreateToken { id, secret, name, rights, scope, lifetime } = request;
         let invalid = |reason: &str| Err(Refusal::Invalid(reason.to_owned()));
         if let Some(earlier) = self.tokens.get(&id) {
             return if earlier.secret == secret { Ok(()) } else { invalid("that id is taken; try again") };
@@ -124,7 +124,7 @@ impl Catalog {
         if name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
             return invalid("a token's name is at most 100 bytes, with no control characters");
         }
-        if scope.as_str().len() > MAX_SCOPE_BYTES || lasts > Some(LIFETIME_MAX) {
+        if scope.as_str().len() > MAX_SCOPE_BYTES || lifetime > Some(LIFETIME_MAX) {
             return invalid("a token's path is at most 1024 bytes, and its life at most 100 years");
         }
         self.remove_expired_tokens();
@@ -138,7 +138,7 @@ impl Catalog {
                 "10,000 tokens have been revoked in the last 15 minutes; wait before making more",
             );
         }
-        let (created, expires) = (self.now(), lasts.map(|lasts| self.now() + lasts));
+        let (created, expires) = (self.now(), lifetime.map(|lifetime| self.now() + lifetime));
         let info = TokenInfo { id, name, rights, scope, created, expires, revoked: None };
         self.tokens.insert(id, Arc::new(IssuedToken { info, secret }));
         Ok(())

@@ -1,6 +1,6 @@
 //! Where a failed lease's data ends, and who holds it (S10). Values in, values out.
 
-use protocol::messages::orders::FenceReply;
+use protocol::messages::commands::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use serde::{Deserialize, Serialize};
 

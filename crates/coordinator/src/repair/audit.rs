@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::inventory::{Bucket, BucketHashes, Item, Listing};
-use protocol::messages::orders::Audit;
+use protocol::messages::commands::Audit;
 use protocol::{FileId, Handle, Incarnation};
 use runtime::Instant;
 
@@ -91,8 +91,8 @@ impl Audits {
     /// Marks as busy those that have waited longest.
     fn take_due(&mut self, routine_interval: Duration, config: &Config, now: Instant) -> Vec<DiskNumber> {
         let is_due = |it: &DiskAudit| {
-            let backoff =
-                (config.tick_interval * (1 << it.unclean_streak.min(16))).min(config.retry_interval * 2);
+            let backoff = runtime::Backoff::new(config.tick_interval, config.retry_interval * 2)
+                .delay(it.unclean_streak);
             let wait = if it.is_requested || it.unclean_streak > 0 { backoff } else { routine_interval };
             !it.is_running && (it.last == Instant::BOOT || now - it.last >= wait)
         };

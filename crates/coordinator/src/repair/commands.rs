@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use protocol::messages::orders::{Adopt, Discard, MakeCopy, Pace};
+use protocol::messages::commands::{Adopt, Discard, MakeCopy, Pace};
 use protocol::{Addr, Handle, Refusal, Request, Version};
 use rpc::CallError;
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Handle;
-use protocol::messages::orders::Pace;
+use protocol::messages::commands::Pace;
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -187,7 +187,8 @@ impl CopyScheduler {
         if self.retries.len() >= RETRIES_KEPT_MAX {
             self.retries.clear();
         }
-        let wait = (retry_interval / 8 * (1 << failures.min(16))).min(retry_interval * BACKOFF_FACTOR_MAX);
+        let wait =
+            runtime::Backoff::new(retry_interval / 8, retry_interval * BACKOFF_FACTOR_MAX).delay(failures);
         let retry =
             Retry { failures: failures + 1, retry_at: runtime::now() + wait, target: job.to.target, reason };
         self.retries.insert(job.handle, retry);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use protocol::messages::orders::{Examine, Pace};
+use protocol::messages::commands::{Examine, Pace};
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
 
 use super::commands::{self, AdoptRequest, CopyError};
@@ -59,7 +59,9 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
     let config = &leader.config.repair;
     runtime::sleep(config.finalize_delay).await;
     let mut chunks = BTreeMap::<ChunkIndex, ChunkRecovery>::new();
-    let (mut timeout, mut pause) = (config.adopt_timeout, config.tick_interval / 8);
+    let timeouts = runtime::Backoff::new(config.adopt_timeout, config.order_timeout);
+    let backoff = runtime::Backoff::new(config.tick_interval / 8, config.retry_interval / 2);
+    let mut failures = 0;
     while let Some((originals, rows)) =
         leader.read(|catalog| Some((catalog.provisional(lease)?.disks, catalog.provisional_rows(lease))))
     {
@@ -71,7 +73,8 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
                 .entry(row.index)
                 .or_insert_with(|| ChunkRecovery::new(lease.handle(row.index), row.version, originals));
         }
-        join_all(chunks.values_mut().map(|chunk| chunk.request_adoption(&leader, timeout))).await;
+        join_all(chunks.values_mut().map(|chunk| chunk.request_adoption(&leader, timeouts.delay(failures))))
+            .await;
         let copying: Vec<_> = chunks.values_mut().map(|chunk| chunk.re_replicate(&leader)).collect();
         let outcomes: Vec<_> = stream::iter(copying).buffer_unordered(COPIES_PER_LEASE).collect().await;
         let stuck_reason = match outcomes.into_iter().collect() {
@@ -87,9 +90,8 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
             break;
         }
         leader.repair.pending_seals.lock().0.insert(lease, stuck_reason);
-        runtime::sleep(runtime::jitter(pause)).await;
-        (timeout, pause) =
-            ((timeout * 2).min(config.order_timeout), (pause * 2).min(config.retry_interval / 2));
+        runtime::sleep(runtime::jitter(backoff.delay(failures))).await;
+        failures += 1;
     }
     leader.repair.pending_seals.lock().0.remove(&lease);
 }
@@ -234,7 +236,7 @@ impl ChunkRecovery {
         // A dead server leaves an open chunk in each of its leases, just when their writers have a backlog.
         let can_wait = self.confirmed.len() == 2;
         let pace =
-            if can_wait { Pace::GiveWayFor(leader.config.repair.order_timeout) } else { Pace::FLAT_OUT };
+            if can_wait { Pace::YieldFor(leader.config.repair.order_timeout) } else { Pace::UNTHROTTLED };
         let copied = commands::copy(leader, self.handle, self.version, to, &sources, pace).await;
         if matches!(copied, Err(CopyError::NoSource)) {
             // Those that confirmed it may have lost it since, and it can't be sealed again while they count.

@@ -37,7 +37,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use protocol::messages::housekeeping::{Limits, RepairTotals, ReplicationStats};
 use protocol::{Refusal, TokenId};
-use rpc::{Identity, Pool, Turns};
+use rpc::{FairMutex, Identity, Pool};
 use runtime::Instant;
 use tokio::sync::{Notify, watch};
 
@@ -66,7 +66,7 @@ pub(crate) struct Repair {
     audits: Mutex<Audits>,
     totals: Mutex<RepairTotals>,
     /// For walks of the catalog that clients ask for. Each takes a thread, and a dry run copies part of the chunk table.
-    query_turns: Turns<Option<TokenId>>,
+    query_turns: FairMutex<Option<TokenId>>,
     scan_requests: watch::Sender<u64>,
     /// The latest, and how many had been asked for when it began.
     replication: watch::Sender<Option<(u64, ReplicationStats)>>,
@@ -83,7 +83,7 @@ impl Repair {
             budget: Mutex::new(Budget::new(limits, config, runtime::now())),
             audits: Mutex::default(),
             totals: Mutex::default(),
-            query_turns: Turns::default(),
+            query_turns: FairMutex::default(),
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }

@@ -25,7 +25,7 @@ async fn query_catalog<T: Send + 'static>(
     walk: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, Refusal> {
     let turn =
-        runtime::timeout(QUERY_QUEUE_TIMEOUT, leader.repair.query_turns.take(token)).await.map_err(|_| {
+        runtime::timeout(QUERY_QUEUE_TIMEOUT, leader.repair.query_turns.lock(token)).await.map_err(|_| {
             let seconds = QUERY_QUEUE_TIMEOUT.as_secs();
             Refusal::Unavailable(format!(
                 "other searches of the catalog, which run one at a time, took {seconds} s; try again"

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::messages::orders::Scrub;
+use protocol::messages::commands::Scrub;
 use runtime::Instant;
 
 use super::budget::Transfer;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use protocol::messages::orders::{Fence, FenceReply};
+use protocol::messages::commands::{Fence, FenceReply};
 use protocol::{Chunk, ChunkIndex, Incarnation};
 use runtime::Instant;
 
@@ -17,8 +17,8 @@ use crate::lease::seal::{self, ReplicaReport, SealInput};
 
 /// A restarted witness reads its chunks back before it answers.
 const FENCE_TIME: Duration = Duration::from_secs(10);
-const FIRST_RETRY_TIME: Duration = Duration::from_millis(5);
-const LONGEST_RETRY_TIME: Duration = Duration::from_millis(250);
+const FENCE_BACKOFF_MAX: Duration = Duration::from_millis(250);
+const FENCE_BACKOFF: runtime::Backoff = runtime::Backoff::new(Duration::from_millis(5), FENCE_BACKOFF_MAX);
 
 /// The answers so far, by replica.
 struct Hearing {
@@ -38,7 +38,7 @@ impl Hearing {
 
     /// That a disk is destroyed, or that the lease has run out, is seen only by looking.
     fn next_look(&self, now: Instant) -> Instant {
-        self.wait_ends.filter(|_| self.is_waiting(now)).unwrap_or(now + LONGEST_RETRY_TIME)
+        self.wait_ends.filter(|_| self.is_waiting(now)).unwrap_or(now + FENCE_BACKOFF_MAX)
     }
 
     /// Withdraws what a restarted witness said if it has restarted again, since its disk may now hold more, or
@@ -81,26 +81,24 @@ impl Leader {
         let (fence_reply, given_by) = Default::default();
         let mut hearing = Hearing { fence_reply, given_by, expected, wait_ends: None };
         let run_by = |replica: usize| self.read(|catalog| catalog.incarnation_of(grant.disks[replica]));
-        let mut fences: FuturesUnordered<_> =
-            (0..3).map(|replica| self.fence(grant, replica, Duration::ZERO)).collect();
+        let mut fences: FuturesUnordered<_> = (0..3).map(|replica| self.fence(grant, replica, 0)).collect();
         loop {
             tokio::select! {
                 biased;
-                Some((replica, delay, answer)) = fences.next() => {
+                Some((replica, failures, answer)) = fences.next() => {
                     hearing.expected[replica] = false;
                     if answer.is_some() {
                         (hearing.fence_reply[replica], hearing.given_by[replica]) = (answer, run_by(replica));
                         hearing.wait_ends.get_or_insert(runtime::now() + self.config.seal_delay_max);
                     } else {
-                        let delay = (2 * delay).clamp(FIRST_RETRY_TIME, LONGEST_RETRY_TIME);
-                        fences.push(self.fence(grant, replica, delay));
+                        fences.push(self.fence(grant, replica, failures + 1));
                     }
                 }
                 () = runtime::sleep_until(hearing.next_look(runtime::now())) => {}
             }
             for replica in (0..3).filter(|replica| hearing.withdraw_if_outdated(*replica, run_by(*replica))) {
                 runtime::cover("a witness that restarts again is asked again");
-                fences.push(self.fence(grant, replica, Duration::ZERO));
+                fences.push(self.fence(grant, replica, 0));
             }
             if self.try_to_seal(grant, &hearing, runs_out).await {
                 return;
@@ -146,15 +144,10 @@ impl Leader {
         Some(())
     }
 
-    /// Asks one replica for its testimony, after a delay that is handed back for the next try to double.
-    async fn fence(
-        &self,
-        grant: &Grant,
-        replica: usize,
-        delay: Duration,
-    ) -> (usize, Duration, Option<FenceReply>) {
-        if !delay.is_zero() {
-            runtime::sleep(delay).await;
+    /// Fences one replica, after backing off for its `failures` in a row, which are handed back with its report.
+    async fn fence(&self, grant: &Grant, replica: usize, failures: u32) -> (usize, u32, Option<FenceReply>) {
+        if failures > 0 {
+            runtime::sleep(FENCE_BACKOFF.delay(failures - 1)).await;
         }
         let (lease, named) = (&grant.lease, &grant.lease.replicas[replica]);
         let (log_position, holder) =
@@ -162,7 +155,7 @@ impl Leader {
         let order = Fence { log_position, lease: lease.id, replica: named.clone(), from: lease.unrecorded };
         // The disk may have moved to another address since.
         let addr = holder.map_or_else(|| named.addr.clone(), |holder| holder.addr);
-        (replica, delay, self.fences.call(&addr, &order, FENCE_TIME).await.ok())
+        (replica, failures, self.fences.call(&addr, &order, FENCE_TIME).await.ok())
     }
 
     /// A renewal counts from when the primary asked, which is before we last heard from it, and no heartbeat reply renews

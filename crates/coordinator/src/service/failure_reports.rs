@@ -52,7 +52,8 @@ impl Complaints {
 
     pub fn notify_timeout(&self, file: FileId, now: Instant, config: &Config) -> Duration {
         let strikes = self.by_file.get(&file).map_or(0, |history| history.lateness.strikes(now, config));
-        config.notify_timeout * (1 << strikes.saturating_sub(1).min(3))
+        runtime::Backoff::new(config.notify_timeout, config.notify_timeout * 8)
+            .delay(strikes.saturating_sub(1))
     }
 
     /// Whether the file's back-off is over, or has lasted for `at_most`.

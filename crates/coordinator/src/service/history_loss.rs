@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use protocol::messages::recovery::{AcceptLoss, AskLoss, Loss};
+use protocol::messages::recovery::{AcceptLoss, GetLoss, Loss};
 use protocol::{Addr, LogPosition, Refusal};
 use runtime::Instant;
 
@@ -81,7 +81,7 @@ impl Leader {
         alarm.as_ref().map_or(Ok(()), |alarm| Err(alarm.refusal()))
     }
 
-    pub async fn ask_loss(self: Arc<Self>, AskLoss: AskLoss) -> Result<Option<Loss>, Refusal> {
+    pub async fn ask_loss(self: Arc<Self>, GetLoss: GetLoss) -> Result<Option<Loss>, Refusal> {
         self.leadership.confirm().await?;
         Ok(self.loss())
     }

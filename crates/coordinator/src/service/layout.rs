@@ -37,16 +37,16 @@ impl Leader {
         let mut layout = self.layout(&locate)?;
         drop(turn);
         // A reader would find that the primary hasn't heard of the lease. Its steward settles that within a notification.
-        while let LayoutTail::Open(lease) = &layout.beyond
+        while let LayoutTail::Open(lease) = &layout.tail
             && !self.is_announced(lease.id)
         {
             let news = self.news.next(locate.file);
             layout = self.layout(&locate)?;
-            if matches!(&layout.beyond, LayoutTail::Open(lease) if !self.is_announced(lease.id)) {
+            if matches!(&layout.tail, LayoutTail::Open(lease) if !self.is_announced(lease.id)) {
                 runtime::timeout(LONG_POLL, news).await.map_err(|_| Refusal::InDoubt)?;
             }
         }
-        if let LayoutTail::Unsealed { lease, verified, .. } = &mut layout.beyond
+        if let LayoutTail::Unsealed { lease, verified, .. } = &mut layout.tail
             && let Some(ward) = self.wards.lock().get(lease)
         {
             verified.extend(ward.verified.iter().filter(|chunk| chunk.handle.index >= locate.from).cloned());

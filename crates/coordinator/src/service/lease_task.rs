@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use protocol::messages::admin::Reason;
-use protocol::messages::orders::NotifyLease;
+use protocol::messages::commands::NotifyLease;
 use protocol::{Incarnation, Lease, LeaseId, ReplicaSlot};
 
 use super::{HandOverCause, Leader, Ward};

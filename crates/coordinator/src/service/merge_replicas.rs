@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::messages::orders::ExamineRest;
+use protocol::messages::commands::ExamineRest;
 use protocol::{ChunkDigest, Handle, Refusal};
 use rpc::CallError;
 

@@ -34,7 +34,7 @@ use std::time::SystemTime;
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
 use protocol::messages::heartbeat::Progress;
-use protocol::messages::members::WhoLeads;
+use protocol::messages::members::FindLeader;
 use protocol::{Addr, Chunk, ClusterId, FileId, LeaderEpoch, LeaseId, Refusal, Secret};
 use rpc::{Identity, Pool};
 use runtime::Instant;
@@ -176,7 +176,7 @@ impl Leader {
         self.identity.cluster().expect("only a member of a cluster leads")
     }
 
-    pub async fn who_leads(self: Arc<Self>, WhoLeads: WhoLeads) -> Result<Addr, Refusal> {
+    pub async fn who_leads(self: Arc<Self>, FindLeader: FindLeader) -> Result<Addr, Refusal> {
         self.leadership.confirm().await.map(|()| self.addr.clone())
     }
 

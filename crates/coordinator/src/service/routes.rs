@@ -9,7 +9,7 @@ use protocol::messages::members::CountServerCalls;
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::stats::CoordinatorStats;
 use protocol::{Access, Addr, Authorization, Principal, Refusal, Request, TokenId};
-use rpc::{Guard, Identity, Router};
+use rpc::{Authorizer, Identity, Router};
 
 use super::Leader;
 use super::relay::Relay;
@@ -193,7 +193,7 @@ impl CoordinatorService {
     }
 }
 
-impl Guard for CoordinatorService {
+impl Authorizer for CoordinatorService {
     fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal> {
         let Authorization::Token(key) = authorization else {
             return Err(Refusal::Unauthenticated("a coordinator takes tokens, not passes".to_owned()));

@@ -8,7 +8,7 @@ use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
 use protocol::messages::heartbeat::DiskReport;
 use protocol::messages::housekeeping::ReplicationStats;
 use protocol::messages::members::{Condition, Member};
-use protocol::messages::traffic::{AskTraffic, Traffic};
+use protocol::messages::traffic::{GetTraffic, Traffic};
 
 use super::Leader;
 use super::alarms::{Alarms, first_few};
@@ -20,7 +20,7 @@ use crate::servers::ServerRegistry;
 const BUSIEST_SHOWN: usize = 6;
 
 impl Leader {
-    pub async fn traffic(self: Arc<Self>, AskTraffic: AskTraffic) -> Result<Traffic, Refusal> {
+    pub async fn traffic(self: Arc<Self>, GetTraffic: GetTraffic) -> Result<Traffic, Refusal> {
         let samples = self.traffic_history.lock().samples(self.elected, self.began.elapsed());
         let busiest = self.traffic_history.lock().busiest(self.began.elapsed());
         self.read(|catalog| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
-    AskFileToken, CreateToken, GetWriterId, GrantedFileToken, ListTokens, RevokeToken, RotateSigningKey,
+    CreateToken, GetFileToken, GetWriterId, GrantedFileToken, ListTokens, RevokeToken, RotateSigningKey,
     TokenInfo,
 };
 use protocol::{Access, Refusal, Secret, TokenId, WriterId};
@@ -40,14 +40,14 @@ impl Leader {
     /// It confirms first, so no file token is made for a token whose revocation has been acknowledged.
     pub async fn grant_file_token(
         self: Arc<Self>,
-        AskFileToken { token, file }: AskFileToken,
+        GetFileToken { token, file }: GetFileToken,
     ) -> Result<GrantedFileToken, Refusal> {
         self.check_secured()?;
         self.confirm().await?;
-        let lasts = self.config.file_token_lifetime;
+        let lifetime = self.config.file_token_lifetime;
         let file_token =
-            self.read(|catalog| catalog.file_token(&token, file, runtime::wall_time(), lasts))?;
-        Ok(GrantedFileToken { file_token, lasts })
+            self.read(|catalog| catalog.file_token(&token, file, runtime::wall_time(), lifetime))?;
+        Ok(GrantedFileToken { file_token, lifetime })
     }
 
     /// The key never changes, so there is no need to confirm.

@@ -46,7 +46,7 @@ fn progress_records_each_finished_chunk_once_and_keeps_the_limit_ahead() {
     let layout = log.locate(file, 0);
     assert_eq!(indices(&layout), [0, 1, 2]);
     assert!(layout.chunks.iter().all(|chunk| chunk.version == lease.version && chunk.holders.len() == 3));
-    let LayoutTail::Open(open) = layout.beyond else { panic!("{layout:?}") };
+    let LayoutTail::Open(open) = layout.tail else { panic!("{layout:?}") };
     assert_eq!((open.unrecorded, open.limit), (ChunkIndex(3), ChunkIndex(3 + CHUNK_ALLOWANCE)));
     let info = log.stat(&path("/file")).unwrap().file.unwrap();
     assert_eq!((info.end, info.chunks, info.records, info.open), (Offset(3100), 4, 4, true));
@@ -79,7 +79,7 @@ fn a_release_finishes_every_chunk_and_starts_the_next_lease_at_the_next() {
 
     let layout = log.locate(file, 0);
     assert!(layout.chunks.iter().all(|chunk| chunk.version == lease.version && !chunk.provisional));
-    assert!(matches!(layout.beyond, LayoutTail::Open(next) if next.first == ChunkIndex(3)));
+    assert!(matches!(layout.tail, LayoutTail::Open(next) if next.first == ChunkIndex(3)));
     assert_eq!(log.assignments(Incarnation(0)), []);
     assert_eq!(log.failover_count(), 0);
 }
@@ -96,7 +96,7 @@ fn a_failover_from_end_to_next_lease() {
     assert_eq!(log.assignments(Incarnation(1))[0].phase, Phase::Ending);
     let layout = log.locate(file, 0);
     assert_eq!((indices(&layout), layout.version), (vec![0], lease.version));
-    assert!(matches!(layout.beyond, LayoutTail::Unsealed { .. }));
+    assert!(matches!(layout.tail, LayoutTail::Unsealed { .. }));
 
     assert!(log.apply(seal(lease, 1, 1200, 2000, None)).is_err(), "sealed below a reported commit mark");
     log.apply(seal(lease, 1, 2100, 3400, Some(terms([3, 2, 1])))).unwrap();
@@ -105,7 +105,7 @@ fn a_failover_from_end_to_next_lease() {
         layout.chunks.iter().map(|it| (it.version.0, it.holders.len(), it.provisional)).collect();
     assert_eq!(chunks, [(1, 3, false), (1, 3, false), (2, 2, true), (2, 2, true)]);
     assert!(
-        matches!(layout.beyond, LayoutTail::Open(next) if (next.id.version, next.first) == (Version(3), ChunkIndex(4)))
+        matches!(layout.tail, LayoutTail::Open(next) if (next.id.version, next.first) == (Version(3), ChunkIndex(4)))
     );
     assert_eq!(log.table().short_of_holders().len(), 2);
     assert!(log.failovers().next().unwrap().sealed_after.is_some());
@@ -122,7 +122,7 @@ fn a_skipped_lease_holds_readers_back_but_not_writers() {
     assert_eq!(log.lease(next).unwrap().lease.first, ChunkIndex(limit));
     log.report(progress(next, limit, u64::from(limit + 1) * CHUNK));
     assert_eq!(indices(&log.locate(file, 0)), [0]);
-    assert!(matches!(log.locate(file, 2).beyond, LayoutTail::Unsealed { lease, .. } if lease == stuck));
+    assert!(matches!(log.locate(file, 2).tail, LayoutTail::Unsealed { lease, .. } if lease == stuck));
     assert_eq!(indices(&log.locate(file, limit)), [limit]);
 
     log.apply(seal(stuck, 1, 1200, 1300, Some(terms([1, 2, 3])))).unwrap();
@@ -135,6 +135,6 @@ fn a_long_file_is_located_a_piece_at_a_time() {
     let (mut log, file, lease) = leased_file();
     log.apply(Command::Release { progress: progress(lease, 0, 300 * CHUNK), next: None }).unwrap();
     let piece = |from| log.layout(&Locate { file, from: ChunkIndex(from), limit: 100 }, |_| true).unwrap();
-    assert_eq!((indices(&piece(100)), piece(100).beyond), ((100..200).collect(), LayoutTail::More));
-    assert_eq!(piece(200).beyond, LayoutTail::End { next: ChunkIndex(300) });
+    assert_eq!((indices(&piece(100)), piece(100).tail), ((100..200).collect(), LayoutTail::More));
+    assert_eq!(piece(200).tail, LayoutTail::End { next: ChunkIndex(300) });
 }

@@ -212,7 +212,7 @@ fn no_token_is_made_while_ten_thousand_revocations_are_in_every_heartbeats_reply
             name: String::new(),
             rights,
             scope: path("/"),
-            lasts: None,
+            lifetime: None,
         })
     };
     let mut log = Log::new(0, 1);

@@ -79,8 +79,8 @@ fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         }
         21 => {
             let (id, secret, scope) = (TokenId(a % 8), Secret::draw(|| b).fingerprint(), path(&name(a)));
-            let (name, rights, lasts) = (name(b), Rights::READ, None);
-            log.apply(Command::CreateToken(CreateToken { id, secret, name, rights, scope, lasts }))
+            let (name, rights, lifetime) = (name(b), Rights::READ, None);
+            log.apply(Command::CreateToken(CreateToken { id, secret, name, rights, scope, lifetime }))
         }
         22 => log.apply(Command::RevokeToken(TokenId(a % 8))),
         23 => log.apply(Command::SetSigningKey(Secret::draw(|| a))),

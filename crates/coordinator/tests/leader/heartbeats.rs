@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Progress};
 use protocol::messages::housekeeping::{AskRepair, ListServers};
-use protocol::messages::traffic::{AppendTally, AskTraffic, LATENCY_BUCKETS, RecentAppends};
+use protocol::messages::traffic::{AppendTally, GetTraffic, LATENCY_BUCKETS, RecentAppends};
 use protocol::{ChunkIndex, Lease, Offset, ReplicaSlot};
 
 use crate::cluster::scripted;
@@ -52,7 +52,7 @@ fn no_figure_in_a_heartbeat_stops_the_leader() {
                     }
                     runtime::sleep(Duration::from_millis(50)).await;
                 }
-                client.call(&AskTraffic).await.unwrap();
+                client.call(&GetTraffic).await.unwrap();
                 client.call(&ListServers).await.unwrap();
                 client.call(&AskRepair).await.unwrap();
             }

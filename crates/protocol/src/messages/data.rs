@@ -94,7 +94,7 @@ pub struct Tail {
 impl Request for Tail {
     type Reply = CommitMark;
     const METHOD: u16 = 302;
-    const HOLD: std::time::Duration = LONG_POLL;
+    const MAX_WAIT: std::time::Duration = LONG_POLL;
     // It declares no bytes: set aside for the whole of a long poll, they would let a few idle files block a connection.
     const IS_READ_ONLY: bool = true;
 

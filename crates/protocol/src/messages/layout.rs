@@ -47,7 +47,7 @@ pub struct Layout {
     pub trimmed_to: Offset,
     /// In order. An index that is skipped holds nothing, and never will.
     pub chunks: Vec<Chunk>,
-    pub beyond: LayoutTail,
+    pub tail: LayoutTail,
 }
 
 /// What comes after the chunks of a [`Layout`].

@@ -11,13 +11,13 @@ requests! {
     801: AddMember => (), |_| Admin, held Duration::from_secs(5);
     802: RemoveMember => (), |_| Admin, held Duration::from_secs(5);
     803: ForgetMember => (), |_| Operator, held Duration::from_secs(2);
-    804: WhoLeads => Addr, |_| Anyone;
+    804: FindLeader => Addr, |_| Anyone;
     806: CountServerCalls => u64, |_| Coordinator;
 }
 
 /// Anyone may ask. A leader that its quorum confirms gives its own address, and other members refuse with a hint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WhoLeads;
+pub struct FindLeader;
 
 /// How many calls for the leader have come to a member from chunkservers since it started. A leader asks the other
 /// members this, to learn whether servers reach them and not it.

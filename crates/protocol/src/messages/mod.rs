@@ -7,7 +7,7 @@
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
-//! | [`orders`] | coordinator | chunkserver | 600… |
+//! | [`commands`] | coordinator | chunkserver | 600… |
 //! | [`admin`] | operator | coordinator | 700… |
 //! | [`traffic`] | operator | coordinator | 701 |
 //! | [`recovery`] | operator | coordinator | 702… |
@@ -24,7 +24,7 @@ macro_rules! requests {
         impl $crate::Request for $request {
             type Reply = $reply;
             const METHOD: u16 = $method;
-            $(const HOLD: std::time::Duration = $hold;)?
+            $(const MAX_WAIT: std::time::Duration = $hold;)?
 
             fn access(&self) -> $crate::Access<'_> {
                 use $crate::Access::*;
@@ -49,13 +49,13 @@ macro_rules! requests {
 }
 
 pub mod admin;
+pub mod commands;
 pub mod data;
 pub mod heartbeat;
 pub mod housekeeping;
 pub mod layout;
 pub mod members;
 pub mod namespace;
-pub mod orders;
 pub mod quotas;
 pub mod recovery;
 pub mod relay;
@@ -89,7 +89,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     layout::visit(visitor);
     members::visit(visitor);
     namespace::visit(visitor);
-    orders::visit(visitor);
+    commands::visit(visitor);
     quotas::visit(visitor);
     recovery::visit(visitor);
     replication::visit(visitor);

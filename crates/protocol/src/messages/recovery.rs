@@ -10,7 +10,7 @@ use crate::{Addr, LogIndex, Nonce};
 requests! {
     702: BeginBackup => CatalogInfo, |_| Operator;
     703: ReadBackup => Option<Bytes>, |_| Operator, held Duration::from_secs(5);
-    704: AskLoss => Option<Loss>, |_| Observer;
+    704: GetLoss => Option<Loss>, |_| Observer;
     705: AcceptLoss => (), |_| Operator, held Duration::from_secs(15);
 }
 
@@ -38,7 +38,7 @@ pub struct ReadBackup {
 
 /// The answer is `None` unless the leader has stopped for lost history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AskLoss;
+pub struct GetLoss;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {

@@ -34,7 +34,7 @@ pub fn can_be_relayed<R: Request>(request: &R) -> bool {
 impl<R: Request> Request for Relayed<R> {
     type Reply = R::Reply;
     const METHOD: u16 = 10_000 + R::METHOD;
-    const HOLD: Duration = R::HOLD;
+    const MAX_WAIT: Duration = R::MAX_WAIT;
     const IS_READ_ONLY: bool = R::IS_READ_ONLY;
 
     fn access(&self) -> Access<'_> {

@@ -10,7 +10,7 @@ requests! {
     760: CreateToken => (), |_| Admin;
     761: RevokeToken => (), |_| Admin;
     762: ListTokens => Vec<TokenInfo>, |_| Admin, reads super::REPORT_BYTES;
-    763: AskFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file);
+    763: GetFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file);
     764: RotateSigningKey => (), |_| Admin;
     770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file);
 }
@@ -24,7 +24,7 @@ pub struct CreateToken {
     pub rights: Rights,
     pub scope: FilePath,
     /// `None` is until it is revoked.
-    pub lasts: Option<Duration>,
+    pub lifetime: Option<Duration>,
 }
 
 /// It is no error if the token is revoked already.
@@ -49,7 +49,7 @@ pub struct TokenInfo {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AskFileToken {
+pub struct GetFileToken {
     pub token: TokenKey,
     pub file: FileId,
 }
@@ -58,7 +58,7 @@ pub struct AskFileToken {
 pub struct GrantedFileToken {
     pub file_token: FileToken,
     /// Unless its token expires or is revoked first.
-    pub lasts: Duration,
+    pub lifetime: Duration,
 }
 
 /// Replaces the key that signs passes, so that a stolen copy of the catalog can no longer forge them. Clients find

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::FileId;
 
 requests! {
-    701: AskTraffic => Traffic, |_| Observer, reads super::REPORT_BYTES;
+    701: GetTraffic => Traffic, |_| Observer, reads super::REPORT_BYTES;
 }
 
 const fn micros(count: u64) -> Duration {
@@ -55,7 +55,7 @@ pub struct RecentAppends {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AskTraffic;
+pub struct GetTraffic;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {

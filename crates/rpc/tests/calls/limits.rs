@@ -12,7 +12,9 @@ use protocol::wire::{Envelope, MAX_CLIENT_MESSAGE_BYTES};
 use protocol::{Addr, FileId, LeaseId, Offset, Refusal, Role, Version};
 use runtime::Task;
 use runtime::net::Stream;
-use tallyfs_rpc::{Call, CallError, Connection, Credentials, Identity, Limits, Router, Shield, serve};
+use tallyfs_rpc::{
+    Call, CallError, Connection, Credentials, Identity, Limits, Router, TransportSecurity, serve,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::node::{A_WHILE, Echo, TIMEOUT, encode, greet};
@@ -23,7 +25,7 @@ const OPENING: [u8; 4] = [22; 4];
 /// Lets everyone in, as callers with no certificate.
 struct NoCertificates;
 
-impl Shield for NoCertificates {
+impl TransportSecurity for NoCertificates {
     fn connect(&self, _: Stream, _: Role) -> BoxFuture<'_, io::Result<Stream>> {
         unreachable!("it only answers")
     }
@@ -44,13 +46,13 @@ async fn start(limits: Limits, secured: bool) -> (Addr, Arc<AtomicUsize>, Task) 
     router.transfer_as(&calls, async |_, _: Tail, _, call: Call| {
         Ok((CommitMark(Offset(0)), call.try_charge(MIB).map_or(Bytes::new(), |_| vec![0; MIB].into())))
     });
-    router.visits(async |mut visit| {
+    router.http(async |mut connection| {
         let mut word = [0; 5];
-        if visit.stream.reader.read_exact(&mut word).await.is_ok() {
-            _ = visit.stream.writer.write_all(&word).await;
+        if connection.stream.reader.read_exact(&mut word).await.is_ok() {
+            _ = connection.stream.writer.write_all(&word).await;
         }
     });
-    let credentials = secured.then(|| Credentials { shield: Arc::new(NoCertificates), token: None });
+    let credentials = secured.then(|| Credentials { transport: Arc::new(NoCertificates), token: None });
     let listener = runtime::net::listen("node:0").await.unwrap();
     (
         listener.addr().into(),
@@ -101,7 +103,7 @@ fn clients_beyond_the_limit_are_refused_until_one_leaves() {
 #[test]
 fn silent_strangers_make_way_for_a_client_and_never_put_one_out() {
     simulated(async {
-        let (addr, _, _serving) = start(Limits { strangers: 2, ..Limits::default() }, false).await;
+        let (addr, _, _serving) = start(Limits { unauthenticated: 2, ..Limits::default() }, false).await;
         let early = Connection::open(addr.clone(), Identity::client());
         assert_eq!(early.call(&Echo(0), TIMEOUT).await, Ok(0));
         let mut oldest = runtime::net::connect(&addr).await.unwrap();

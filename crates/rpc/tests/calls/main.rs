@@ -18,8 +18,7 @@ macro_rules! on_both_networks {
 
 mod failures;
 mod flow;
-mod leader;
+mod handshake;
 mod limits;
 mod node;
 mod shares;
-mod strangers;

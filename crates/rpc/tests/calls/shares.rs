@@ -323,7 +323,7 @@ fn one_principal_can_have_all_the_connections_only_until_another_wants_some() {
 
 #[test]
 fn silent_sockets_delay_nobody_and_put_out_only_each_other() {
-    with_node(Limits { strangers: 10, ..Limits::default() }, async |world, _| {
+    with_node(Limits { unauthenticated: 10, ..Limits::default() }, async |world, _| {
         let mut slow = runtime::net::connect(NODE).await.unwrap();
         let dialling = async { join_all((0..100).map(|_| runtime::net::connect(NODE))).await };
         let _silent = world.machine("elsewhere").run(dialling).await;

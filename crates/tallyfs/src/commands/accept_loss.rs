@@ -1,5 +1,5 @@
 use anyhow::Result;
-use protocol::messages::recovery::{self, AskLoss};
+use protocol::messages::recovery::{self, GetLoss};
 
 use crate::Global;
 use crate::consent::Consent;
@@ -26,7 +26,7 @@ pub struct AcceptLoss {
 impl AcceptLoss {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
-        let Some(loss) = client.call(&AskLoss).await? else {
+        let Some(loss) = client.call(&GetLoss).await? else {
             say!("The coordinators know of no lost history. Nothing was changed.");
             return Ok(());
         };

@@ -53,7 +53,7 @@ impl Token {
                     TokenKey { id: TokenId(runtime::random()), secret: Secret::draw(runtime::random) };
                 let secret = secret.fingerprint();
                 client
-                    .change(&CreateToken { id, secret, name, rights, scope: path.clone(), lasts: expires })
+                    .change(&CreateToken { id, secret, name, rights, scope: path.clone(), lifetime: expires })
                     .await?;
                 say!("Token {id} has {rights} on {path}");
                 let token = protocol::Token { key, authority }.reveal();

@@ -9,14 +9,14 @@ use std::time::Duration;
 use client::{AppendError, Client, Config, Error, ReadOptions};
 use local::{Role as Kind, Shape};
 use protocol::frame::Header;
+use protocol::messages::commands::NotifyLease;
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::Register;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::ListMembers;
 use protocol::messages::namespace::Stat;
-use protocol::messages::orders::NotifyLease;
 use protocol::messages::replication::Confirm;
-use protocol::messages::tokens::{AskFileToken, ListTokens};
+use protocol::messages::tokens::{GetFileToken, ListTokens};
 use protocol::{
     Access, Addr, Authorization, FileToken, Incarnation, Lease, Offset, Refusal, Request, Rights, Role,
     Secret, Sequence, Token, Version, WriterId,
@@ -131,7 +131,7 @@ impl Secured {
     fn file_token(&self, token: &Token, path: &str) -> FileToken {
         let client = self.client(token);
         let file = self.tokio.block_on(client.open(path, false)).unwrap().file;
-        self.tokio.block_on(client.call(&AskFileToken { token: token.key, file })).unwrap().file_token
+        self.tokio.block_on(client.call(&GetFileToken { token: token.key, file })).unwrap().file_token
     }
 }
 

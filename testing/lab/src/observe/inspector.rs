@@ -77,7 +77,7 @@ impl Inspector {
             let (_, opened) =
                 self.ask(&Open { path: path.parse()?, create: None }, TARGETING_TIMEOUT).await?;
             let locate = Locate { file: opened.file, from: ChunkIndex(u32::MAX), limit: 1 };
-            anyhow::Ok(self.ask(&locate, TARGETING_TIMEOUT).await?.1.beyond)
+            anyhow::Ok(self.ask(&locate, TARGETING_TIMEOUT).await?.1.tail)
         };
         let fresh = fresh.await;
         let mut leases = self.leases.lock();
@@ -140,7 +140,7 @@ impl Inspector {
             let layout = self.ask(&Locate { file, from, limit: u32::MAX }, limit).await?.1;
             from = layout.chunks.last().map_or(from, |chunk| chunk.handle.index + 1);
             placement.chunks.extend(layout.chunks.into_iter().map(|chunk| (chunk.handle.index, chunk)));
-            match layout.beyond {
+            match layout.tail {
                 LayoutTail::More => continue,
                 LayoutTail::Open(lease) => placement.open = Some(lease),
                 LayoutTail::Unsealed { .. } => placement.unsealed = Some(from),

@@ -8,14 +8,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use coordinator_client::CoordinatorClient;
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply, Register};
-use protocol::messages::orders::{
+use protocol::messages::commands::{
     Adopt, Audit, Discard, Fence, FenceReply, MakeCopy, NotifyLease, Pace, Scrub, Scrubbed,
 };
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply, Register};
 use protocol::{Addr, ChunkIndex, ChunkSize, DiskId, Handle, Incarnation, LogPosition, Offset, Refusal};
-use rpc::{CallError, Coordinators, Identity, Router};
+use rpc::{CallError, Identity, Router};
 use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
@@ -58,7 +59,7 @@ pub fn serve(options: &str) -> Result<()> {
                     rack: number % options.racks,
                     disk: DiskId(FIRST_DISK + number as u64),
                     incarnation: Incarnation(runtime::random()),
-                    coordinators: Coordinators::new(options.cluster.clone(), identity.clone()),
+                    coordinators: CoordinatorClient::new(options.cluster.clone(), identity.clone()),
                     manifest: manifest.clone(),
                     chunk_size: OnceLock::new(),
                     log_position: Mutex::default(),
@@ -76,7 +77,7 @@ struct FakeChunkserver {
     rack: usize,
     disk: DiskId,
     incarnation: Incarnation,
-    coordinators: Coordinators,
+    coordinators: CoordinatorClient,
     manifest: Arc<Manifest>,
     chunk_size: OnceLock<ChunkSize>,
     log_position: Mutex<Option<LogPosition>>,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use client::{Client, Error};
 use futures::future::join_all;
 use protocol::messages::layout::AwaitLease;
-use protocol::messages::tokens::AskFileToken;
+use protocol::messages::tokens::GetFileToken;
 use protocol::{Addr, Authorization, FileId, Lease, Rights, Role, TokenKey, Version};
 
 pub use self::attacks::Attack;
@@ -93,7 +93,7 @@ impl Attacker {
     async fn to_chunkserver(&self, access: &Access, addr: &Addr, file: FileId) -> Result<Socket, Error> {
         let authorization = match access.token {
             Some(token) => Some(Authorization::FileToken(
-                access.client.call(&AskFileToken { token, file }).await?.file_token,
+                access.client.call(&GetFileToken { token, file }).await?.file_token,
             )),
             None => None,
         };

@@ -29,7 +29,7 @@ impl Socket {
         let mut stream = net::connect(addr).await.map_err(broken)?;
         if authorization.is_some() {
             stream =
-                security::credentials(None, None).shield.connect(stream, callee).await.map_err(broken)?;
+                security::credentials(None, None).transport.connect(stream, callee).await.map_err(broken)?;
         }
         let Stream { reader, mut writer } = stream;
         writer.write_all(&Hello { cluster: None }.encode()).await.map_err(broken)?;

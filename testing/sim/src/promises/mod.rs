@@ -29,10 +29,10 @@ use std::collections::BTreeMap;
 
 use protocol::Offset;
 use protocol::frame::Header;
+use protocol::messages::commands::{Adopt, Discard};
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::messages::layout::Locate;
-use protocol::messages::orders::{Adopt, Discard};
 use protocol::messages::relay::Relayed;
 use protocol::messages::replication::Replicate;
 

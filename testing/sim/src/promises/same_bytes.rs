@@ -1,9 +1,9 @@
 //! "Every reader of a chunk sees the same bytes for acknowledged regions, and replicas with a stale version are
 //! never served."
 
+use protocol::messages::commands::Adopt;
 use protocol::messages::data::Read;
 use protocol::messages::layout::{Layout, LayoutTail, Locate};
-use protocol::messages::orders::Adopt;
 use protocol::{FileId, LeaseId, Offset};
 
 use crate::Cluster;
@@ -77,7 +77,7 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
             *newest = (chunk.version, now);
         }
     }
-    if let LayoutTail::End { next } = layout.beyond {
+    if let LayoutTail::End { next } = layout.tail {
         let (said, end) = (cluster.chunk_size().start_of(next), file.frontier_before(exchange.asked_at).end);
         require!(
             said >= end,
@@ -85,7 +85,7 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
             locate.file
         );
     }
-    if matches!(layout.beyond, LayoutTail::Unsealed { .. })
+    if matches!(layout.tail, LayoutTail::Unsealed { .. })
         || layout.chunks.iter().any(|chunk| chunk.provisional)
     {
         file.last_doubt = Some(now);

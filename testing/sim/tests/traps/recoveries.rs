@@ -1,7 +1,7 @@
 //! States that the cluster was once stuck in. The calm fails if it doesn't get out of them by itself.
 
+use protocol::messages::commands::{Adopt, MakeCopy, Pace};
 use protocol::messages::housekeeping::ListServers;
-use protocol::messages::orders::{Adopt, MakeCopy, Pace};
 use protocol::{LeaderEpoch, LogIndex, LogPosition};
 use sim_runtime::Hang;
 
@@ -74,7 +74,7 @@ fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each
                 let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
                 let (handle, version, digest) = (chunk.handle, chunk.version, chunk.digest);
                 let adopt = Adopt { log_position, disk: fourth.disks[0].disk, handle, version, digest };
-                let order = MakeCopy { adopt, sources: chunk.holders, pace: Pace::FLAT_OUT };
+                let order = MakeCopy { adopt, sources: chunk.holders, pace: Pace::UNTHROTTLED };
                 client.call_server(&fourth.addr, &order, 5 * SECOND).await.unwrap();
             }
         }

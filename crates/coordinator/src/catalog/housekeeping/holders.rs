@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::messages::orders::{Discard, DiscardMode};
+use protocol::messages::commands::{Discard, DiscardMode};
 use protocol::{Handle, Incarnation, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 

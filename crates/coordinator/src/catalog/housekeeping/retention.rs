@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use protocol::frame::HEADER_BYTES;
+use protocol::messages::commands::DiscardMode;
 use protocol::messages::housekeeping::{Keep, Retention};
-use protocol::messages::orders::DiscardMode;
 use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, Handle, Refusal};
 
 use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};

@@ -8,7 +8,7 @@ use protocol::messages::data::{
     Append, Check, MAX_APPEND_BYTES, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail,
 };
 use protocol::messages::layout::{AwaitLease, CannotReach, Locate, Watch};
-use protocol::messages::members::WhoLeads;
+use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::{List, MakeDirectory, Open, Rename, Stat};
 use protocol::{Addr, Lease, Nonce, Offset, Request, Sequence, Version, WriterId};
 use rand::RngExt;
@@ -63,7 +63,7 @@ impl Attacker {
     }
 
     async fn open_to_leader(&self) -> Result<RawConnection<'_>> {
-        self.open(&self.client.call(&WhoLeads).await?).await
+        self.open(&self.client.call(&FindLeader).await?).await
     }
 
     fn directory(&self, name: impl std::fmt::Display) -> String {
@@ -115,10 +115,10 @@ impl Attacker {
 
     /// Calls a follower as if it couldn't reach the leader.
     async fn pester_a_follower(&self) -> Result<()> {
-        let leader = self.client.call(&WhoLeads).await?;
+        let leader = self.client.call(&FindLeader).await?;
         let follower = self.context.options.cluster.iter().find(|member| **member != leader);
         let mut connection = self.open(follower.context("there is no follower")?).await?;
-        while !connection.call_as::<WhoLeads>(&WhoLeads).await? {
+        while !connection.call_as::<FindLeader>(&FindLeader).await? {
             for _ in 0..20 {
                 connection.call_as::<Stat>(&"/").await?;
             }

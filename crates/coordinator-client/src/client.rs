@@ -9,12 +9,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use protocol::messages::layout::AwaitLease;
-use protocol::messages::members::WhoLeads;
+use protocol::messages::members::FindLeader;
 use protocol::messages::relay::{Hop, Relayed, can_be_relayed};
 use protocol::{Access, Addr, Refusal, Request};
-use runtime::Instant;
-
-use crate::{CallError, Connection, Identity, Pending, Pool};
+use rpc::{CallError, Connection, Identity, Pending, Pool};
+use runtime::{Backoff, Instant};
 
 /// How long a first try may take. Each one that runs out gives the next longer, in case the leader is just slow.
 const FIRST_TRY_TIME: Duration = Duration::from_secs(1);
@@ -22,10 +21,9 @@ const FIRST_TRY_TIME: Duration = Duration::from_secs(1);
 const DOUBT_TIME: Duration = Duration::from_millis(400);
 /// How long a leader that is out of reach has to answer a probe, before another is sent.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const SHORTEST_BACKOFF: Duration = Duration::from_millis(10);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(150);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(150));
 
-pub struct Coordinators {
+pub struct CoordinatorClient {
     identity: Identity,
     pool: Pool,
     members: Mutex<Members>,
@@ -45,7 +43,7 @@ struct Members {
 struct Detour {
     follower: Addr,
     leader: Addr,
-    probe: Pending<WhoLeads>,
+    probe: Pending<FindLeader>,
     probed: Instant,
 }
 
@@ -66,7 +64,7 @@ impl Members {
     }
 }
 
-impl Coordinators {
+impl CoordinatorClient {
     /// Any one live member among `seeds` is enough to find the rest.
     pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
         assert!(!seeds.is_empty(), "a cluster has at least one coordinator");
@@ -85,7 +83,8 @@ impl Coordinators {
     /// answered but didn't lead, then a member out of reach.
     pub async fn call<R: Request>(&self, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
         let deadline = runtime::now() + timeout;
-        let (mut try_time, mut backoff) = (FIRST_TRY_TIME, SHORTEST_BACKOFF);
+        let mut try_time = FIRST_TRY_TIME;
+        let mut backoffs = 0;
         let mut most_telling: Option<CallError> = None;
         let (mut followed_hint, mut is_in_overtime) = (false, false);
         loop {
@@ -133,8 +132,8 @@ impl Coordinators {
             // Two members can each name the other for a moment, so only every other hint skips the wait.
             followed_hint = hinted && !followed_hint;
             if !followed_hint {
-                runtime::sleep(runtime::jitter(backoff)).await;
-                backoff = LONGEST_BACKOFF.min(backoff * 2);
+                runtime::sleep(runtime::jitter(RETRY_BACKOFF.delay(backoffs))).await;
+                backoffs += 1;
             }
         }
     }
@@ -158,8 +157,8 @@ impl Coordinators {
     }
 
     /// On a connection of its own, which goes with it, so that no call is lost with an overdue probe.
-    fn probe(&self, leader: &Addr) -> Pending<WhoLeads> {
-        Connection::open(leader.clone(), self.identity.clone()).send(&WhoLeads, &[])
+    fn probe(&self, leader: &Addr) -> Pending<FindLeader> {
+        Connection::open(leader.clone(), self.identity.clone()).send(&FindLeader, &[])
     }
 
     /// Takes a detour when a member names a leader that has just failed to answer, and drops one that fails.
@@ -198,7 +197,7 @@ impl Coordinators {
             Access::Chunkserver => DOUBT_TIME / 4,
             // Appends are stalled for as long as this long poll lasts. Others may be held with nothing wrong.
             _ if R::METHOD == AwaitLease::METHOD => DOUBT_TIME,
-            _ => R::HOLD + DOUBT_TIME,
+            _ => R::MAX_WAIT + DOUBT_TIME,
         };
         let connection = self.pool.get(addr);
         if let Some(leader) = relay_to {
@@ -225,7 +224,8 @@ impl Coordinators {
         let mut asked = self.any_member_but(silent.addr());
         while let Some(member) = asked.filter(|_| !silent.is_closed()) {
             let began = runtime::now();
-            let answer = runtime::timeout(DOUBT_TIME / 2, self.pool.get(&member).send(&WhoLeads, &[])).await;
+            let answer =
+                runtime::timeout(DOUBT_TIME / 2, self.pool.get(&member).send(&FindLeader, &[])).await;
             asked = match answer {
                 // By any other name, it might be the silent one itself.
                 Ok(Ok((leader, _))) if leader == member => {
@@ -237,7 +237,7 @@ impl Coordinators {
                 Ok(Err(CallError::Refused(Refusal::NotLeader { leader: Some(leader), .. })))
                     if leader != *silent.addr() =>
                 {
-                    runtime::sleep(SHORTEST_BACKOFF).await;
+                    runtime::sleep(RETRY_BACKOFF.delay(0)).await;
                     Some(leader)
                 }
                 _ => {

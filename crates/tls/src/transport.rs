@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use protocol::{Fingerprint, Role, Token};
-use rpc::{Credentials, Shield};
+use rpc::{Credentials, TransportSecurity};
 use runtime::net::Stream;
 use rustls::client::{Resumption, WantsClientCert};
 use rustls::crypto::CryptoProvider;
@@ -34,7 +34,7 @@ pub struct Tls {
 /// The credentials of a client, which has only its token.
 pub fn for_token(token: &Token) -> Credentials {
     let calling = trusting(token.authority).with_no_client_auth();
-    Credentials { shield: Arc::new(Tls::new(calling, None)), token: Some(token.key) }
+    Credentials { transport: Arc::new(Tls::new(calling, None)), token: Some(token.key) }
 }
 
 /// A caller's first choice is taken, and AES-128 is the quickest.
@@ -67,7 +67,7 @@ impl Tls {
     }
 }
 
-impl Shield for Tls {
+impl TransportSecurity for Tls {
     fn connect(&self, stream: Stream, callee: Role) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
             let connecting = self.connector.connect(name_of(callee), join(stream));

@@ -12,10 +12,10 @@ use protocol::{Access, Refusal, Request};
 use runtime::net::ReadHalf;
 
 use crate::budget::{ALLOWANCE_BYTES, Account, Budget, Progress, Reservation, STALL_CHECK_INTERVAL};
-use crate::door::Place;
 use crate::inbox::Inbox;
+use crate::limiter::ConnectionPermit;
 use crate::replies::{Charge, Replies, WINDOW_BYTES};
-use crate::{Responder, Visitor};
+use crate::{Peer, Responder};
 
 /// No request is charged more beforehand. One that needed the whole window would wait for every long poll in it.
 const LARGEST_CHARGE_BYTES: usize = 4 << 20;
@@ -43,8 +43,8 @@ pub(crate) enum Dispatch {
 }
 
 pub(crate) struct Caller {
-    visitor: Visitor,
-    place: Place,
+    peer: Peer,
+    permit: ConnectionPermit,
     inbox: Inbox,
     replies: Arc<Replies>,
     payloads: Arc<Budget>,
@@ -52,19 +52,19 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub fn new(
-        visitor: Visitor,
-        place: Place,
+        peer: Peer,
+        permit: ConnectionPermit,
         reader: ReadHalf,
         replies: Arc<Replies>,
         payloads: Arc<Budget>,
     ) -> Self {
-        Self { visitor, place, inbox: Inbox::new(reader), replies, payloads }
+        Self { peer, permit, inbox: Inbox::new(reader), replies, payloads }
     }
 
     /// The next envelope and its message, with the reservation that a long message took.
     pub async fn next(&mut self) -> io::Result<(Envelope, BytesMut, Option<Reservation>)> {
         let envelope = self.inbox.peek().await?;
-        if self.visitor.is_limited()
+        if self.peer.is_limited()
             && (envelope.message_bytes > MAX_CLIENT_MESSAGE_BYTES
                 || envelope.payload_bytes > MAX_APPEND_BYTES)
         {
@@ -72,7 +72,7 @@ impl Caller {
         }
         let mut reservation = None;
         if envelope.message_bytes > ALLOWANCE_BYTES
-            && let Some(principal) = self.place.principal()
+            && let Some(principal) = self.permit.principal()
         {
             let account = Account { principal, file: None };
             reservation = Some(self.receive_large(account, Envelope::BYTES + envelope.message_bytes).await?);
@@ -89,8 +89,8 @@ impl Caller {
     ) -> io::Result<Option<(R, Responder<R>)>> {
         let (request, authorization) = decode_request::<R>(message).map_err(io::Error::other)?;
         let access = request.access();
-        let principal = self.visitor.principal(authorization.as_ref(), access);
-        let verdict = self.visitor.judge(authorization.as_ref(), access).and_then(|()| match access {
+        let principal = self.peer.principal(authorization.as_ref(), access);
+        let verdict = self.peer.judge(authorization.as_ref(), access).and_then(|()| match access {
             Access::Anyone if envelope.payload_bytes > 0 => {
                 Err(Refusal::Invalid("that request takes no payload".to_owned()))
             }
@@ -98,10 +98,10 @@ impl Caller {
             // In an open cluster this is all that tells a node from a client. Replication must never wait for
             // clients' memory, since their appends hold that while they wait for replication.
             Access::Operator | Access::Chunkserver | Access::Coordinator => {
-                self.place.stop_counting();
+                self.permit.stop_counting();
                 Ok(())
             }
-            _ => self.place.stay_as_client(principal),
+            _ => self.permit.promote_to_client(principal),
         });
         if let Err(refusal) = verdict {
             return self.refuse(envelope, refusal).await.map(|()| None);
@@ -115,7 +115,7 @@ impl Caller {
         let kept_bytes = TASK_BYTES + envelope.payload_bytes.min(ALLOWANCE_BYTES);
         let (task_bytes, work_bytes) = match dispatch {
             Dispatch::InOrder => (0, 0),
-            Dispatch::Task if R::HOLD == LONG_POLL => (kept_bytes, LONG_POLL_WORK_BYTES),
+            Dispatch::Task if R::MAX_WAIT == LONG_POLL => (kept_bytes, LONG_POLL_WORK_BYTES),
             Dispatch::Task => (kept_bytes, WORK_BYTES),
         };
         let charge =
@@ -133,9 +133,9 @@ impl Caller {
 
     /// A request that needed no right, or lacked it, is charged to the connection's own principal.
     async fn charge(&mut self, account: Option<Account>, bytes: usize, work_bytes: usize) -> Charge {
-        let (account, limit) = match self.place.principal() {
+        let (account, limit) = match self.permit.principal() {
             None => (None, WINDOW_BYTES),
-            Some(_) if self.place.is_stranger() => (None, STRANGERS_WINDOW_BYTES),
+            Some(_) if self.permit.is_stranger() => (None, STRANGERS_WINDOW_BYTES),
             Some(principal) => (account.or(Some(Account { principal, file: None })), WINDOW_BYTES),
         };
         let bytes = (bytes + REQUEST_BYTES).min(LARGEST_CHARGE_BYTES).min(limit);

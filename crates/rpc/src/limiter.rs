@@ -21,7 +21,7 @@ const CLOSING_CONNECTIONS: usize = 64;
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Connections that have yet to make a request that takes any right.
-    pub strangers: usize,
+    pub unauthenticated: usize,
     /// Those that have made one.
     pub clients: usize,
     /// Both kinds together. Strangers get what clients leave, so it must be more than `clients`.
@@ -35,7 +35,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            strangers: 8192,
+            unauthenticated: 8192,
             clients: 65_536,
             sockets: usize::MAX,
             payload_bytes: 128 << 20,
@@ -53,7 +53,7 @@ impl Limits {
     }
 }
 
-pub struct Door {
+pub struct ConnectionLimiter {
     limits: Limits,
     crowd: Mutex<Crowd>,
     descriptors: Arc<Semaphore>,
@@ -62,7 +62,7 @@ pub struct Door {
 #[derive(Default)]
 struct Crowd {
     arrivals: u64,
-    strangers: Table,
+    unauthenticated: Table,
     clients: Table,
 }
 
@@ -76,8 +76,8 @@ struct Table {
 }
 
 /// One connection's part of the count. It must last for as long as the socket.
-pub struct Place {
-    door: Arc<Door>,
+pub struct ConnectionPermit {
+    limiter: Arc<ConnectionLimiter>,
     number: u64,
     principal: Principal,
     standing: Standing,
@@ -92,25 +92,34 @@ enum Standing {
     Uncounted,
 }
 
-impl Door {
+impl ConnectionLimiter {
     pub fn new(limits: Limits) -> Arc<Self> {
-        let sockets = limits.sockets.min(limits.strangers.saturating_add(limits.clients));
+        let sockets = limits.sockets.min(limits.unauthenticated.saturating_add(limits.clients));
         let descriptors = Semaphore::new(sockets.min(u32::MAX as usize) + CLOSING_CONNECTIONS);
         Arc::new(Self { limits, crowd: Mutex::default(), descriptors: Arc::new(descriptors) })
     }
 
     /// Counts a connection that was just accepted. It never waits for a stranger to speak or to time out: the kernel's
     /// queue is first come, first served, so nodes would wait in it too.
-    pub async fn enter(self: &Arc<Self>, peer: IpAddr) -> Place {
+    pub async fn admit(self: &Arc<Self>, ip: IpAddr) -> ConnectionPermit {
         let descriptor = self.descriptors.clone().acquire_owned().await.ok();
         let mut crowd = self.crowd.lock();
-        if crowd.strangers.len >= self.limits.strangers.min(self.limits.sockets - crowd.clients.len) {
-            crowd.strangers.evict();
+        if crowd.unauthenticated.len
+            >= self.limits.unauthenticated.min(self.limits.sockets - crowd.clients.len)
+        {
+            crowd.unauthenticated.evict();
         }
         crowd.arrivals += 1;
-        let (number, principal, put_out) = (crowd.arrivals, Principal::at(peer), Arc::new(Notify::new()));
-        crowd.strangers.insert(principal, number, put_out.clone());
-        Place { door: self.clone(), number, principal, standing: Standing::Stranger, put_out, descriptor }
+        let (number, principal, put_out) = (crowd.arrivals, Principal::at(ip), Arc::new(Notify::new()));
+        crowd.unauthenticated.insert(principal, number, put_out.clone());
+        ConnectionPermit {
+            limiter: self.clone(),
+            number,
+            principal,
+            standing: Standing::Stranger,
+            put_out,
+            descriptor,
+        }
     }
 }
 
@@ -158,19 +167,19 @@ impl Table {
     }
 }
 
-impl Place {
+impl ConnectionPermit {
     /// Resolves once the connection has to make way for another.
     pub fn evicted(&self) -> impl Future<Output = ()> + Send + use<> {
         self.put_out.clone().notified_owned()
     }
 
     /// Counts a stranger as a client from now on, unless its principal has its share of a full node already.
-    pub fn stay_as_client(&mut self, principal: Principal) -> Result<(), Refusal> {
+    pub fn promote_to_client(&mut self, principal: Principal) -> Result<(), Refusal> {
         if self.standing != Standing::Stranger {
             return Ok(());
         }
-        let Crowd { strangers, clients, .. } = &mut *self.door.crowd.lock();
-        let is_full = clients.len >= self.door.limits.clients;
+        let Crowd { unauthenticated, clients, .. } = &mut *self.limiter.crowd.lock();
+        let is_full = clients.len >= self.limiter.limits.clients;
         if is_full && clients.count(principal) + 1 >= clients.largest_count() {
             return Err(Refusal::Unavailable(format!(
                 "this node has {} connections already, {} of them from {principal}; close some, or raise its \
@@ -182,7 +191,7 @@ impl Place {
         if is_full {
             clients.evict();
         }
-        strangers.remove(self.principal, self.number);
+        unauthenticated.remove(self.principal, self.number);
         clients.insert(principal, self.number, self.put_out.clone());
         self.principal = principal;
         self.standing = Standing::Client;
@@ -200,15 +209,17 @@ impl Place {
 
     pub(crate) fn stop_counting(&mut self) {
         match std::mem::replace(&mut self.standing, Standing::Uncounted) {
-            Standing::Stranger => _ = self.door.crowd.lock().strangers.remove(self.principal, self.number),
-            Standing::Client => _ = self.door.crowd.lock().clients.remove(self.principal, self.number),
+            Standing::Stranger => {
+                _ = self.limiter.crowd.lock().unauthenticated.remove(self.principal, self.number)
+            }
+            Standing::Client => _ = self.limiter.crowd.lock().clients.remove(self.principal, self.number),
             Standing::Uncounted => {}
         }
         self.descriptor = None;
     }
 }
 
-impl Drop for Place {
+impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         self.stop_counting();
     }

@@ -6,19 +6,19 @@ use std::sync::Arc;
 use protocol::{Access, Authorization, BadToken, Principal, Refusal, Role, Token};
 use runtime::net::Stream;
 
-use crate::Guard;
+use crate::Authorizer;
 
 /// A connection that speaks something other than Tallyfs's own protocol. None of its bytes have been used up.
-pub struct Visit {
+pub struct HttpConnection {
     pub stream: Stream,
-    pub visitor: Visitor,
+    pub peer: Peer,
 }
 
 #[derive(Clone)]
-pub struct Visitor {
+pub struct Peer {
     pub(crate) proof: Proof,
-    pub(crate) peer: IpAddr,
-    pub(crate) guard: Option<Arc<dyn Guard>>,
+    pub(crate) ip: IpAddr,
+    pub(crate) authorizer: Option<Arc<dyn Authorizer>>,
 }
 
 /// What the handshake showed.
@@ -31,7 +31,7 @@ pub(crate) enum Proof {
     Certificate(Role),
 }
 
-impl Visitor {
+impl Peer {
     /// For protocols in which a token comes as text. Only a coordinator knows tokens.
     pub fn check(&self, token: Option<&str>, access: Access) -> Result<(), Refusal> {
         match token.map(str::parse::<Token>).transpose() {
@@ -42,7 +42,7 @@ impl Visitor {
 
     pub(crate) fn judge(&self, authorization: Option<&Authorization>, access: Access) -> Result<(), Refusal> {
         let unknown = |reason: &str| Err(Refusal::Unauthenticated(reason.to_owned()));
-        match (self.proof, authorization, &self.guard) {
+        match (self.proof, authorization, &self.authorizer) {
             (Proof::NotNeeded, ..) => Ok(()),
             _ if access == Access::Anyone => Ok(()),
             (Proof::Unencrypted, ..) => unknown("the cluster is secured; use TLS"),
@@ -50,7 +50,9 @@ impl Visitor {
             (Proof::Certificate(role), ..) => {
                 Err(Refusal::Forbidden(format!("the {role}'s credentials don't allow that")))
             }
-            (Proof::NoCertificate, Some(authorization), Some(guard)) => guard.check(authorization, access),
+            (Proof::NoCertificate, Some(authorization), Some(authorizer)) => {
+                authorizer.check(authorization, access)
+            }
             (Proof::NoCertificate, ..) => unknown("the cluster is secured, and the request has no token"),
         }
     }
@@ -62,7 +64,7 @@ impl Visitor {
             (Proof::NoCertificate, Some(authorization)) if access != Access::Anyone => {
                 Principal::Token(authorization.token())
             }
-            _ => Principal::at(self.peer),
+            _ => Principal::at(self.ip),
         }
     }
 

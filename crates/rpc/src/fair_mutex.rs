@@ -7,26 +7,26 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
 
 /// A lock whose queue has one waiter for each principal. A principal's other requests wait behind that one.
-pub struct Turns<P> {
+pub struct FairMutex<P> {
     queue: Arc<Queue<()>>,
     by_principal: WeakMap<P, Queue<()>>,
 }
 
 /// It should be kept by whatever does the work, which may outlast the request.
-pub struct Turn {
+pub struct FairMutexGuard {
     _guards: [OwnedMutexGuard<()>; 2],
 }
 
-impl<P> Default for Turns<P> {
+impl<P> Default for FairMutex<P> {
     fn default() -> Self {
         Self { queue: Arc::default(), by_principal: WeakMap::default() }
     }
 }
 
-impl<P: Ord> Turns<P> {
-    pub async fn take(&self, principal: P) -> Turn {
+impl<P: Ord> FairMutex<P> {
+    pub async fn lock(&self, principal: P) -> FairMutexGuard {
         let own = self.by_principal.get(principal).lock_owned().await;
-        Turn { _guards: [self.queue.clone().lock_owned().await, own] }
+        FairMutexGuard { _guards: [self.queue.clone().lock_owned().await, own] }
     }
 }
 

@@ -83,15 +83,15 @@ pub enum Pace {
     /// Take at least this long, so that the disks see a trickle and not a burst.
     SpreadOver(Duration),
     /// Go as fast as the target's disk can without slowing its appends. After this long, go flat out.
-    GiveWayFor(Duration),
+    YieldFor(Duration),
 }
 
 impl Pace {
-    pub const FLAT_OUT: Self = Self::SpreadOver(Duration::ZERO);
+    pub const UNTHROTTLED: Self = Self::SpreadOver(Duration::ZERO);
 
     /// The most that it adds to a copy's time.
     pub fn delay(self) -> Duration {
-        let (Self::SpreadOver(time) | Self::GiveWayFor(time)) = self;
+        let (Self::SpreadOver(time) | Self::YieldFor(time)) = self;
         time
     }
 }

@@ -1,0 +1,88 @@
+//! Finding the coordinators' leader, over real sockets and over the simulated network, which must agree.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::{Access, Addr, Refusal, Request};
+use rpc::{CallError, Identity, Router};
+use runtime::Task;
+use serde::{Deserialize, Serialize};
+use tallyfs_coordinator_client::CoordinatorClient;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// Long enough for every member to have been tried.
+const A_WHILE: Duration = Duration::from_millis(200);
+
+/// A request that is answered with its own number, unless the member has been told to refuse.
+#[derive(Clone, Serialize, Deserialize)]
+struct Echo(u64);
+
+impl Request for Echo {
+    type Reply = u64;
+    const METHOD: u16 = 1;
+
+    fn access(&self) -> Access<'_> {
+        Access::Admin
+    }
+}
+
+struct Member {
+    addr: Addr,
+    refusal: Arc<Mutex<Option<Refusal>>>,
+    _serving: Task,
+}
+
+impl Member {
+    async fn start(host: &str) -> Self {
+        let refusal = Arc::new(Mutex::new(None));
+        let mut router = Router::default();
+        router.call(&refusal, async |refusal: Arc<Mutex<Option<Refusal>>>, Echo(number)| {
+            refusal.lock().clone().map_or(Ok(number), Err)
+        });
+        let listener = runtime::net::listen(&format!("{host}:0")).await.unwrap();
+        let addr = listener.addr().into();
+        Self { addr, refusal, _serving: Task::spawn(rpc::serve(listener, Identity::default(), router)) }
+    }
+}
+
+/// An address at which nothing listens.
+fn dead_addr(host: &str) -> Addr {
+    format!("{host}:1").into()
+}
+
+fn on_both_networks<F: Future<Output = ()> + Send + 'static>(test: fn(&'static str) -> F) {
+    let bounded = async move |host| runtime::timeout(2 * TIMEOUT, test(host)).await.expect("it ends");
+    tokio::runtime::Runtime::new().unwrap().block_on(bounded("127.0.0.1"));
+    for seed in 0..3 {
+        sim_runtime::run(seed, async move |world| {
+            world.machine("node").run(async move { bounded("node").await }).await
+        });
+    }
+}
+
+#[test]
+fn one_live_follower_is_enough_to_find_the_leader() {
+    on_both_networks(|host| async move {
+        let leader = Member::start(host).await;
+        let follower = Member::start(host).await;
+        for (hint, members) in [(Some(leader.addr.clone()), vec![]), (None, vec![leader.addr.clone()])] {
+            *follower.refusal.lock() = Some(Refusal::NotLeader { leader: hint, members });
+            let seeds = vec![dead_addr(host), follower.addr.clone()];
+            let coordinators = CoordinatorClient::new(seeds, Identity::client());
+            assert_eq!(coordinators.call(&Echo(1), TIMEOUT).await, Ok(1));
+            assert_eq!(coordinators.likely_leader(), leader.addr);
+        }
+    });
+}
+
+#[test]
+fn a_members_refusal_is_reported_rather_than_an_unreachable_member() {
+    on_both_networks(|host| async move {
+        let member = Member::start(host).await;
+        let refusal = Refusal::NotLeader { leader: None, members: vec![dead_addr(host)] };
+        *member.refusal.lock() = Some(refusal.clone());
+        let coordinators = CoordinatorClient::new(vec![member.addr.clone()], Identity::client());
+        assert_eq!(coordinators.call(&Echo(1), A_WHILE).await, Err(CallError::Refused(refusal)));
+    });
+}
