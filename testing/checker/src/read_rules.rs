@@ -1,0 +1,234 @@
+//! The rules for a sequential read: it gets every acknowledged record that it passes, each writer's once and in
+//! order (S16), and meets no false end of the file (S15).
+
+use std::fmt::{self, Arguments};
+
+use protocol::Offset;
+use rustc_hash::FxHashMap;
+
+use crate::history::frame_end;
+use crate::sequence_set::SequenceSet;
+use crate::{Ack, Anomaly, AppendId, Checker, Delivery, Read, ReadStart, Report, Time};
+
+/// Walks one read through the file, alongside the acknowledgements.
+pub struct ReadCheck<'a> {
+    checker: &'a Checker,
+    read: Read,
+    /// `None` until a read of the last records has shown where it starts.
+    start: Option<Offset>,
+    /// The index of the first acknowledgement that the reader has yet to reach.
+    next_ack: usize,
+    /// Where the furthest record so far ended.
+    reached: Offset,
+    last_delivery_at: Option<Time>,
+    /// By writer.
+    delivered: FxHashMap<u32, SequenceSet>,
+    /// The reader may deliver a record from a later copy than its first.
+    allows_later_copies: bool,
+    /// The reader may deliver a writer's record after a later one, or again.
+    allows_disorder: bool,
+    /// Passed without their records, which later copies may still supply.
+    deferred: Vec<Ack>,
+    /// Passed because their records had come from earlier copies.
+    unread_copies: Vec<Ack>,
+}
+
+impl<'a> ReadCheck<'a> {
+    pub fn new(checker: &'a Checker, read: Read) -> Self {
+        let saw_provisional = checker.exemptions.last_provisional_at.is_some_and(|at| at >= read.began);
+        let mut check = Self {
+            checker,
+            read,
+            start: None,
+            next_ack: 0,
+            reached: Offset(0),
+            last_delivery_at: None,
+            delivered: FxHashMap::default(),
+            // A look-back can't find a copy that was trimmed. And a reader of the last records doesn't wait long for
+            // a seal to be finalized.
+            allows_later_copies: checker.is_trimmed()
+                || saw_provisional && read.from == ReadStart::LastRecords,
+            // A reader that starts among records that then drop out gets those before its start when they are resent.
+            allows_disorder: checker.is_trimmed()
+                || saw_provisional && read.from != ReadStart::Offset(Offset(0)),
+            deferred: Vec::new(),
+            unread_copies: Vec::new(),
+        };
+        match read.from {
+            ReadStart::Offset(offset) => check.start_at(offset),
+            ReadStart::End { .. } => check.start_at(Offset(0)),
+            ReadStart::LastRecords => {}
+        }
+        check
+    }
+
+    /// Judges the next record, and returns its append if it has one.
+    pub fn deliver(&mut self, delivery: &Delivery, report: &mut impl Report) -> Option<AppendId> {
+        self.last_delivery_at = delivery.at;
+        if self.start.is_none() {
+            self.start_at(delivery.offset);
+        }
+        let history = self.checker.history();
+        let id = history.check_delivery(delivery, &mut |anomaly, what| self.report(report, anomaly, what));
+        let is_acked_copy = self.advance(delivery, id, report);
+        let id = id?;
+        if !is_acked_copy {
+            self.checker.unacked_copies.lock().check(history, delivery.offset, id, report);
+        }
+        if !delivery.is_duplicate {
+            self.check_once_in_order(id, delivery.offset, report);
+        } else if is_acked_copy && !self.was_delivered(id) {
+            let what =
+                format_args!("offset {} was called a duplicate, but is the first copy", delivery.offset);
+            self.report(report, Anomaly::Lost, what);
+        }
+        Some(id)
+    }
+
+    /// The reader was told that the file ends here, which must be beyond all that was acknowledged before it began.
+    ///
+    /// Returns the acknowledged copies that it didn't show, having shown earlier copies of their records (S9).
+    /// [`check_read_at`](crate::History::check_read_at) can tell whether those are there too.
+    pub fn end(mut self, report: &mut impl Report) -> Vec<Ack> {
+        let committed = self.checker.committed_before(self.read.began - self.checker.skew_s);
+        let to = self.read.to;
+        let remaining = self.checker.acks().get(self.next_ack..committed).unwrap_or_default();
+        for &ack in remaining.iter().take_while(|ack| to.is_none_or(|to| ack.offset < to)) {
+            if self.is_owed(ack) {
+                let anomaly = if self.read.shows_duplicates { Anomaly::Lost } else { Anomaly::FalseEnd };
+                let ack = self.checker.describe(ack);
+                self.report(
+                    report,
+                    anomaly,
+                    format_args!("the file ended at offset {} without {ack}", self.reached),
+                );
+            } else if self.was_delivered(ack.id) {
+                self.unread_copies.push(ack);
+            }
+        }
+        let unread_copies = std::mem::take(&mut self.unread_copies);
+        self.stop(report);
+        unread_copies
+    }
+
+    /// The reader stopped before the end, as it may.
+    pub fn stop(self, report: &mut impl Report) {
+        for &ack in self.deferred.iter().filter(|ack| !self.was_delivered(ack.id)) {
+            self.report(report, Anomaly::Skipped, format_args!("never got {}", self.checker.describe(ack)));
+        }
+    }
+
+    /// The acknowledged records that the reader would have to get if it went on.
+    pub fn remaining(&self) -> impl Iterator<Item = Ack> {
+        self.checker.acks()[self.next_ack..].iter().copied().filter(|&ack| self.is_owed(ack))
+    }
+
+    fn start_at(&mut self, offset: Offset) {
+        self.start = Some(offset);
+        self.reached = offset;
+        self.next_ack = self.checker.acks().partition_point(|ack| ack.offset < offset);
+    }
+
+    /// Moves past a record, and past every acknowledgement up to its end. Returns whether one of those is its own.
+    fn advance(&mut self, delivery: &Delivery, id: Option<AppendId>, report: &mut impl Report) -> bool {
+        let (checker, offset) = (self.checker, delivery.offset);
+        if offset < self.reached {
+            let what = format_args!("went back from offset {} to {offset}", self.reached);
+            self.report(report, Anomaly::Reordered, what);
+        }
+        if self.read.to.is_some_and(|to| offset >= to) {
+            self.report(
+                report,
+                Anomaly::Reordered,
+                format_args!("went beyond its range, to offset {offset}"),
+            );
+        }
+        self.reached = self.reached.max(frame_end(offset, delivery.bytes));
+        let mut is_acked_copy = false;
+        while let Some(&ack) = checker.acks().get(self.next_ack).filter(|ack| ack.offset < self.reached) {
+            self.next_ack += 1;
+            if ack.offset == offset && id.is_none_or(|id| id == ack.id) {
+                is_acked_copy = true;
+            } else if checker.end_of(ack) > offset {
+                let what = format_args!("got other bytes at offset {offset} than {}", checker.describe(ack));
+                self.report(report, Anomaly::Disagreement, what);
+            } else {
+                self.pass(ack, offset, report);
+            }
+        }
+        is_acked_copy
+    }
+
+    /// The reader went on to offset `to` without showing this acknowledged copy.
+    fn pass(&mut self, ack: Ack, to: Offset, report: &mut impl Report) {
+        if !self.is_owed(ack) {
+            if self.was_delivered(ack.id) {
+                self.unread_copies.push(ack);
+            }
+        } else if self.allows_later_copies && !self.read.shows_duplicates {
+            self.deferred.push(ack);
+        } else {
+            let anomaly = if self.read.shows_duplicates { Anomaly::Lost } else { Anomaly::Skipped };
+            let ack = self.checker.describe(ack);
+            self.report(report, anomaly, format_args!("went on to offset {to} without {ack}"));
+        }
+    }
+
+    /// Whether the reader must show this acknowledged copy when it gets there.
+    fn is_owed(&self, ack: Ack) -> bool {
+        let (checker, trimmed_below) = (self.checker, self.checker.exemptions.trimmed_below);
+        let Some(start) = self.start.map(|start| start.max(trimmed_below)) else { return false };
+        if ack.offset < start {
+            return false;
+        }
+        if self.read.shows_duplicates {
+            return true;
+        }
+        let is_before_open = matches!(self.read.from,
+            ReadStart::End { opened } if checker.history().sent_at(ack.id) <= opened + checker.skew_s);
+        // A record belongs to the reader whose range holds its first copy.
+        let is_first_elsewhere = checker.first_copies.get(&ack.id).is_some_and(|first| *first < start);
+        let may_be_trimmed = checker.exemptions.look_backs.get(&ack.id).is_some_and(|to| *to < trimmed_below);
+        !(self.was_delivered(ack.id) || is_before_open || is_first_elsewhere || may_be_trimmed)
+    }
+
+    fn check_once_in_order(&mut self, id: AppendId, offset: Offset, report: &mut impl Report) {
+        let delivered = self.delivered.entry(id.writer).or_default();
+        let newest = delivered.max();
+        let is_new = delivered.insert(id.sequence);
+        let record = self.checker.history().describe(id);
+        if let Some(newest) = newest.filter(|newest| *newest >= id.sequence && !self.allows_disorder) {
+            let anomaly = if is_new { Anomaly::Reordered } else { Anomaly::Repeated };
+            self.report(
+                report,
+                anomaly,
+                format_args!("{record} came at offset {offset}, after its record {newest}"),
+            );
+        } else if let Some(first) = self.checker.first_copies.get(&id).filter(|first| **first < offset)
+            && !self.allows_later_copies
+        {
+            let what = format_args!("{record} came at offset {offset}, but is first at {first}");
+            self.report(report, Anomaly::Repeated, what);
+        }
+    }
+
+    fn was_delivered(&self, id: AppendId) -> bool {
+        self.delivered.get(&id.writer).is_some_and(|delivered| delivered.contains(id.sequence))
+    }
+
+    /// Reports an anomaly, saying which read it is in.
+    #[cold]
+    fn report(&self, report: &mut impl Report, anomaly: Anomaly, what: Arguments<'_>) {
+        let Read { name, to, began, .. } = self.read;
+        let read = fmt::from_fn(|f| {
+            write!(f, "a {name} of file {}", self.checker.history().file)?;
+            self.start.iter().filter(|start| start.0 > 0).try_for_each(|start| write!(f, " from {start}"))?;
+            to.iter().try_for_each(|to| write!(f, " to {to}"))?;
+            if began.is_finite() {
+                write!(f, ", begun at {began:.3} s")?;
+            }
+            self.last_delivery_at.iter().try_for_each(|at| write!(f, ", at {at:.3} s"))
+        });
+        report(anomaly, format_args!("{read}: {what}"));
+    }
+}
