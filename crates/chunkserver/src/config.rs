@@ -41,7 +41,7 @@ pub struct Config {
     pub copies_at_once: usize,
     pub copy_piece_bytes: u32,
     /// How many replicas' newest orders are remembered one by one (S20).
-    pub claims_remembered: usize,
+    pub adopts_remembered: usize,
     /// A reply to an audit stops at the end of the bucket that takes it past this many replicas.
     pub listing_items: usize,
 
@@ -70,7 +70,7 @@ impl Default for Config {
             commit_timeout: Duration::from_secs(10),
             copies_at_once: 16,
             copy_piece_bytes: 1 << 20,
-            claims_remembered: 4096,
+            adopts_remembered: 4096,
             listing_items: 100_000,
             connections: rpc::Limits::default(),
             store: store::Config::default(),

@@ -15,17 +15,17 @@ use store::Store;
 use tokio::sync::Notify;
 
 use crate::StartError;
-use crate::server::{Server, TIMEOUT};
+use crate::server::{COORDINATOR_TIMEOUT, Server};
 
 /// The wait after a refusal, which asking again at once wouldn't change.
-const RETRY_TIME: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A server calls itself unhealthy after this long without a heartbeat reply, which is longer than an election.
-const OUT_OF_TOUCH_TIME: Duration = Duration::from_secs(5);
+const UNHEALTHY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(crate) struct Pulse {
-    beat_now: Notify,
+pub(crate) struct HeartbeatState {
+    send_requested: Notify,
     reply_applied: Notify,
     leaving: AtomicBool,
     last_reply: Mutex<Option<Instant>>,
@@ -33,24 +33,24 @@ pub(crate) struct Pulse {
     trusted: Mutex<Option<LeaderEpoch>>,
 }
 
-impl Pulse {
+impl HeartbeatState {
     /// Asks for a heartbeat, and waits for the next heartbeat reply. That may answer one that was already on its way.
     async fn next_reply(&self) {
         let followed = self.reply_applied.notified();
-        self.hurry();
+        self.send_now();
         followed.await;
     }
 
     /// Has the next heartbeat go at once.
-    pub fn hurry(&self) {
-        self.beat_now.notify_one();
+    pub fn send_now(&self) {
+        self.send_requested.notify_one();
     }
 
     pub fn health(&self) -> Result<(), &'static str> {
         match *self.last_reply.lock() {
             _ if self.leaving.load(Ordering::Relaxed) => Err("it is stopping"),
             None => Err("it has yet to join its cluster"),
-            Some(at) if at.elapsed() > OUT_OF_TOUCH_TIME => Err("it is out of touch with the coordinator"),
+            Some(at) if at.elapsed() > UNHEALTHY_TIMEOUT => Err("it is out of touch with the coordinator"),
             Some(_) => Ok(()),
         }
     }
@@ -63,7 +63,7 @@ impl Pulse {
     pub async fn until_trusted(&self, epoch: LeaderEpoch) -> Result<(), Refusal> {
         for _ in 0..2 {
             if !self.trusts(epoch) {
-                let _ = runtime::timeout(TIMEOUT, self.next_reply()).await;
+                let _ = runtime::timeout(COORDINATOR_TIMEOUT, self.next_reply()).await;
             }
         }
         let untrusted = || {
@@ -76,22 +76,22 @@ impl Pulse {
 /// Returns only if the server can't be part of this cluster.
 pub(crate) async fn run(server: Arc<Server>) -> StartError {
     let mut has_registered = false;
-    let mut complained = false;
+    let mut has_warned = false;
     loop {
         let disk_count = server.disks.iter().count();
         match register(&server).await {
             Ok(chunk_size) => {
-                (has_registered, complained) = (true, false);
-                beat_while_registered(&server, chunk_size, disk_count).await;
+                (has_registered, has_warned) = (true, false);
+                send_while_registered(&server, chunk_size, disk_count).await;
             }
             Err(error) => {
                 if !has_registered && let Err(error) = check_cluster(&server).await {
                     return error;
                 }
-                if !std::mem::replace(&mut complained, true) {
+                if !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!(%error, "can't register yet, and will keep trying");
                 }
-                runtime::sleep(runtime::jitter(RETRY_TIME)).await;
+                runtime::sleep(runtime::jitter(RETRY_DELAY)).await;
             }
         }
     }
@@ -99,11 +99,12 @@ pub(crate) async fn run(server: Arc<Server>) -> StartError {
 
 /// Finds out whether the coordinators turn us away because the disks are from another cluster.
 async fn check_cluster(server: &Server) -> Result<(), StartError> {
-    let stranger = Identity::client().with(server.identity.credentials()).to_coordinators();
+    let unjoined = Identity::client().with(server.identity.credentials()).to_coordinators();
     // Whatever the answer is, the handshake before it names their cluster.
-    let _ =
-        Connection::open(server.coordinators.likely_leader(), stranger.clone()).call(&Ping, RETRY_TIME).await;
-    match (server.identity.cluster(), stranger.cluster()) {
+    let _ = Connection::open(server.coordinators.likely_leader(), unjoined.clone())
+        .call(&Ping, RETRY_DELAY)
+        .await;
+    match (server.identity.cluster(), unjoined.cluster()) {
         (Some(ours), Some(theirs)) if ours != theirs => Err(StartError::OtherCluster { ours, theirs }),
         _ => Ok(()),
     }
@@ -118,9 +119,9 @@ async fn register(server: &Server) -> Result<ChunkSize, CallError> {
         log_position: server.newest_log_position(),
     };
     let Registered { cluster, chunk_size } = if request.disks.len() == server.disks.configured() {
-        server.coordinators.call(&request, TIMEOUT).await?
+        server.coordinators.call(&request, COORDINATOR_TIMEOUT).await?
     } else {
-        server.coordinators.call(&RegisterPartial(request), TIMEOUT).await?
+        server.coordinators.call(&RegisterPartial(request), COORDINATOR_TIMEOUT).await?
     };
     server.identity.join(cluster).map_err(|error| Refusal::Invalid(error.to_string()))?;
     if server.disks.iter().any(|store| store.cluster().is_none()) {
@@ -129,41 +130,43 @@ async fn register(server: &Server) -> Result<ChunkSize, CallError> {
     Ok(chunk_size)
 }
 
-async fn beat_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk_count: usize) {
+async fn send_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk_count: usize) {
     let mut in_touch = true;
     while server.disks.iter().count() == disk_count {
         let asked = runtime::now();
-        let wait = match server.coordinators.call(&heartbeat(server), TIMEOUT).await {
-            Ok(mut heartbeat_reply) => {
-                server.gate.follow(heartbeat_reply.file_tokens.take(), asked);
-                *server.pulse.trusted.lock() = Some(heartbeat_reply.log_position.epoch);
-                server.keep_up_with(heartbeat_reply.log_position);
-                server.leases.follow(server, &heartbeat_reply, asked, chunk_size);
-                *server.pulse.last_reply.lock() = Some(runtime::now());
-                server.pulse.reply_applied.notify_waiters();
+        let wait = match server.coordinators.call(&build_heartbeat(server), COORDINATOR_TIMEOUT).await {
+            Ok(mut reply) => {
+                server.authorizer.set_rules(reply.file_tokens.take(), asked);
+                *server.heartbeat.trusted.lock() = Some(reply.log_position.epoch);
+                server.note_log_position_if_far_behind(reply.log_position);
+                server.leases.apply_heartbeat_reply(server, &reply, asked, chunk_size);
+                *server.heartbeat.last_reply.lock() = Some(runtime::now());
+                server.heartbeat.reply_applied.notify_waiters();
                 in_touch = true;
-                heartbeat_reply.interval
+                reply.interval
             }
             Err(CallError::Refused(Refusal::NotRegistered)) => return,
             Err(error) => {
                 if std::mem::take(&mut in_touch) {
                     tracing::warn!(%error, "out of touch with the coordinator");
                 }
-                RETRY_TIME
+                RETRY_DELAY
             }
         };
-        let _ = runtime::timeout_at(asked + runtime::jitter(wait), server.pulse.beat_now.notified()).await;
+        let _ =
+            runtime::timeout_at(asked + runtime::jitter(wait), server.heartbeat.send_requested.notified())
+                .await;
     }
 }
 
-fn heartbeat(server: &Server) -> Heartbeat {
+fn build_heartbeat(server: &Server) -> Heartbeat {
     let appends = server.meter.lock().take_recent(runtime::now());
     Heartbeat {
         incarnation: server.incarnation,
         log_position: server.newest_log_position(),
         disks: server.disks.iter().map(Store::report).collect(),
         progress: server.leases.progress(),
-        leaving: server.pulse.leaving.load(Ordering::Relaxed),
+        leaving: server.heartbeat.leaving.load(Ordering::Relaxed),
         appends,
         failed_disks: server.disks.failed(),
     }
@@ -172,7 +175,7 @@ fn heartbeat(server: &Server) -> Heartbeat {
 pub(crate) async fn notify_lease(server: Arc<Server>, order: NotifyLease) -> Result<(), Refusal> {
     // The second heartbeat reply, at the latest, answers a heartbeat that was sent after the notification.
     for _ in 0..2 {
-        let followed = runtime::timeout(TIMEOUT, server.pulse.next_reply()).await;
+        let followed = runtime::timeout(COORDINATOR_TIMEOUT, server.heartbeat.next_reply()).await;
         if server.holds(order.lease) {
             return Ok(());
         }
@@ -182,11 +185,11 @@ pub(crate) async fn notify_lease(server: Arc<Server>, order: NotifyLease) -> Res
 }
 
 pub(crate) async fn leave(server: &Server) {
-    server.pulse.leaving.store(true, Ordering::Relaxed);
-    server.pulse.next_reply().await;
-    server.pulse.next_reply().await;
+    server.heartbeat.leaving.store(true, Ordering::Relaxed);
+    server.heartbeat.next_reply().await;
+    server.heartbeat.next_reply().await;
     while !server.leases.is_empty() {
-        runtime::sleep(RETRY_TIME / 10).await;
-        server.pulse.next_reply().await;
+        runtime::sleep(RETRY_DELAY / 10).await;
+        server.heartbeat.next_reply().await;
     }
 }

@@ -11,7 +11,7 @@ use protocol::messages::heartbeat::{Assignment, HeartbeatReply, Phase, Progress}
 use protocol::{ChunkSize, Lease, LeaseId, LogIndex, Refusal};
 use runtime::{Instant, Task};
 
-use crate::peers::{self, Vigil};
+use crate::peers::{self, KeepaliveMode};
 use crate::primary::Primary;
 use crate::replica::Replica;
 use crate::server::Server;
@@ -25,24 +25,24 @@ pub(crate) struct Leases {
 struct Table {
     /// The decision of the newest heartbeat reply.
     as_of: LogIndex,
-    held: BTreeMap<LeaseId, Arc<Held>>,
+    active: BTreeMap<LeaseId, Arc<ActiveLease>>,
     /// Fences that are newer than any heartbeat reply. One of an older heartbeat reply, still on its way, mustn't undo them.
     fenced_early: BTreeMap<LeaseId, LogIndex>,
 }
 
-pub(crate) struct Held {
+pub(crate) struct ActiveLease {
     pub replica: Arc<Replica>,
     pub primary: Option<Arc<Primary>>,
     _tasks: Vec<Task>,
 }
 
-impl Held {
-    fn take_up(server: &Arc<Server>, lease: &Lease, chunk_size: ChunkSize) -> Option<Self> {
+impl ActiveLease {
+    fn activate(server: &Arc<Server>, lease: &Lease, chunk_size: ChunkSize) -> Option<Self> {
         let slot = lease.replicas.iter().find(|slot| slot.incarnation == server.incarnation)?;
         let replica = Arc::new(Replica::new(lease, chunk_size, server.disk(slot.disk).ok()?.clone()));
-        let vigil = if *slot == lease.replicas[1] { Vigil::Always } else { Vigil::WhileInUse };
+        let mode = if *slot == lease.replicas[1] { KeepaliveMode::Always } else { KeepaliveMode::WhileInUse };
         let watch =
-            |slot| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(slot), vigil));
+            |slot| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(slot), mode));
         if slot != lease.primary() {
             return Some(Self { _tasks: vec![watch(lease.primary())], replica, primary: None });
         }
@@ -69,80 +69,85 @@ impl Held {
 }
 
 impl Leases {
-    pub fn get(&self, lease: LeaseId) -> Option<Arc<Held>> {
-        self.table.read().held.get(&lease).cloned()
+    pub fn get(&self, lease: LeaseId) -> Option<Arc<ActiveLease>> {
+        self.table.read().active.get(&lease).cloned()
     }
 
     pub fn primary(&self, lease: LeaseId) -> Result<Arc<Primary>, Refusal> {
-        self.table.read().held.get(&lease).and_then(|held| held.primary.clone()).ok_or(Refusal::NoLease)
+        self.table.read().active.get(&lease).and_then(|active| active.primary.clone()).ok_or(Refusal::NoLease)
     }
 
     pub fn secondary(&self, lease: LeaseId) -> Result<Arc<Replica>, Refusal> {
-        let held = self.get(lease).filter(|held| held.primary.is_none());
-        held.map(|held| held.replica.clone()).ok_or(Refusal::NoLease)
+        let active = self.get(lease).filter(|active| active.primary.is_none());
+        active.map(|active| active.replica.clone()).ok_or(Refusal::NoLease)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.table.read().held.is_empty()
+        self.table.read().active.is_empty()
     }
 
     /// As primary, and as secondary.
     pub fn count_replicas(&self) -> (usize, usize) {
         let table = self.table.read();
-        let primary = table.held.values().filter(|held| held.primary.is_some()).count();
-        (primary, table.held.len() - primary)
+        let primary = table.active.values().filter(|active| active.primary.is_some()).count();
+        (primary, table.active.len() - primary)
     }
 
     pub fn progress(&self) -> Vec<Progress> {
-        self.table.read().held.values().filter_map(|held| Some(held.primary.as_ref()?.progress())).collect()
+        self.table
+            .read()
+            .active
+            .values()
+            .filter_map(|active| Some(active.primary.as_ref()?.progress()))
+            .collect()
     }
 
     /// Follows a heartbeat reply, which answers a heartbeat sent at `asked` (S3).
-    pub fn follow(
+    pub fn apply_heartbeat_reply(
         &self,
         server: &Arc<Server>,
-        heartbeat_reply: &HeartbeatReply,
+        reply: &HeartbeatReply,
         asked: Instant,
         chunk_size: ChunkSize,
     ) {
         let mut table = self.table.write();
-        if heartbeat_reply.log_position.index < table.as_of {
+        if reply.log_position.index < table.as_of {
             return;
         }
-        table.as_of = heartbeat_reply.log_position.index;
-        let mut before = std::mem::take(&mut table.held);
-        for assignment in &heartbeat_reply.assignments {
+        table.as_of = reply.log_position.index;
+        let mut before = std::mem::take(&mut table.active);
+        for assignment in &reply.assignments {
             let id = assignment.lease.id;
-            let taken_up = || {
-                server.note(heartbeat_reply.log_position);
-                Held::take_up(server, &assignment.lease, chunk_size).map(Arc::new)
+            let activated = || {
+                server.note_log_position(reply.log_position);
+                ActiveLease::activate(server, &assignment.lease, chunk_size).map(Arc::new)
             };
-            let Some(held) = before.remove(&id).or_else(taken_up) else { continue };
+            let Some(active) = before.remove(&id).or_else(activated) else { continue };
             if table.fenced_early.contains_key(&id) {
-                held.fence();
+                active.fence();
             }
-            held.update(assignment, asked + heartbeat_reply.lease_duration);
-            table.held.insert(id, held);
+            active.update(assignment, asked + reply.lease_duration);
+            table.active.insert(id, active);
         }
-        table.fenced_early.retain(|_, decided| *decided > heartbeat_reply.log_position.index);
+        table.fenced_early.retain(|_, ended_at| *ended_at > reply.log_position.index);
         for sealed in before.values() {
-            server.note(heartbeat_reply.log_position);
+            server.note_log_position(reply.log_position);
             sealed.fence();
         }
     }
 
-    /// Fences a lease whose end was decided by `decided`. `None` means that nothing was ever taken under it.
-    pub fn fence(&self, lease: LeaseId, decided: LogIndex) -> Result<Option<Arc<Held>>, Refusal> {
+    /// Fences a lease whose end was decided by `ended_at`. `None` means that nothing was ever taken under it.
+    pub fn fence(&self, lease: LeaseId, ended_at: LogIndex) -> Result<Option<Arc<ActiveLease>>, Refusal> {
         let mut table = self.table.write();
-        if let Some(held) = table.held.get(&lease) {
-            held.fence();
-            return Ok(Some(held.clone()));
+        if let Some(active) = table.active.get(&lease) {
+            active.fence();
+            return Ok(Some(active.clone()));
         }
-        if table.as_of >= decided {
+        if table.as_of >= ended_at {
             // It has been sealed and forgotten since, so "nothing" might be untrue.
             return Err(Refusal::NoLease);
         }
-        table.fenced_early.insert(lease, decided);
+        table.fenced_early.insert(lease, ended_at);
         Ok(None)
     }
 

@@ -2,24 +2,24 @@
 //!
 //! A record arrives at a [`primary`], which gives it an offset and sends it in a batch to three [`replica`]s:
 //! its own, and those of two [`secondary`] servers. Leases come and go by [`heartbeat`]. When one fails,
-//! [`peers`] raise the suspicion, and each [`witness`] tells the coordinator how far its data goes.
-//! From then on a replica is in the care of [`maintenance`].
+//! [`peers`] raise the suspicion, and each [`fence`] tells the coordinator how far its data goes.
+//! From then on a replica is in the care of [`repair`].
 
+mod authorizer;
 mod config;
 mod disks;
-mod gate;
+mod fence;
 mod heartbeat;
 mod leases;
-mod maintenance;
 mod meter;
 mod peak;
 mod peers;
 mod prefix;
 mod primary;
+mod repair;
 mod replica;
 mod secondary;
 mod server;
-mod witness;
 
 use std::io;
 use std::path::PathBuf;
@@ -72,7 +72,7 @@ pub enum StartError {
 }
 
 /// Exiting resets connections, so a primary gives its last acknowledgements this long to be read.
-const LINGER_TIME: Duration = Duration::from_secs(1);
+const EXIT_DELAY: Duration = Duration::from_secs(1);
 
 pub type Watcher = fn(&mut Router, StatsSource<ChunkserverStats>);
 
@@ -112,12 +112,12 @@ impl Chunkserver {
         let addr = options.advertise.clone().unwrap_or_else(|| listener.addr().into());
         let server = Arc::new(Server::new(options, addr, identity.clone(), disks));
 
-        let (mut router, probed) = (routes(&server), server.clone());
-        watch(&mut router, Arc::new(move || probed.stats()));
+        let (mut router, for_stats) = (routes(&server), server.clone());
+        watch(&mut router, Arc::new(move || for_stats.stats()));
 
         let mut background = vec![
             Task::spawn(rpc::serve(listener, identity, router)),
-            Task::spawn(server.clone().remember_log_positions()),
+            Task::spawn(server.clone().save_log_positions()),
         ];
         let disks = openings.into_iter().enumerate();
         background
@@ -141,7 +141,7 @@ impl Chunkserver {
     pub async fn leave(&self) {
         let (as_primary, _) = self.server.leases.count_replicas();
         heartbeat::leave(&self.server).await;
-        let lingered = runtime::now() + if as_primary > 0 { LINGER_TIME } else { Duration::ZERO };
+        let lingered = runtime::now() + if as_primary > 0 { EXIT_DELAY } else { Duration::ZERO };
         // If this fails, the next start replays the journal.
         let answering = self.server.disks.iter().filter(|store| !store.is_stalled());
         futures::future::join_all(answering.map(store::Store::checkpoint)).await;
@@ -158,7 +158,7 @@ impl Drop for Chunkserver {
 fn routes(server: &Arc<Server>) -> Router {
     let mut router = Router::default();
     router
-        .authorizer(server.gate.clone())
+        .authorizer(server.authorizer.clone())
         .limits(server.config.connections)
         .in_order::<Append>(server)
         .transfer_as(server, |server, request, _, call| primary::tail(server, request, call))
@@ -167,7 +167,7 @@ fn routes(server: &Arc<Server>) -> Router {
         .in_order::<Replicate>(server)
         .call(server, secondary::confirm)
         .call(server, heartbeat::notify_lease)
-        .call(server, witness::fence);
-    maintenance::add_routes(&mut router, server);
+        .call(server, fence::handle_fence);
+    repair::add_routes(&mut router, server);
     router
 }

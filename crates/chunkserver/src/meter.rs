@@ -14,14 +14,14 @@ use crate::server::Server;
 
 const BUSIEST_REPORTED: usize = 8;
 
-pub(crate) struct Meter {
+pub(crate) struct AppendMeter {
     total: AppendTally,
     recent: AppendTally,
     recent_bytes: BTreeMap<FileId, u64>,
     recent_since: Instant,
 }
 
-impl Meter {
+impl AppendMeter {
     pub fn new(now: Instant) -> Self {
         let (total, recent, recent_bytes) = Default::default();
         Self { total, recent, recent_bytes, recent_since: now }
@@ -51,7 +51,7 @@ impl Server {
             disks.iter().filter_map(|(_, report)| report.as_ref()).any(|it| it.health != DiskHealth::Failed);
         let (primary_replicas, secondary_replicas) = self.leases.count_replicas();
         ChunkserverStats {
-            health: if works { self.pulse.health() } else { Err("every disk has failed") },
+            health: if works { self.heartbeat.health() } else { Err("every disk has failed") },
             appends: self.meter.lock().total.clone(),
             primary_replicas,
             secondary_replicas,

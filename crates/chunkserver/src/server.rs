@@ -14,21 +14,21 @@ use rpc::{CallError, Identity};
 use store::Store;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::authorizer::FileTokenAuthorizer;
 use crate::disks::Disks;
-use crate::gate::Gate;
-use crate::heartbeat::Pulse;
+use crate::heartbeat::HeartbeatState;
 use crate::leases::Leases;
-use crate::maintenance::Maintenance;
-use crate::meter::Meter;
+use crate::meter::AppendMeter;
 use crate::peak::Peak;
 use crate::peers::Peers;
+use crate::repair::RepairState;
 use crate::{Config, StartOptions};
 
 /// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Writing down each new lease's decision as it came would cost the appends a sync every time.
-const REMEMBER_INTERVAL: Duration = Duration::from_secs(1);
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Well within the margin that a coordinator adds when it accepts a loss.
 const LAG_ENTRIES: u64 = 1 << 16;
@@ -43,12 +43,12 @@ pub(crate) struct Server {
     pub config: Config,
     pub disks: Disks,
     pub coordinators: CoordinatorClient,
-    pub gate: Arc<Gate>,
+    pub authorizer: Arc<FileTokenAuthorizer>,
     pub leases: Leases,
     pub peers: Peers,
-    pub pulse: Pulse,
-    pub maintenance: Maintenance,
-    pub meter: Mutex<Meter>,
+    pub heartbeat: HeartbeatState,
+    pub repair: RepairState,
+    pub meter: Mutex<AppendMeter>,
     /// How much of a lease's wait has lately been the load, and no one replica's fault.
     pub overload: Mutex<Peak>,
     pub primary_room: Arc<Semaphore>,
@@ -66,12 +66,12 @@ impl Server {
             rack: options.rack,
             incarnation: Incarnation(runtime::random()),
             coordinators: CoordinatorClient::new(options.coordinators, identity.clone()),
-            gate: Arc::default(),
+            authorizer: Arc::default(),
             leases: Leases::default(),
             peers: Peers::new(identity.clone(), &options.config),
-            pulse: Pulse::default(),
-            maintenance: Maintenance::new(identity.clone(), &options.config),
-            meter: Mutex::new(Meter::new(runtime::now())),
+            heartbeat: HeartbeatState::default(),
+            repair: RepairState::new(identity.clone(), &options.config),
+            meter: Mutex::new(AppendMeter::new(runtime::now())),
             overload: Mutex::new(Peak::new(OVERLOAD_HALF_LIFE)),
             primary_room: Arc::new(Semaphore::new(options.config.primary_queue_bytes)),
             writer_table_pool: Arc::new(Semaphore::new(options.config.server_writer_table_entries)),
@@ -102,27 +102,32 @@ impl Server {
     }
 
     /// Makes sure that nothing more is written to a chunk. Only for one that the coordinator has recorded.
-    pub async fn settle(&self, handle: Handle) {
-        if let Some(held) = self.leases.get(handle.lease)
-            && !held.replica.has_synced_all_of(handle.index)
+    pub async fn quiesce_chunk(&self, handle: Handle) {
+        if let Some(active) = self.leases.get(handle.lease)
+            && !active.replica.has_synced_all_of(handle.index)
         {
-            held.fence();
-            held.replica.settled().await;
+            active.fence();
+            active.replica.until_quiesced().await;
         }
     }
 
-    pub async fn settle_lease(&self, lease: LeaseId) {
-        if let Some(held) = self.leases.get(lease) {
-            held.fence();
-            held.replica.settled().await;
+    pub async fn quiesce_lease(&self, lease: LeaseId) {
+        if let Some(active) = self.leases.get(lease) {
+            active.fence();
+            active.replica.until_quiesced().await;
         }
     }
 
     /// Asks the coordinator to end a lease.
-    pub async fn accuse(&self, lease: LeaseId, suspect: Incarnation, cause: Cause) -> Result<(), CallError> {
+    pub async fn report_failure(
+        &self,
+        lease: LeaseId,
+        suspect: Incarnation,
+        cause: Cause,
+    ) -> Result<(), CallError> {
         tracing::debug!(%lease, %suspect, ?cause, "suspecting a replica");
         self.coordinators
-            .call(&ReportFailure { lease, reporter: self.incarnation, suspect, cause }, TIMEOUT)
+            .call(&ReportFailure { lease, reporter: self.incarnation, suspect, cause }, COORDINATOR_TIMEOUT)
             .await
     }
 
@@ -133,27 +138,31 @@ impl Server {
 
     /// Remembers a decision now, and on disk soon. One from a leader that has yet to check ours doesn't count,
     /// or a leader that had lost history could overwrite the evidence of that.
-    pub fn note(&self, log_position: LogPosition) {
+    pub fn note_log_position(&self, log_position: LogPosition) {
         let mut newest = self.newest_log_position.lock();
-        if self.pulse.trusts(log_position.epoch) && Some(log_position) > *newest {
+        if self.heartbeat.trusts(log_position.epoch) && Some(log_position) > *newest {
             *newest = Some(log_position);
             self.log_position_unsaved.notify_one();
         }
     }
 
     /// So that even an idle server can say about how far a lost history went (S19).
-    pub fn keep_up_with(&self, log_position: LogPosition) {
+    pub fn note_log_position_if_far_behind(&self, log_position: LogPosition) {
         if log_position.index >= self.newest_log_position().map_or(LogIndex(0), |it| it.index) + LAG_ENTRIES {
-            self.note(log_position);
+            self.note_log_position(log_position);
         }
     }
 
     /// Checks a decision and remembers it on a disk, before something is done to that disk that can't be undone.
-    pub async fn act_on(&self, log_position: LogPosition, store: &Store) -> Result<(), Refusal> {
-        self.pulse.until_trusted(log_position.epoch).await?;
-        self.note(log_position);
+    pub async fn persist_log_position(
+        &self,
+        log_position: LogPosition,
+        store: &Store,
+    ) -> Result<(), Refusal> {
+        self.heartbeat.until_trusted(log_position.epoch).await?;
+        self.note_log_position(log_position);
         // A full disk must still be deleted from, and a broken one reports its own trouble.
-        let _ = store.remember(log_position).await;
+        let _ = store.save_log_position(log_position).await;
         Ok(())
     }
 
@@ -165,18 +174,18 @@ impl Server {
                 let _ = store.join(cluster).await;
             }
             if let Some(log_position) = self.newest_log_position() {
-                let _ = store.remember(log_position).await;
+                let _ = store.save_log_position(log_position).await;
             }
         };
         let saves: Vec<_> = self.disks.iter().map(save).collect();
-        let _ = runtime::timeout(REMEMBER_INTERVAL, join_all(saves)).await;
+        let _ = runtime::timeout(SAVE_INTERVAL, join_all(saves)).await;
     }
 
-    pub async fn remember_log_positions(self: Arc<Self>) {
+    pub async fn save_log_positions(self: Arc<Self>) {
         loop {
             self.log_position_unsaved.notified().await;
             self.save_identities().await;
-            runtime::sleep(REMEMBER_INTERVAL).await;
+            runtime::sleep(SAVE_INTERVAL).await;
         }
     }
 }

@@ -14,7 +14,7 @@ use protocol::{Addr, LogIndex};
 use rpc::{Identity, Router};
 use runtime::Task;
 use serde::{Deserialize, Serialize};
-use tallyfs_consensus::{BadPart, Config, Consensus, Leadership, Machine, PartId, StartOptions};
+use tallyfs_consensus::{BadPart, Config, Consensus, Leadership, PartId, StartOptions, StateMachine};
 
 const PAGE_BYTES: usize = 16 << 10;
 const RUN: Duration = Duration::from_secs(3);
@@ -26,10 +26,10 @@ struct Pages(OrdMap<u64, Arc<[u8]>>);
 #[derive(Default, Serialize, Deserialize)]
 struct Fill {
     pages: std::ops::Range<u64>,
-    ballast: bytes::Bytes,
+    padding: bytes::Bytes,
 }
 
-impl Machine for Pages {
+impl StateMachine for Pages {
     type Command = Fill;
     type Outcome = ();
 
@@ -127,7 +127,7 @@ async fn until(holds: impl Fn() -> bool) {
 /// An election would lose the leadership, and so end the run.
 async fn fill(leadership: Leadership<Pages>, pages: std::ops::Range<u64>, ballast_bytes: usize) {
     leadership
-        .propose(Fill { pages, ballast: vec![0; ballast_bytes].into() })
+        .propose(Fill { pages, padding: vec![0; ballast_bytes].into() })
         .await
         .expect("there is no election");
 }

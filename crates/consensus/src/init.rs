@@ -7,16 +7,16 @@ use futures::future::join_all;
 use protocol::{Addr, ClusterId};
 use rpc::{CallError, Credentials, Identity, Pool};
 
-use crate::Machine;
-use crate::membership::{Ids, Membership};
-use crate::messages::{Found, Standing, Survey};
-use crate::operator::MAX_MEMBERS;
+use crate::StateMachine;
+use crate::admin::MAX_MEMBERS;
+use crate::membership::{MemberIds, Membership};
+use crate::messages::{Bootstrap, GetStatus, MemberStatus};
 
 /// How long the members get to start listening, and then to become voters.
-const STARTING_TIME: Duration = Duration::from_secs(5);
-const FORMING_TIME: Duration = Duration::from_secs(30);
-const CALL_TIME: Duration = Duration::from_secs(10);
-const RETRY: Duration = Duration::from_millis(20);
+const LISTEN_TIMEOUT: Duration = Duration::from_secs(5);
+const FORM_TIMEOUT: Duration = Duration::from_secs(30);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InitError {
@@ -34,7 +34,7 @@ pub enum InitError {
 ///
 /// One write on one member begins the cluster, and that member then takes in the others as it would wiped ones.
 /// So an `init` that is cut short has either done nothing or will finish by itself, and it is safe to repeat.
-pub async fn init<M: Machine>(
+pub async fn init<M: StateMachine>(
     members: &[Addr],
     first: M::Command,
     credentials: Option<Credentials>,
@@ -47,44 +47,48 @@ pub async fn init<M: Machine>(
     }
     let pool = Pool::new(Identity::default().with(credentials).to_coordinators());
     let blanks = find_blanks(&pool, &addrs).await?;
-    let founder = &blanks[0];
+    let first_member = &blanks[0];
     let membership = Membership {
-        electorates: vec![Ids::from([founder.id])],
+        voter_sets: vec![MemberIds::from([first_member.id])],
         members: blanks.iter().map(|blank| (blank.id, blank.addr.clone())).collect(),
     };
     let cluster = ClusterId(runtime::random());
     if let Err(error) =
-        pool.call(&founder.addr, &Found { cluster, membership, first_command }, CALL_TIME).await
+        pool.call(&first_member.addr, &Bootstrap { cluster, membership, first_command }, CALL_TIMEOUT).await
     {
-        match pool.call(&founder.addr, &Survey, CALL_TIME).await.map(|founder| founder.cluster) {
+        match pool
+            .call(&first_member.addr, &GetStatus, CALL_TIMEOUT)
+            .await
+            .map(|first_member| first_member.cluster)
+        {
             Ok(Some(theirs)) if theirs == cluster => {}
             Ok(Some(theirs)) => return Err(InitError::AlreadyInitialised(theirs)),
             Ok(None) | Err(_) => return Err(error.into()),
         }
     }
     let forming = async {
-        while !survey(&pool, &addrs).await.iter().all(|member| member.as_ref().is_ok_and(is_formed)) {
-            runtime::sleep(RETRY).await;
+        while !poll_statuses(&pool, &addrs).await.iter().all(|member| member.as_ref().is_ok_and(is_formed)) {
+            runtime::sleep(RETRY_INTERVAL).await;
         }
     };
-    runtime::timeout(FORMING_TIME, forming)
+    runtime::timeout(FORM_TIMEOUT, forming)
         .await
         .map(|()| cluster)
         .map_err(|_| InitError::Unfinished(cluster))
 }
 
-async fn find_blanks(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<Vec<Standing>, InitError> {
+async fn find_blanks(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<Vec<MemberStatus>, InitError> {
     let began = runtime::now();
     let blanks = loop {
-        let answers = survey(pool, addrs).await;
-        if let Some(cluster) = answers.iter().flatten().find_map(|member| member.cluster) {
+        let quorum_replies = poll_statuses(pool, addrs).await;
+        if let Some(cluster) = quorum_replies.iter().flatten().find_map(|member| member.cluster) {
             return Err(InitError::AlreadyInitialised(cluster));
         }
-        match answers.into_iter().collect::<Result<Vec<_>, _>>() {
+        match quorum_replies.into_iter().collect::<Result<Vec<_>, _>>() {
             Err(CallError::Unreachable { .. } | CallError::Lost { .. })
-                if began.elapsed() < STARTING_TIME =>
+                if began.elapsed() < LISTEN_TIMEOUT =>
             {
-                runtime::sleep(RETRY).await;
+                runtime::sleep(RETRY_INTERVAL).await;
             }
             all => break all?,
         }
@@ -98,15 +102,15 @@ async fn find_blanks(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<Vec<Standin
     }
 }
 
-async fn survey(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Vec<Result<Standing, CallError>> {
-    let asking: Vec<_> = addrs.iter().map(|addr| pool.call(addr, &Survey, CALL_TIME)).collect();
+async fn poll_statuses(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Vec<Result<MemberStatus, CallError>> {
+    let asking: Vec<_> = addrs.iter().map(|addr| pool.call(addr, &GetStatus, CALL_TIMEOUT)).collect();
     join_all(asking).await
 }
 
-fn is_formed(member: &Standing) -> bool {
-    let membership = member.membership.as_ref().map(|dated| &dated.membership);
+fn is_formed(member: &MemberStatus) -> bool {
+    let membership = member.membership.as_ref().map(|logged| &logged.membership);
     member.vote.is_some_and(|vote| vote.won)
         && membership.is_some_and(|membership| {
-            membership.electorates == [membership.members.keys().copied().collect::<Ids>()]
+            membership.voter_sets == [membership.members.keys().copied().collect::<MemberIds>()]
         })
 }

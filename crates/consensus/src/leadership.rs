@@ -14,19 +14,19 @@ use protocol::{Addr, Refusal};
 use runtime::Instant;
 use tokio::sync::{Notify, SetOnce, watch};
 
-use crate::history::{Ballot, DatedMembership, Vote};
 use crate::member::Member;
-use crate::membership::{Ids, Membership};
-use crate::messages::Canvass;
+use crate::membership::{MemberIds, Membership};
+use crate::messages::RequestVote;
 use crate::peers::Peers;
 use crate::raft::{Command, Raft};
-use crate::{MAX_COMMAND_BYTES, Machine};
+use crate::raft_types::{Ballot, LoggedMembership, Vote};
+use crate::{MAX_COMMAND_BYTES, StateMachine};
 
 /// The right to lead for one term. Once lost it stays lost, even if this member leads again.
 #[derive(Clone)]
-pub struct Leadership<M: Machine>(pub(crate) Arc<Term<M>>);
+pub struct Leadership<M: StateMachine>(pub(crate) Arc<Term<M>>);
 
-pub(crate) struct Term<M: Machine> {
+pub(crate) struct Term<M: StateMachine> {
     pub ballot: Ballot,
     pub raft: Raft<M>,
     peers: Arc<Peers>,
@@ -39,7 +39,7 @@ pub(crate) struct Term<M: Machine> {
     pub changing_membership: tokio::sync::Mutex<()>,
 }
 
-impl<M: Machine> Leadership<M> {
+impl<M: StateMachine> Leadership<M> {
     /// Commits a command in this term or not at all, and applies it. Concurrent ones commit in any order.
     ///
     /// `NotLeader` means that it certainly wasn't logged. `InDoubt` means that a later leader may yet commit it.
@@ -81,11 +81,11 @@ impl<M: Machine> Leadership<M> {
         term.confirmed(needed).await
     }
 
-    /// Like [`confirm`](Self::confirm), but first waits for up to `leisure` to share a round with somebody else.
-    pub async fn confirm_at_leisure(&self, leisure: Duration) -> Result<(), Refusal> {
+    /// Like [`confirm`](Self::confirm), but first waits for up to `delay` to share a round with somebody else.
+    pub async fn confirm_batched(&self, delay: Duration) -> Result<(), Refusal> {
         let term = &self.0;
         let needed = term.next_round();
-        if let Ok(confirmed) = runtime::timeout(leisure, term.confirmed(needed)).await {
+        if let Ok(confirmed) = runtime::timeout(delay, term.confirmed(needed)).await {
             return confirmed;
         }
         if term.next_round() == needed {
@@ -103,7 +103,7 @@ impl<M: Machine> Leadership<M> {
     }
 }
 
-impl<M: Machine> Term<M> {
+impl<M: StateMachine> Term<M> {
     async fn unless_lost<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
@@ -130,7 +130,7 @@ impl<M: Machine> Term<M> {
         runtime::sleep(self.peers.config.heartbeat_interval / 10).await;
     }
 
-    async fn run_rounds(&self) -> Infallible {
+    async fn run_read_index_rounds(&self) -> Infallible {
         loop {
             self.round_wanted.notified().await;
             let round = self.rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
@@ -147,7 +147,7 @@ impl<M: Machine> Term<M> {
     /// Commits a membership, provided that `current` still is.
     pub async fn replace_membership(
         &self,
-        current: &DatedMembership,
+        current: &LoggedMembership,
         new: Membership,
     ) -> Result<(), Refusal> {
         let conditions = [
@@ -165,7 +165,7 @@ impl<M: Machine> Term<M> {
     }
 
     /// Returns when no quorum has answered for too long. openraft by itself would go on calling itself leader.
-    async fn cut_off(&self) {
+    async fn quorum_lost(&self) {
         let config = &self.peers.config;
         let mut answered = runtime::now();
         while answered.elapsed() < config.check_quorum_timeout {
@@ -182,32 +182,34 @@ impl<M: Machine> Term<M> {
 
     /// Ends the term by backing a ballot that is nobody's.
     async fn step_down(&self) {
-        let (vote, sponsor) = (self.ballot.end_of_term(), Some(Vote { ballot: self.ballot, won: true }));
+        let (vote, transfer_from) =
+            (self.ballot.end_of_term(), Some(Vote { ballot: self.ballot, won: true }));
         while elected(&self.raft) == Some(self.ballot) {
-            let canvass = Canvass { trial: false, vote, last: self.peers.log.last(), sponsor };
-            drop(self.raft.vote(canvass.into()).await);
+            let vote_request =
+                RequestVote { is_pre_vote: false, vote, last: self.peers.log.last(), transfer_from };
+            drop(self.raft.vote(vote_request.into()).await);
             self.pause().await;
         }
     }
 }
 
 /// Marks a term as lost, however the leading ends.
-struct LostOnDrop<M: Machine>(Arc<Term<M>>);
+struct LostOnDrop<M: StateMachine>(Arc<Term<M>>);
 
-impl<M: Machine> Drop for LostOnDrop<M> {
+impl<M: StateMachine> Drop for LostOnDrop<M> {
     fn drop(&mut self) {
         let _ = self.0.lost.set(());
     }
 }
 
-fn elected<M: Machine>(raft: &Raft<M>) -> Option<Ballot> {
+fn elected<M: StateMachine>(raft: &Raft<M>) -> Option<Ballot> {
     let metrics = raft.server_metrics();
     let metrics = metrics.borrow_watched();
     let Vote { ballot, won } = metrics.vote.into();
     (metrics.state.is_leader() && won && ballot.candidate == metrics.id).then_some(ballot)
 }
 
-impl<M: Machine> Member<M> {
+impl<M: StateMachine> Member<M> {
     pub async fn lead_when_elected(&self, raft: &Raft<M>) -> Infallible {
         let mut changes = raft.server_metrics();
         loop {
@@ -233,23 +235,23 @@ impl<M: Machine> Member<M> {
         });
         let lost_on_drop = LostOnDrop(term.clone());
         let serving = async {
-            let is_caught_up = || self.state.image.read().mark.last.is_some_and(|last| last.ballot == ballot);
+            let is_caught_up = || self.state.live.read().meta.last.is_some_and(|last| last.ballot == ballot);
             let mut applied = self.state.applied.subscribe();
             while !is_caught_up() {
                 applied.changed().await.expect("the member holds the sender");
             }
             tracing::info!(term = ballot.term, "this coordinator now leads");
             self.leadership.send_replace(Some(Leadership(term.clone())));
-            self.tend_membership(&term).await
+            self.reconcile_membership(&term).await
         };
         tokio::select! {
             biased;
             () = term.deposed() => {}
-            () = term.cut_off() => {
+            () = term.quorum_lost() => {
                 runtime::cover("a leader is cut off from its quorum");
                 tracing::warn!(term = ballot.term, "this coordinator can't reach a quorum, and stops leading");
             }
-            never = term.run_rounds() => match never {},
+            never = term.run_read_index_rounds() => match never {},
             never = serving => match never {},
         }
         drop(lost_on_drop);
@@ -260,8 +262,8 @@ impl<M: Machine> Member<M> {
     /// Hands over to the voter that has the most of the log, among those that are answering.
     pub async fn step_down(&self, only_to: Option<&Addr>) {
         let Some(Leadership(term)) = self.leadership() else { return };
-        let Some(DatedMembership { membership, .. }) = self.peers.log.membership() else { return };
-        let mut voters: Ids = membership.voters();
+        let Some(LoggedMembership { membership, .. }) = self.peers.log.membership() else { return };
+        let mut voters: MemberIds = membership.voters();
         voters.retain(|id| only_to.is_none_or(|addr| membership.id_at(addr) == Some(*id)));
         let followers = self.followers(&term).into_iter().filter(|(id, follower)| {
             voters.contains(id)

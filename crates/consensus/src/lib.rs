@@ -1,30 +1,30 @@
-//! A [`Machine`] replicated by Raft. This crate knows nothing of files.
+//! A [`StateMachine`] replicated by Raft. This crate knows nothing of files.
 //!
 //! openraft makes Raft's decisions, on our clock, network and disk (`raft`, `storage`). Around it is what Raft
 //! leaves out, because Raft trusts a disk never to forget:
 //!
-//! - a restarted member takes no part until the others have told it what it may have promised (`vouch`, S18);
+//! - a restarted member takes no part until the others have told it what it may have promised (`restart_recovery`, S18);
 //! - the leader replaces wiped members, demotes absent ones and promotes those that catch up (`reconfigure`, S17).
 
-mod answers;
+mod admin;
 mod config;
 mod error;
-mod history;
 mod init;
 mod leadership;
-mod machine;
 mod member;
 mod membership;
 mod messages;
-mod operator;
 mod peers;
 mod raft;
+mod raft_types;
 mod reconfigure;
+mod reply_expiry;
+mod restart_recovery;
 mod restore;
 mod routes;
+mod state_machine;
+mod status;
 mod storage;
-mod survey;
-mod vouch;
 
 use std::sync::Arc;
 
@@ -36,20 +36,20 @@ pub use config::{Config, StartOptions};
 pub use error::StartError;
 pub use init::{InitError, init};
 pub use leadership::Leadership;
-pub use machine::{BadPart, MAX_COMMAND_BYTES, Machine, PartId};
 use member::Member;
 pub use messages::visit_requests;
 pub use restore::RestoreError;
+pub use state_machine::{BadPart, MAX_COMMAND_BYTES, PartId, StateMachine};
 pub use storage::Backup;
 
 /// One member of the cluster. It stops when the last clone is dropped.
 #[derive(Clone)]
-pub struct Consensus<M: Machine> {
+pub struct Consensus<M: StateMachine> {
     member: Arc<Member<M>>,
     _running: Arc<oneshot::Sender<()>>,
 }
 
-impl<M: Machine> Consensus<M> {
+impl<M: StateMachine> Consensus<M> {
     /// Loads the data directory, and adds the routes by which members talk. Serve `router` at `options.addr`.
     ///
     /// A member with no data waits for [`init`], or for its cluster's leader to take it back (S17).
@@ -57,7 +57,7 @@ impl<M: Machine> Consensus<M> {
         let (running, stopped) = oneshot::channel();
         let member = Member::start(options, stopped).await?;
         routes::add(&member, router);
-        operator::add_routes(&member, router);
+        admin::add_routes(&member, router);
         Ok(Self { member, _running: Arc::new(running) })
     }
 
@@ -66,7 +66,7 @@ impl<M: Machine> Consensus<M> {
     /// The copy never goes back while any [`Leadership`] is held, even a lost one. Otherwise it is empty while
     /// a snapshot from the leader is being loaded.
     pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
-        look(&self.member.state.image.read().machine)
+        look(&self.member.state.live.read().machine)
     }
 
     /// How far this member's copy has got.
@@ -104,8 +104,8 @@ impl<M: Machine> Consensus<M> {
     }
 
     /// Asks every member how it is, as `member list` does.
-    pub async fn survey_members(&self) -> Result<Vec<members::Member>, Refusal> {
-        operator::list(self.member.clone(), members::ListMembers).await
+    pub async fn list_members(&self) -> Result<Vec<members::Member>, Refusal> {
+        admin::list(self.member.clone(), members::ListMembers).await
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -118,7 +118,7 @@ impl<M: Machine> Consensus<M> {
     }
 
     /// Like [`step_down`](Self::step_down), but only if that member can take over.
-    pub async fn hand_over_to(&self, member: &Addr) {
+    pub async fn transfer_leadership_to(&self, member: &Addr) {
         self.member.step_down(Some(member)).await;
     }
 

@@ -13,47 +13,47 @@ use protocol::{Addr, ClusterId, Incarnation, Refusal};
 use runtime::{Instant, Task};
 use tokio::sync::{SetOnce, oneshot, watch};
 
-use crate::history::Entry;
-use crate::messages::Standing;
+use crate::messages::MemberStatus;
 use crate::peers::Peers;
-use crate::raft::{self, Applier, LogStore, Network, Raft, Receiver, State};
-use crate::storage::{self, Badge, Directory, Snapshots, Storage};
-use crate::survey::{Findings, Surveyor};
-use crate::{Config, Leadership, Machine, StartError, StartOptions};
+use crate::raft::{self, Applier, LiveState, LogStore, Network, Raft, SnapshotReceiver};
+use crate::raft_types::Entry;
+use crate::status::{MemberStatuses, StatusClient};
+use crate::storage::{self, Directory, MemberIdentity, Snapshots, Storage};
+use crate::{Config, Leadership, StartError, StartOptions, StateMachine};
 
 /// A small machine's log is this many times shorter than a large one's.
 const SMALL_LOG_DIVISOR: u64 = 32;
 
-pub struct Member<M: Machine> {
+pub struct Member<M: StateMachine> {
     pub options: StartOptions,
     pub started: Instant,
     incarnation: Incarnation,
     /// Unset while the member is blank.
     pub cluster: SetOnce<ClusterId>,
-    pub state: Arc<State<M>>,
+    pub state: Arc<LiveState<M>>,
     pub peers: Arc<Peers>,
-    pub surveyor: Surveyor,
+    pub status_client: StatusClient,
     /// The addresses in the newest membership heard of, which this member's own log may lack.
-    hearsay: Mutex<Vec<Addr>>,
+    peer_hints: Mutex<Vec<Addr>>,
     /// Unset until the member takes part (S18).
     pub raft: OnceLock<Raft<M>>,
     pub leadership: watch::Sender<Option<Leadership<M>>>,
     pub failure: SetOnce<StartError>,
     is_disk_hung: AtomicBool,
     /// Taken away when the member stops, to unlock the directory though connections still refer to the member.
-    pub disk: Mutex<Option<Arc<Disk<M>>>>,
+    pub disk: Mutex<Option<Arc<OpenDirectory<M>>>>,
 }
 
-pub struct Disk<M> {
+pub struct OpenDirectory<M> {
     directory: Arc<Directory>,
     /// Locked while a blank member joins a cluster.
-    badge: tokio::sync::Mutex<Option<Badge>>,
+    identity: tokio::sync::Mutex<Option<MemberIdentity>>,
     snapshots: Arc<Snapshots<M>>,
-    pub receiver: Receiver<M>,
+    pub receiver: SnapshotReceiver<M>,
     _log_writer: Task,
 }
 
-impl<M: Machine> Member<M> {
+impl<M: StateMachine> Member<M> {
     /// The member runs until the sender of `stopped` is dropped.
     pub async fn start(
         options: StartOptions,
@@ -62,23 +62,30 @@ impl<M: Machine> Member<M> {
         let raft_config = raft::config(&options.config)?;
         let directory = Directory::lock(&options.dir).await?;
         let started = runtime::now();
-        let Storage { id, badge, log, log_writer, snapshots } =
+        let Storage { id, identity, log, log_writer, snapshots } =
             Storage::open(&directory, &options.config).await?;
-        if let Some(badge) = &badge {
-            check_badge(badge, &options)?;
+        if let Some(identity) = &identity {
+            check_identity(identity, &options)?;
         }
-        let state = Arc::new(State::new(snapshots.current().unwrap_or_default()));
-        let receiver = Receiver::new(snapshots.clone());
-        let disk =
-            Disk { directory, badge: badge.clone().into(), snapshots, receiver, _log_writer: log_writer };
+        let state = Arc::new(LiveState::new(snapshots.current().unwrap_or_default()));
+        let receiver = SnapshotReceiver::new(snapshots.clone());
+        let disk = OpenDirectory {
+            directory,
+            identity: identity.clone().into(),
+            snapshots,
+            receiver,
+            _log_writer: log_writer,
+        };
         let member = Arc::new(Self {
             started,
             incarnation: Incarnation(runtime::random()),
-            cluster: SetOnce::new_with(badge.as_ref().map(|badge| badge.cluster)),
+            cluster: SetOnce::new_with(identity.as_ref().map(|identity| identity.cluster)),
             state,
             peers: Arc::new(Peers::new(id, log, &options.identity, options.config.clone())),
-            surveyor: Surveyor::new(&options.identity, options.config.status_timeout),
-            hearsay: Mutex::new(badge.as_ref().map(|badge| badge.peers.clone()).unwrap_or_default()),
+            status_client: StatusClient::new(&options.identity, options.config.status_timeout),
+            peer_hints: Mutex::new(
+                identity.as_ref().map(|identity| identity.peers.clone()).unwrap_or_default(),
+            ),
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
             failure: SetOnce::new(),
@@ -86,14 +93,14 @@ impl<M: Machine> Member<M> {
             disk: Mutex::new(Some(Arc::new(disk))),
             options,
         });
-        runtime::spawn(member.clone().run(badge.is_some(), raft_config, stopped));
+        runtime::spawn(member.clone().run(identity.is_some(), raft_config, stopped));
         Ok(member)
     }
 
     async fn run(
         self: Arc<Self>,
         restarted: bool,
-        options: openraft::Config,
+        raft_config: openraft::Config,
         stopped: oneshot::Receiver<()>,
     ) {
         tokio::select! {
@@ -101,8 +108,8 @@ impl<M: Machine> Member<M> {
             _ = stopped => {}
             _ = self.failure.wait() => {}
             reason = self.peers.log.failed() => drop(self.failure.set(self.stopped_by(reason))),
-            Err(failure) = self.take_part(restarted, options) => drop(self.failure.set(failure)),
-            Err(error) = self.keep_scrubbing() => drop(self.failure.set(self.stopped_by(error))),
+            Err(failure) = self.run_raft(restarted, raft_config) => drop(self.failure.set(failure)),
+            Err(error) = self.scrub_periodically() => drop(self.failure.set(self.stopped_by(error))),
         }
         self.leadership.send_replace(None);
         if let Some(raft) = self.raft.get() {
@@ -111,20 +118,23 @@ impl<M: Machine> Member<M> {
         self.disk.lock().take();
     }
 
-    async fn take_part(&self, restarted: bool, options: openraft::Config) -> Result<(), StartError> {
+    async fn run_raft(&self, restarted: bool, raft_config: openraft::Config) -> Result<(), StartError> {
         let cluster = *self.cluster.wait().await;
         if restarted {
-            self.be_vouched_for(cluster).await?;
+            self.recover_after_restart(cluster).await?;
         }
         let snapshots = self.disk().map_err(|error| self.stopped_by(error))?.snapshots.clone();
         // A member that its old image makes the lone voter would ask for no vote, and so meet no objection.
-        let may_stand = !self.peers.is_short();
-        let options =
-            openraft::Config { enable_elect: may_stand, enable_leader_restore: Some(may_stand), ..options }
-                .into();
+        let may_campaign = !self.peers.is_below_bound();
+        let raft_config = openraft::Config {
+            enable_elect: may_campaign,
+            enable_leader_restore: Some(may_campaign),
+            ..raft_config
+        }
+        .into();
         let applier = Applier { state: self.state.clone(), snapshots };
         let (network, log) = (Network::new(self.peers.clone()), LogStore(self.peers.clone()));
-        let raft = Raft::new(self.peers.me, options, network, log, applier)
+        let raft = Raft::new(self.peers.me, raft_config, network, log, applier)
             .await
             .map_err(|error| self.stopped_by(error))?;
         let raft = self.raft.get_or_init(|| raft);
@@ -134,16 +144,16 @@ impl<M: Machine> Member<M> {
             never = self.lead_when_elected(raft) => match never {},
             never = self.watch_for_hangs() => match never {},
             never = self.compact(raft) => match never {},
-            failure = self.keep_in_touch(raft, cluster) => Err(failure),
+            failure = self.poll_while_leaderless(raft, cluster) => Err(failure),
         }
     }
 
-    async fn keep_scrubbing(&self) -> io::Result<Infallible> {
+    async fn scrub_periodically(&self) -> io::Result<Infallible> {
         self.cluster.wait().await;
         let disk = self.disk().map_err(io::Error::other)?;
-        let badge = disk.badge.lock().await.clone().expect("a member of a cluster has a badge");
+        let identity = disk.identity.lock().await.clone().expect("a member of a cluster has a badge");
         loop {
-            storage::scrub(&disk.directory, &badge, &self.peers.log, &disk.snapshots).await?;
+            storage::scrub(&disk.directory, &identity, &self.peers.log, &disk.snapshots).await?;
             runtime::sleep(runtime::jitter(self.config().scrub_interval)).await;
         }
     }
@@ -192,22 +202,22 @@ impl<M: Machine> Member<M> {
     }
 
     /// While there is no leader, learns whose disks are gone, and whether the log that set the floor is lost (S18).
-    async fn keep_in_touch(&self, raft: &Raft<M>, cluster: ClusterId) -> StartError {
+    async fn poll_while_leaderless(&self, raft: &Raft<M>, cluster: ClusterId) -> StartError {
         let timeout = self.config().check_quorum_timeout;
         loop {
             runtime::sleep(timeout / 2).await;
-            let is_led = self.is_led(raft);
-            let is_short = self.peers.is_short();
-            if !is_short && !raft.runtime_config().is_elect_enabled() {
+            let has_leader = self.has_leader(raft);
+            let is_below_bound = self.peers.is_below_bound();
+            if !is_below_bound && !raft.runtime_config().is_elect_enabled() {
                 raft.runtime_config().elect(true);
             }
-            if is_led || self.leadership().is_some() {
+            if has_leader || self.leadership().is_some() {
                 continue;
             }
-            match self.find_floor(cluster).await {
+            match self.poll_recovery_bound(cluster).await {
                 // If its membership names nobody else, then silence would pass for having heard everyone.
-                Ok(Some(floor)) if is_short && self.addrs().len() > 1 => {
-                    *self.peers.floor.lock() = floor.last
+                Ok(Some(bound)) if is_below_bound && self.addrs().len() > 1 => {
+                    *self.peers.log_bound.lock() = bound.last
                 }
                 Ok(_) => {}
                 Err(failure) => return failure,
@@ -215,7 +225,7 @@ impl<M: Machine> Member<M> {
         }
     }
 
-    fn is_led(&self, raft: &Raft<M>) -> bool {
+    fn has_leader(&self, raft: &Raft<M>) -> bool {
         let contact = raft.metrics().borrow_watched().last_leader_contact;
         contact
             .is_some_and(|at| Instant::from(at.into_inner()).elapsed() < self.config().check_quorum_timeout)
@@ -226,12 +236,13 @@ impl<M: Machine> Member<M> {
             .get()
             .ok_or("it is blank, and waits for `tallyfs init` or for a leader to take it in")?;
         let raft = self.raft.get().ok_or("it has restarted, and waits to hear from the others")?;
-        let votes = self.peers.log.membership().is_some_and(|dated| dated.membership.is_voter(self.peers.me));
+        let votes =
+            self.peers.log.membership().is_some_and(|logged| logged.membership.is_voter(self.peers.me));
         if self.is_disk_hung.load(Ordering::Relaxed) {
             Err("its disk is hung")
-        } else if self.leadership().is_none() && !self.is_led(raft) {
+        } else if self.leadership().is_none() && !self.has_leader(raft) {
             Err("it is in touch with no leader")
-        } else if !votes || self.peers.is_short() {
+        } else if !votes || self.peers.is_below_bound() {
             Err("it is catching up")
         } else {
             Ok(())
@@ -246,58 +257,61 @@ impl<M: Machine> Member<M> {
         entries: Vec<Entry>,
     ) -> Result<(), Refusal> {
         let disk = self.disk()?;
-        let mut worn = disk.badge.lock().await;
+        let mut saved = disk.identity.lock().await;
         if let Some(ours) = self.cluster.get().copied().or(self.options.identity.cluster()) {
             let taken = || Refusal::Invalid(format!("{} is already in cluster {ours}", self.options.addr));
             return if ours == cluster && self.cluster.initialized() { Ok(()) } else { Err(taken()) };
         }
-        let badge = Badge { cluster, id: self.peers.me, addr: self.options.addr.clone(), peers };
+        let identity = MemberIdentity { cluster, id: self.peers.me, addr: self.options.addr.clone(), peers };
         let joining = async {
             self.peers.log.append(entries, drop).await;
             self.peers.log.sync().await?;
-            disk.directory.write_badge(&badge).await?;
+            disk.directory.write_identity(&identity).await?;
             self.options.identity.join(cluster)
         };
         if let Err(error) = joining.await {
             drop(self.failure.set(self.stopped_by(&error)));
             return Err(Refusal::DiskFailed(error.to_string()));
         }
-        *self.hearsay.lock() = badge.peers.clone();
-        *worn = Some(badge);
+        *self.peer_hints.lock() = identity.peers.clone();
+        *saved = Some(identity);
         self.cluster.set(cluster).expect("it is set only under the lock");
         Ok(())
     }
 
     /// Asks every member that this one knows of, and notes whose disks are gone.
-    pub async fn survey(&self) -> Findings {
+    pub async fn poll_statuses(&self) -> MemberStatuses {
         let mut addrs: BTreeSet<_> = self.addrs().into_iter().collect();
         if self.leadership().is_none() {
-            addrs.extend(self.options.peers.iter().chain(&*self.hearsay.lock()).cloned());
+            addrs.extend(self.options.peers.iter().chain(&*self.peer_hints.lock()).cloned());
         }
         addrs.remove(&self.options.addr);
-        let mut heard = self.surveyor.ask(addrs).await;
-        heard.0.insert(self.options.addr.clone(), self.standing());
-        if let Some(newest) = self.cluster.get().and_then(|cluster| heard.newest_membership(*cluster)) {
+        let mut statuses = self.status_client.ask(addrs).await;
+        statuses.0.insert(self.options.addr.clone(), self.status());
+        if let Some(newest) = self.cluster.get().and_then(|cluster| statuses.newest_membership(*cluster)) {
             let members = &newest.membership.members;
-            *self.hearsay.lock() = members.values().cloned().collect();
+            *self.peer_hints.lock() = members.values().cloned().collect();
             let mut gone = self.peers.gone.lock();
-            let ours = self.peers.log.membership().map(|dated| dated.membership.members).unwrap_or_default();
-            gone.retain(|id| heard.of(*id).is_none() && (members.contains_key(id) || ours.contains_key(id)));
-            self.peers.written_off.lock().retain(|id| gone.contains(id));
-            gone.extend(members.iter().filter(|(id, addr)| heard.is_gone(**id, addr)).map(|(id, _)| *id));
+            let ours =
+                self.peers.log.membership().map(|logged| logged.membership.members).unwrap_or_default();
+            gone.retain(|id| {
+                statuses.of(*id).is_none() && (members.contains_key(id) || ours.contains_key(id))
+            });
+            self.peers.loss_accepted.lock().retain(|id| gone.contains(id));
+            gone.extend(members.iter().filter(|(id, addr)| statuses.is_gone(**id, addr)).map(|(id, _)| *id));
         }
-        heard
+        statuses
     }
 
-    pub fn standing(&self) -> Standing {
+    pub fn status(&self) -> MemberStatus {
         let log = &self.peers.log;
-        Standing {
+        MemberStatus {
             id: self.peers.me,
             incarnation: self.incarnation,
             addr: self.options.addr.clone(),
             cluster: self.cluster.get().copied(),
             active: self.raft.get().is_some(),
-            is_whole: self.raft.get().is_some() && *self.peers.floor.lock() <= log.last(),
+            is_recovered: self.raft.get().is_some() && *self.peers.log_bound.lock() <= log.last(),
             leads: self.leadership().is_some(),
             vote: log.vote(),
             last: log.last(),
@@ -323,7 +337,7 @@ impl<M: Machine> Member<M> {
         &self.options.config
     }
 
-    pub fn disk(&self) -> Result<Arc<Disk<M>>, Refusal> {
+    pub fn disk(&self) -> Result<Arc<OpenDirectory<M>>, Refusal> {
         self.disk
             .lock()
             .clone()
@@ -335,20 +349,20 @@ impl<M: Machine> Member<M> {
     }
 }
 
-fn check_badge(badge: &Badge, options: &StartOptions) -> Result<(), StartError> {
+fn check_identity(identity: &MemberIdentity, options: &StartOptions) -> Result<(), StartError> {
     let dir = options.dir.clone();
-    if badge.addr != options.addr {
-        return Err(StartError::OtherAddr { dir, owner: badge.addr.clone() });
+    if identity.addr != options.addr {
+        return Err(StartError::OtherAddr { dir, owner: identity.addr.clone() });
     }
-    options.identity.join(badge.cluster).map_err(|_| StartError::OtherCluster {
+    options.identity.join(identity.cluster).map_err(|_| StartError::OtherCluster {
         dir,
-        ours: badge.cluster,
+        ours: identity.cluster,
         theirs: options.identity.cluster().expect("it has joined another"),
     })
 }
 
 /// Waits for openraft to stop, and says why it did.
-async fn halted<M: Machine>(raft: &Raft<M>) -> String {
+async fn halted<M: StateMachine>(raft: &Raft<M>) -> String {
     let mut changes = raft.server_metrics();
     loop {
         let ended = changes.changed().await.is_err();

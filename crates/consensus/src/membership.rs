@@ -5,34 +5,34 @@ use std::collections::{BTreeMap, BTreeSet};
 use protocol::Addr;
 use serde::{Deserialize, Serialize};
 
-use crate::history::RaftId;
+use crate::raft_types::RaftId;
 
-pub type Ids = BTreeSet<RaftId>;
+pub type MemberIds = BTreeSet<RaftId>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     /// One set of voters, or the old and the new during a change. A quorum is a majority of each.
-    pub electorates: Vec<Ids>,
+    pub voter_sets: Vec<MemberIds>,
     /// Voters and learners, at most one to an address.
     pub members: BTreeMap<RaftId, Addr>,
 }
 
-pub fn quorum(voters: &Ids) -> usize {
+pub fn quorum(voters: &MemberIds) -> usize {
     voters.len() / 2 + 1
 }
 
 /// The fewest voters that are sure to include one from every quorum: n − quorum + 1.
-pub fn overlap(voters: &Ids) -> usize {
+pub fn overlap(voters: &MemberIds) -> usize {
     voters.len() + 1 - quorum(voters)
 }
 
 impl Membership {
-    pub fn voters(&self) -> Ids {
-        self.electorates.iter().flatten().copied().collect()
+    pub fn voters(&self) -> MemberIds {
+        self.voter_sets.iter().flatten().copied().collect()
     }
 
     pub fn is_voter(&self, id: RaftId) -> bool {
-        self.electorates.iter().any(|voters| voters.contains(&id))
+        self.voter_sets.iter().any(|voters| voters.contains(&id))
     }
 
     pub fn id_at(&self, addr: &Addr) -> Option<RaftId> {
@@ -45,14 +45,14 @@ impl Membership {
     /// again. But every quorum, past or future, includes a survivor, so together they can act as one.
     ///
     /// With more gone than that, a quorum may have committed what no survivor has. Then it takes an operator, who
-    /// has `written_off` whatever some of the gone ones knew.
-    pub fn stand_ins(&self, gone: &Ids, written_off: &Ids) -> Option<Ids> {
-        let surviving = |voters: &Ids| voters.difference(gone).count();
-        let stuck = self.electorates.iter().any(|voters| surviving(voters) < quorum(voters));
+    /// has `loss_accepted` whatever some of the gone ones knew.
+    pub fn proxies(&self, gone: &MemberIds, loss_accepted: &MemberIds) -> Option<MemberIds> {
+        let surviving = |voters: &MemberIds| voters.difference(gone).count();
+        let stuck = self.voter_sets.iter().any(|voters| surviving(voters) < quorum(voters));
         let enough = self
-            .electorates
+            .voter_sets
             .iter()
-            .all(|voters| surviving(voters) + voters.intersection(written_off).count() >= overlap(voters));
+            .all(|voters| surviving(voters) + voters.intersection(loss_accepted).count() >= overlap(voters));
         (stuck && enough).then(|| &self.voters() - gone)
     }
 }

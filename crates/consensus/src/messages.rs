@@ -5,8 +5,8 @@ use protocol::messages::Visitor;
 use protocol::{Access, Addr, ClusterId, Incarnation, Request};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{DatedMembership, Entry, EntryId, Mark, RaftId, Vote};
 use crate::membership::Membership;
+use crate::raft_types::{Entry, EntryId, LoggedMembership, RaftId, SnapshotMeta, Vote};
 
 macro_rules! requests {
     ($($method:literal: $request:ty => $reply:ty, $access:ident;)*) => {$(
@@ -29,10 +29,10 @@ macro_rules! requests {
 }
 
 requests! {
-    900: Survey => Standing, Operator;
-    901: Found => (), Operator;
-    902: Enlist => (), Coordinator;
-    903: Destroyed => (), Coordinator;
+    900: GetStatus => MemberStatus, Operator;
+    901: Bootstrap => (), Operator;
+    902: JoinCluster => (), Coordinator;
+    903: DiskDestroyed => (), Coordinator;
 }
 
 /// One of Raft's own messages, which is meant for one life of a member and not just for an address.
@@ -50,34 +50,34 @@ macro_rules! raft_messages {
     )*
 
         fn visit_raft_messages(visitor: &mut impl Visitor) {
-            $(visitor.visit::<For<$message>>();)*
+            $(visitor.visit::<ToMember<$message>>();)*
         }
     };
 }
 
 raft_messages! {
-    910: Append => Appended;
-    911: Canvass => Verdict;
-    912: HandOver => ();
-    913: SnapshotPiece => ();
-    914: SnapshotEnd => Vote;
+    910: AppendEntries => AppendEntriesReply;
+    911: RequestVote => VoteReply;
+    912: TransferLeader => ();
+    913: InstallSnapshotPiece => ();
+    914: InstallSnapshotEnd => Vote;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct For<T> {
+pub struct ToMember<T> {
     pub member: RaftId,
     pub message: T,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Heard<T> {
+pub enum MemberReply<T> {
     Reply(T),
     /// That member's data is no longer at this address (S17).
     DiskGone,
 }
 
-impl<T: RaftMessage> Request for For<T> {
-    type Reply = Heard<T::Reply>;
+impl<T: RaftMessage> Request for ToMember<T> {
+    type Reply = MemberReply<T::Reply>;
     const METHOD: u16 = T::METHOD;
 
     fn access(&self) -> Access<'_> {
@@ -87,10 +87,10 @@ impl<T: RaftMessage> Request for For<T> {
 
 /// Asks whoever is at an address where it stands. It answers at once, from memory, in any state.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Survey;
+pub struct GetStatus;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct MemberStatus {
     pub id: RaftId,
     pub incarnation: Incarnation,
     pub addr: Addr,
@@ -99,17 +99,17 @@ pub struct Standing {
     /// It takes part in Raft, rather than waiting to be vouched for (S18).
     pub active: bool,
     /// Its log is as new as any that it may have promised, so what it says can be relied on.
-    pub is_whole: bool,
+    pub is_recovered: bool,
     pub leads: bool,
     pub vote: Option<Vote>,
     pub last: Option<EntryId>,
-    pub membership: Option<DatedMembership>,
+    pub membership: Option<LoggedMembership>,
     pub is_disk_hung: bool,
 }
 
 /// Has a blank member begin a cluster, as its only voter.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Found {
+pub struct Bootstrap {
     pub cluster: ClusterId,
     pub membership: Membership,
     pub first_command: Bytes,
@@ -117,7 +117,7 @@ pub struct Found {
 
 /// Tells a blank member which cluster it now belongs to.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Enlist {
+pub struct JoinCluster {
     pub member: RaftId,
     pub cluster: ClusterId,
     pub peers: Vec<Addr>,
@@ -125,14 +125,14 @@ pub struct Enlist {
 
 /// Passes on an operator's word that a member's disk is destroyed.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Destroyed {
+pub struct DiskDestroyed {
     pub member: RaftId,
-    pub written_off: bool,
+    pub loss_accepted: bool,
 }
 
 /// Raft's AppendEntries. With no entries it is a heartbeat.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Append {
+pub struct AppendEntries {
     pub vote: Vote,
     pub previous: Option<EntryId>,
     pub entries: Vec<Entry>,
@@ -140,30 +140,30 @@ pub struct Append {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Appended {
+pub enum AppendEntriesReply {
     /// Everything up to here is synced.
-    UpTo(Option<EntryId>),
+    Matched(Option<EntryId>),
     /// The log lacks that entry. The hint lists some that it has.
     Conflict {
         missing: EntryId,
         hint: Option<Vec<EntryId>>,
     },
-    Outvoted(Vote),
+    HigherVote(Vote),
 }
 
 /// Raft's RequestVote.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Canvass {
+pub struct RequestVote {
     /// A pre-vote, which binds nobody.
-    pub trial: bool,
+    pub is_pre_vote: bool,
     pub vote: Vote,
     pub last: Option<EntryId>,
     /// The leader that asked the candidate to take over.
-    pub sponsor: Option<Vote>,
+    pub transfer_from: Option<Vote>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Verdict {
+pub struct VoteReply {
     pub granted: bool,
     pub vote: Vote,
     pub last: Option<EntryId>,
@@ -171,7 +171,7 @@ pub struct Verdict {
 
 /// A leader names its successor.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct HandOver {
+pub struct TransferLeader {
     pub vote: Vote,
     pub successor: RaftId,
     pub last: Option<EntryId>,
@@ -179,7 +179,7 @@ pub struct HandOver {
 
 /// Piece 0 begins a transfer, and ends any other.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct SnapshotPiece {
+pub struct InstallSnapshotPiece {
     pub transfer: u64,
     pub number: u64,
     /// A slice of an encoded list of parts, which goes on in the next piece if `continues`.
@@ -189,9 +189,9 @@ pub struct SnapshotPiece {
 
 /// Answered with the receiver's vote, once the snapshot is installed.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct SnapshotEnd {
+pub struct InstallSnapshotEnd {
     pub transfer: u64,
     pub pieces: u64,
     pub vote: Vote,
-    pub mark: Mark,
+    pub meta: SnapshotMeta,
 }

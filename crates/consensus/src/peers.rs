@@ -10,10 +10,13 @@ use rpc::{CallError, Identity, Pool};
 use runtime::Instant;
 
 use crate::Config;
-use crate::answers::{Answer, Answers};
-use crate::history::{EntryId, RaftId, Vote};
-use crate::membership::Ids;
-use crate::messages::{Append, Appended, Canvass, Destroyed, For, Heard, RaftMessage, Verdict};
+use crate::membership::MemberIds;
+use crate::messages::{
+    AppendEntries, AppendEntriesReply, DiskDestroyed, MemberReply, RaftMessage, RequestVote, ToMember,
+    VoteReply,
+};
+use crate::raft_types::{EntryId, RaftId, Vote};
+use crate::reply_expiry::{QuorumReplies, QuorumReply};
 use crate::storage::Log;
 
 /// An election takes a sync at the candidate and then one at each voter, so it is given this many of ours.
@@ -21,7 +24,7 @@ const SYNCS_PER_ELECTION: u32 = 3;
 
 /// Each has its own connections, so that a heartbeat never waits behind entries or a snapshot.
 #[derive(Clone, Copy)]
-pub enum Lane {
+pub enum Channel {
     Control,
     Entries,
 }
@@ -32,7 +35,7 @@ pub struct Target {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum NoAnswer {
+pub enum PeerError {
     #[error(transparent)]
     Call(#[from] CallError),
     #[error("its disk is gone")]
@@ -48,12 +51,12 @@ pub struct Peers {
     pub control: Pool,
     entries: Pool,
     /// Members whose address says that their disk is gone, or whose operator does (S17, S18).
-    pub gone: Mutex<Ids>,
+    pub gone: Mutex<MemberIds>,
     /// Those of them whose operator accepts the loss of what only they knew.
-    pub written_off: Mutex<Ids>,
+    pub loss_accepted: Mutex<MemberIds>,
     /// This member backs no log older than this, its own included (S18).
-    pub floor: Mutex<Option<EntryId>>,
-    pub answers: Mutex<Answers>,
+    pub log_bound: Mutex<Option<EntryId>>,
+    pub quorum_replies: Mutex<QuorumReplies>,
     /// The election that this member last voted in may still be waiting for disks until then.
     voting_until: Mutex<Instant>,
 }
@@ -67,9 +70,9 @@ impl Peers {
             control: Pool::new(identity.clone()),
             entries: Pool::new(identity.clone()),
             gone: Mutex::default(),
-            written_off: Mutex::default(),
-            floor: Mutex::default(),
-            answers: Mutex::default(),
+            loss_accepted: Mutex::default(),
+            log_bound: Mutex::default(),
+            quorum_replies: Mutex::default(),
             voting_until: Mutex::new(Instant::BOOT),
         }
     }
@@ -80,7 +83,7 @@ impl Peers {
             .log
             .membership()
             .into_iter()
-            .flat_map(|dated| dated.membership.members.into_values())
+            .flat_map(|logged| logged.membership.members.into_values())
             .collect();
         addrs.sort();
         addrs
@@ -95,7 +98,7 @@ impl Peers {
     /// Saves a vote, and gives its election time in step with how slow the disk was. Otherwise disks slower than
     /// the election timeout would have each election cut short by the next.
     pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
-        let (began, longest) = (runtime::now(), self.call_time());
+        let (began, longest) = (runtime::now(), self.call_timeout());
         *self.voting_until.lock() = began + longest;
         self.log.save_vote(vote).await?;
         *self.voting_until.lock() = runtime::now() + longest.min(began.elapsed() * SYNCS_PER_ELECTION);
@@ -104,138 +107,159 @@ impl Peers {
 
     /// Whether the log has yet to reach the floor. From then on Raft's own rule, that a voter backs no log older
     /// than its own, does the floor's work.
-    pub fn is_short(&self) -> bool {
-        let mut floor = self.floor.lock();
-        floor.take_if(|floor| Some(*floor) <= self.log.last());
-        floor.is_some()
+    pub fn is_below_bound(&self) -> bool {
+        let mut bound = self.log_bound.lock();
+        bound.take_if(|bound| Some(*bound) <= self.log.last());
+        bound.is_some()
     }
 
     /// Why this member may not make or consider this request, if it may not.
-    pub fn objection_to(&self, canvass: &Canvass) -> Option<&'static str> {
-        if canvass.last < *self.floor.lock() {
+    pub fn reason_to_refuse_vote(&self, vote_request: &RequestVote) -> Option<&'static str> {
+        if vote_request.last < *self.log_bound.lock() {
             runtime::cover("a restarted coordinator won't back an older log than it heard of");
             Some("a newer log was heard of after the restart")
-        } else if canvass.trial && runtime::now() < *self.voting_until.lock() {
+        } else if vote_request.is_pre_vote && runtime::now() < *self.voting_until.lock() {
             Some("an election is under way")
         } else {
             None
         }
     }
 
-    pub async fn canvass(&self, target: &Target, canvass: Canvass) -> Result<Verdict, NoAnswer> {
-        if let Some(objection) = self.objection_to(&canvass) {
-            return Err(NoAnswer::Withheld(objection));
+    pub async fn request_vote(
+        &self,
+        target: &Target,
+        vote_request: RequestVote,
+    ) -> Result<VoteReply, PeerError> {
+        if let Some(reason) = self.reason_to_refuse_vote(&vote_request) {
+            return Err(PeerError::Withheld(reason));
         }
-        let Some(stand_ins) = self.stand_ins_for(target.id) else {
-            return self.ask_for_vote(target, &canvass).await;
+        let Some(proxies) = self.proxies_for(target.id) else {
+            return self.send_request_vote(target, &vote_request).await;
         };
-        let verdicts = try_join_all(stand_ins.iter().map(|voter| self.ask_for_vote(voter, &canvass))).await?;
-        let unanimous = Verdict { granted: true, vote: canvass.vote, last: None };
-        Ok(verdicts.into_iter().find(|verdict| !verdict.granted).unwrap_or(unanimous))
+        let replies =
+            try_join_all(proxies.iter().map(|voter| self.send_request_vote(voter, &vote_request))).await?;
+        let unanimous = VoteReply { granted: true, vote: vote_request.vote, last: None };
+        Ok(replies.into_iter().find(|reply| !reply.granted).unwrap_or(unanimous))
     }
 
-    async fn ask_for_vote(&self, target: &Target, canvass: &Canvass) -> Result<Verdict, NoAnswer> {
-        let answer = Answer { asked: runtime::now(), up_to: Some(u64::MAX) };
-        let verdict = self.call(target, Lane::Control, canvass.clone()).await?;
-        if verdict.granted && !canvass.trial && !self.admit(canvass.vote, target.id, answer) {
-            return Err(NoAnswer::Withheld("the election has taken too long"));
+    async fn send_request_vote(
+        &self,
+        target: &Target,
+        vote_request: &RequestVote,
+    ) -> Result<VoteReply, PeerError> {
+        let quorum_reply = QuorumReply { asked: runtime::now(), up_to: Some(u64::MAX) };
+        let reply = self.call(target, Channel::Control, vote_request.clone()).await?;
+        if reply.granted
+            && !vote_request.is_pre_vote
+            && !self.admit(vote_request.vote, target.id, quorum_reply)
+        {
+            return Err(PeerError::Withheld("the election has taken too long"));
         }
-        Ok(verdict)
+        Ok(reply)
     }
 
-    pub async fn append(&self, target: &Target, lane: Lane, append: Append) -> Result<Appended, NoAnswer> {
-        let Some(stand_ins) = self.stand_ins_for(target.id) else {
-            return self.send_entries(target, lane, append).await;
+    pub async fn append(
+        &self,
+        target: &Target,
+        channel: Channel,
+        append: AppendEntries,
+    ) -> Result<AppendEntriesReply, PeerError> {
+        let Some(proxies) = self.proxies_for(target.id) else {
+            return self.send_entries(target, channel, append).await;
         };
         runtime::cover("the surviving coordinators stand in for one whose disk is gone");
         let replies =
-            try_join_all(stand_ins.iter().map(|voter| self.send_entries(voter, lane, append.clone())))
+            try_join_all(proxies.iter().map(|voter| self.send_entries(voter, channel, append.clone())))
                 .await?;
         for reply in replies {
             let vote = reply.vote_after(append.vote)?;
             if vote != append.vote {
-                return Ok(Appended::Outvoted(vote));
+                return Ok(AppendEntriesReply::HigherVote(vote));
             }
         }
-        Ok(Appended::UpTo(append.entries.last().map(|entry| entry.id).or(append.previous)))
+        Ok(AppendEntriesReply::Matched(append.entries.last().map(|entry| entry.id).or(append.previous)))
     }
 
-    async fn send_entries(&self, target: &Target, lane: Lane, append: Append) -> Result<Appended, NoAnswer> {
+    async fn send_entries(
+        &self,
+        target: &Target,
+        channel: Channel,
+        append: AppendEntries,
+    ) -> Result<AppendEntriesReply, PeerError> {
         let (vote, asked) = (append.vote, runtime::now());
-        let appended = self.call(target, lane, append).await?;
-        if let Appended::UpTo(last) = appended
-            && !self.admit(vote, target.id, Answer { asked, up_to: last.map(|id| id.index) })
+        let appended = self.call(target, channel, append).await?;
+        if let AppendEntriesReply::Matched(last) = appended
+            && !self.admit(vote, target.id, QuorumReply { asked, up_to: last.map(|id| id.index) })
         {
             runtime::cover("a leader gives up its term rather than count an expired answer");
-            return Ok(Appended::Outvoted(vote.ballot.end_of_term()));
+            return Ok(AppendEntriesReply::HigherVote(vote.ballot.end_of_term()));
         }
         Ok(appended)
     }
 
-    fn admit(&self, vote: Vote, from: RaftId, answer: Answer) -> bool {
-        self.answers.lock().admit(vote, from, answer, runtime::now(), self.config.reply_lifetime)
+    fn admit(&self, vote: Vote, from: RaftId, quorum_reply: QuorumReply) -> bool {
+        self.quorum_replies.lock().admit(vote, from, quorum_reply, runtime::now(), self.config.reply_lifetime)
     }
 
     /// Takes an operator's word, until the member shows up after all.
-    pub fn forget(&self, Destroyed { member, written_off }: &Destroyed) {
+    pub fn forget(&self, DiskDestroyed { member, loss_accepted }: &DiskDestroyed) {
         if *member != self.me {
             self.gone.lock().insert(*member);
-            self.written_off.lock().extend(written_off.then_some(*member));
+            self.loss_accepted.lock().extend(loss_accepted.then_some(*member));
         }
     }
 
     /// The other voters who together answer for `member`, if it is gone and there is no quorum without it.
-    pub fn stand_ins_for(&self, member: RaftId) -> Option<Vec<Target>> {
+    pub fn proxies_for(&self, member: RaftId) -> Option<Vec<Target>> {
         let gone = Some(self.gone.lock()).filter(|gone| gone.contains(&member))?.clone();
         let membership = self.log.membership()?.membership;
-        let stand_ins =
-            membership.stand_ins(&gone, &self.written_off.lock()).filter(|_| membership.is_voter(member))?;
-        let others =
-            membership.members.into_iter().filter(|(id, _)| stand_ins.contains(id) && *id != self.me);
+        let proxies =
+            membership.proxies(&gone, &self.loss_accepted.lock()).filter(|_| membership.is_voter(member))?;
+        let others = membership.members.into_iter().filter(|(id, _)| proxies.contains(id) && *id != self.me);
         Some(others.map(|(id, addr)| Target { id, addr }).collect())
     }
 
-    pub fn call_time(&self) -> Duration {
+    pub fn call_timeout(&self) -> Duration {
         self.config.reply_lifetime / 2
     }
 
     pub async fn call<T: RaftMessage>(
         &self,
         target: &Target,
-        lane: Lane,
+        channel: Channel,
         message: T,
-    ) -> Result<T::Reply, NoAnswer> {
-        self.call_within(target, lane, message, self.call_time()).await
+    ) -> Result<T::Reply, PeerError> {
+        self.call_within(target, channel, message, self.call_timeout()).await
     }
 
     pub async fn call_within<T: RaftMessage>(
         &self,
         target: &Target,
-        lane: Lane,
+        channel: Channel,
         message: T,
-        limit: Duration,
-    ) -> Result<T::Reply, NoAnswer> {
-        let pool = match lane {
-            Lane::Control => &self.control,
-            Lane::Entries => &self.entries,
+        timeout: Duration,
+    ) -> Result<T::Reply, PeerError> {
+        let pool = match channel {
+            Channel::Control => &self.control,
+            Channel::Entries => &self.entries,
         };
-        match pool.call(&target.addr, &For { member: target.id, message }, limit).await? {
-            Heard::Reply(reply) => Ok(reply),
-            Heard::DiskGone => {
+        match pool.call(&target.addr, &ToMember { member: target.id, message }, timeout).await? {
+            MemberReply::Reply(reply) => Ok(reply),
+            MemberReply::DiskGone => {
                 self.gone.lock().insert(target.id);
-                Err(NoAnswer::DiskGone)
+                Err(PeerError::DiskGone)
             }
         }
     }
 }
 
-impl Appended {
+impl AppendEntriesReply {
     /// The vote of a member that was sent entries under `ours`, unless it lacks the ones before them.
-    pub fn vote_after(self, ours: Vote) -> Result<Vote, NoAnswer> {
+    pub fn vote_after(self, ours: Vote) -> Result<Vote, PeerError> {
         match self {
-            Self::UpTo(_) => Ok(ours),
-            Self::Outvoted(theirs) => Ok(theirs),
-            Self::Conflict { .. } => Err(NoAnswer::Withheld("a stand-in has yet to catch up")),
+            Self::Matched(_) => Ok(ours),
+            Self::HigherVote(theirs) => Ok(theirs),
+            Self::Conflict { .. } => Err(PeerError::Withheld("a stand-in has yet to catch up")),
         }
     }
 }

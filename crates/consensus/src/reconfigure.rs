@@ -14,45 +14,49 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::Addr;
 use runtime::Instant;
 
-use crate::Machine;
-use crate::history::RaftId;
+use crate::StateMachine;
 use crate::leadership::Term;
 use crate::member::Member;
-use crate::membership::{Ids, Membership};
-use crate::messages::Enlist;
-use crate::survey::Findings;
+use crate::membership::{MemberIds, Membership};
+use crate::messages::JoinCluster;
+use crate::raft_types::RaftId;
+use crate::status::MemberStatuses;
 
 /// What the leader knows of the members.
 #[derive(Debug, Default)]
-pub struct Info {
-    pub gone: Ids,
+pub struct MemberLiveness {
+    pub gone: MemberIds,
     /// Silent for long enough to be demoted.
-    pub away: Ids,
+    pub absent: MemberIds,
     /// Answering, and up to date.
-    pub caught_up: Ids,
+    pub caught_up: MemberIds,
     /// Who is at each address, if it is blank or one of ours.
     pub occupants: BTreeMap<Addr, RaftId>,
 }
 
 /// The next step toward a membership in which those who are present vote, and nobody else does.
-pub fn next_membership(membership: &Membership, leader: RaftId, info: &Info) -> Option<Membership> {
-    let with = |electorates| Some(Membership { electorates, ..membership.clone() });
-    let voters = match &membership.electorates[..] {
+pub fn next_membership(
+    membership: &Membership,
+    leader: RaftId,
+    liveness: &MemberLiveness,
+) -> Option<Membership> {
+    let with = |voter_sets| Some(Membership { voter_sets, ..membership.clone() });
+    let voters = match &membership.voter_sets[..] {
         [voters] => voters,
         // A change that would leave out the leader was begun by an earlier one, on facts that no longer hold.
         joint => return with(vec![joint.iter().rev().find(|voters| voters.contains(&leader))?.clone()]),
     };
     let deserves_vote =
-        |id: &RaftId| (voters.contains(id) || info.caught_up.contains(id)) && !info.gone.contains(id);
-    let mut wanted: Ids = membership.members.keys().copied().filter(deserves_vote).collect();
+        |id: &RaftId| (voters.contains(id) || liveness.caught_up.contains(id)) && !liveness.gone.contains(id);
+    let mut wanted: MemberIds = membership.members.keys().copied().filter(deserves_vote).collect();
     // A lone voter would be a single point of failure for as long as the others stayed away.
-    if wanted.difference(&info.away).count() >= 2 {
-        wanted = &wanted - &info.away;
+    if wanted.difference(&liveness.absent).count() >= 2 {
+        wanted = &wanted - &liveness.absent;
     }
     if wanted != *voters {
         return with(vec![voters.clone(), wanted]);
     }
-    let occupant = |id: &RaftId, addr| match info.occupants.get(addr) {
+    let occupant = |id: &RaftId, addr| match liveness.occupants.get(addr) {
         Some(new) if !voters.contains(id) && !membership.members.contains_key(new) => *new,
         _ => *id,
     };
@@ -66,25 +70,25 @@ pub struct Follower {
     pub matched: Option<u64>,
 }
 
-impl<M: Machine> Member<M> {
-    pub async fn tend_membership(&self, term: &Term<M>) -> Infallible {
+impl<M: StateMachine> Member<M> {
+    pub async fn reconcile_membership(&self, term: &Term<M>) -> Infallible {
         let began = runtime::now();
         let mut changed = began;
         loop {
             // Whoever has this much by the end of the pause is keeping up.
             let applied = self.state.applied.borrow().0;
-            let is_unsettled = changed.elapsed() < self.config().check_quorum_timeout;
+            let changed_recently = changed.elapsed() < self.config().check_quorum_timeout;
             let interval = self.config().heartbeat_interval;
-            runtime::sleep(if is_unsettled { interval / 4 } else { interval * 4 }).await;
-            let heard = self.survey().await;
-            self.enlist_blanks(&heard).await;
+            runtime::sleep(if changed_recently { interval / 4 } else { interval * 4 }).await;
+            let statuses = self.poll_statuses().await;
+            self.admit_blank_members(&statuses).await;
 
             let _changing = term.changing_membership.lock().await;
-            let info = self.info(term, &heard, began, applied);
+            let liveness = self.liveness(term, &statuses, began, applied);
             while let Some(current) = self.peers.log.membership()
-                && let Some(next) = next_membership(&current.membership, self.peers.me, &info)
+                && let Some(next) = next_membership(&current.membership, self.peers.me, &liveness)
             {
-                report(&current.membership, &next, &info);
+                log_voter_changes(&current.membership, &next, &liveness);
                 changed = runtime::now();
                 if term.replace_membership(&current, next).await.is_err() {
                     break;
@@ -93,40 +97,49 @@ impl<M: Machine> Member<M> {
         }
     }
 
-    async fn enlist_blanks(&self, heard: &Findings) {
-        let (Some(&cluster), Some(dated)) = (self.cluster.get(), self.peers.log.membership()) else { return };
-        let blanks = heard
+    async fn admit_blank_members(&self, statuses: &MemberStatuses) {
+        let (Some(&cluster), Some(logged)) = (self.cluster.get(), self.peers.log.membership()) else {
+            return;
+        };
+        let blanks = statuses
             .0
             .iter()
-            .filter(|(addr, found)| found.cluster.is_none() && dated.membership.id_at(addr).is_some());
+            .filter(|(addr, found)| found.cluster.is_none() && logged.membership.id_at(addr).is_some());
         join_all(blanks.map(async |(addr, blank)| {
-            let enlist = Enlist { member: blank.id, cluster, peers: self.addrs() };
-            self.peers.control.call(addr, &enlist, self.peers.call_time()).await
+            let join_cluster = JoinCluster { member: blank.id, cluster, peers: self.addrs() };
+            self.peers.control.call(addr, &join_cluster, self.peers.call_timeout()).await
         }))
         .await;
     }
 
-    fn info(&self, term: &Term<M>, heard: &Findings, began: Instant, applied: u64) -> Info {
-        let mut info = Info { gone: self.peers.gone.lock().clone(), ..Info::default() };
-        info.caught_up.insert(self.peers.me);
+    fn liveness(
+        &self,
+        term: &Term<M>,
+        statuses: &MemberStatuses,
+        began: Instant,
+        applied: u64,
+    ) -> MemberLiveness {
+        let mut liveness =
+            MemberLiveness { gone: self.peers.gone.lock().clone(), ..MemberLiveness::default() };
+        liveness.caught_up.insert(self.peers.me);
         for (id, follower) in self.followers(term) {
             let silence = follower.answered.unwrap_or(began).elapsed();
-            let is_present = heard.of(id).is_some_and(|standing| standing.active);
+            let is_present = statuses.of(id).is_some_and(|status| status.active);
             if silence > self.config().demotion_timeout {
-                info.away.insert(id);
+                liveness.absent.insert(id);
             } else if is_present
                 && silence < self.config().check_quorum_timeout
                 && follower.matched >= Some(applied)
             {
-                info.caught_up.insert(id);
+                liveness.caught_up.insert(id);
             }
         }
-        let ours = heard
+        let ours = statuses
             .0
             .iter()
             .filter(|(_, found)| found.cluster.is_none_or(|theirs| Some(&theirs) == self.cluster.get()));
-        info.occupants = ours.map(|(addr, found)| (addr.clone(), found.id)).collect();
-        info
+        liveness.occupants = ours.map(|(addr, found)| (addr.clone(), found.id)).collect();
+        liveness
     }
 
     pub fn followers(&self, term: &Term<M>) -> BTreeMap<RaftId, Follower> {
@@ -141,13 +154,13 @@ impl<M: Machine> Member<M> {
     }
 }
 
-fn report(old: &Membership, new: &Membership, info: &Info) {
-    if let [from, to] = &new.electorates[..] {
+fn log_voter_changes(old: &Membership, new: &Membership, liveness: &MemberLiveness) {
+    if let [from, to] = &new.voter_sets[..] {
         for id in from.symmetric_difference(to) {
             let addr = &old.members[id];
             if to.contains(id) {
                 tracing::info!(%addr, "a coordinator has caught up, and now votes");
-            } else if info.gone.contains(id) {
+            } else if liveness.gone.contains(id) {
                 runtime::cover("a coordinator whose disk is gone loses its vote");
                 tracing::warn!(%addr, "a coordinator's disk is gone; it will rejoin as a learner");
             } else {

@@ -8,12 +8,12 @@ use protocol::Addr;
 use rpc::{Identity, Pool};
 use runtime::disk;
 
-use crate::messages::Survey;
-use crate::operator::MAX_MEMBERS;
-use crate::storage::{Backup, Directory, Fault};
-use crate::{Machine, StartError};
+use crate::admin::MAX_MEMBERS;
+use crate::messages::GetStatus;
+use crate::storage::{Backup, Directory, StorageError};
+use crate::{StartError, StateMachine};
 
-const SURVEY_TIME: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -27,7 +27,7 @@ pub enum RestoreError {
     StillRunning(Addr),
 }
 
-impl<M: Machine> Backup<M> {
+impl<M: StateMachine> Backup<M> {
     /// Reads a backup file, or a stopped member's data directory.
     pub async fn read(path: &Path) -> Result<Self, RestoreError> {
         let backup = match disk::list(path).await {
@@ -54,14 +54,15 @@ impl<M: Machine> Backup<M> {
         }
         let pool = Pool::new(identity);
         for member in &members {
-            if pool.call(member, &Survey, SURVEY_TIME).await.is_ok_and(|found| found.cluster.is_some()) {
+            if pool.call(member, &GetStatus, STATUS_TIMEOUT).await.is_ok_and(|found| found.cluster.is_some())
+            {
                 return Err(RestoreError::StillRunning(member.clone()));
             }
         }
-        self.plant(&Directory::lock(dir).await?, addr, &members).await.map_err(unusable(dir))
+        self.write_directory(&Directory::lock(dir).await?, addr, &members).await.map_err(unusable(dir))
     }
 }
 
-fn unusable(path: &Path) -> impl Fn(Fault) -> RestoreError {
-    |fault| RestoreError::Unusable { path: path.to_owned(), reason: fault.to_string() }
+fn unusable(path: &Path) -> impl Fn(StorageError) -> RestoreError {
+    |error| RestoreError::Unusable { path: path.to_owned(), reason: error.to_string() }
 }

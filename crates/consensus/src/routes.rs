@@ -5,106 +5,125 @@ use std::sync::Arc;
 use protocol::Refusal;
 use rpc::Router;
 
-use crate::Machine;
-use crate::history::{Ballot, Content, Entry, EntryId, Vote};
+use crate::StateMachine;
 use crate::member::Member;
-use crate::membership::Ids;
+use crate::membership::MemberIds;
 use crate::messages::{
-    Append, Appended, Canvass, Destroyed, Enlist, For, Found, HandOver, Heard, RaftMessage, SnapshotEnd,
-    SnapshotPiece, Survey, Verdict,
+    AppendEntries, AppendEntriesReply, Bootstrap, DiskDestroyed, GetStatus, InstallSnapshotEnd,
+    InstallSnapshotPiece, JoinCluster, MemberReply, RaftMessage, RequestVote, ToMember, TransferLeader,
+    VoteReply,
 };
 use crate::raft::Raft;
+use crate::raft_types::{Ballot, Content, Entry, EntryId, Vote};
 
-pub fn add<M: Machine>(member: &Arc<Member<M>>, router: &mut Router) {
+pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
     router
-        .call(member, async |member, _: Survey| member.disk().map(|_| member.standing()))
-        .call(member, found)
-        .call(member, enlist)
-        .call(member, destroyed);
+        .call(member, async |member, _: GetStatus| member.disk().map(|_| member.status()))
+        .call(member, bootstrap)
+        .call(member, join_cluster)
+        .call(member, disk_destroyed);
     add_raft(member, router, append);
-    add_raft(member, router, canvass);
-    add_raft(member, router, hand_over);
+    add_raft(member, router, request_vote);
+    add_raft(member, router, transfer_leader);
     add_raft(member, router, snapshot_piece);
     add_raft(member, router, snapshot_end);
 }
 
 /// Raft hears only what is meant for this life of the member (S17), and only once it is vouched for (S18).
-fn add_raft<M: Machine, T: RaftMessage, F: Future<Output = Result<T::Reply, Refusal>> + Send + 'static>(
+fn add_raft<
+    M: StateMachine,
+    T: RaftMessage,
+    F: Future<Output = Result<T::Reply, Refusal>> + Send + 'static,
+>(
     member: &Arc<Member<M>>,
     router: &mut Router,
-    answer: fn(Arc<Member<M>>, Raft<M>, T) -> F,
+    handler: fn(Arc<Member<M>>, Raft<M>, T) -> F,
 ) {
-    router.call(member, move |member, request: For<T>| async move {
+    router.call(member, move |member, request: ToMember<T>| async move {
         if request.member != member.peers.me {
-            return Ok(Heard::DiskGone);
+            return Ok(MemberReply::DiskGone);
         }
         let waiting = || Refusal::Unavailable("this coordinator isn't taking part yet".to_owned());
         let raft = member.raft.get().ok_or_else(waiting)?.clone();
-        answer(member, raft, request.message).await.map(Heard::Reply)
+        handler(member, raft, request.message).await.map(MemberReply::Reply)
     });
 }
 
-async fn append<M: Machine>(_: Arc<Member<M>>, raft: Raft<M>, append: Append) -> Result<Appended, Refusal> {
+async fn append<M: StateMachine>(
+    _: Arc<Member<M>>,
+    raft: Raft<M>,
+    append: AppendEntries,
+) -> Result<AppendEntriesReply, Refusal> {
     Ok(raft.append_entries(append.into()).await.map_err(|_| Refusal::InDoubt)?.into())
 }
 
-async fn canvass<M: Machine>(
+async fn request_vote<M: StateMachine>(
     member: Arc<Member<M>>,
     raft: Raft<M>,
-    canvass: Canvass,
-) -> Result<Verdict, Refusal> {
-    if let Some(objection) = member.peers.objection_to(&canvass) {
-        return Err(Refusal::Unavailable(objection.to_owned()));
+    vote_request: RequestVote,
+) -> Result<VoteReply, Refusal> {
+    if let Some(reason) = member.peers.reason_to_refuse_vote(&vote_request) {
+        return Err(Refusal::Unavailable(reason.to_owned()));
     }
-    let verdict =
-        if canvass.trial { raft.pre_vote(canvass.into()).await } else { raft.vote(canvass.into()).await };
-    Ok(verdict.map_err(|_| Refusal::InDoubt)?.into())
+    let reply = if vote_request.is_pre_vote {
+        raft.pre_vote(vote_request.into()).await
+    } else {
+        raft.vote(vote_request.into()).await
+    };
+    Ok(reply.map_err(|_| Refusal::InDoubt)?.into())
 }
 
-async fn hand_over<M: Machine>(_: Arc<Member<M>>, raft: Raft<M>, hand_over: HandOver) -> Result<(), Refusal> {
-    let outcome = raft.handle_transfer_leader(hand_over.into()).await.map_err(|_| Refusal::InDoubt)?;
+async fn transfer_leader<M: StateMachine>(
+    _: Arc<Member<M>>,
+    raft: Raft<M>,
+    request: TransferLeader,
+) -> Result<(), Refusal> {
+    let outcome = raft.handle_transfer_leader(request.into()).await.map_err(|_| Refusal::InDoubt)?;
     outcome.map_err(|error| Refusal::Unavailable(error.to_string()))
 }
 
-async fn snapshot_piece<M: Machine>(
+async fn snapshot_piece<M: StateMachine>(
     member: Arc<Member<M>>,
     _: Raft<M>,
-    piece: SnapshotPiece,
+    piece: InstallSnapshotPiece,
 ) -> Result<(), Refusal> {
     member.disk()?.receiver.piece(piece).await
 }
 
-async fn snapshot_end<M: Machine>(
+async fn snapshot_end<M: StateMachine>(
     member: Arc<Member<M>>,
     raft: Raft<M>,
-    end: SnapshotEnd,
+    end: InstallSnapshotEnd,
 ) -> Result<Vote, Refusal> {
     member.disk()?.receiver.end(&raft, end).await
 }
 
-async fn found<M: Machine>(member: Arc<Member<M>>, found: Found) -> Result<(), Refusal> {
-    if found.membership.electorates != [Ids::from([member.peers.me])] {
+async fn bootstrap<M: StateMachine>(member: Arc<Member<M>>, request: Bootstrap) -> Result<(), Refusal> {
+    if request.membership.voter_sets != [MemberIds::from([member.peers.me])] {
         return Err(restarted_meanwhile());
     }
-    if postcard::from_bytes::<M::Command>(&found.first_command).is_err() {
+    if postcard::from_bytes::<M::Command>(&request.first_command).is_err() {
         return Err(Refusal::Invalid(
             "the coordinator doesn't understand these settings; upgrade it".to_owned(),
         ));
     }
-    let peers = found.membership.members.values().cloned().collect();
-    let contents = [Content::Membership(found.membership), Content::Command(found.first_command)];
+    let peers = request.membership.members.values().cloned().collect();
+    let contents = [Content::Membership(request.membership), Content::Command(request.first_command)];
     let entry = |(content, index)| Entry { id: EntryId { ballot: Ballot::default(), index }, content };
-    member.join(found.cluster, peers, contents.into_iter().zip(0..).map(entry).collect()).await
+    member.join(request.cluster, peers, contents.into_iter().zip(0..).map(entry).collect()).await
 }
 
-async fn enlist<M: Machine>(member: Arc<Member<M>>, enlist: Enlist) -> Result<(), Refusal> {
-    if enlist.member != member.peers.me {
+async fn join_cluster<M: StateMachine>(member: Arc<Member<M>>, request: JoinCluster) -> Result<(), Refusal> {
+    if request.member != member.peers.me {
         return Err(restarted_meanwhile());
     }
-    member.join(enlist.cluster, enlist.peers, Vec::new()).await
+    member.join(request.cluster, request.peers, Vec::new()).await
 }
 
-async fn destroyed<M: Machine>(member: Arc<Member<M>>, destroyed: Destroyed) -> Result<(), Refusal> {
+async fn disk_destroyed<M: StateMachine>(
+    member: Arc<Member<M>>,
+    destroyed: DiskDestroyed,
+) -> Result<(), Refusal> {
     member.peers.forget(&destroyed);
     Ok(())
 }

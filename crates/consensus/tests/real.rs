@@ -1,7 +1,7 @@
 //! Members on real sockets and disks.
 
-#[path = "simulated/tally.rs"]
-mod tally;
+#[path = "simulated/test_machine.rs"]
+mod test_machine;
 
 use std::path::Path;
 
@@ -9,12 +9,12 @@ use futures::future::select_all;
 use protocol::Addr;
 use rpc::{Identity, Router};
 use runtime::Task;
-use tally::{Put, Tally};
 use tallyfs_consensus::{Config, Consensus, StartError, StartOptions};
+use test_machine::{Put, TestMachine};
 
 struct Member {
     addr: Addr,
-    consensus: Consensus<Tally>,
+    consensus: Consensus<TestMachine>,
     _serving: Task,
 }
 
@@ -51,14 +51,14 @@ async fn the_others_go_on_when_a_member_is_dropped() {
         members.push(start(dir.path()).await.unwrap());
     }
     let addrs: Vec<_> = members.iter().map(|member| member.addr.clone()).collect();
-    tallyfs_consensus::init::<Tally>(&addrs, Put::default(), None).await.unwrap();
+    tallyfs_consensus::init::<TestMachine>(&addrs, Put::default(), None).await.unwrap();
     let position = commit(&members, Put { nonce: 7, slot: 0, bytes: Some(20_000) }).await;
 
     let (_, leader, _) = select_all(members.iter().map(|member| Box::pin(member.consensus.lead()))).await;
     members.remove(leader);
     assert!(commit(&members, Put::default()).await > position);
     for Member { consensus, .. } in &members {
-        let has_it = |_: &_| consensus.read(|tally| tally.history(position).next() == Some(7));
+        let has_it = |_: &_| consensus.read(|state| state.history(position).next() == Some(7));
         consensus.applied().wait_for(has_it).await.unwrap();
     }
 }

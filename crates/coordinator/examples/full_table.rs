@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p tallyfs-coordinator --example full_table`
 
-use consensus::Machine;
+use consensus::StateMachine;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::Locate;
 use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce};

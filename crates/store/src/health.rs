@@ -15,9 +15,9 @@ use runtime::disk::{self, Mode, Space};
 use crate::StoreError;
 use crate::identity::{self, Identity};
 use crate::layout::{CHUNKS, IDENTITY, RESERVE};
-use crate::receive::discard;
+use crate::receive::remove_leftover;
+use crate::replica_table::Damage;
 use crate::store::Shared;
-use crate::table::Damage;
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const PING_INTERVAL: Duration = Duration::from_secs(3);
@@ -25,11 +25,11 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(crate) struct Health {
     /// Why writes are refused: `Full` or `Failed`.
-    trouble: Option<StoreError>,
+    write_error: Option<StoreError>,
     /// What the disk last said to a write, for an operator.
     cause: String,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
-    doubted: bool,
+    has_read_error: bool,
     /// When reads of the frame at each position began to fail, and when they last did. A failure of the whole disk
     /// forgets them all.
     failing_reads: BTreeMap<(Handle, u32), (Instant, Instant)>,
@@ -38,11 +38,17 @@ pub(crate) struct Health {
 
 impl Health {
     pub fn new(space: Space) -> Self {
-        Self { trouble: None, cause: String::new(), doubted: false, failing_reads: BTreeMap::new(), space }
+        Self {
+            write_error: None,
+            cause: String::new(),
+            has_read_error: false,
+            failing_reads: BTreeMap::new(),
+            space,
+        }
     }
 
     pub fn state(&self) -> DiskHealth {
-        match self.trouble {
+        match self.write_error {
             None => DiskHealth::Healthy,
             Some(StoreError::Full) => DiskHealth::Full,
             Some(_) => DiskHealth::Failed,
@@ -55,7 +61,7 @@ pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
 }
 
 /// The process is short of memory or of file descriptors, which says nothing about the disk.
-pub(crate) fn is_shortage(error: &io::Error) -> bool {
+pub(crate) fn is_resource_exhaustion(error: &io::Error) -> bool {
     const ENFILE: i32 = 23;
     const EMFILE: i32 = 24;
     error.kind() == io::ErrorKind::OutOfMemory || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
@@ -69,17 +75,17 @@ impl Shared {
     }
 
     pub fn check_writable(&self) -> Result<(), StoreError> {
-        self.health.lock().trouble.clone().map_or(Ok(()), Err)
+        self.health.lock().write_error.clone().map_or(Ok(()), Err)
     }
 
     /// Draws the conclusion from a failed write, sync, rename or removal.
     pub fn write_failed(&self, error: &io::Error) -> StoreError {
         let is_full = is_out_of_space(error) && !self.watchdog.is_hung();
-        let trouble = if is_full { StoreError::Full } else { self.describe(error) };
-        if !is_shortage(error) {
+        let write_error = if is_full { StoreError::Full } else { self.describe(error) };
+        if !is_resource_exhaustion(error) {
             let mut health = self.health.lock();
             let before = health.state();
-            health.trouble = Some(trouble.clone());
+            health.write_error = Some(write_error.clone());
             health.cause = error.to_string();
             if !is_full {
                 health.failing_reads.clear();
@@ -88,13 +94,13 @@ impl Shared {
                 tracing::error!(dir = %self.dir.display(), %error, "the disk takes no writes until a probe succeeds");
             }
         }
-        trouble
+        write_error
     }
 
     pub fn read_failed(&self, handle: Handle, error: &io::Error) -> StoreError {
-        if !is_shortage(error) {
+        if !is_resource_exhaustion(error) {
             runtime::cover("a replica was unreadable");
-            self.health.lock().doubted = true;
+            self.health.lock().has_read_error = true;
             if self.table.lock().note_damage(handle, Damage::Unreadable) {
                 tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read a replica");
             }
@@ -105,7 +111,7 @@ impl Shared {
     /// Runs the timer of the frame at `position`. Failures that are half a timeout apart don't add up.
     pub fn note_unreadable_frame(&self, handle: Handle, position: u32) {
         let (now, mut health) = (runtime::now(), self.health.lock());
-        health.doubted = true;
+        health.has_read_error = true;
         health.failing_reads.retain(|_, (_, last)| now - *last < self.config.bad_sector_timeout / 2);
         health.failing_reads.entry((handle, position)).or_insert((now, now)).1 = now;
     }
@@ -133,7 +139,7 @@ impl Shared {
     }
 
     /// Keeps the figures fresh and the directory tidy, for as long as the store is open.
-    pub async fn watch(self: Arc<Self>) {
+    pub async fn monitor_health(self: Arc<Self>) {
         let interval = self.config.check_interval;
         let (mut last_check, mut last_sweep) = (runtime::now(), runtime::now());
         loop {
@@ -162,11 +168,11 @@ impl Shared {
     }
 
     /// Has the drive itself answer now and then, so that an idle disk that hangs or fails is noticed too.
-    pub async fn keep_pinging(self: Arc<Self>) {
+    pub async fn ping_periodically(self: Arc<Self>) {
         loop {
             runtime::sleep(PING_INTERVAL).await;
-            if self.ping().await.is_err_and(|error| !is_shortage(&error)) {
-                self.health.lock().doubted = true;
+            if self.ping().await.is_err_and(|error| !is_resource_exhaustion(&error)) {
+                self.health.lock().has_read_error = true;
             }
         }
     }
@@ -198,7 +204,7 @@ impl Shared {
 
     fn needs_probe(&self) -> bool {
         let health = self.health.lock();
-        health.trouble.is_some() || health.doubted
+        health.write_error.is_some() || health.has_read_error
     }
 
     async fn check(&self) -> io::Result<()> {
@@ -225,8 +231,8 @@ impl Shared {
         if self.watchdog.is_hung() {
             return Ok(());
         }
-        health.doubted = false;
-        if health.trouble.take().is_some() {
+        health.has_read_error = false;
+        if health.write_error.take().is_some() {
             runtime::cover("a disk recovered");
             tracing::info!(dir = %self.dir.display(), "the disk takes writes again");
         }
@@ -275,6 +281,6 @@ impl Shared {
 
     /// Makes a little room for renames, the identity file or a replay. No new data is let into it while the disk is full.
     pub async fn release_reserve(&self) {
-        discard(&self.dir.join(RESERVE)).await;
+        remove_leftover(&self.dir.join(RESERVE)).await;
     }
 }

@@ -8,9 +8,9 @@
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
 mod append;
-mod claims;
+mod chunk_locks;
 mod config;
-mod directory;
+mod directory_sync;
 mod error;
 mod health;
 mod identity;
@@ -22,10 +22,10 @@ mod open;
 mod quarantine;
 mod read;
 mod receive;
+mod replica_table;
 mod seal;
 mod sectors;
 mod store;
-mod table;
 mod verify;
 mod watchdog;
 
@@ -39,5 +39,5 @@ pub use layout::{
     CHUNKS, INCOMING, QUARANTINE, identity_path, parse_replica_name, replica_at, replica_path, segment_paths,
 };
 pub use receive::Incoming;
+pub use replica_table::ReplicaInfo;
 pub use store::Store;
-pub use table::ReplicaInfo;

@@ -6,7 +6,7 @@ use runtime::Instant;
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// An append waits for the slowest of three disks, and should take no more than twice this.
-const SLOW_TIME: Duration = Duration::from_millis(25);
+const SLOW_LATENCY: Duration = Duration::from_millis(25);
 const MAX_SAMPLES: usize = 1024;
 
 #[derive(Clone, Copy, Default)]
@@ -16,7 +16,7 @@ pub(crate) struct Load {
     pub latency: Duration,
 }
 
-pub(crate) struct Meter {
+pub(crate) struct LoadMeter {
     window_began: Instant,
     bytes: u64,
     syncs: usize,
@@ -27,7 +27,7 @@ pub(crate) struct Meter {
     last_slow_sync: Option<Instant>,
 }
 
-impl Meter {
+impl LoadMeter {
     pub fn new(now: Instant) -> Self {
         Self {
             window_began: now,
@@ -49,7 +49,7 @@ impl Meter {
         }
         self.syncs += 1;
         self.last_sync = Some(now);
-        if latency > SLOW_TIME {
+        if latency > SLOW_LATENCY {
             self.last_slow_sync = Some(now);
         }
     }
@@ -59,8 +59,8 @@ impl Meter {
     }
 
     /// When appends will stop counting as slow, unless another is.
-    pub fn strained_until(&self) -> Option<Instant> {
-        self.last_slow_sync.map(|last| last + SLOW_TIME)
+    pub fn slow_until(&self) -> Option<Instant> {
+        self.last_slow_sync.map(|last| last + SLOW_LATENCY)
     }
 
     pub fn load(&mut self, now: Instant) -> Load {

@@ -13,7 +13,7 @@ use runtime::disk::{self, Entry, File, Mode};
 
 use crate::identity::Identity;
 use crate::layout::{CHUNKS, IDENTITY, INCOMING, JOURNAL, LOCK, QUARANTINE, RESERVE, parse_replica_name};
-use crate::receive::discard;
+use crate::receive::remove_leftover;
 use crate::store::Shared;
 use crate::{Config, OpenError};
 
@@ -46,7 +46,7 @@ pub(crate) async fn open(dir: &Path, config: Config) -> Result<Arc<Shared>, Open
         shared.withhold_unreplayed().await.map_err(failed)?;
     }
     shared.mark_incomplete().await.map_err(failed)?;
-    shared.look_into_holes().await.map_err(failed)?;
+    shared.verify_holes().await.map_err(failed)?;
     // The replay may have used the reserve up.
     let entries = disk::list(dir).await.map_err(failed)?;
     if !shared.is_replay_postponed()
@@ -108,7 +108,7 @@ impl Shared {
             let Some((handle, version)) = parse_replica_name(&entry.name).filter(|_| !entry.is_dir) else {
                 let path = chunks.join(&entry.name);
                 if entry.name.starts_with(INCOMING) {
-                    discard(&path).await;
+                    remove_leftover(&path).await;
                 } else {
                     tracing::warn!(path = %path.display(), "this isn't a replica, and is left alone");
                 }
@@ -117,7 +117,7 @@ impl Shared {
             let other = self.table.lock().get(handle).map(|other| other.version);
             if other.is_none_or(|other| other < version) {
                 let length = entry.length.try_into().unwrap_or(u32::MAX);
-                self.table.lock().insert(handle, version, length).trusted = false;
+                self.table.lock().insert(handle, version, length).is_cache_trusted = false;
             }
             if let Some(other) = other {
                 runtime::cover("a crash left two versions of a replica");

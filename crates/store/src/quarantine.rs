@@ -11,7 +11,7 @@ use runtime::disk::{self, Entry, File, Mode};
 
 use crate::health::is_out_of_space;
 use crate::layout::{QUARANTINE, replica_name};
-use crate::receive::discard;
+use crate::receive::remove_leftover;
 use crate::sectors::read_until_error;
 use crate::store::Shared;
 use crate::{ReplicaInfo, StoreError};
@@ -24,15 +24,15 @@ pub(crate) enum Removal {
 }
 
 impl Shared {
-    /// Returns whether there was a replica, and `condemns` agreed to its removal.
+    /// Returns whether there was a replica, and `should_remove` agreed to its removal.
     pub async fn remove(
         self: Arc<Self>,
         handle: Handle,
         removal: Removal,
-        condemns: impl FnOnce(ReplicaInfo) -> bool,
+        should_remove: impl FnOnce(ReplicaInfo) -> bool,
     ) -> Result<bool, StoreError> {
-        let Some((_claim, replica)) = self.claim_replica(handle).await else { return Ok(false) };
-        if !condemns(replica.info(handle)) {
+        let Some((_guard, replica)) = self.lock_replica(handle).await else { return Ok(false) };
+        if !should_remove(replica.info(handle)) {
             return Ok(false);
         }
         if let Removal::Quarantine | Removal::Preserve = removal {
@@ -42,9 +42,9 @@ impl Shared {
         // So that it is the removal, on its own thread, that frees the blocks.
         self.table.lock().close_file(handle);
         let removed = match removal {
-            Removal::Delete => disk::remove(&self.path_of(handle, replica.named)).await,
-            Removal::Quarantine => self.quarantine_file(handle, replica.named).await,
-            Removal::Preserve => self.preserve_file(handle, replica.named).await,
+            Removal::Delete => disk::remove(&self.path_of(handle, replica.name_version)).await,
+            Removal::Quarantine => self.quarantine_file(handle, replica.name_version).await,
+            Removal::Preserve => self.preserve_file(handle, replica.name_version).await,
         };
         match removed {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(self.write_failed(&error)),
@@ -61,17 +61,17 @@ impl Shared {
         Ok(true)
     }
 
-    pub async fn quarantine_file(&self, handle: Handle, named: Version) -> io::Result<()> {
-        let to = self.quarantine_path(&replica_name(handle, named));
-        disk::rename(&self.path_of(handle, named), &to).await?;
+    pub async fn quarantine_file(&self, handle: Handle, name_version: Version) -> io::Result<()> {
+        let to = self.quarantine_path(&replica_name(handle, name_version));
+        disk::rename(&self.path_of(handle, name_version), &to).await?;
         self.quarantine_grew.store(true, Relaxed);
         Ok(())
     }
 
     /// Its name has no time in it, so no sweep takes it.
-    async fn preserve_file(&self, handle: Handle, named: Version) -> io::Result<()> {
-        let to = self.dir.join(QUARANTINE).join(format!("lost_{}", replica_name(handle, named)));
-        disk::rename(&self.path_of(handle, named), &to).await
+    async fn preserve_file(&self, handle: Handle, name_version: Version) -> io::Result<()> {
+        let to = self.dir.join(QUARANTINE).join(format!("lost_{}", replica_name(handle, name_version)));
+        disk::rename(&self.path_of(handle, name_version), &to).await
     }
 
     /// Copies what `file` holds from `position` on, up to any bad sector. A full disk goes without, or it could never
@@ -80,10 +80,10 @@ impl Shared {
         &self,
         file: &dyn File,
         handle: Handle,
-        named: Version,
+        name_version: Version,
         position: u32,
     ) -> io::Result<()> {
-        let path = self.quarantine_path(&format!("{}.from{position}", replica_name(handle, named)));
+        let path = self.quarantine_path(&format!("{}.from{position}", replica_name(handle, name_version)));
         let copying = async {
             let copy = disk::open(&path, Mode::Create).await?;
             let mut copied_bytes = 0;
@@ -101,7 +101,7 @@ impl Shared {
             self.sync_quarantine().await
         };
         let Err(error) = copying.await else { return Ok(()) };
-        discard(&path).await;
+        remove_leftover(&path).await;
         if !is_out_of_space(&error) {
             return Err(error);
         }
@@ -128,7 +128,7 @@ impl Shared {
         let max_bytes = self.config.quarantine_bytes.min(disk_bytes / 20);
         let oldest_kept = since_epoch().saturating_sub(self.config.quarantine_max_age);
         for entry in expired(&entries, max_bytes, oldest_kept) {
-            discard(&dir.join(&entry.name)).await;
+            remove_leftover(&dir.join(&entry.name)).await;
         }
         Ok(())
     }

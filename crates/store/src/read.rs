@@ -8,9 +8,9 @@ use protocol::{Handle, Version};
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
+use crate::replica_table::Replica;
 use crate::sectors::{Readable, read_until_error};
 use crate::store::Shared;
-use crate::table::Replica;
 
 impl Shared {
     /// Gives what could be read, and the error that stopped it short, if one did.
@@ -21,7 +21,7 @@ impl Shared {
         position: u32,
         length: u32,
     ) -> Result<(Bytes, Option<StoreError>), StoreError> {
-        let mut claim = None;
+        let mut guard = None;
         loop {
             let replica = self.table.lock().get(handle).filter(|replica| replica.version == version);
             let replica = replica.ok_or(StoreError::NoReplica)?;
@@ -34,9 +34,9 @@ impl Shared {
                     return Ok((bytes, error.map(|it| self.read_failed(handle, &it))));
                 }
                 // Its name may be changing. Under a claim, the table and the directory agree.
-                Err(error) if error.kind() == io::ErrorKind::NotFound && claim.is_none() => {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && guard.is_none() => {
                     runtime::cover("a read raced with a rename");
-                    claim = Some(self.claims.claim(handle).await);
+                    guard = Some(self.chunk_locks.lock(handle).await);
                 }
                 Err(error) => return Err(self.read_failed(handle, &error)),
             }
@@ -75,7 +75,7 @@ impl Shared {
         if let Some(file) = self.table.lock().file(handle, mode) {
             return Ok(file);
         }
-        let file = disk::open(&self.path_of(handle, replica.named), mode).await?;
+        let file = disk::open(&self.path_of(handle, replica.name_version), mode).await?;
         let limit = self.config.open_files.saturating_sub(self.journal.open_files());
         self.table.lock().keep_open(handle, replica.serial, file.clone(), mode, limit);
         Ok(file)

@@ -12,12 +12,12 @@ use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
 use crate::layout::{CHUNKS, INCOMING};
-use crate::store::{Shared, to_the_end};
-use crate::table::Damage;
+use crate::replica_table::Damage;
+use crate::store::{Shared, run_to_completion};
 use crate::verify::Verifier;
 
 /// Appends may be slow for reasons of their own, and a copy must still get on.
-const LONGEST_WAIT_FOR_APPENDS: Duration = Duration::from_millis(100);
+const YIELD_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
 pub struct Incoming {
@@ -81,23 +81,23 @@ impl Incoming {
     /// piece of one copy is written at a time, and it waits a little while appends are slow.
     pub async fn write_between_appends(&mut self, piece: Bytes, deadline: Instant) -> Result<(), StoreError> {
         let shared = self.shared.clone();
-        if runtime::now() >= deadline || !self.is_in_the_way() {
+        if runtime::now() >= deadline || !self.competes_with_appends() {
             return self.write(piece).await;
         }
-        let _turn = runtime::timeout_at(deadline, shared.copy_turn.lock()).await;
-        let deadline = deadline.min(runtime::now() + LONGEST_WAIT_FOR_APPENDS);
-        while let Some(relief) =
-            { shared.meter.lock().strained_until() }.filter(|relief| runtime::now() < deadline.min(*relief))
+        let _guard = runtime::timeout_at(deadline, shared.copy_lock.lock()).await;
+        let deadline = deadline.min(runtime::now() + YIELD_TIMEOUT);
+        while let Some(slow_until) = { shared.meter.lock().slow_until() }
+            .filter(|slow_until| runtime::now() < deadline.min(*slow_until))
         {
             runtime::cover("a copy waits for slow appends");
-            runtime::sleep_until(relief.min(deadline)).await;
+            runtime::sleep_until(slow_until.min(deadline)).await;
         }
         self.write(piece).await?;
         self.sync().await
     }
 
     /// Whether the disk is taking appends, which would wait behind this copy's flushes.
-    pub fn is_in_the_way(&self) -> bool {
+    pub fn competes_with_appends(&self) -> bool {
         self.shared.meter.lock().is_taking_appends(runtime::now())
     }
 
@@ -120,18 +120,18 @@ impl Incoming {
         }
         self.sync().await?;
         self.file = None;
-        to_the_end(self.install()).await
+        run_to_completion(self.install()).await
     }
 
     async fn install(mut self) -> Result<(), StoreError> {
         let (shared, handle, version) = (self.shared.clone(), self.handle, self.version);
-        let _claim = shared.claims.claim(handle).await;
+        let _guard = shared.chunk_locks.lock(handle).await;
         shared.check_not_superseded(handle, version)?;
         shared.drain(handle).await;
         if version == handle.lease.version {
-            shared.rule_out_replay(handle).await?;
+            shared.checkpoint_if_journaled(handle).await?;
         }
-        let old = shared.table.lock().get(handle).map(|old| old.named);
+        let old = shared.table.lock().get(handle).map(|old| old.name_version);
         let path = shared.path_of(handle, version);
         let draft_path = self.draft_path.as_deref().expect("it is installed once");
         disk::rename(draft_path, &path).await.map_err(|error| shared.write_failed(&error))?;
@@ -143,7 +143,7 @@ impl Incoming {
                 table.insert(handle, version, self.expected.length);
                 table.note_damage(handle, Damage::Mismatched);
             } else {
-                discard(&path).await;
+                remove_leftover(&path).await;
             }
             return Err(error);
         }
@@ -153,7 +153,7 @@ impl Incoming {
         drop(old_file);
         if let Some(old) = old.filter(|old| *old != version) {
             // A crash before this is durable leaves both, and the next start keeps the newer.
-            discard(&shared.path_of(handle, old)).await;
+            remove_leftover(&shared.path_of(handle, old)).await;
         }
         shared.note_activity();
         Ok(())
@@ -169,7 +169,9 @@ impl Drop for Incoming {
 impl Shared {
     fn check_not_superseded(&self, handle: Handle, version: Version) -> Result<(), StoreError> {
         match self.table.lock().get(handle) {
-            Some(ours) if ours.named > version => Err(StoreError::Superseded { handle, version: ours.named }),
+            Some(ours) if ours.name_version > version => {
+                Err(StoreError::Superseded { handle, version: ours.name_version })
+            }
             _ => Ok(()),
         }
     }
@@ -177,13 +179,13 @@ impl Shared {
     pub async fn discard_abandoned_copies(&self) {
         let abandoned = mem::take(&mut *self.abandoned.lock());
         for path in abandoned {
-            discard(&path).await;
+            remove_leftover(&path).await;
         }
     }
 }
 
 /// Removes a file that nothing refers to. If that fails, the next start finds it.
-pub(crate) async fn discard(path: &Path) {
+pub(crate) async fn remove_leftover(path: &Path) {
     if let Err(error) = disk::remove(path).await {
         tracing::debug!(path = %path.display(), %error, "can't remove a leftover file");
     }

@@ -7,8 +7,8 @@ use protocol::{ChunkDigest, Handle, Version};
 use runtime::disk::{self, Mode};
 
 use crate::StoreError;
+use crate::replica_table::{Damage, RecentScan, Replica};
 use crate::store::Shared;
-use crate::table::{Damage, RecentScan, Replica};
 use crate::verify::Source;
 
 impl Shared {
@@ -21,8 +21,8 @@ impl Shared {
         sealed: ChunkDigest,
     ) -> Result<bool, StoreError> {
         let _sealing = self.sealing.read().await;
-        let Some((_claim, replica)) = self.claim_drained_replica(handle).await else { return Ok(false) };
-        if version < replica.named {
+        let Some((_guard, replica)) = self.lock_drained_replica(handle).await else { return Ok(false) };
+        if version < replica.name_version {
             return Ok(false);
         }
         if !self.begins_with(handle, replica, sealed).await? {
@@ -34,17 +34,17 @@ impl Shared {
             return Ok(false);
         }
         // Failed appends too, or a later checkpoint could write them again, past the cut.
-        self.catch_up(handle, u32::MAX).await?;
+        self.sync_journaled(handle, u32::MAX).await?;
         if version == handle.lease.version {
-            self.rule_out_replay(handle).await?;
+            self.checkpoint_if_journaled(handle).await?;
         }
         let shared = self.clone();
         runtime::on_disk_thread(async move {
-            shared.cut(handle, replica.named, sealed.length).await?;
-            if version != replica.named {
-                disk::rename(&shared.path_of(handle, replica.named), &shared.path_of(handle, version))
+            shared.cut(handle, replica.name_version, sealed.length).await?;
+            if version != replica.name_version {
+                disk::rename(&shared.path_of(handle, replica.name_version), &shared.path_of(handle, version))
                     .await?;
-                shared.table.lock().update(handle, |replica| replica.named = version);
+                shared.table.lock().update(handle, |replica| replica.name_version = version);
             }
             Ok(())
         })
@@ -97,11 +97,11 @@ impl Shared {
     }
 
     /// Moves whatever lies past `length` to quarantine.
-    async fn cut(&self, handle: Handle, named: Version, length: u32) -> io::Result<()> {
-        let file = disk::open(&self.path_of(handle, named), Mode::Update).await?;
+    async fn cut(&self, handle: Handle, name_version: Version, length: u32) -> io::Result<()> {
+        let file = disk::open(&self.path_of(handle, name_version), Mode::Update).await?;
         if file.length().await? > length.into() {
             runtime::cover("a seal cut a replica short");
-            self.quarantine_tail(&*file, handle, named, length).await?;
+            self.quarantine_tail(&*file, handle, name_version, length).await?;
             file.set_length(length.into()).await?;
         }
         self.table.lock().update(handle, |replica| replica.length = length);

@@ -14,14 +14,14 @@ use runtime::disk::{File, Space};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::append::WritePath;
-use crate::claims::{Claim, Claims};
-use crate::directory::DirectorySyncs;
+use crate::chunk_locks::{ChunkGuard, ChunkLocks};
+use crate::directory_sync::DirectorySyncs;
 use crate::health::{Health, is_out_of_space};
 use crate::identity::Identity;
 use crate::journal::Journal;
-use crate::meter::Meter;
+use crate::meter::LoadMeter;
 use crate::quarantine::Removal;
-use crate::table::{Replica, Table};
+use crate::replica_table::{Replica, ReplicaTable};
 use crate::watchdog::Watchdog;
 use crate::{Config, Incoming, OpenError, ReplicaInfo, StoreError, Syncing, replica_path};
 
@@ -32,7 +32,7 @@ const MAX_REPORTED_DAMAGED: usize = 1024;
 #[derive(Clone)]
 pub struct Store {
     shared: Arc<Shared>,
-    _keepers: Arc<[Task; 4]>,
+    _tasks: Arc<[Task; 4]>,
 }
 
 pub(crate) struct Shared {
@@ -41,22 +41,22 @@ pub(crate) struct Shared {
     /// As it is on the disk.
     pub identity: Mutex<Identity>,
     pub saving_identity: tokio::sync::Mutex<()>,
-    pub table: Mutex<Table>,
-    pub claims: Claims,
+    pub table: Mutex<ReplicaTable>,
+    pub chunk_locks: ChunkLocks,
     pub write_path: WritePath,
     pub journal: Journal,
     pub directory_syncs: DirectorySyncs,
     pub read_slots: Arc<Semaphore>,
     pub scan_slots: Semaphore,
     /// Held by the one scan that is reading a piece from the drive, so that an append waits behind one piece at most.
-    pub scan_turn: tokio::sync::Mutex<()>,
+    pub scan_lock: tokio::sync::Mutex<()>,
     /// Held for reading by everything that a seal is waiting for.
     pub sealing: tokio::sync::RwLock<()>,
     /// Held by the one copy that is writing between appends.
-    pub copy_turn: tokio::sync::Mutex<()>,
+    pub copy_lock: tokio::sync::Mutex<()>,
     pub health: Mutex<Health>,
     pub watchdog: Watchdog,
-    pub meter: Mutex<Meter>,
+    pub meter: Mutex<LoadMeter>,
     /// Something was written or removed since the disk was last looked at.
     pub active: AtomicBool,
     pub quarantine_grew: AtomicBool,
@@ -69,13 +69,13 @@ impl Store {
     /// Locks `dir`, and formats it as a new disk if it is empty or missing.
     pub async fn open(dir: &Path, config: Config) -> Result<Self, OpenError> {
         let shared = crate::open::open(dir, config).await?;
-        let keepers = [
-            Task::spawn(shared.clone().watch()),
-            Task::spawn(shared.clone().keep_journal()),
+        let tasks = [
+            Task::spawn(shared.clone().monitor_health()),
+            Task::spawn(shared.clone().run_checkpoints()),
             Task::spawn(shared.clone().watch_for_hangs()),
-            Task::spawn(shared.clone().keep_pinging()),
+            Task::spawn(shared.clone().ping_periodically()),
         ];
-        Ok(Self { _keepers: Arc::new(keepers), shared })
+        Ok(Self { _tasks: Arc::new(tasks), shared })
     }
 
     pub fn dir(&self) -> &Path {
@@ -106,14 +106,18 @@ impl Store {
     }
 
     /// Returns once this decision or a newer one is durable. It costs two syncs if it is news, and none if not.
-    pub async fn remember(&self, log_position: LogPosition) -> Result<(), StoreError> {
-        let is_news =
+    pub async fn save_log_position(&self, log_position: LogPosition) -> Result<(), StoreError> {
+        let is_newer =
             move |known: Option<LogPosition>| known.is_none_or(|known| known.index < log_position.index);
-        if !is_news(self.log_position()) {
+        if !is_newer(self.log_position()) {
             return Ok(());
         }
         let advance = move |old: Identity| {
-            if is_news(old.log_position) { Identity { log_position: Some(log_position), ..old } } else { old }
+            if is_newer(old.log_position) {
+                Identity { log_position: Some(log_position), ..old }
+            } else {
+                old
+            }
         };
         self.run(self.shared.clone().change_identity(advance)).await
     }
@@ -243,24 +247,24 @@ impl Store {
         self.delete_if(handle, |_| true).await.map(drop)
     }
 
-    /// Deletes a replica if `condemns` says so, and returns whether it did. The replica can't be adopted or
+    /// Deletes a replica if `should_remove` says so, and returns whether it did. The replica can't be adopted or
     /// replaced between the two, so a late order can't hit a newer copy (S20).
     pub async fn delete_if(
         &self,
         handle: Handle,
-        condemns: impl FnOnce(ReplicaInfo) -> bool + Send + 'static,
+        should_remove: impl FnOnce(ReplicaInfo) -> bool + Send + 'static,
     ) -> Result<bool, StoreError> {
-        to_the_end(self.shared.clone().remove(handle, Removal::Delete, condemns)).await
+        run_to_completion(self.shared.clone().remove(handle, Removal::Delete, should_remove)).await
     }
 
     /// Like [`delete`](Self::delete), but an operator can still get at the file for a while.
     pub async fn quarantine(&self, handle: Handle) -> Result<(), StoreError> {
-        to_the_end(self.shared.clone().remove(handle, Removal::Quarantine, |_| true)).await.map(drop)
+        run_to_completion(self.shared.clone().remove(handle, Removal::Quarantine, |_| true)).await.map(drop)
     }
 
     /// Like [`quarantine`](Self::quarantine), but only an operator ever deletes the file.
     pub async fn preserve(&self, handle: Handle) -> Result<(), StoreError> {
-        to_the_end(self.shared.clone().remove(handle, Removal::Preserve, |_| true)).await.map(drop)
+        run_to_completion(self.shared.clone().remove(handle, Removal::Preserve, |_| true)).await.map(drop)
     }
 
     /// In order of handle.
@@ -309,7 +313,7 @@ impl Store {
         &self,
         work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
     ) -> Result<T, StoreError> {
-        self.unless_hung(to_the_end(work)).await
+        self.unless_hung(run_to_completion(work)).await
     }
 
     /// Never waits for the disk.
@@ -337,18 +341,18 @@ impl Shared {
             identity: Mutex::new(identity),
             saving_identity: tokio::sync::Mutex::default(),
             table: Mutex::default(),
-            claims: Claims::default(),
+            chunk_locks: ChunkLocks::default(),
             write_path: WritePath::new(&config),
             journal: Journal::default(),
             directory_syncs: DirectorySyncs::default(),
             read_slots: Arc::new(Semaphore::new(config.concurrent_reads)),
             scan_slots: Semaphore::new(config.concurrent_scans),
-            scan_turn: tokio::sync::Mutex::default(),
+            scan_lock: tokio::sync::Mutex::default(),
             sealing: tokio::sync::RwLock::default(),
-            copy_turn: tokio::sync::Mutex::default(),
+            copy_lock: tokio::sync::Mutex::default(),
             health: Mutex::new(Health::new(space)),
             watchdog: Watchdog::default(),
-            meter: Mutex::new(Meter::new(runtime::now())),
+            meter: Mutex::new(LoadMeter::new(runtime::now())),
             active: AtomicBool::new(false),
             quarantine_grew: AtomicBool::new(false),
             abandoned: Mutex::default(),
@@ -357,21 +361,21 @@ impl Shared {
         }
     }
 
-    pub fn path_of(&self, handle: Handle, named: Version) -> PathBuf {
-        replica_path(&self.dir, handle, named)
+    pub fn path_of(&self, handle: Handle, name_version: Version) -> PathBuf {
+        replica_path(&self.dir, handle, name_version)
     }
 
     /// A handle with no replica isn't claimed even for a moment, since that could turn away its first append.
-    pub async fn claim_replica(&self, handle: Handle) -> Option<(Claim<'_>, Replica)> {
+    pub async fn lock_replica(&self, handle: Handle) -> Option<(ChunkGuard<'_>, Replica)> {
         self.table.lock().get(handle)?;
-        let claim = self.claims.claim(handle).await;
-        Some((claim, self.table.lock().get(handle)?))
+        let guard = self.chunk_locks.lock(handle).await;
+        Some((guard, self.table.lock().get(handle)?))
     }
 
-    pub async fn claim_drained_replica(&self, handle: Handle) -> Option<(Claim<'_>, Replica)> {
-        let (claim, _) = self.claim_replica(handle).await?;
+    pub async fn lock_drained_replica(&self, handle: Handle) -> Option<(ChunkGuard<'_>, Replica)> {
+        let (guard, _) = self.lock_replica(handle).await?;
         self.drain(handle).await;
-        Some((claim, self.table.lock().get(handle)?))
+        Some((guard, self.table.lock().get(handle)?))
     }
 
     async fn change_identity(
@@ -401,7 +405,7 @@ impl Shared {
 }
 
 /// Runs `work` to its end even if the caller stops waiting, so that the table and the disk never part ways.
-pub(crate) async fn to_the_end<T: Send + 'static>(
+pub(crate) async fn run_to_completion<T: Send + 'static>(
     work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
 ) -> Result<T, StoreError> {
     let (done, outcome) = oneshot::channel();

@@ -10,10 +10,10 @@ use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
-use crate::health::is_shortage;
+use crate::health::is_resource_exhaustion;
+use crate::replica_table::{Damage, RecentScan, Replica};
 use crate::sectors::read_until_error;
 use crate::store::Shared;
-use crate::table::{Damage, RecentScan, Replica};
 use crate::watchdog::Watchdog;
 
 /// Longer than a disk takes to read all its open chunks, since a seal may wait for the last of them.
@@ -89,11 +89,11 @@ impl<E> Scan<E> {
     }
 }
 
-/// Carries `verifier` on through a replica's file, to `length`. It holds `turn`, if any, while it reads a piece.
+/// Carries `verifier` on through a replica's file, to `length`. It holds `drive_lock`, if any, while it reads a piece.
 pub(crate) async fn scan(
     file: &dyn File,
     watchdog: &Watchdog,
-    turn: Option<&tokio::sync::Mutex<()>>,
+    drive_lock: Option<&tokio::sync::Mutex<()>>,
     mut verifier: Verifier,
     length: u32,
     piece_bytes: usize,
@@ -102,9 +102,9 @@ pub(crate) async fn scan(
     let (mut position, mut fault, mut read_error) = (verifier.digest.length, None, None);
     while position < length && fault.is_none() && read_error.is_none() {
         let wanted = piece_bytes.min((length - position) as usize);
-        let our_turn = OptionFuture::from(turn.map(|turn| turn.lock())).await;
+        let guard = OptionFuture::from(drive_lock.map(|drive_lock| drive_lock.lock())).await;
         let piece = watchdog.read(read_until_error(file, position.into(), wanted)).await;
-        drop(our_turn);
+        drop(guard);
         fault = verifier.feed(&piece.bytes, &mut visit).err();
         read_error = piece.error;
         position += piece.bytes.len() as u32;
@@ -126,7 +126,7 @@ pub(crate) enum Source {
 
 impl Shared {
     pub async fn examine(self: Arc<Self>, handle: Handle, at_most: u32) -> Result<ChunkDigest, StoreError> {
-        let Some((_claim, replica)) = self.claim_replica(handle).await else {
+        let Some((_guard, replica)) = self.lock_replica(handle).await else {
             return Ok(ChunkDigest::default());
         };
         let scan = self.scan_replica(handle, replica, ChunkDigest::default(), at_most, Source::Disk).await?;
@@ -139,7 +139,7 @@ impl Shared {
         at_most: u32,
     ) -> Result<ChunkDigest, StoreError> {
         let _sealing = self.sealing.read().await;
-        let Some((_claim, replica)) = self.claim_drained_replica(handle).await else {
+        let Some((_guard, replica)) = self.lock_drained_replica(handle).await else {
             return Ok(ChunkDigest::default());
         };
         let disk_bytes = at_most.min(replica.length);
@@ -162,9 +162,9 @@ impl Shared {
         after: ChunkDigest,
         at_most: u32,
     ) -> Result<ChunkDigest, StoreError> {
-        let Some((_claim, replica)) = self.claim_replica(handle).await else { return Ok(after) };
+        let Some((_guard, replica)) = self.lock_replica(handle).await else { return Ok(after) };
         let mut scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
-        let may_be_short = replica.incomplete && replica.named == handle.lease.version;
+        let may_be_short = replica.incomplete && replica.name_version == handle.lease.version;
         if may_be_short && scan.digest == after && after.length < at_most {
             let unreplayed = self.replay_again(handle, after.length).await?;
             let replica = self.table.lock().get(handle).expect("a replica stays while it is claimed");
@@ -184,7 +184,7 @@ impl Shared {
     }
 
     pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<ChunkDigest, StoreError> {
-        let (_claim, replica) = self.claim_replica(handle).await.ok_or(StoreError::NoReplica)?;
+        let (_guard, replica) = self.lock_replica(handle).await.ok_or(StoreError::NoReplica)?;
         let is_damaged = self.table.lock().is_damaged(handle);
         let source = if self.is_hot(handle) && !is_damaged { Source::Cache } else { Source::Disk };
         let scan = self.scan_replica(handle, replica, ChunkDigest::default(), u32::MAX, source).await?;
@@ -222,7 +222,7 @@ impl Shared {
         if length <= after.length {
             return Ok(Scan { digest: after, fault: None, read_error: None });
         }
-        self.catch_up(handle, replica.length).await?;
+        self.sync_journaled(handle, replica.length).await?;
         let _slot = self.scan_slots.acquire().await.expect("it is never closed");
         let shared = self.clone();
         runtime::on_disk_thread(async move { shared.scan_file(handle, replica, after, length, source).await })
@@ -238,24 +238,25 @@ impl Shared {
         source: Source,
     ) -> Result<Scan<StoreError>, StoreError> {
         let unreadable = |error| self.read_failed(handle, &error);
-        let file = disk::open(&self.path_of(handle, replica.named), Mode::Read).await.map_err(unreadable)?;
-        if !replica.trusted {
+        let file =
+            disk::open(&self.path_of(handle, replica.name_version), Mode::Read).await.map_err(unreadable)?;
+        if !replica.is_cache_trusted {
             // The sync isn't the evidence, since an earlier one may have failed and left its pages looking
             // clean. It only lets all pages be evicted, so that the bytes which verify came from the disk.
             self.watchdog.write(file.sync()).await.map_err(|error| self.write_failed(&error))?;
         }
-        let is_from_drive = !replica.trusted || source == Source::Disk;
+        let is_from_drive = !replica.is_cache_trusted || source == Source::Disk;
         if is_from_drive {
             file.disable_readahead().await.map_err(unreadable)?;
             file.evict().await.map_err(unreadable)?;
-            self.table.lock().update(handle, |replica| replica.trusted = true);
+            self.table.lock().update(handle, |replica| replica.is_cache_trusted = true);
         }
         let piece_bytes = self.config.scan_piece_bytes;
-        let (verifier, turn) = (Verifier::new(handle, after), is_from_drive.then_some(&self.scan_turn));
+        let (verifier, drive_lock) = (Verifier::new(handle, after), is_from_drive.then_some(&self.scan_lock));
         let Scan { digest, fault, read_error } =
-            scan(&*file, &self.watchdog, turn, verifier, length, piece_bytes, |_, _, _| ()).await;
+            scan(&*file, &self.watchdog, drive_lock, verifier, length, piece_bytes, |_, _, _| ()).await;
         self.note_readable_frames(handle, after.length..digest.length);
-        if read_error.as_ref().is_some_and(|error| !is_shortage(error)) {
+        if read_error.as_ref().is_some_and(|error| !is_resource_exhaustion(error)) {
             self.note_unreadable_frame(handle, digest.length);
         }
         if source == Source::Disk && !self.is_hot(handle) {

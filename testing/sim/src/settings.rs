@@ -181,7 +181,7 @@ impl ConfigRandomizer<'_> {
         self.vary_ms(&mut config.commit_timeout, 1000, 10_000);
         self.vary(&mut config.copies_at_once, 1, 4);
         self.vary(&mut config.copy_piece_bytes, chunk_bytes / 8, chunk_bytes);
-        self.vary(&mut config.claims_remembered, 1, 16);
+        self.vary(&mut config.adopts_remembered, 1, 16);
         self.vary(&mut config.listing_items, 1, 16);
     }
 

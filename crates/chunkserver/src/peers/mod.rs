@@ -1,6 +1,6 @@
 //! The other servers that this one shares leases with: connections to them, and keepalives.
 
-mod cadence;
+mod keepalive;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -15,8 +15,8 @@ use rpc::{Connection, Identity, Pool};
 use runtime::{Instant, Task};
 use tokio::sync::watch;
 
-use self::cadence::Cadence;
-pub(crate) use self::cadence::Vigil;
+pub(crate) use self::keepalive::KeepaliveMode;
+use self::keepalive::KeepaliveSchedule;
 use crate::Config;
 use crate::peak::Peak;
 use crate::replica::Replica;
@@ -31,7 +31,7 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 pub(crate) struct Peers {
     identity: Identity,
     keepalive_interval: Duration,
-    tolerance: Arc<Mutex<Tolerance>>,
+    detector: Arc<Mutex<FailureDetector>>,
     peers: Mutex<BTreeMap<Incarnation, Weak<Peer>>>,
 }
 
@@ -62,33 +62,34 @@ struct Link {
     control: Pool,
     lanes: Mutex<[Option<Connection>; LANES]>,
     /// Sent again after every keepalive that fails.
-    trouble: watch::Sender<Cause>,
-    cadence: Cadence,
+    failure: watch::Sender<Cause>,
+    schedule: KeepaliveSchedule,
 }
 
 /// How much silence is suspicious. Under overload every reply is late, and a fixed time would end lease after
 /// lease, each time adding to the load.
-struct Tolerance {
-    least: Duration,
+struct FailureDetector {
+    timeout_min: Duration,
     slowest_reply: Peak,
 }
 
-impl Tolerance {
+impl FailureDetector {
     /// A busy peer gets half as long. A backlog is growing meanwhile, and there are many recent replies to go by.
-    fn silence(&self, is_busy: bool, now: Instant) -> Duration {
-        self.least / if is_busy { 2 } else { 1 } + 2 * self.slowest_reply.at(now)
+    fn timeout(&self, is_busy: bool, now: Instant) -> Duration {
+        self.timeout_min / if is_busy { 2 } else { 1 } + 2 * self.slowest_reply.at(now)
     }
 
     fn note_reply(&mut self, took: Duration, now: Instant) {
-        self.slowest_reply.note(took.min(4 * self.least), now);
+        self.slowest_reply.note(took.min(4 * self.timeout_min), now);
     }
 }
 
 impl Peers {
     pub fn new(identity: Identity, config: &Config) -> Self {
-        let tolerance = Tolerance { least: config.silence_timeout, slowest_reply: Peak::new(HALF_LIFE) };
-        let tolerance = Arc::new(Mutex::new(tolerance));
-        Self { identity, keepalive_interval: config.keepalive_interval, tolerance, peers: Mutex::default() }
+        let detector =
+            FailureDetector { timeout_min: config.silence_timeout, slowest_reply: Peak::new(HALF_LIFE) };
+        let detector = Arc::new(Mutex::new(detector));
+        Self { identity, keepalive_interval: config.keepalive_interval, detector, peers: Mutex::default() }
     }
 
     pub fn get(&self, slot: &ReplicaSlot) -> Arc<Peer> {
@@ -102,10 +103,10 @@ impl Peers {
             identity: self.identity.clone(),
             control: Pool::new(self.identity.clone()),
             lanes: Mutex::default(),
-            trouble: watch::Sender::new(Cause::Silent),
-            cadence: Cadence::new(self.keepalive_interval),
+            failure: watch::Sender::new(Cause::Silent),
+            schedule: KeepaliveSchedule::new(self.keepalive_interval),
         });
-        let keepalive = Task::spawn(link.clone().keep_alive(self.tolerance.clone()));
+        let keepalive = Task::spawn(link.clone().keep_alive(self.detector.clone()));
         let peer = Arc::new(Peer { link, _keepalive: keepalive });
         peers.retain(|_, peer| peer.strong_count() > 0);
         peers.insert(slot.incarnation, Arc::downgrade(&peer));
@@ -115,7 +116,7 @@ impl Peers {
 
 impl Peer {
     pub fn control(&self) -> Connection {
-        self.link.cadence.note_need();
+        self.link.schedule.note_need();
         self.link.control.get(&self.link.addr)
     }
 
@@ -128,39 +129,39 @@ impl Peer {
 }
 
 impl Link {
-    async fn keep_alive(self: Arc<Self>, tolerance: Arc<Mutex<Tolerance>>) {
+    async fn keep_alive(self: Arc<Self>, detector: Arc<Mutex<FailureDetector>>) {
         loop {
             let connection = self.control.get(&self.addr);
-            if self.ping(&connection, &tolerance).await {
+            if self.ping(&connection, &detector).await {
                 tokio::select! {
                     biased;
-                    _ = connection.closed() => self.raise(Cause::Gone),
-                    () = self.cadence.until_due() => {}
+                    _ = connection.closed() => self.notify_failure(Cause::Gone),
+                    () = self.schedule.until_due() => {}
                 }
             } else {
                 connection.close("no answer to a keepalive");
-                runtime::sleep(self.cadence.interval).await;
+                runtime::sleep(self.schedule.interval).await;
             }
         }
     }
 
     /// Raises trouble as soon as the reply is overdue, but waits as long again to learn if it was merely late.
-    async fn ping(&self, connection: &Connection, tolerance: &Mutex<Tolerance>) -> bool {
+    async fn ping(&self, connection: &Connection, detector: &Mutex<FailureDetector>) -> bool {
         // Silence is counted in slices, so that a pause of our own counts as only one of them.
         const SLICES: u32 = 5;
-        let slice = tolerance.lock().silence(self.cadence.is_busy(), runtime::now()) / SLICES;
+        let slice = detector.lock().timeout(self.schedule.is_busy(), runtime::now()) / SLICES;
         let mut reply = pin!(connection.send(&Ping, &[]));
         for waited in 0..2 * SLICES {
             if waited == SLICES {
-                self.raise(Cause::Silent);
+                self.notify_failure(Cause::Silent);
             }
             match runtime::timeout(slice, &mut reply).await {
                 Ok(Ok((incarnation, _))) if incarnation == self.incarnation => {
-                    tolerance.lock().note_reply(slice * waited, runtime::now());
+                    detector.lock().note_reply(slice * waited, runtime::now());
                     return true;
                 }
                 Ok(_) => {
-                    self.raise(Cause::Gone);
+                    self.notify_failure(Cause::Gone);
                     break;
                 }
                 // If a packet was lost, another shows TCP the gap at once. Its own timer would take 200 ms.
@@ -170,27 +171,27 @@ impl Link {
         false
     }
 
-    fn raise(&self, cause: Cause) {
+    fn notify_failure(&self, cause: Cause) {
         // These may be stuck in TCP's back-off long after the peer returns, so later leases open their own.
         *self.lanes.lock() = Default::default();
-        self.trouble.send_replace(cause);
+        self.failure.send_replace(cause);
     }
 }
 
-pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>, vigil: Vigil) {
+pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>, mode: KeepaliveMode) {
     tokio::select! {
         biased;
-        () = accuse_in_trouble(&server, &replica, &peer) => {}
-        _ = peer.link.cadence.follow(&replica, vigil) => {}
+        () = report_failures(&server, &replica, &peer) => {}
+        _ = peer.link.schedule.track_lease(&replica, mode) => {}
     }
 }
 
 /// Appends carry on meanwhile, in case it is a false alarm and the coordinator is away.
-async fn accuse_in_trouble(server: &Server, replica: &Replica, peer: &Peer) {
-    let mut trouble = peer.link.trouble.subscribe();
-    while trouble.changed().await.is_ok() && !replica.is_fenced() {
-        let cause = *trouble.borrow_and_update();
-        if server.accuse(replica.lease, peer.link.incarnation, cause).await.is_ok() {
+async fn report_failures(server: &Server, replica: &Replica, peer: &Peer) {
+    let mut failure = peer.link.failure.subscribe();
+    while failure.changed().await.is_ok() && !replica.is_fenced() {
+        let cause = *failure.borrow_and_update();
+        if server.report_failure(replica.lease, peer.link.incarnation, cause).await.is_ok() {
             return;
         }
     }

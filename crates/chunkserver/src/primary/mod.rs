@@ -113,7 +113,7 @@ impl InOrder<Append> for Server {
         admission: Self::Admission,
         responder: Responder<Append>,
     ) {
-        match (admission, self.gate.stored_writer(&request, responder.token())) {
+        match (admission, self.authorizer.stored_writer(&request, responder.token())) {
             (Ok((primary, room)), Ok(writer)) => primary.append(&request, writer, frames, room, responder),
             (Err(refusal), _) | (_, Err(refusal)) => responder.reply(Err(refusal)),
         }

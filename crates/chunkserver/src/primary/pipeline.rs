@@ -15,12 +15,12 @@ use super::flights::Round;
 use super::{Primary, Stage, State};
 use crate::peers::{Lane, Peer};
 use crate::replica::Batch;
-use crate::server::{Server, TIMEOUT};
+use crate::server::{COORDINATOR_TIMEOUT, Server};
 
 /// The primary's own replica.
 const OWN: usize = 0;
 
-const RETRY_TIME: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Why the pipeline stopped.
 enum End {
@@ -180,11 +180,11 @@ impl Pipeline {
             // A flood gathers at whichever disk is a little slower than the rest, and that is no fault.
             overload.note(2 * config.slow_timeout, now);
         }
-        let report_failure = state.flights.tick(config, &mut overload, now);
-        if let Some(slot) = report_failure {
+        let suspect = state.flights.tick(config, &mut overload, now);
+        if let Some(slot) = suspect {
             runtime::cover("a slow replica is suspected");
             let (server, lease, suspect) = (self.server.clone(), self.lease, self.replicas[slot]);
-            runtime::spawn(async move { drop(server.accuse(lease, suspect, Cause::Slow).await) });
+            runtime::spawn(async move { drop(server.report_failure(lease, suspect, Cause::Slow).await) });
         }
     }
 
@@ -194,17 +194,17 @@ impl Pipeline {
             let told = match end {
                 End::Fenced => Ok(()),
                 End::Failed { slot, cause } => {
-                    self.server.accuse(self.lease, self.replicas[slot], cause).await
+                    self.server.report_failure(self.lease, self.replicas[slot], cause).await
                 }
                 End::Drained { idle } => {
                     let release = Release { progress: self.primary.progress(), idle };
-                    self.server.coordinators.call(&release, TIMEOUT).await
+                    self.server.coordinators.call(&release, COORDINATOR_TIMEOUT).await
                 }
             };
             if told.is_ok() {
                 return;
             }
-            runtime::sleep(RETRY_TIME).await;
+            runtime::sleep(RETRY_DELAY).await;
         }
     }
 }

@@ -174,11 +174,11 @@ fn no_overload_excuses_a_hung_replica_for_seven_seconds() {
     let round = flights.launch(&batch, at(60_000));
     [0, 2].into_iter().for_each(|slot| flights.synced(round, slot, at(60_002)));
     let mut overload = Peak::new(Duration::from_secs(1));
-    let report_failure = (601..670).find_map(|tick| {
+    let suspect = (601..670).find_map(|tick| {
         stuck.tick(&Config::default(), &mut overload, at(tick * 100));
         flights.tick(&Config::default(), &mut overload, at(tick * 100))
     });
-    assert_eq!(report_failure, Some(1));
+    assert_eq!(suspect, Some(1));
 }
 
 #[test]

@@ -101,11 +101,11 @@ impl Replica {
     }
 
     /// After a fence, waits for the syncs that were under way, or gives them up if the disk hangs.
-    pub async fn settled(&self) {
+    pub async fn until_quiesced(&self) {
         let waiting = async {
             loop {
                 let returned = self.sync_returned.notified();
-                if self.state.lock().is_settled() {
+                if self.state.lock().is_quiesced() {
                     return Ok::<_, Refusal>(());
                 }
                 returned.await;
@@ -117,7 +117,7 @@ impl Replica {
     }
 
     pub async fn handle_fence(&self, from: ChunkIndex) -> Option<FenceReply> {
-        self.settled().await;
+        self.until_quiesced().await;
         self.state.lock().fence_reply(from)
     }
 

@@ -127,7 +127,7 @@ impl ReplicaState {
     }
 
     /// Fenced, and with no sync running, so that its testimony can't change.
-    pub fn is_settled(&self) -> bool {
+    pub fn is_quiesced(&self) -> bool {
         self.fenced && self.syncs.iter().all(|(_, sync)| *sync != Sync::Running)
     }
 
@@ -137,7 +137,7 @@ impl ReplicaState {
 
     /// Covers every batch that this replica has answered for, or ever will, so it is never short (S10).
     pub fn fence_reply(&self, from: ChunkIndex) -> Option<FenceReply> {
-        assert!(self.is_settled(), "a replica testifies only once it has settled");
+        assert!(self.is_quiesced(), "a replica testifies only once it has settled");
         Some(FenceReply::Live { commit: self.commit, chunks: self.synced.chunks_from(from)? })
     }
 

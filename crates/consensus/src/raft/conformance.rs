@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use runtime::Task;
 use tempfile::TempDir;
 
-use super::{Applier, LogStore, State, Types};
+use super::{Applier, LiveState, LogStore, Types};
 use crate::Config;
-use crate::history::RaftId;
 use crate::peers::Peers;
+use crate::raft_types::RaftId;
 use crate::storage::tests::Slots;
 use crate::storage::{Directory, Storage};
 
@@ -32,7 +32,7 @@ impl StoreBuilder<Types, LogStore, Applier<Slots>, Keep> for Fresh {
         let Storage { id, log, log_writer, snapshots, .. } =
             Storage::open(&directory, &config).await.unwrap();
         let log = LogStore(Arc::new(Peers::new(id, log, &Default::default(), config)));
-        let applier = Applier { state: Arc::new(State::new(Default::default())), snapshots };
+        let applier = Applier { state: Arc::new(LiveState::new(Default::default())), snapshots };
         Ok(((dir, Mutex::new(log_writer)), log, applier))
     }
 }

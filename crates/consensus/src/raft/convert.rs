@@ -10,9 +10,9 @@ use openraft::type_config::alias::{
 };
 
 use super::{Command, Types};
-use crate::history::{Ballot, Content, DatedMembership, Entry, EntryId, Mark, Vote};
 use crate::membership::Membership;
-use crate::messages::{Append, Appended, Canvass, HandOver, Verdict};
+use crate::messages::{AppendEntries, AppendEntriesReply, RequestVote, TransferLeader, VoteReply};
+use crate::raft_types::{Ballot, Content, Entry, EntryId, LoggedMembership, SnapshotMeta, Vote};
 
 /// Gives both directions for a pair of types.
 macro_rules! both_ways {
@@ -52,7 +52,7 @@ both_ways!(
     Membership,
     MembershipOf<Types>,
     |membership| Self {
-        electorates: membership.get_joint_config().clone(),
+        voter_sets: membership.get_joint_config().clone(),
         members: membership.nodes().map(|(id, addr)| (*id, addr.as_str().into())).collect(),
     },
     |membership| {
@@ -60,7 +60,7 @@ both_ways!(
         let voters = membership.voters().into_iter().map(|id| (id, String::new()));
         let members = voters.chain(membership.members.iter().map(|(id, addr)| (*id, addr.to_string())));
         let members: std::collections::BTreeMap<_, _> = members.collect();
-        openraft::Membership::new(membership.electorates, members).expect("every voter is a member")
+        openraft::Membership::new(membership.voter_sets, members).expect("every voter is a member")
     }
 );
 
@@ -86,25 +86,25 @@ both_ways!(
 );
 
 both_ways!(
-    Mark,
+    SnapshotMeta,
     SnapshotMetaOf<Types>,
     |meta| Self {
         last: meta.last_log_id.map(Into::into),
-        membership: meta.last_membership.log_id().map(|since| DatedMembership {
+        membership: meta.last_membership.log_id().map(|since| LoggedMembership {
             since: since.into(),
             membership: meta.last_membership.membership().clone().into(),
         }),
     },
-    |mark| Self {
-        last_log_id: mark.last.map(Into::into),
-        last_membership: mark.membership.map_or_else(Default::default, |dated| {
-            StoredMembershipOf::<Types>::new(Some(dated.since.into()), dated.membership.into())
+    |meta| Self {
+        last_log_id: meta.last.map(Into::into),
+        last_membership: meta.membership.map_or_else(Default::default, |logged| {
+            StoredMembershipOf::<Types>::new(Some(logged.since.into()), logged.membership.into())
         }),
     }
 );
 
 both_ways!(
-    Append,
+    AppendEntries,
     AppendEntriesRequest<Types>,
     |request| Self {
         vote: request.vote.into(),
@@ -121,63 +121,67 @@ both_ways!(
 );
 
 both_ways!(
-    Appended,
+    AppendEntriesReply,
     AppendResult<Types>,
     |result| match result {
-        Ok(last) => Self::UpTo(last.map(Into::into)),
+        Ok(last) => Self::Matched(last.map(Into::into)),
         Err(AppendError::Conflict { log_id, hint }) => {
             Self::Conflict { missing: log_id.into(), hint: hint.map(|hint| all(hint.log_ids)) }
         }
-        Err(AppendError::HigherVote(vote)) => Self::Outvoted(vote.into()),
+        Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote.into()),
     },
     |appended| match appended {
-        Appended::UpTo(last) => Ok(last.map(Into::into)),
-        Appended::Conflict { missing, hint } => Err(AppendError::Conflict {
+        AppendEntriesReply::Matched(last) => Ok(last.map(Into::into)),
+        AppendEntriesReply::Conflict { missing, hint } => Err(AppendError::Conflict {
             log_id: missing.into(),
             hint: hint.map(|ids| ConflictHint::new(all(ids))),
         }),
-        Appended::Outvoted(vote) => Err(AppendError::HigherVote(vote.into())),
+        AppendEntriesReply::HigherVote(vote) => Err(AppendError::HigherVote(vote.into())),
     }
 );
 
 both_ways!(
-    Canvass,
+    RequestVote,
     VoteRequest<Types>,
     |request| Self {
-        trial: false,
+        is_pre_vote: false,
         vote: request.vote.into(),
         last: request.last_log_id.map(Into::into),
-        sponsor: request.leadership_transfer_from.map(Into::into),
+        transfer_from: request.leadership_transfer_from.map(Into::into),
     },
-    |canvass| Self {
-        vote: canvass.vote.into(),
-        last_log_id: canvass.last.map(Into::into),
-        leadership_transfer_from: canvass.sponsor.map(Into::into),
+    |vote_request| Self {
+        vote: vote_request.vote.into(),
+        last_log_id: vote_request.last.map(Into::into),
+        leadership_transfer_from: vote_request.transfer_from.map(Into::into),
     }
 );
 
 both_ways!(
-    Verdict,
+    VoteReply,
     VoteResponse<Types>,
     |response| Self {
         granted: response.vote_granted,
         vote: response.vote.into(),
         last: response.last_log_id.map(Into::into),
     },
-    |verdict| Self {
-        vote: verdict.vote.into(),
-        vote_granted: verdict.granted,
-        last_log_id: verdict.last.map(Into::into),
+    |reply| Self {
+        vote: reply.vote.into(),
+        vote_granted: reply.granted,
+        last_log_id: reply.last.map(Into::into),
     }
 );
 
 both_ways!(
-    HandOver,
+    TransferLeader,
     TransferLeaderRequest<Types>,
     |request| Self {
         vote: (*request.from_leader()).into(),
         successor: *request.to_node_id(),
         last: request.last_log_id().map(|id| (*id).into()),
     },
-    |hand_over| Self::new(hand_over.vote.into(), hand_over.successor, hand_over.last.map(Into::into))
+    |transfer_leader| Self::new(
+        transfer_leader.vote.into(),
+        transfer_leader.successor,
+        transfer_leader.last.map(Into::into)
+    )
 );

@@ -1,13 +1,13 @@
 //! What openraft needs from us: types, a runtime, storage and a network.
 
+mod apply;
 #[cfg(test)]
 mod conformance;
 mod convert;
-mod log;
+mod log_store;
 mod network;
-mod seam;
-mod state;
-mod transfer;
+mod runtime_adapter;
+mod snapshot_transfer;
 
 use std::any::Any;
 use std::fmt;
@@ -17,11 +17,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::SnapshotPolicy;
 
-pub use self::log::LogStore;
+pub use self::apply::{Applier, LiveState};
+pub use self::log_store::LogStore;
 pub use self::network::Network;
-pub use self::state::{Applier, State};
-pub use self::transfer::Receiver;
-use crate::history::RaftId;
+pub use self::snapshot_transfer::SnapshotReceiver;
+use crate::raft_types::RaftId;
 use crate::{Config, StartError};
 
 openraft::declare_raft_types!(
@@ -30,7 +30,7 @@ openraft::declare_raft_types!(
         R = Outcome,
         NodeId = RaftId,
         Node = String,
-        AsyncRuntime = seam::Seam,
+        AsyncRuntime = runtime_adapter::RuntimeAdapter,
 );
 
 pub type Raft<M> = openraft::Raft<Types, Applier<M>>;

@@ -12,23 +12,23 @@ use openraft::raft::{
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
-use super::state::Source;
-use super::{Types, transfer};
-use crate::Machine;
-use crate::history::{Mark, RaftId};
-use crate::messages::{Append, Canvass, HandOver};
-use crate::peers::{Lane, Peers, Target};
+use super::apply::SnapshotSource;
+use super::{Types, snapshot_transfer};
+use crate::StateMachine;
+use crate::messages::{AppendEntries, RequestVote, TransferLeader};
+use crate::peers::{Channel, Peers, Target};
+use crate::raft_types::{RaftId, SnapshotMeta};
 
 pub struct Network<M> {
     peers: Arc<Peers>,
     machine: PhantomData<fn() -> M>,
 }
 
-pub struct Link<M> {
+pub struct PeerClient<M> {
     peers: Arc<Peers>,
     target: Target,
     /// Which way appends go.
-    lane: Lane,
+    channel: Channel,
     machine: PhantomData<fn() -> M>,
 }
 
@@ -37,43 +37,48 @@ impl<M> Network<M> {
         Self { peers, machine: PhantomData }
     }
 
-    fn link(&self, id: RaftId, addr: &str, lane: Lane) -> Link<M> {
-        Link {
+    fn link(&self, id: RaftId, addr: &str, channel: Channel) -> PeerClient<M> {
+        PeerClient {
             peers: self.peers.clone(),
             target: Target { id, addr: addr.into() },
-            lane,
+            channel,
             machine: PhantomData,
         }
     }
 }
 
-impl<M: Machine> RaftNetworkFactory<Types> for Network<M> {
-    type Network = Link<M>;
+impl<M: StateMachine> RaftNetworkFactory<Types> for Network<M> {
+    type Network = PeerClient<M>;
 
-    async fn new_client(&mut self, id: RaftId, addr: &String) -> Link<M> {
-        self.link(id, addr, Lane::Entries)
+    async fn new_client(&mut self, id: RaftId, addr: &String) -> PeerClient<M> {
+        self.link(id, addr, Channel::Entries)
     }
 
-    async fn new_heartbeat_client(&mut self, id: RaftId, addr: &String) -> Link<M> {
-        self.link(id, addr, Lane::Control)
-    }
-}
-
-impl<M> Link<M> {
-    async fn canvass(&self, canvass: Canvass) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.peers.canvass(&self.target, canvass).await.map_err(Unreachable::from_string)?.into())
+    async fn new_heartbeat_client(&mut self, id: RaftId, addr: &String) -> PeerClient<M> {
+        self.link(id, addr, Channel::Control)
     }
 }
 
-impl<M: Machine> RaftNetworkV2<Types> for Link<M> {
-    type SnapshotData = Source<M>;
+impl<M> PeerClient<M> {
+    async fn request_vote(&self, vote_request: RequestVote) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self
+            .peers
+            .request_vote(&self.target, vote_request)
+            .await
+            .map_err(Unreachable::from_string)?
+            .into())
+    }
+}
+
+impl<M: StateMachine> RaftNetworkV2<Types> for PeerClient<M> {
+    type SnapshotData = SnapshotSource<M>;
 
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let appended = self.peers.append(&self.target, self.lane, request.into()).await;
+        let appended = self.peers.append(&self.target, self.channel, request.into()).await;
         Ok(appended.map_err(Unreachable::from_string)?.into())
     }
 
@@ -82,7 +87,7 @@ impl<M: Machine> RaftNetworkV2<Types> for Link<M> {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(request.into()).await
+        self.request_vote(request.into()).await
     }
 
     async fn pre_vote(
@@ -90,7 +95,7 @@ impl<M: Machine> RaftNetworkV2<Types> for Link<M> {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(Canvass { trial: true, ..request.into() }).await
+        self.request_vote(RequestVote { is_pre_vote: true, ..request.into() }).await
     }
 
     async fn transfer_leader(
@@ -98,28 +103,29 @@ impl<M: Machine> RaftNetworkV2<Types> for Link<M> {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        let told = self.peers.call(&self.target, Lane::Control, HandOver::from(request)).await;
+        let told = self.peers.call(&self.target, Channel::Control, TransferLeader::from(request)).await;
         Ok(Ok(told.map_err(Unreachable::from_string)?))
     }
 
     async fn full_snapshot(
         &mut self,
         vote: VoteOf<Types>,
-        snapshot: SnapshotOf<Types, Source<M>>,
+        snapshot: SnapshotOf<Types, SnapshotSource<M>>,
         cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let Source::Memory(machine) = snapshot.snapshot else {
+        let SnapshotSource::Memory(machine) = snapshot.snapshot else {
             unreachable!("the current snapshot is in memory")
         };
-        let (mark, ours) = (Mark::from(snapshot.meta), vote.into());
+        let (meta, ours) = (SnapshotMeta::from(snapshot.meta), vote.into());
         let sending = async {
-            if self.peers.stand_ins_for(self.target.id).is_none() {
-                return transfer::send(&self.peers, &self.target, ours, mark, machine).await;
+            if self.peers.proxies_for(self.target.id).is_none() {
+                return snapshot_transfer::send(&self.peers, &self.target, ours, meta, machine).await;
             }
             // The stand-ins need only show that they have what the snapshot covers.
-            let check = Append { vote: ours, previous: mark.last, entries: Vec::new(), committed: None };
-            self.peers.append(&self.target, Lane::Entries, check).await?.vote_after(ours)
+            let check =
+                AppendEntries { vote: ours, previous: meta.last, entries: Vec::new(), committed: None };
+            self.peers.append(&self.target, Channel::Entries, check).await?.vote_after(ours)
         };
         tokio::select! {
             biased;

@@ -2,18 +2,18 @@ use super::*;
 
 const LEADER: RaftId = RaftId(1);
 
-fn ids(ids: &[u64]) -> Ids {
+fn ids(ids: &[u64]) -> MemberIds {
     ids.iter().copied().map(RaftId).collect()
 }
 
 /// Members 1 to 3.
-fn membership(electorates: &[&[u64]]) -> Membership {
+fn membership(voter_sets: &[&[u64]]) -> Membership {
     let members = (1..=3).map(|id| (RaftId(id), id.to_string().into())).collect();
-    Membership { electorates: electorates.iter().map(|voters| ids(voters)).collect(), members }
+    Membership { voter_sets: voter_sets.iter().map(|voters| ids(voters)).collect(), members }
 }
 
-fn steps(from: Membership, info: &Info) -> Vec<Membership> {
-    std::iter::successors(Some(from), |membership| next_membership(membership, LEADER, info))
+fn steps(from: Membership, liveness: &MemberLiveness) -> Vec<Membership> {
+    std::iter::successors(Some(from), |membership| next_membership(membership, LEADER, liveness))
         .skip(1)
         .take(10)
         .collect()
@@ -21,49 +21,55 @@ fn steps(from: Membership, info: &Info) -> Vec<Membership> {
 
 #[test]
 fn a_wiped_voter_loses_its_vote_and_then_its_place() {
-    let info =
-        Info { gone: ids(&[3]), occupants: BTreeMap::from([("3".into(), RaftId(9))]), ..Info::default() };
+    let liveness = MemberLiveness {
+        gone: ids(&[3]),
+        occupants: BTreeMap::from([("3".into(), RaftId(9))]),
+        ..MemberLiveness::default()
+    };
     let mut replaced = membership(&[&[1, 2]]);
     replaced.members.remove(&RaftId(3));
     replaced.members.insert(RaftId(9), "3".into());
     assert_eq!(
-        steps(membership(&[&[1, 2, 3]]), &info),
+        steps(membership(&[&[1, 2, 3]]), &liveness),
         [membership(&[&[1, 2, 3], &[1, 2]]), membership(&[&[1, 2]]), replaced]
     );
 }
 
 #[test]
 fn a_learner_votes_once_it_has_caught_up() {
-    assert_eq!(steps(membership(&[&[1, 2]]), &Info::default()), []);
-    let info = Info { caught_up: ids(&[3]), ..Info::default() };
+    assert_eq!(steps(membership(&[&[1, 2]]), &MemberLiveness::default()), []);
+    let liveness = MemberLiveness { caught_up: ids(&[3]), ..MemberLiveness::default() };
     assert_eq!(
-        steps(membership(&[&[1, 2]]), &info),
+        steps(membership(&[&[1, 2]]), &liveness),
         [membership(&[&[1, 2], &[1, 2, 3]]), membership(&[&[1, 2, 3]])]
     );
 }
 
 #[test]
 fn absence_never_leaves_a_lone_voter() {
-    let info = Info { away: ids(&[2, 3]), ..Info::default() };
-    assert_eq!(steps(membership(&[&[1, 2, 3]]), &info), []);
+    let liveness = MemberLiveness { absent: ids(&[2, 3]), ..MemberLiveness::default() };
+    assert_eq!(steps(membership(&[&[1, 2, 3]]), &liveness), []);
 }
 
 #[test]
 fn a_leader_takes_back_its_own_half_finished_demotion() {
-    assert_eq!(steps(membership(&[&[1, 2, 3], &[2, 3]]), &Info::default()), [membership(&[&[1, 2, 3]])]);
+    assert_eq!(
+        steps(membership(&[&[1, 2, 3], &[2, 3]]), &MemberLiveness::default()),
+        [membership(&[&[1, 2, 3]])]
+    );
 }
 
 #[test]
-fn survivors_stand_in_only_if_every_quorum_includes_one_of_them() {
-    assert_eq!(membership(&[&[1, 2]]).stand_ins(&ids(&[2]), &Ids::new()), Some(ids(&[1])));
-    assert_eq!(membership(&[&[1, 2], &[1, 2, 3]]).stand_ins(&ids(&[2]), &Ids::new()), Some(ids(&[1, 3])));
+fn survivors_act_as_proxies_only_if_every_quorum_includes_one_of_them() {
+    assert_eq!(membership(&[&[1, 2]]).proxies(&ids(&[2]), &MemberIds::new()), Some(ids(&[1])));
+    assert_eq!(membership(&[&[1, 2], &[1, 2, 3]]).proxies(&ids(&[2]), &MemberIds::new()), Some(ids(&[1, 3])));
     assert_eq!(
-        membership(&[&[1, 2, 3]]).stand_ins(&ids(&[2]), &Ids::new()),
+        membership(&[&[1, 2, 3]]).proxies(&ids(&[2]), &MemberIds::new()),
         None,
         "there is a quorum as it is"
     );
     assert_eq!(
-        membership(&[&[1, 2, 3]]).stand_ins(&ids(&[2, 3]), &Ids::new()),
+        membership(&[&[1, 2, 3]]).proxies(&ids(&[2, 3]), &MemberIds::new()),
         None,
         "those two may have committed by themselves"
     );

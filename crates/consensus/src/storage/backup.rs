@@ -9,11 +9,13 @@ use protocol::{Addr, ClusterId};
 use runtime::disk::{self, File, Mode};
 use serde::de::DeserializeOwned;
 
-use super::block::{self, HEADER_BYTES, Place};
-use super::{Badge, Directory, FORMAT_VERSION, Fault, Image, Part, Storage, pieces, slices};
-use crate::history::{Ballot, Content, DatedMembership, EntryId, Mark, RaftId, Vote};
-use crate::membership::{Ids, Membership};
-use crate::{Config, Machine};
+use super::block::{self, BlockAddress, HEADER_BYTES};
+use super::{
+    Directory, FORMAT_VERSION, MemberIdentity, Part, Snapshot, Storage, StorageError, pieces, slices,
+};
+use crate::membership::{MemberIds, Membership};
+use crate::raft_types::{Ballot, Content, EntryId, LoggedMembership, RaftId, SnapshotMeta, Vote};
+use crate::{Config, StateMachine};
 
 const MAGIC: [u8; 8] = *b"TLFSBKUP";
 const PIECE_BYTES: usize = 256 << 10;
@@ -24,15 +26,15 @@ pub struct Backup<M> {
     pub machine: M,
 }
 
-impl<M: Machine> Backup<M> {
+impl<M: StateMachine> Backup<M> {
     /// The file's contents: a heading, the machine's parts, and an empty piece to show that there are no more.
     pub fn blocks(&self) -> impl Iterator<Item = Bytes> + Send {
-        let heading = block::encode(Place::default(), &(MAGIC, FORMAT_VERSION, self.cluster));
-        let mut place = Place::default().after(heading.len());
+        let heading = block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, self.cluster));
+        let mut address = BlockAddress::default().after(heading.len());
         let pieces = pieces(self.machine.parts(None), PIECE_BYTES).chain([Vec::new()]);
         std::iter::once(heading).chain(pieces.flat_map(move |piece| {
-            let block = block::encode(place, &piece);
-            place = place.after(block.len());
+            let block = block::encode(address, &piece);
+            address = address.after(block.len());
             slices(block)
         }))
     }
@@ -40,22 +42,23 @@ impl<M: Machine> Backup<M> {
     /// Whether the file begins as a backup does, of any version.
     pub async fn is_in_file(path: &Path) -> bool {
         let Ok(file) = disk::open(path, Mode::Read).await else { return false };
-        matches!(read_block(&*file, &mut Place::default()).await, Ok(MAGIC))
+        matches!(read_block(&*file, &mut BlockAddress::default()).await, Ok(MAGIC))
     }
 
-    pub(crate) async fn read_file(path: &Path) -> Result<Self, Fault> {
-        let (file, mut place) = (disk::open(path, Mode::Read).await?, Place::default());
-        let cluster = match read_block(&*file, &mut place).await {
+    pub(crate) async fn read_file(path: &Path) -> Result<Self, StorageError> {
+        let (file, mut address) = (disk::open(path, Mode::Read).await?, BlockAddress::default());
+        let cluster = match read_block(&*file, &mut address).await {
             Ok((MAGIC, FORMAT_VERSION, cluster)) => cluster,
-            Ok((MAGIC, version, _)) => return Err(Fault::Version(version)),
-            Err(Fault::Io(error)) => return Err(error.into()),
-            _ => return Err(Fault::Damaged("it isn't a backup, or its start is damaged".to_owned())),
+            Ok((MAGIC, version, _)) => return Err(StorageError::Version(version)),
+            Err(StorageError::Io(error)) => return Err(error.into()),
+            _ => return Err(StorageError::Damaged("it isn't a backup, or its start is damaged".to_owned())),
         };
         let mut machine = M::default();
-        while let piece @ [_, ..] = &read_block::<Vec<Part>>(&*file, &mut place).await?[..] {
+        while let piece @ [_, ..] = &read_block::<Vec<Part>>(&*file, &mut address).await?[..] {
             for Part { id, bytes } in piece {
                 let restoring = machine.restore_part(*id, bytes.as_deref().unwrap_or_default());
-                restoring.map_err(|bad| Fault::Damaged(format!("can't understand its {id:?}: {bad}")))?;
+                restoring
+                    .map_err(|bad| StorageError::Damaged(format!("can't understand its {id:?}: {bad}")))?;
             }
         }
         machine.restored();
@@ -63,59 +66,66 @@ impl<M: Machine> Backup<M> {
     }
 
     /// Applies the whole log, committed or not, just as the member would on being elected.
-    pub(crate) async fn read_directory(directory: &Arc<Directory>) -> Result<Self, Fault> {
-        let Storage { badge, log, snapshots, log_writer: _writer, .. } =
+    pub(crate) async fn read_directory(directory: &Arc<Directory>) -> Result<Self, StorageError> {
+        let Storage { identity, log, snapshots, log_writer: _writer, .. } =
             Storage::<M>::load(directory, &Config::default()).await?;
-        let Image { mark, mut machine } = snapshots.current().unwrap_or_default();
-        let (Some(badge), Some(_)) = (badge, log.last()) else {
-            return Err(Fault::Damaged("it holds no coordinator's data".to_owned()));
+        let Snapshot { meta, mut machine } = snapshots.current().unwrap_or_default();
+        let (Some(identity), Some(_)) = (identity, log.last()) else {
+            return Err(StorageError::Damaged("it holds no coordinator's data".to_owned()));
         };
-        for entry in log.entries(mark.last.map_or(0, |last| last.index + 1).., u64::MAX) {
+        for entry in log.entries(meta.last.map_or(0, |last| last.index + 1).., u64::MAX) {
             if let Content::Command(bytes) = entry.content {
                 let index = entry.id.index;
                 let command = postcard::from_bytes(&bytes)
-                    .map_err(|_| Fault::Damaged(format!("can't understand its log entry {index}")))?;
+                    .map_err(|_| StorageError::Damaged(format!("can't understand its log entry {index}")))?;
                 machine.apply(protocol::LogIndex(index), command);
             }
         }
-        Ok(Self { cluster: badge.cluster, machine })
+        Ok(Self { cluster: identity.cluster, machine })
     }
 
     /// Makes a blank directory that of a cluster's only voter, which will take in `members` as it would wiped ones.
     ///
     /// The term is the time in seconds, far beyond any that elections reach. So members of the old group that hear
     /// of this one take it for the newer, and elect nobody (S18).
-    pub(crate) async fn plant(
+    pub(crate) async fn write_directory(
         self,
         directory: &Arc<Directory>,
         addr: &Addr,
         members: &[Addr],
-    ) -> Result<(), Fault> {
-        let Storage { id, badge, log, snapshots, log_writer: _writer } =
+    ) -> Result<(), StorageError> {
+        let Storage { id, identity, log, snapshots, log_writer: _writer } =
             Storage::<M>::load(directory, &Config::default()).await?;
-        if badge.is_some() {
-            return Err(Fault::Damaged("it holds a coordinator's data; give an empty one".to_owned()));
+        if identity.is_some() {
+            return Err(StorageError::Damaged("it holds a coordinator's data; give an empty one".to_owned()));
         }
         let term = runtime::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let first = EntryId { ballot: Ballot { term, candidate: id }, index: 1 };
         let id_at = |member: &Addr| if member == addr { id } else { RaftId::draw() };
         let membership = Membership {
-            electorates: vec![Ids::from([id])],
+            voter_sets: vec![MemberIds::from([id])],
             members: members.iter().map(|member| (id_at(member), member.clone())).collect(),
         };
-        let mark = Mark { last: Some(first), membership: Some(DatedMembership { since: first, membership }) };
-        snapshots.save(Image { mark, machine: self.machine }).await?;
+        let meta = SnapshotMeta {
+            last: Some(first),
+            membership: Some(LoggedMembership { since: first, membership }),
+        };
+        snapshots.save(Snapshot { meta, machine: self.machine }).await?;
         log.save_vote(Vote { ballot: first.ballot, won: false }).await?;
-        let badge = Badge { cluster: self.cluster, id, addr: addr.clone(), peers: members.to_vec() };
-        Ok(directory.write_badge(&badge).await?)
+        let identity =
+            MemberIdentity { cluster: self.cluster, id, addr: addr.clone(), peers: members.to_vec() };
+        Ok(directory.write_identity(&identity).await?)
     }
 }
 
-async fn read_block<T: DeserializeOwned>(file: &dyn File, place: &mut Place) -> Result<T, Fault> {
-    let Place { position, .. } = *place;
-    let damaged = || Fault::Damaged(format!("it is damaged, or cut short, at byte {position}"));
-    let size = block::size(*place, &file.read_at(position, HEADER_BYTES).await?).ok_or_else(damaged)?;
-    let (value, _) = block::decode(*place, &file.read_at(position, size).await?).ok_or_else(damaged)?;
-    *place = place.after(size);
+async fn read_block<T: DeserializeOwned>(
+    file: &dyn File,
+    address: &mut BlockAddress,
+) -> Result<T, StorageError> {
+    let BlockAddress { position, .. } = *address;
+    let damaged = || StorageError::Damaged(format!("it is damaged, or cut short, at byte {position}"));
+    let size = block::size(*address, &file.read_at(position, HEADER_BYTES).await?).ok_or_else(damaged)?;
+    let (value, _) = block::decode(*address, &file.read_at(position, size).await?).ok_or_else(damaged)?;
+    *address = address.after(size);
     Ok(value)
 }

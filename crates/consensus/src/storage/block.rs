@@ -5,20 +5,20 @@ use protocol::frame::crc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::history::RaftId;
+use crate::raft_types::RaftId;
 
 pub const HEADER_BYTES: usize = 12;
 
 /// Where a block belongs. Its header's checksum covers this, so it is valid nowhere else: not in a stale
 /// extent of another file, and not inside a command that a user chose.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Place {
+pub struct BlockAddress {
     pub member: RaftId,
     pub file: u64,
     pub position: u64,
 }
 
-impl Place {
+impl BlockAddress {
     pub fn start_of(member: RaftId, file: u64) -> Self {
         Self { member, file, position: 0 }
     }
@@ -33,32 +33,32 @@ impl Place {
     }
 }
 
-pub fn encode(place: Place, value: &impl Serialize) -> Bytes {
+pub fn encode(address: BlockAddress, value: &impl Serialize) -> Bytes {
     let mut block =
         postcard::to_extend(value, vec![0; HEADER_BYTES]).expect("everything stored can be encoded");
     let (header, body) = block.split_at_mut(HEADER_BYTES);
     let (length, checksum) = (u32::try_from(body.len()).expect("blocks are bounded"), crc(body));
-    let fields = [length, checksum, place.checksum(length, checksum)];
+    let fields = [length, checksum, address.checksum(length, checksum)];
     header.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
     block.into()
 }
 
 /// The size of the block that `bytes` starts with, if they start with a sound header.
-pub fn size(place: Place, bytes: &[u8]) -> Option<usize> {
+pub fn size(address: BlockAddress, bytes: &[u8]) -> Option<usize> {
     let mut header = bytes.get(..HEADER_BYTES)?;
     let (length, checksum) = (header.get_u32_le(), header.get_u32_le());
-    (length > 0 && header.get_u32_le() == place.checksum(length, checksum))
+    (length > 0 && header.get_u32_le() == address.checksum(length, checksum))
         .then_some(HEADER_BYTES + length as usize)
 }
 
 /// The body of the block that `bytes` starts with, if it is whole and sound.
-pub fn body(place: Place, bytes: &[u8]) -> Option<&[u8]> {
-    let body = bytes.get(HEADER_BYTES..size(place, bytes)?)?;
+pub fn body(address: BlockAddress, bytes: &[u8]) -> Option<&[u8]> {
+    let body = bytes.get(HEADER_BYTES..size(address, bytes)?)?;
     (crc(body).to_le_bytes() == bytes[4..8]).then_some(body)
 }
 
 /// The value in the block that `bytes` starts with, and the block's size.
-pub fn decode<T: DeserializeOwned>(place: Place, bytes: &[u8]) -> Option<(T, usize)> {
-    let body = body(place, bytes)?;
+pub fn decode<T: DeserializeOwned>(address: BlockAddress, bytes: &[u8]) -> Option<(T, usize)> {
+    let body = body(address, bytes)?;
     Some((postcard::from_bytes(body).ok()?, HEADER_BYTES + body.len()))
 }

@@ -9,24 +9,24 @@ use protocol::{Addr, ClusterId};
 use runtime::disk::{self, File, Mode};
 use serde::{Deserialize, Serialize};
 
-use super::Fault;
-use super::block::{self, Place};
+use super::StorageError;
+use super::block::{self, BlockAddress};
 use crate::StartError;
-use crate::history::RaftId;
+use crate::raft_types::RaftId;
 
 /// Covers every file in the directory.
 pub const FORMAT_VERSION: u16 = 2;
 const MAGIC: [u8; 8] = *b"TLFSRAFT";
 
 const LOCK: &str = "lock";
-pub(super) const BADGE: &str = "member";
+pub(super) const IDENTITY: &str = "member";
 pub(super) const MANIFEST: &str = "snapshot";
 pub(super) const SEGMENT: &str = "log-";
 pub(super) const LAYER: &str = "layer-";
 
 /// A process that was just killed may hold on to the lock for a moment.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-const LOCK_RETRY: Duration = Duration::from_millis(20);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A sector counts as bad once it has failed this many more reads, on a disk that served another before each.
 const BAD_SECTOR_RETRIES: usize = 5;
@@ -35,7 +35,7 @@ const SCAN_PIECE_BYTES: usize = 1 << 20;
 
 /// Whose data this is. Writing it is what ends a member's being blank.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Badge {
+pub struct MemberIdentity {
     pub cluster: ClusterId,
     pub id: RaftId,
     pub addr: Addr,
@@ -59,7 +59,7 @@ impl Directory {
                 if error.kind() != io::ErrorKind::WouldBlock || began.elapsed() > LOCK_TIMEOUT {
                     return Err(error);
                 }
-                runtime::sleep(LOCK_RETRY).await;
+                runtime::sleep(LOCK_RETRY_INTERVAL).await;
             }
             // What an earlier process left unsynced is about to be relied on.
             disk::sync_dir(path).await.map(|()| lock)
@@ -76,27 +76,31 @@ impl Directory {
         &self.path
     }
 
-    pub(super) async fn badge(&self) -> Result<Option<Badge>, Fault> {
-        let Some(bytes) = disk::read(&self.path.join(BADGE)).await? else {
+    pub(super) async fn identity(&self) -> Result<Option<MemberIdentity>, StorageError> {
+        let Some(bytes) = disk::read(&self.path.join(IDENTITY)).await? else {
             return match self.data_files().await?.first() {
-                Some(name) => Err(Fault::Damaged(format!("there is a {name} file, but no {BADGE} file"))),
+                Some(name) => {
+                    Err(StorageError::Damaged(format!("there is a {name} file, but no {IDENTITY} file")))
+                }
                 None => Ok(None),
             };
         };
-        let damaged = || Fault::Damaged(format!("the {BADGE} file doesn't match its checksum"));
-        match block::body(Place::default(), &bytes).and_then(|body| postcard::take_from_bytes(body).ok()) {
-            Some(((MAGIC, FORMAT_VERSION), badge)) => {
-                postcard::from_bytes(badge).map(Some).map_err(|_| damaged())
+        let damaged = || StorageError::Damaged(format!("the {IDENTITY} file doesn't match its checksum"));
+        match block::body(BlockAddress::default(), &bytes)
+            .and_then(|body| postcard::take_from_bytes(body).ok())
+        {
+            Some(((MAGIC, FORMAT_VERSION), identity)) => {
+                postcard::from_bytes(identity).map(Some).map_err(|_| damaged())
             }
-            Some(((MAGIC, version), _)) => Err(Fault::Version(version)),
+            Some(((MAGIC, version), _)) => Err(StorageError::Version(version)),
             _ => Err(damaged()),
         }
     }
 
-    pub async fn write_badge(&self, badge: &Badge) -> io::Result<()> {
+    pub async fn write_identity(&self, identity: &MemberIdentity) -> io::Result<()> {
         disk::replace(
-            &self.path.join(BADGE),
-            block::encode(Place::default(), &(MAGIC, FORMAT_VERSION, badge)),
+            &self.path.join(IDENTITY),
+            block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, identity)),
         )
         .await
     }
@@ -137,7 +141,7 @@ impl Directory {
         let aside = self.path.join(format!("damaged-{}", time.as_millis()));
         disk::create_dir_all(&aside).await?;
         let mut names = self.data_files().await?;
-        names.sort_by_key(|name| name != BADGE);
+        names.sort_by_key(|name| name != IDENTITY);
         for name in names {
             disk::rename(&self.path.join(&name), &aside.join(&name)).await?;
             disk::sync_dir(&aside).await?;
@@ -148,7 +152,7 @@ impl Directory {
 
     async fn data_files(&self) -> io::Result<Vec<String>> {
         let is_data = |name: &String| {
-            name == BADGE || name == MANIFEST || number(name, SEGMENT).or(number(name, LAYER)).is_some()
+            name == IDENTITY || name == MANIFEST || number(name, SEGMENT).or(number(name, LAYER)).is_some()
         };
         Ok(disk::list(&self.path).await?.into_iter().map(|entry| entry.name).filter(is_data).collect())
     }

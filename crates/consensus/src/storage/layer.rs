@@ -8,10 +8,10 @@ use bytes::Bytes;
 use runtime::disk::{self, File, Mode};
 use serde::{Deserialize, Serialize};
 
-use super::Fault;
-use super::block::{self, HEADER_BYTES, Place};
+use super::StorageError;
+use super::block::{self, BlockAddress, HEADER_BYTES};
 use super::directory::{Directory, LAYER};
-use crate::history::RaftId;
+use crate::raft_types::RaftId;
 use crate::{MAX_COMMAND_BYTES, PartId};
 
 /// Syncing as we go keeps the log's own syncs from queueing behind gigabytes.
@@ -66,18 +66,18 @@ pub struct Layer {
 }
 
 /// A layer being written.
-pub struct Draft {
+pub struct LayerWriter {
     number: Arc<u64>,
     file: Arc<dyn File>,
-    end: Place,
+    end: BlockAddress,
     synced: u64,
 }
 
-impl Draft {
+impl LayerWriter {
     pub(super) async fn create(directory: &Directory, member: RaftId, number: Arc<u64>) -> io::Result<Self> {
         let file = disk::open(&directory.numbered(LAYER, *number), Mode::Create).await?;
         disk::sync_dir(directory.path()).await?;
-        Ok(Self { end: Place::start_of(member, *number), number, file, synced: 0 })
+        Ok(Self { end: BlockAddress::start_of(member, *number), number, file, synced: 0 })
     }
 
     pub async fn add(&mut self, piece: &[Part]) -> io::Result<()> {
@@ -99,36 +99,36 @@ impl Draft {
 }
 
 /// Reads several layers as one, holding a block of each at a time.
-pub struct Merge {
+pub struct MergeReader {
     /// From the bottom up.
     cursors: Vec<Cursor>,
 }
 
 struct Cursor {
     file: Arc<dyn File>,
-    next_block: Place,
+    next_block: BlockAddress,
     length: u64,
     parts: VecDeque<Part>,
 }
 
-impl Merge {
-    pub async fn open(directory: &Directory, member: RaftId, layers: &[Layer]) -> Result<Self, Fault> {
+impl MergeReader {
+    pub async fn open(directory: &Directory, member: RaftId, layers: &[Layer]) -> Result<Self, StorageError> {
         let mut cursors = Vec::new();
         for Layer { number, length } in layers {
             let file = match disk::open(&directory.numbered(LAYER, **number), Mode::Read).await {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    return Err(Fault::Damaged(format!("snapshot layer {number} is missing")));
+                    return Err(StorageError::Damaged(format!("snapshot layer {number} is missing")));
                 }
                 other => other?,
             };
-            let next_block = Place::start_of(member, **number);
+            let next_block = BlockAddress::start_of(member, **number);
             cursors.push(Cursor { file, next_block, length: *length, parts: VecDeque::new() });
         }
         Ok(Self { cursors })
     }
 
     /// The lowest part that is left, as the topmost layer that mentions it has it.
-    pub async fn next(&mut self) -> Result<Option<Part>, Fault> {
+    pub async fn next(&mut self) -> Result<Option<Part>, StorageError> {
         for cursor in &mut self.cursors {
             cursor.fill().await?;
         }
@@ -140,7 +140,7 @@ impl Merge {
         Ok(versions.reduce(|_, upper| upper))
     }
 
-    pub async fn next_piece(&mut self, piece_bytes: usize) -> Result<Option<Vec<Part>>, Fault> {
+    pub async fn next_piece(&mut self, piece_bytes: usize) -> Result<Option<Vec<Part>>, StorageError> {
         let (mut piece, mut bytes) = (Vec::new(), 0);
         while bytes < piece_bytes
             && let Some(part) = self.next().await?
@@ -153,15 +153,16 @@ impl Merge {
 }
 
 impl Cursor {
-    async fn fill(&mut self) -> Result<(), Fault> {
+    async fn fill(&mut self) -> Result<(), StorageError> {
         while self.parts.is_empty() && self.next_block.position < self.length {
-            let place @ Place { file, position, .. } = self.next_block;
-            let damaged = || Fault::Damaged(format!("snapshot layer {file} is damaged at byte {position}"));
-            let size =
-                block::size(place, &self.file.read_at(position, HEADER_BYTES).await?).ok_or_else(damaged)?;
+            let address @ BlockAddress { file, position, .. } = self.next_block;
+            let damaged =
+                || StorageError::Damaged(format!("snapshot layer {file} is damaged at byte {position}"));
+            let size = block::size(address, &self.file.read_at(position, HEADER_BYTES).await?)
+                .ok_or_else(damaged)?;
             (self.parts, _) =
-                block::decode(place, &self.file.read_at(position, size).await?).ok_or_else(damaged)?;
-            self.next_block = place.after(size);
+                block::decode(address, &self.file.read_at(position, size).await?).ok_or_else(damaged)?;
+            self.next_block = address.after(size);
         }
         Ok(())
     }

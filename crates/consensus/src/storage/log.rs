@@ -10,8 +10,8 @@ use runtime::Task;
 use tokio::sync::{SetOnce, mpsc, oneshot};
 
 use super::segments::{Change, Extents, Segments};
-use super::{Directory, Fault};
-use crate::history::{Content, DatedMembership, Entry, EntryId, Mark, RaftId, Vote};
+use super::{Directory, StorageError};
+use crate::raft_types::{Content, Entry, EntryId, LoggedMembership, RaftId, SnapshotMeta, Vote};
 
 /// With this many writes waiting, the member stalls rather than grow, and another takes over if it leads.
 const QUEUED_WRITES: usize = 1 << 16;
@@ -38,7 +38,7 @@ struct Contents {
     purged: Option<EntryId>,
     entries: BTreeMap<u64, Entry>,
     membership_indices: BTreeSet<u64>,
-    snapshot: Mark,
+    snapshot: SnapshotMeta,
 }
 
 impl Contents {
@@ -78,12 +78,12 @@ impl Log {
         directory: Arc<Directory>,
         member: RaftId,
         segment_bytes: u64,
-    ) -> Result<(Self, Task), Fault> {
+    ) -> Result<(Self, Task), StorageError> {
         let mut contents = Contents::default();
         let segments =
             Segments::open(directory, member, segment_bytes, |change| contents.apply(change)).await?;
         if !contents.is_unbroken() {
-            return Err(Fault::Damaged("entries are missing from the log".to_owned()));
+            return Err(StorageError::Damaged("entries are missing from the log".to_owned()));
         }
         let (writes, queue) = mpsc::channel(QUEUED_WRITES);
         let (extents, failure) = (segments.extents.clone(), Arc::new(SetOnce::new()));
@@ -92,9 +92,9 @@ impl Log {
     }
 
     /// Makes the log continue from the snapshot, which a crash may have left ahead of it.
-    pub(super) async fn follow_on_from(&self, snapshot: Option<EntryId>) -> Result<(), Fault> {
+    pub(super) async fn continue_from_snapshot(&self, snapshot: Option<EntryId>) -> Result<(), StorageError> {
         if self.purged() > snapshot {
-            return Err(Fault::Damaged("the log starts after the snapshot ends".to_owned()));
+            return Err(StorageError::Damaged("the log starts after the snapshot ends".to_owned()));
         }
         let Some(last) = snapshot.filter(|_| snapshot != self.purged()) else { return Ok(()) };
         if self.vote().is_none_or(|vote| vote.ballot < last.ballot) {
@@ -108,8 +108,8 @@ impl Log {
         Ok(())
     }
 
-    pub(super) fn note_snapshot(&self, mark: Mark) {
-        self.contents.lock().snapshot = mark;
+    pub(super) fn note_snapshot(&self, meta: SnapshotMeta) {
+        self.contents.lock().snapshot = meta;
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -135,15 +135,15 @@ impl Log {
     }
 
     /// The membership in force, which in Raft is the newest, committed or not.
-    pub fn membership(&self) -> Option<DatedMembership> {
+    pub fn membership(&self) -> Option<LoggedMembership> {
         let contents = self.contents.lock();
         let logged = contents.membership_indices.last().map(|index| match &contents.entries[index] {
             Entry { id, content: Content::Membership(membership) } => {
-                DatedMembership { since: *id, membership: membership.clone() }
+                LoggedMembership { since: *id, membership: membership.clone() }
             }
             other => unreachable!("{other:?} is not a membership"),
         });
-        logged.into_iter().chain(contents.snapshot.membership.clone()).max_by_key(|dated| dated.since)
+        logged.into_iter().chain(contents.snapshot.membership.clone()).max_by_key(|logged| logged.since)
     }
 
     /// Stops after the entry that reaches `enough_bytes`.
@@ -216,12 +216,12 @@ impl Log {
     /// Replaces all the segments with one, written from memory as a single block.
     pub(super) async fn rewrite(&self) -> io::Result<()> {
         let (tell, synced) = oneshot::channel();
-        let room = self.writes.reserve().await.map_err(closed)?;
+        let permit = self.writes.reserve().await.map_err(closed)?;
         {
             let contents = self.contents.lock();
             let entries = contents.entries.values().cloned().map(Change::Append);
             let changes = std::iter::once(Change::Truncate(0)).chain(entries).collect();
-            room.send(Write {
+            permit.send(Write {
                 changes,
                 starts_over: true,
                 when_synced: Box::new(|outcome| drop(tell.send(outcome))),
@@ -231,12 +231,12 @@ impl Log {
     }
 
     async fn write(&self, changes: Vec<Change>, when_synced: impl FnOnce(io::Result<()>) + Send + 'static) {
-        let Ok(room) = self.writes.reserve().await else {
+        let Ok(permit) = self.writes.reserve().await else {
             return when_synced(Err(closed(())));
         };
         let mut contents = self.contents.lock();
         changes.iter().for_each(|change| contents.apply(change.clone()));
-        room.send(Write { changes, starts_over: false, when_synced: Box::new(when_synced) });
+        permit.send(Write { changes, starts_over: false, when_synced: Box::new(when_synced) });
     }
 }
 

@@ -17,25 +17,25 @@ use std::sync::Arc;
 use runtime::Task;
 
 pub use self::backup::Backup;
-pub use self::directory::{Badge, Directory, FORMAT_VERSION};
-pub use self::layer::{Draft, Layer, Part, pieces, slices};
+pub use self::directory::{Directory, FORMAT_VERSION, MemberIdentity};
+pub use self::layer::{Layer, LayerWriter, Part, pieces, slices};
 pub use self::log::Log;
 pub use self::scrub::scrub;
-pub use self::snapshots::{Image, Snapshots};
-use crate::history::RaftId;
-use crate::{Config, Machine, StartError};
+pub use self::snapshots::{Snapshot, Snapshots};
+use crate::raft_types::RaftId;
+use crate::{Config, StartError, StateMachine};
 
 pub struct Storage<M> {
     pub id: RaftId,
     /// `None` while the member is blank.
-    pub badge: Option<Badge>,
+    pub identity: Option<MemberIdentity>,
     pub log: Log,
     pub log_writer: Task,
     pub snapshots: Arc<Snapshots<M>>,
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum Fault {
+pub enum StorageError {
     /// What the disk holds isn't what was written.
     #[error("{0}")]
     Damaged(String),
@@ -45,27 +45,27 @@ pub enum Fault {
     Io(#[from] io::Error),
 }
 
-impl From<Fault> for io::Error {
-    fn from(fault: Fault) -> Self {
-        Self::other(fault)
+impl From<StorageError> for io::Error {
+    fn from(error: StorageError) -> Self {
+        Self::other(error)
     }
 }
 
-impl<M: Machine> Storage<M> {
+impl<M: StateMachine> Storage<M> {
     /// Damaged data is set aside, which leaves a blank member that the leader will take back (S17).
     pub async fn open(directory: &Arc<Directory>, config: &Config) -> Result<Self, StartError> {
         let dir = directory.path().to_owned();
         let (directory, config) = (directory.clone(), config.clone());
         let opening = runtime::on_disk_thread(async move {
             let mut loaded = Self::load(&directory, &config).await;
-            if matches!(loaded, Err(Fault::Io(_)))
+            if matches!(loaded, Err(StorageError::Io(_)))
                 && let Ok(Some(name)) = directory.find_bad_sector().await
             {
                 runtime::cover("a coordinator starts on a bad sector");
-                loaded = Err(Fault::Damaged(format!("a sector of the {name} file can't be read")));
+                loaded = Err(StorageError::Damaged(format!("a sector of the {name} file can't be read")));
             }
             match loaded {
-                Err(Fault::Damaged(damage)) => {
+                Err(StorageError::Damaged(damage)) => {
                     runtime::cover("a coordinator's damaged data is set aside");
                     let kept_in = directory.set_aside().await?;
                     tracing::error!(
@@ -77,18 +77,18 @@ impl<M: Machine> Storage<M> {
                 loaded => loaded,
             }
         });
-        opening.await.map_err(|fault| match fault {
-            Fault::Version(found) => StartError::Version { dir, found },
-            fault => StartError::Disk { dir, reason: fault.to_string() },
+        opening.await.map_err(|error| match error {
+            StorageError::Version(found) => StartError::Version { dir, found },
+            error => StartError::Disk { dir, reason: error.to_string() },
         })
     }
 
-    async fn load(directory: &Arc<Directory>, config: &Config) -> Result<Self, Fault> {
-        let badge = directory.badge().await?;
-        let id = badge.as_ref().map_or_else(RaftId::draw, |badge| badge.id);
+    async fn load(directory: &Arc<Directory>, config: &Config) -> Result<Self, StorageError> {
+        let identity = directory.identity().await?;
+        let id = identity.as_ref().map_or_else(RaftId::draw, |identity| identity.id);
         let (log, log_writer) = Log::open(directory.clone(), id, config.segment_bytes).await?;
         let snapshots = Snapshots::open(directory.clone(), id, log.clone(), config.clone()).await?;
-        log.follow_on_from(snapshots.current().and_then(|image| image.mark.last)).await?;
-        Ok(Self { id, badge, log, log_writer, snapshots: Arc::new(snapshots) })
+        log.continue_from_snapshot(snapshots.current().and_then(|snapshot| snapshot.meta.last)).await?;
+        Ok(Self { id, identity, log, log_writer, snapshots: Arc::new(snapshots) })
     }
 }

@@ -10,26 +10,26 @@ use std::time::Duration;
 
 use runtime::disk::{self, Mode};
 
-use super::block::{self, HEADER_BYTES, Place};
-use super::directory::{BADGE, LAYER, MANIFEST, SEGMENT};
-use super::{Badge, Directory, Log, Snapshots};
-use crate::Machine;
+use super::block::{self, BlockAddress, HEADER_BYTES};
+use super::directory::{IDENTITY, LAYER, MANIFEST, SEGMENT};
+use super::{Directory, Log, MemberIdentity, Snapshots};
+use crate::StateMachine;
 
 /// About 100 MB/s.
 const BYTES_PER_PAUSE: usize = 1 << 20;
-const PAUSE: Duration = Duration::from_millis(10);
+const PAUSE_DELAY: Duration = Duration::from_millis(10);
 
 /// Fails only if a repair does.
-pub async fn scrub<M: Machine>(
+pub async fn scrub<M: StateMachine>(
     directory: &Directory,
-    badge: &Badge,
+    identity: &MemberIdentity,
     log: &Log,
     snapshots: &Arc<Snapshots<M>>,
 ) -> io::Result<()> {
-    let start_of = |file| Place::start_of(badge.id, file);
-    if !is_sound(&directory.path().join(BADGE), Place::default(), None).await {
-        report(BADGE);
-        directory.write_badge(badge).await?;
+    let start_of = |file| BlockAddress::start_of(identity.id, file);
+    if !is_sound(&directory.path().join(IDENTITY), BlockAddress::default(), None).await {
+        report(IDENTITY);
+        directory.write_identity(identity).await?;
     }
     for (number, length) in log.extents() {
         let sound = is_sound(&directory.numbered(SEGMENT, number), start_of(number), Some(length)).await;
@@ -64,19 +64,19 @@ fn report(what: &str) {
 }
 
 /// Whether the disk itself holds sound blocks up to `length`, or just one if that is `None`.
-async fn is_sound(path: &Path, mut place: Place, length: Option<u64>) -> bool {
+async fn is_sound(path: &Path, mut address: BlockAddress, length: Option<u64>) -> bool {
     let checking = async {
         let file = disk::open(path, Mode::Read).await.ok()?;
         file.evict().await.ok()?;
         let mut since_pause = 0;
-        while place.position < length.unwrap_or(1) {
-            let size = block::size(place, &file.read_at(place.position, HEADER_BYTES).await.ok()?)?;
-            block::body(place, &file.read_at(place.position, size).await.ok()?)?;
-            place = place.after(size);
+        while address.position < length.unwrap_or(1) {
+            let size = block::size(address, &file.read_at(address.position, HEADER_BYTES).await.ok()?)?;
+            block::body(address, &file.read_at(address.position, size).await.ok()?)?;
+            address = address.after(size);
             since_pause += size;
             if since_pause >= BYTES_PER_PAUSE {
                 since_pause = 0;
-                runtime::sleep(PAUSE).await;
+                runtime::sleep(PAUSE_DELAY).await;
             }
         }
         Some(())

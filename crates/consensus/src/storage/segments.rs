@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use runtime::disk::{self, File, Mode};
 use serde::{Deserialize, Serialize};
 
-use super::Fault;
-use super::block::{self, Place};
+use super::StorageError;
+use super::block::{self, BlockAddress};
 use super::directory::{Directory, SEGMENT};
-use crate::history::{Entry, EntryId, RaftId, Vote};
+use crate::raft_types::{Entry, EntryId, RaftId, Vote};
 
 /// One change to the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub struct Segments {
     segment_bytes: u64,
     segments: VecDeque<Segment>,
     /// The last segment, unless it was written by an earlier process.
-    open: Option<(Arc<dyn File>, Place)>,
+    open: Option<(Arc<dyn File>, BlockAddress)>,
     /// Each segment begins by restating these, so that those before it can go.
     vote: Option<Vote>,
     purged: Option<EntryId>,
@@ -52,7 +52,7 @@ impl Segments {
         member: RaftId,
         segment_bytes: u64,
         mut replay: impl FnMut(Change),
-    ) -> Result<Self, Fault> {
+    ) -> Result<Self, StorageError> {
         let numbers = directory.numbers(SEGMENT).await?;
         let mut this = Self {
             extents: Arc::default(),
@@ -77,7 +77,7 @@ impl Segments {
     /// A block is written only once the one before it is synced, so only the very last can be torn.
     ///
     /// Rot in that last block looks the same. It leaves the member as an old image would, which S18 allows for.
-    async fn recover(&self, number: u64, is_last: bool) -> Result<Vec<Change>, Fault> {
+    async fn recover(&self, number: u64, is_last: bool) -> Result<Vec<Change>, StorageError> {
         let file = disk::open(&self.directory.numbered(SEGMENT, number), Mode::Update).await?;
         if is_last {
             // The page cache may hold bytes that were never synced, or whose sync failed.
@@ -85,7 +85,7 @@ impl Segments {
             file.evict().await?;
         }
         let bytes = file.read_at(0, file.length().await? as usize).await?;
-        let start = Place::start_of(self.member, number);
+        let start = BlockAddress::start_of(self.member, number);
         let (mut changes, mut last_block, mut end) = (Vec::new(), 0, 0);
         while let Some((batch, size)) = block::decode::<Vec<Change>>(start.after(end), &bytes[end..]) {
             changes.extend(batch);
@@ -95,7 +95,7 @@ impl Segments {
             if !is_last
                 || (end + 1..bytes.len()).any(|at| block::body(start.after(at), &bytes[at..]).is_some())
             {
-                return Err(Fault::Damaged(format!("log segment {number} is damaged at byte {end}")));
+                return Err(StorageError::Damaged(format!("log segment {number} is damaged at byte {end}")));
             }
             runtime::cover("a coordinator's log has a torn tail");
         }
@@ -111,8 +111,8 @@ impl Segments {
 
     /// Returns once the changes are durable. After a failure it must not be called again.
     pub async fn write(&mut self, mut changes: Vec<Change>) -> io::Result<()> {
-        let (file, place) = match self.open.take() {
-            Some((file, place)) if place.position < self.segment_bytes => (file, place),
+        let (file, address) = match self.open.take() {
+            Some((file, address)) if address.position < self.segment_bytes => (file, address),
             _ => {
                 changes.splice(
                     ..0,
@@ -121,9 +121,9 @@ impl Segments {
                 self.begin_segment().await?
             }
         };
-        let block = block::encode(place, &changes);
-        let next = place.after(block.len());
-        file.write_at(place.position, vec![block]).await?;
+        let block = block::encode(address, &changes);
+        let next = address.after(block.len());
+        file.write_at(address.position, vec![block]).await?;
         file.sync().await?;
         self.extents.lock().insert(next.file, next.position);
         self.open = Some((file, next));
@@ -141,12 +141,12 @@ impl Segments {
         disk::sync_dir(self.directory.path()).await
     }
 
-    async fn begin_segment(&mut self) -> io::Result<(Arc<dyn File>, Place)> {
+    async fn begin_segment(&mut self) -> io::Result<(Arc<dyn File>, BlockAddress)> {
         let number = self.segments.back().map_or(1, |last| last.number + 1);
         let file = disk::open(&self.directory.numbered(SEGMENT, number), Mode::Create).await?;
         disk::sync_dir(self.directory.path()).await?;
         self.segments.push_back(Segment { number, highest_index: None });
-        Ok((file, Place::start_of(self.member, number)))
+        Ok((file, BlockAddress::start_of(self.member, number)))
     }
 
     fn note(&mut self, change: &Change) {

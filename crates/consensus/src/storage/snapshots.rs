@@ -8,23 +8,23 @@ use parking_lot::Mutex;
 use runtime::disk;
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, Place};
+use super::block::{self, BlockAddress};
 use super::directory::{LAYER, MANIFEST};
-use super::layer::{Draft, Layer, Merge, pieces};
-use super::{Directory, Fault, Log};
-use crate::history::{Mark, RaftId};
-use crate::{Config, Machine};
+use super::layer::{Layer, LayerWriter, MergeReader, pieces};
+use super::{Directory, Log, StorageError};
+use crate::raft_types::{RaftId, SnapshotMeta};
+use crate::{Config, StateMachine};
 
 /// A machine, and how much of the log it has applied.
 #[derive(Clone, Default)]
-pub struct Image<M> {
-    pub mark: Mark,
+pub struct Snapshot<M> {
+    pub meta: SnapshotMeta,
     pub machine: M,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
-    mark: Mark,
+    meta: SnapshotMeta,
     /// The number and length of each, from the bottom up.
     layers: Vec<(u64, u64)>,
 }
@@ -36,7 +36,7 @@ pub struct Snapshots<M> {
     log: Log,
     config: Config,
     /// What the layers hold. It shares all its memory with the live machine, but for what has changed since.
-    current: Mutex<Option<Image<M>>>,
+    current: Mutex<Option<Snapshot<M>>>,
     /// Locked for the whole of a save or an install.
     layers: tokio::sync::Mutex<Vec<Layer>>,
     files: Mutex<Files>,
@@ -44,7 +44,7 @@ pub struct Snapshots<M> {
 
 struct Files {
     highest: u64,
-    /// A file goes once no [`Layer`] or [`Draft`] refers to it.
+    /// A file goes once no [`Layer`] or [`LayerWriter`] refers to it.
     users: BTreeMap<u64, Weak<u64>>,
 }
 
@@ -57,13 +57,13 @@ impl Files {
     }
 }
 
-impl<M: Machine> Snapshots<M> {
+impl<M: StateMachine> Snapshots<M> {
     pub(super) async fn open(
         directory: Arc<Directory>,
         member: RaftId,
         log: Log,
         config: Config,
-    ) -> Result<Self, Fault> {
+    ) -> Result<Self, StorageError> {
         let mut files = Files { highest: 0, users: BTreeMap::new() };
         directory.numbers(LAYER).await?.into_iter().for_each(|number| drop(files.hold(number)));
         let manifest = disk::read(&directory.path().join(MANIFEST)).await?;
@@ -77,34 +77,36 @@ impl<M: Machine> Snapshots<M> {
             files: Mutex::new(files),
         };
         if let Some(bytes) = manifest {
-            let (Manifest { mark, layers }, _) = block::decode(Place::start_of(member, 0), &bytes)
-                .ok_or_else(|| Fault::Damaged(format!("the {MANIFEST} file doesn't match its checksum")))?;
+            let (Manifest { meta, layers }, _) = block::decode(BlockAddress::start_of(member, 0), &bytes)
+                .ok_or_else(|| {
+                    StorageError::Damaged(format!("the {MANIFEST} file doesn't match its checksum"))
+                })?;
             let hold = |(number, length)| Layer { number: this.files.lock().hold(number), length };
             let layers: Vec<_> = layers.into_iter().map(hold).collect();
-            this.make_current(Image { mark, machine: this.restore(&layers).await? });
+            this.make_current(Snapshot { meta, machine: this.restore(&layers).await? });
             *this.layers.lock().await = layers;
         }
         Ok(this)
     }
 
-    pub fn current(&self) -> Option<Image<M>> {
+    pub fn current(&self) -> Option<Snapshot<M>> {
         self.current.lock().clone()
     }
 
-    /// Makes `image` the snapshot, unless a newer one got there first. Gives whichever it is.
-    pub async fn save(&self, image: Image<M>) -> io::Result<Image<M>> {
+    /// Makes `snapshot` the snapshot, unless a newer one got there first. Gives whichever it is.
+    pub async fn save(&self, snapshot: Snapshot<M>) -> io::Result<Snapshot<M>> {
         let mut layers = self.layers.lock().await;
         let stacked = match self.current() {
-            Some(earlier) if earlier.mark.last >= image.mark.last => return Ok(earlier),
-            Some(earlier) => self.stack_on(&layers, &earlier.machine, &image.machine).await?,
+            Some(earlier) if earlier.meta.last >= snapshot.meta.last => return Ok(earlier),
+            Some(earlier) => self.stack_on(&layers, &earlier.machine, &snapshot.machine).await?,
             None => None,
         };
         let new = match stacked {
             Some(stacked) => stacked,
-            None => vec![self.write_layer(&image.machine, None).await?],
+            None => vec![self.write_layer(&snapshot.machine, None).await?],
         };
-        self.publish(&mut layers, new, image.clone()).await?;
-        Ok(image)
+        self.publish(&mut layers, new, snapshot.clone()).await?;
+        Ok(snapshot)
     }
 
     pub async fn bytes(&self) -> u64 {
@@ -118,9 +120,9 @@ impl<M: Machine> Snapshots<M> {
     /// Writes the same snapshot again, from memory.
     pub(super) async fn rewrite(&self) -> io::Result<()> {
         let mut layers = self.layers.lock().await;
-        let Some(image) = self.current() else { return Ok(()) };
-        let new = vec![self.write_layer(&image.machine, None).await?];
-        self.publish(&mut layers, new, image).await
+        let Some(snapshot) = self.current() else { return Ok(()) };
+        let new = vec![self.write_layer(&snapshot.machine, None).await?];
+        self.publish(&mut layers, new, snapshot).await
     }
 
     /// `layers` with the changes on top, or `None` if it is time to write the whole machine afresh.
@@ -135,11 +137,11 @@ impl<M: Machine> Snapshots<M> {
             runtime::cover("a snapshot's upper layers are merged");
             upper = match self.merge(&upper).await {
                 Ok(merged) => vec![merged],
-                Err(Fault::Damaged(damage)) => {
+                Err(StorageError::Damaged(damage)) => {
                     tracing::warn!(%damage, "writing the coordinator's snapshot afresh");
                     return Ok(None);
                 }
-                Err(fault) => return Err(fault.into()),
+                Err(error) => return Err(error.into()),
             };
         }
         upper.insert(0, base.clone());
@@ -149,24 +151,24 @@ impl<M: Machine> Snapshots<M> {
     /// Makes a layer that came from the leader the whole snapshot, and loads it.
     ///
     /// The caller lets go of its own machine first, so that there are never two in memory.
-    pub async fn install(&self, mark: Mark, layer: Layer) -> io::Result<Image<M>> {
+    pub async fn install(&self, meta: SnapshotMeta, layer: Layer) -> io::Result<Snapshot<M>> {
         let mut layers = self.layers.lock().await;
         let outdated = self.current.lock().take();
         drop(outdated);
         let new = vec![layer];
-        let image = Image { mark, machine: self.restore(&new).await? };
-        self.publish(&mut layers, new, image.clone()).await?;
-        Ok(image)
+        let snapshot = Snapshot { meta, machine: self.restore(&new).await? };
+        self.publish(&mut layers, new, snapshot.clone()).await?;
+        Ok(snapshot)
     }
 
-    pub async fn draft(&self) -> io::Result<Draft> {
+    pub async fn draft(&self) -> io::Result<LayerWriter> {
         self.remove_unused().await?;
         let number = {
             let mut files = self.files.lock();
             let next = files.highest + 1;
             files.hold(next)
         };
-        Draft::create(&self.directory, self.member, number).await
+        LayerWriter::create(&self.directory, self.member, number).await
     }
 
     pub async fn write_layer(&self, machine: &M, earlier: Option<&M>) -> io::Result<Layer> {
@@ -177,8 +179,8 @@ impl<M: Machine> Snapshots<M> {
         draft.finish().await
     }
 
-    async fn merge(&self, layers: &[Layer]) -> Result<Layer, Fault> {
-        let mut merge = Merge::open(&self.directory, self.member, layers).await?;
+    async fn merge(&self, layers: &[Layer]) -> Result<Layer, StorageError> {
+        let mut merge = MergeReader::open(&self.directory, self.member, layers).await?;
         let mut draft = self.draft().await?;
         while let Some(piece) = merge.next_piece(self.config.piece_bytes).await? {
             draft.add(&piece).await?;
@@ -186,8 +188,8 @@ impl<M: Machine> Snapshots<M> {
         Ok(draft.finish().await?)
     }
 
-    async fn restore(&self, layers: &[Layer]) -> Result<M, Fault> {
-        let mut merge = Merge::open(&self.directory, self.member, layers).await?;
+    async fn restore(&self, layers: &[Layer]) -> Result<M, StorageError> {
+        let mut merge = MergeReader::open(&self.directory, self.member, layers).await?;
         let mut machine = M::default();
         while let Some(part) = merge.next().await? {
             if let Some(Err(bad)) = part.bytes.map(|bytes| machine.restore_part(part.id, &bytes)) {
@@ -200,21 +202,26 @@ impl<M: Machine> Snapshots<M> {
         Ok(machine)
     }
 
-    async fn publish(&self, layers: &mut Vec<Layer>, new: Vec<Layer>, image: Image<M>) -> io::Result<()> {
+    async fn publish(
+        &self,
+        layers: &mut Vec<Layer>,
+        new: Vec<Layer>,
+        snapshot: Snapshot<M>,
+    ) -> io::Result<()> {
         let listed = new.iter().map(|layer| (*layer.number, layer.length)).collect();
-        let manifest = Manifest { mark: image.mark.clone(), layers: listed };
+        let manifest = Manifest { meta: snapshot.meta.clone(), layers: listed };
         // After a failure either manifest may be the one on the disk, so the layers of both must stay.
         layers.extend(new.iter().cloned());
-        let bytes = block::encode(Place::start_of(self.member, 0), &manifest);
+        let bytes = block::encode(BlockAddress::start_of(self.member, 0), &manifest);
         disk::replace(&self.directory.path().join(MANIFEST), bytes).await?;
         *layers = new;
-        self.make_current(image);
+        self.make_current(snapshot);
         self.remove_unused().await
     }
 
-    fn make_current(&self, image: Image<M>) {
-        self.log.note_snapshot(image.mark.clone());
-        let outdated = self.current.lock().replace(image);
+    fn make_current(&self, snapshot: Snapshot<M>) {
+        self.log.note_snapshot(snapshot.meta.clone());
+        let outdated = self.current.lock().replace(snapshot);
         drop(outdated);
     }
 

@@ -10,14 +10,14 @@ use runtime::disk::{self, Mode};
 use sim_runtime::Volume;
 
 use super::*;
-use crate::history::{Ballot, Content, Entry, EntryId, Mark, Vote};
+use crate::raft_types::{Ballot, Content, Entry, EntryId, SnapshotMeta, Vote};
 use crate::{BadPart, PartId};
 
 /// Parts and nothing else.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Slots(BTreeMap<u64, Vec<u8>>);
 
-impl Machine for Slots {
+impl StateMachine for Slots {
     type Command = ();
     type Outcome = ();
 
@@ -50,8 +50,8 @@ fn entry(index: u64) -> Entry {
     Entry { id: id(index), content: Content::Command(Bytes::from(vec![index as u8; 100])) }
 }
 
-fn image(index: u64, machine: &Slots) -> Image<Slots> {
-    Image { mark: Mark { last: Some(id(index)), membership: None }, machine: machine.clone() }
+fn snapshot(index: u64, machine: &Slots) -> Snapshot<Slots> {
+    Snapshot { meta: SnapshotMeta { last: Some(id(index)), membership: None }, machine: machine.clone() }
 }
 
 fn on_a_disk<F: Future<Output = ()> + 'static>(test: impl FnOnce(Volume) -> F + 'static) {
@@ -65,8 +65,9 @@ async fn open() -> Result<Storage<Slots>, StartError> {
     let config = Config { segment_bytes: 1000, piece_bytes: 3000, ..Config::default() };
     let directory = Directory::lock(Path::new("/data")).await?;
     let storage = Storage::open(&directory, &config).await?;
-    let badge = Badge { cluster: ClusterId(1), id: storage.id, addr: "a:1".into(), peers: Vec::new() };
-    directory.write_badge(&badge).await.unwrap();
+    let identity =
+        MemberIdentity { cluster: ClusterId(1), id: storage.id, addr: "a:1".into(), peers: Vec::new() };
+    directory.write_identity(&identity).await.unwrap();
     Ok(storage)
 }
 
@@ -92,7 +93,7 @@ fn bytes_in(disk: &Volume, kind: &str) -> Vec<usize> {
 fn a_member_that_has_lost_its_log_knows_the_term_from_its_snapshot() {
     on_a_disk(async |_| {
         let storage = with_entries(2).await;
-        storage.snapshots.save(image(1, &Slots::default())).await.unwrap();
+        storage.snapshots.save(snapshot(1, &Slots::default())).await.unwrap();
         drop(storage);
         disk::remove(FIRST_SEGMENT.as_ref()).await.unwrap();
         assert_eq!(open().await.unwrap().log.vote(), Some(VOTE));
@@ -136,7 +137,7 @@ fn a_tail_torn_at_any_byte_loses_only_its_own_block() {
 fn rot_in_any_byte_before_the_last_block_sets_the_data_aside() {
     on_a_disk(async |disk| {
         let storage = with_entries(12).await;
-        storage.snapshots.save(image(1, &Slots(BTreeMap::from([(1, vec![1; 50])])))).await.unwrap();
+        storage.snapshots.save(snapshot(1, &Slots(BTreeMap::from([(1, vec![1; 50])])))).await.unwrap();
         let (old_id, whole, files) = (storage.id, disk.image(), disk.files());
         drop(storage);
         for (path, length) in files {
@@ -146,7 +147,7 @@ fn rot_in_any_byte_before_the_last_block_sets_the_data_aside() {
                 disk.rot(&path, position);
                 disk.evict();
                 let storage = open().await.unwrap();
-                assert!(storage.badge.is_none() && storage.id != old_id, "{path:?} at {position}");
+                assert!(storage.identity.is_none() && storage.id != old_id, "{path:?} at {position}");
                 assert_eq!((storage.log.vote(), storage.log.last()), (None, None));
                 assert_eq!(bytes_in(&disk, "damaged-").len(), 5);
             }
@@ -158,7 +159,7 @@ fn rot_in_any_byte_before_the_last_block_sets_the_data_aside() {
 fn a_missing_file_sets_the_data_aside() {
     on_a_disk(async |disk| {
         let storage = with_entries(40).await;
-        storage.snapshots.save(image(10, &Slots::default())).await.unwrap();
+        storage.snapshots.save(snapshot(10, &Slots::default())).await.unwrap();
         storage.log.purge(id(2)).await;
         storage.log.sync().await.unwrap();
         let whole = disk.image();
@@ -166,7 +167,7 @@ fn a_missing_file_sets_the_data_aside() {
         for name in ["member", "snapshot", "layer-000000000001", "log-000000000001", "log-000000000003"] {
             disk.restore(&whole);
             disk::remove(&Path::new("/data").join(name)).await.unwrap();
-            assert!(open().await.unwrap().badge.is_none(), "{name}");
+            assert!(open().await.unwrap().identity.is_none(), "{name}");
         }
     });
 }
@@ -175,7 +176,7 @@ fn a_missing_file_sets_the_data_aside() {
 fn purging_removes_old_segments_and_keeps_the_vote() {
     on_a_disk(async |disk| {
         let storage = with_entries(100).await;
-        storage.snapshots.save(image(95, &Slots::default())).await.unwrap();
+        storage.snapshots.save(snapshot(95, &Slots::default())).await.unwrap();
         storage.log.purge(id(95)).await;
         storage.log.truncate(98).await;
         storage.log.sync().await.unwrap();
@@ -198,7 +199,7 @@ fn a_snapshot_writes_what_changed_and_stays_compact() {
             assert!(round == 0 || storage.snapshots.current().unwrap().machine == machine);
             machine.0.insert(round % 100, vec![round as u8; 1000]);
             machine.0.remove(&(round * 7 % 100));
-            storage.snapshots.save(image(round, &machine)).await.unwrap();
+            storage.snapshots.save(snapshot(round, &machine)).await.unwrap();
             let layers = bytes_in(&disk, "layer-");
             assert!(layers.len() <= 8 && layers.iter().sum::<usize>() < 160_000, "{layers:?}");
             full_rewrites += usize::from(layers.len() == 1);
@@ -214,7 +215,7 @@ fn data_that_this_program_does_not_understand_is_left_alone() {
             .await
             .unwrap()
             .snapshots
-            .save(image(1, &Slots(BTreeMap::from([(1, Vec::new())]))))
+            .save(snapshot(1, &Slots(BTreeMap::from([(1, Vec::new())]))))
             .await
             .unwrap();
         assert!(matches!(open().await, Err(StartError::Disk { .. })));

@@ -12,7 +12,7 @@ use rpc::{CallError, Identity, Router};
 use sim_runtime::{Machine, World};
 use tallyfs_consensus::{Config, Consensus, Leadership, StartError, StartOptions};
 
-use crate::tally::{Put, Tally};
+use crate::test_machine::{Put, TestMachine};
 
 pub const DIR: &str = "/data";
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,7 +27,7 @@ pub fn seconds(count: u64) -> Duration {
 
 /// Holds the one history that every answer must agree with.
 #[derive(Default)]
-pub struct Referee {
+pub struct HistoryChecker {
     pub history: Vec<u64>,
     /// How much of the history some caller has been told of.
     pub revealed: u64,
@@ -35,10 +35,10 @@ pub struct Referee {
     pub terms: u64,
 }
 
-impl Referee {
-    fn see(&mut self, tally: &Tally, from: u64) {
+impl HistoryChecker {
+    fn see(&mut self, state: &TestMachine, from: u64) {
         let from = from.min(self.history.len() as u64);
-        for (nonce, position) in tally.history(from).zip(from as usize..) {
+        for (nonce, position) in state.history(from).zip(from as usize..) {
             match self.history.get(position) {
                 Some(known) => {
                     assert_eq!(*known, nonce, "two commands were committed at position {position}")
@@ -60,12 +60,12 @@ impl Referee {
 pub struct Node {
     pub machine: Machine,
     pub addr: Addr,
-    running: Rc<RefCell<Option<Consensus<Tally>>>>,
+    running: Rc<RefCell<Option<Consensus<TestMachine>>>>,
     pub failure: Rc<RefCell<Option<StartError>>>,
 }
 
 /// Empties a node's handle when its process dies.
-struct Running(Rc<RefCell<Option<Consensus<Tally>>>>);
+struct Running(Rc<RefCell<Option<Consensus<TestMachine>>>>);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -79,16 +79,16 @@ impl Node {
         Self { machine: world.machine(name), addr, running: Rc::default(), failure: Rc::default() }
     }
 
-    pub fn consensus(&self) -> Option<Consensus<Tally>> {
+    pub fn consensus(&self) -> Option<Consensus<TestMachine>> {
         self.running.borrow().clone()
     }
 
-    pub fn leadership(&self) -> Option<Leadership<Tally>> {
+    pub fn leadership(&self) -> Option<Leadership<TestMachine>> {
         self.consensus()?.leadership()
     }
 
-    pub fn tally(&self) -> Option<Tally> {
-        Some(self.consensus()?.read(Tally::clone))
+    pub fn state(&self) -> Option<TestMachine> {
+        Some(self.consensus()?.read(TestMachine::clone))
     }
 }
 
@@ -97,13 +97,13 @@ pub struct Cluster {
     pub world: World,
     pub nodes: Vec<Node>,
     pub config: Config,
-    pub referee: Rc<RefCell<Referee>>,
+    pub checker: Rc<RefCell<HistoryChecker>>,
 }
 
 impl Cluster {
     pub fn blank(world: &World, prefix: &str, size: usize, config: Config) -> Self {
         let nodes = (0..size).map(|index| Node::new(world, &format!("{prefix}{index}"))).collect();
-        let cluster = Self { world: world.clone(), nodes, config, referee: Rc::default() };
+        let cluster = Self { world: world.clone(), nodes, config, checker: Rc::default() };
         cluster.start_all();
         cluster
     }
@@ -115,7 +115,7 @@ impl Cluster {
     }
 
     pub async fn init(&self) {
-        tallyfs_consensus::init::<Tally>(&self.addrs(), Put::default(), None).await.unwrap();
+        tallyfs_consensus::init::<TestMachine>(&self.addrs(), Put::default(), None).await.unwrap();
     }
 
     pub fn addrs(&self) -> Vec<Addr> {
@@ -140,55 +140,55 @@ impl Cluster {
         let listener = runtime::net::listen(&node.addr).await.unwrap();
         let (addr, peers, config) = (node.addr.clone(), self.addrs(), self.config.clone());
         let options = StartOptions { addr, dir: DIR.into(), peers, identity: identity.clone(), config };
-        let consensus = Consensus::<Tally>::start(options, &mut router).await?;
+        let consensus = Consensus::<TestMachine>::start(options, &mut router).await?;
         runtime::spawn(rpc::serve(listener, identity, router));
         node.running.replace(Some(consensus.clone()));
         let _running = Running(node.running.clone());
-        let refereeing = async {
+        let checking = async {
             loop {
                 let leadership = consensus.lead().await;
-                self.referee.borrow_mut().terms += 1;
-                consensus.read(|tally| self.referee.borrow_mut().see(tally, 0));
+                self.checker.borrow_mut().terms += 1;
+                consensus.read(|state| self.checker.borrow_mut().see(state, 0));
                 leadership.lost().await;
             }
         };
         tokio::select! {
             failure = consensus.failed() => Ok(failure),
-            never = refereeing => never,
+            never = checking => never,
         }
     }
 
     /// Proposes a random command, and checks the answer. Runs in `node`'s process.
-    pub async fn propose(&self, node: &Node, leadership: Leadership<Tally>) -> Result<(), Refusal> {
+    pub async fn propose(&self, node: &Node, leadership: Leadership<TestMachine>) -> Result<(), Refusal> {
         let random = self.world.random();
         let bytes = (!random.one_in(4)).then(|| random.spread(1..=2000));
         let put = Put { nonce: random.number(), slot: random.below(20) as u64, bytes };
         let Some(consensus) = node.consensus() else { return Err(Refusal::InDoubt) };
-        let revealed_before = self.referee.borrow().revealed;
+        let revealed_before = self.checker.borrow().revealed;
         let outcome = leadership.propose(put).await;
-        let referee = &mut *self.referee.borrow_mut();
+        let checker = &mut *self.checker.borrow_mut();
         match outcome {
             Ok(position) => {
                 assert!(position >= revealed_before, "a committed command was lost");
-                consensus.read(|tally| referee.see(tally, position));
-                assert_eq!(referee.history[position as usize], put.nonce);
-                referee.revealed = referee.revealed.max(position + 1);
+                consensus.read(|state| checker.see(state, position));
+                assert_eq!(checker.history[position as usize], put.nonce);
+                checker.revealed = checker.revealed.max(position + 1);
             }
             Err(Refusal::InDoubt) => {}
-            Err(_) => drop(referee.refused.insert(put.nonce)),
+            Err(_) => drop(checker.refused.insert(put.nonce)),
         }
         outcome.map(drop)
     }
 
     /// Reads after a `confirm`, and checks the answer. Runs in `node`'s process.
-    pub async fn read(&self, node: &Node, leadership: Leadership<Tally>) -> Result<(), Refusal> {
+    pub async fn read(&self, node: &Node, leadership: Leadership<TestMachine>) -> Result<(), Refusal> {
         let Some(consensus) = node.consensus() else { return Err(Refusal::InDoubt) };
-        let revealed_before = self.referee.borrow().revealed;
+        let revealed_before = self.checker.borrow().revealed;
         leadership.confirm().await?;
-        let (tally, referee) = (consensus.read(Tally::clone), &mut *self.referee.borrow_mut());
-        assert!(tally.count >= revealed_before, "a confirmed read was stale");
-        referee.see(&tally, tally.count.saturating_sub(1));
-        referee.revealed = referee.revealed.max(tally.count);
+        let (state, checker) = (consensus.read(TestMachine::clone), &mut *self.checker.borrow_mut());
+        assert!(state.count >= revealed_before, "a confirmed read was stale");
+        checker.see(&state, state.count.saturating_sub(1));
+        checker.revealed = checker.revealed.max(state.count);
         Ok(())
     }
 
@@ -243,9 +243,9 @@ impl Cluster {
 
     /// Checks that nobody is elected, for long enough that somebody would have been.
     pub async fn stays_leaderless(&self) {
-        let terms = self.referee.borrow().terms;
+        let terms = self.checker.borrow().terms;
         runtime::sleep(seconds(20)).await;
-        assert_eq!(self.referee.borrow().terms, terms, "a leader was elected");
+        assert_eq!(self.checker.borrow().terms, terms, "a leader was elected");
         assert_eq!(self.leaders().count(), 0);
     }
 
@@ -258,7 +258,7 @@ impl Cluster {
     }
 
     /// Waits until every node votes and they all have the same machine, which holds all that was ever committed.
-    pub async fn settle(&self) {
+    pub async fn converge(&self) {
         self.commit(1).await;
         let votes = |member: &Member| member.role != Role::Learner && member.condition == Condition::Up;
         self.until("every member to vote", async || {
@@ -268,12 +268,12 @@ impl Cluster {
         .await;
         self.commit(1).await;
         let agree = async || {
-            self.nodes.iter().all(|node| node.tally().is_some() && node.tally() == self.nodes[0].tally())
+            self.nodes.iter().all(|node| node.state().is_some() && node.state() == self.nodes[0].state())
         };
         self.until("the members to agree", agree).await;
-        let (tally, referee) = (self.nodes[0].tally().unwrap(), &mut *self.referee.borrow_mut());
-        referee.see(&tally, 0);
-        assert_eq!(tally.count, referee.history.len() as u64, "a committed command was lost");
-        referee.check_refusals();
+        let (state, checker) = (self.nodes[0].state().unwrap(), &mut *self.checker.borrow_mut());
+        checker.see(&state, 0);
+        assert_eq!(state.count, checker.history.len() as u64, "a committed command was lost");
+        checker.check_refusals();
     }
 }

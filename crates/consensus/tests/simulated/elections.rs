@@ -6,7 +6,7 @@ use sim_runtime::DiskLatency;
 use tallyfs_consensus::{Config, InitError};
 
 use crate::cluster::{Cluster, millis, seconds};
-use crate::tally::{Put, Tally};
+use crate::test_machine::{Put, TestMachine};
 
 #[test]
 fn blank_members_wait_for_init_which_happens_once() {
@@ -15,11 +15,12 @@ fn blank_members_wait_for_init_which_happens_once() {
         cluster.stays_leaderless().await;
         let addrs = cluster.addrs();
         let outcomes =
-            join_all([0, 1].map(|_| tallyfs_consensus::init::<Tally>(&addrs, Put::default(), None))).await;
+            join_all([0, 1].map(|_| tallyfs_consensus::init::<TestMachine>(&addrs, Put::default(), None)))
+                .await;
         let id = cluster.leader().await.consensus().unwrap().cluster().unwrap();
         assert!(outcomes.contains(&Ok(id)) && outcomes.contains(&Err(InitError::AlreadyInitialised(id))));
-        assert_eq!(cluster.leader().await.tally().unwrap().count, 1);
-        cluster.settle().await;
+        assert_eq!(cluster.leader().await.state().unwrap().count, 1);
+        cluster.converge().await;
     });
 }
 
@@ -41,7 +42,7 @@ fn a_killed_leader_is_replaced_within_a_second() {
 fn a_commit_takes_one_sync_and_a_confirmation_none() {
     sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;
-        cluster.settle().await;
+        cluster.converge().await;
         for node in &cluster.nodes {
             node.machine
                 .disk()
@@ -74,11 +75,11 @@ fn slow_disks_cause_no_election_and_prevent_none() {
                     .set_latency(DiskLatency { sync: millis(300)..=millis(900), ..DiskLatency::default() });
             }
             cluster.commit(60).await;
-            assert_eq!(cluster.referee.borrow().terms, 1);
+            assert_eq!(cluster.checker.borrow().terms, 1);
 
             cluster.leader().await.machine.crash();
             cluster.commit(10).await;
-            assert_eq!(cluster.referee.borrow().terms, 2);
+            assert_eq!(cluster.checker.borrow().terms, 2);
         });
     }
 }
@@ -105,8 +106,8 @@ fn a_cut_off_leader_fails_its_calls_and_does_not_disturb_its_successor() {
 
         runtime::sleep(seconds(10)).await;
         world.network().heal();
-        cluster.settle().await;
-        assert_eq!(cluster.referee.borrow().terms, 2);
+        cluster.converge().await;
+        assert_eq!(cluster.checker.borrow().terms, 2);
     });
 }
 
@@ -114,7 +115,7 @@ fn a_cut_off_leader_fails_its_calls_and_does_not_disturb_its_successor() {
 fn a_leader_that_steps_down_is_succeeded_at_once() {
     sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;
-        cluster.settle().await;
+        cluster.converge().await;
         let old = cluster.leader().await;
         let (consensus, began) = (old.consensus().unwrap(), runtime::now());
         old.machine.run(async move { consensus.step_down().await }).await;
@@ -135,7 +136,7 @@ fn a_cluster_of_any_size_comes_back_from_a_power_cut_by_itself() {
             let started = runtime::now();
             cluster.commit(1).await;
             assert!(started.elapsed() < millis(1500), "it took {:?}", started.elapsed());
-            cluster.settle().await;
+            cluster.converge().await;
         });
     }
 }

@@ -2,7 +2,7 @@
 
 mod cluster;
 mod elections;
-mod forgetting;
+mod lost_state;
 mod membership;
 mod seeds;
-mod tally;
+mod test_machine;

@@ -18,13 +18,13 @@ fn a_cluster_grows_from_one_member_and_sheds_its_leader() {
             cluster.nodes.push(node.clone());
             cluster.start(&node);
             cluster.until("it to be added", async || cluster.call(&add).await.is_ok()).await;
-            cluster.settle().await;
+            cluster.converge().await;
         }
         while cluster.nodes.len() > 1 {
             let addr = cluster.leader().await.addr;
             cluster.call(&RemoveMember { addr: addr.clone() }).await.unwrap();
             cluster.nodes.retain(|node| node.addr != addr);
-            cluster.settle().await;
+            cluster.converge().await;
         }
         let last = RemoveMember { addr: cluster.nodes[0].addr.clone() };
         assert!(matches!(cluster.call(&last).await, Err(CallError::Refused(Refusal::Invalid(_)))));

@@ -10,10 +10,10 @@ use tallyfs_consensus::Config;
 
 use crate::cluster::{Cluster, Node, millis, seconds};
 
-const ERAS: usize = 3;
+const ROUNDS: usize = 3;
 const MAX_THREADS: usize = 8;
 
-const PROBES: [&str; 10] = [
+const COVERAGE_MARKS: [&str; 10] = [
     "a coordinator receives a snapshot",
     "a coordinator rewrites a rotten file from memory",
     "a coordinator whose disk is gone loses its vote",
@@ -41,7 +41,7 @@ fn nothing_committed_is_lost_and_no_confirmed_read_is_stale() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(run_some))));
     let reached = reached.into_inner();
-    let missed: Vec<_> = PROBES.iter().filter(|probe| !reached.contains(*probe)).collect();
+    let missed: Vec<_> = COVERAGE_MARKS.iter().filter(|mark| !reached.contains(*mark)).collect();
     assert!(missed.is_empty() || seeds.count() < 200, "never reached: {missed:#?}");
 }
 
@@ -67,22 +67,22 @@ async fn run(world: World) -> World {
     cluster.nodes.iter().for_each(|node| node.machine.set_clock_drift(random.below(20_000) as i64 - 10_000));
     cluster.init().await;
     let mut images: Vec<_> = cluster.nodes.iter().map(|node| vec![node.machine.disk().image()]).collect();
-    for _ in 0..ERAS {
+    for _ in 0..ROUNDS {
         let loading = Rc::new(Cell::new(true));
         world.spawn(load(cluster.clone(), loading.clone()));
         let forgetful = random.below(cluster.nodes.len());
         for _ in 0..random.between(3..=30) {
             runtime::sleep(random.time(millis(5)..=seconds(4))).await;
             if cluster.nodes.len() > 1 && random.one_in(4) {
-                forget(&cluster, &cluster.nodes[forgetful], &mut images[forgetful]).await;
+                lose_state(&cluster, &cluster.nodes[forgetful], &mut images[forgetful]).await;
             } else {
-                disturb(&cluster).await;
+                inject_fault(&cluster).await;
             }
         }
-        calm(&cluster);
+        heal_all(&cluster);
         restart_failed(&cluster).await;
         loading.set(false);
-        cluster.settle().await;
+        cluster.converge().await;
         runtime::sleep(seconds(1)).await;
     }
     world
@@ -107,7 +107,7 @@ async fn load(cluster: Cluster, loading: Rc<Cell<bool>>) {
     }
 }
 
-async fn disturb(cluster: &Cluster) {
+async fn inject_fault(cluster: &Cluster) {
     let (random, network) = (cluster.world.random(), cluster.world.network());
     let node =
         cluster.leaders().next().filter(|_| random.one_in(2)).unwrap_or(random.pick(&cluster.nodes)).clone();
@@ -149,7 +149,7 @@ async fn stop(cluster: &Cluster, node: &Node) {
     if random.one_in(2) { node.machine.crash() } else { node.machine.cut_power() }
 }
 
-async fn forget(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
+async fn lose_state(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
     let (random, disk) = (cluster.world.random(), node.machine.disk());
     images.push(disk.image());
     runtime::sleep(random.time(millis(1)..=seconds(1))).await;
@@ -169,7 +169,7 @@ async fn forget(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
     cluster.start(node);
 }
 
-fn calm(cluster: &Cluster) {
+fn heal_all(cluster: &Cluster) {
     tracing::info!("calm");
     cluster.world.network().heal();
     for node in &cluster.nodes {

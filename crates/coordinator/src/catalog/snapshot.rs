@@ -1,6 +1,6 @@
 //! The catalog as the parts of a snapshot: one for each entry of each map, so only what changed is written.
 
-use consensus::{BadPart, Machine, PartId};
+use consensus::{BadPart, PartId, StateMachine};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use protocol::wire::decode_message;
@@ -32,7 +32,7 @@ const LEASE_OWNER: u8 = 16;
 const ANSWER_OWNER: u8 = 17;
 const DOWN_SINCE: u8 = 18;
 
-impl Machine for Catalog {
+impl StateMachine for Catalog {
     type Command = Proposal;
     type Outcome = Outcome;
 

@@ -31,7 +31,7 @@ impl Leader {
         }
         let known = |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
         let confirmed = if is_known && self.is_routine(&heartbeat) {
-            self.leadership.confirm_at_leisure(self.config.heartbeat_interval / ROUTINE_ROUNDS).await
+            self.leadership.confirm_batched(self.config.heartbeat_interval / ROUTINE_ROUNDS).await
         } else {
             self.leadership.confirm().await
         };

@@ -66,7 +66,7 @@ impl Leader {
             if let Some(member) = drought.note(ours - ours_before, turned_away) {
                 runtime::cover("a leader that is out of reach gives way");
                 tracing::warn!(%member, "servers can't reach this leader, so it is handing over");
-                self.consensus.hand_over_to(&member).await;
+                self.consensus.transfer_leadership_to(&member).await;
             }
         }
     }

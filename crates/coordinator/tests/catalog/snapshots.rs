@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use consensus::{Machine, PartId};
+use consensus::{PartId, StateMachine};
 use proptest::prelude::*;
 use protocol::messages::housekeeping::{Keep, Retention};
 use protocol::messages::quotas::{Resource, SetQuota};

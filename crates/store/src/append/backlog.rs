@@ -67,7 +67,7 @@ pub(super) struct Group<W> {
 }
 
 /// What becomes of a group's replica once the group is settled.
-pub(super) struct Settled<W> {
+pub(super) struct Completed<W> {
     /// After a failure, this has the later appends' too.
     pub waiters: Vec<W>,
     /// It was closed, and nothing more will be written to it.
@@ -223,7 +223,12 @@ impl<W> Backlog<W> {
     }
 
     /// Takes a group back from the disk, and lines its replica up again if more has come.
-    pub fn settle(&mut self, group: Group<W>, outcome: &Result<(), StoreError>, now: Instant) -> Settled<W> {
+    pub fn complete(
+        &mut self,
+        group: Group<W>,
+        outcome: &Result<(), StoreError>,
+        now: Instant,
+    ) -> Completed<W> {
         let Group { handle, position, bytes, mut appends, entered_window } = group;
         if let Some(entered) = entered_window {
             self.window.leave(bytes, now);
@@ -246,7 +251,7 @@ impl<W> Backlog<W> {
         } else if has_ended {
             self.queues.remove(&handle);
         }
-        Settled { waiters: appends.into_iter().map(|append| append.waiter).collect(), has_ended }
+        Completed { waiters: appends.into_iter().map(|append| append.waiter).collect(), has_ended }
     }
 }
 

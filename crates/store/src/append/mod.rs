@@ -103,7 +103,7 @@ impl Shared {
         ended.into_iter().for_each(|handle| self.end_replica(handle));
         if !waiters.is_empty() {
             let outcome = Err(error.clone());
-            runtime::spawn(async move { tell(waiters, outcome) });
+            runtime::spawn(async move { notify_waiters(waiters, outcome) });
         }
     }
 
@@ -121,7 +121,7 @@ impl Shared {
 
     /// Enters a new replica in the table, unless anything is left of an earlier one.
     fn begin_replica(&self, handle: Handle) -> bool {
-        if let Some(_claim) = self.claims.try_claim(handle)
+        if let Some(_guard) = self.chunk_locks.try_lock(handle)
             && !self.journal.mentions(handle)
             && let mut table = self.table.lock()
             && table.get(handle).is_none()
@@ -163,9 +163,9 @@ impl Shared {
             let writing = self.write_and_sync(group.handle, group.position, group.take_frames());
             let outcome = self.watchdog.write(writing).await;
             let mut state = self.write_path.state.lock();
-            let waiters = self.settle(&mut state, group, &outcome);
+            let waiters = self.complete(&mut state, group, &outcome);
             next = self.next_alone(state);
-            tell(waiters, outcome);
+            notify_waiters(waiters, outcome);
         }
     }
 
@@ -211,22 +211,22 @@ impl Shared {
     async fn write_bundle(self: &Arc<Self>, groups: Vec<Group>) {
         let bytes = groups.iter().map(|group| group.bytes).sum();
         let writable = self.check_writable().is_ok() && !groups.is_empty();
-        let mut turn = if writable { self.take_turn(groups.len(), bytes).await } else { None };
+        let mut writer = if writable { self.begin_bundle(groups.len(), bytes).await } else { None };
         let mut written = Vec::with_capacity(groups.len());
         for mut group in groups {
-            let Some(turn) = turn.as_mut().filter(|turn| turn.has_room_for(group.handle)) else {
+            let Some(writer) = writer.as_mut().filter(|writer| writer.has_room_for(group.handle)) else {
                 let mut state = self.write_path.state.lock();
                 state.backlog.turn_away(group);
                 self.dispatch(state);
                 continue;
             };
-            match turn.append(group.handle, group.position, group.take_frames()).await {
+            match writer.append(group.handle, group.position, group.take_frames()).await {
                 Ok(()) => written.push(group),
-                Err(error) => self.settle_all(vec![group], Err(self.write_failed(&error))),
+                Err(error) => self.complete_all(vec![group], Err(self.write_failed(&error))),
             }
         }
-        if let Some(turn) = turn {
-            self.settle_all(written, turn.sync().await);
+        if let Some(writer) = writer {
+            self.complete_all(written, writer.sync().await);
         }
     }
 
@@ -238,31 +238,32 @@ impl Shared {
         groups
     }
 
-    fn settle_all(self: &Arc<Self>, groups: Vec<Group>, outcome: Outcome) {
+    fn complete_all(self: &Arc<Self>, groups: Vec<Group>, outcome: Outcome) {
         let mut state = self.write_path.state.lock();
-        let waiters = groups.into_iter().flat_map(|group| self.settle(&mut state, group, &outcome)).collect();
+        let waiters =
+            groups.into_iter().flat_map(|group| self.complete(&mut state, group, &outcome)).collect();
         self.dispatch(state);
-        tell(waiters, outcome);
+        notify_waiters(waiters, outcome);
     }
 
-    fn settle(&self, state: &mut State, group: Group, outcome: &Outcome) -> Vec<Waiter> {
+    fn complete(&self, state: &mut State, group: Group, outcome: &Outcome) -> Vec<Waiter> {
         let (handle, now) = (group.handle, runtime::now());
         if outcome.is_ok() {
             self.table.lock().update(handle, |replica| replica.length = group.end());
         }
         self.meter.lock().record(now, group.bytes as u64, now - group.first_queued());
         self.note_activity();
-        let settled = state.backlog.settle(group, outcome, now);
-        if settled.has_ended {
+        let completed = state.backlog.complete(group, outcome, now);
+        if completed.has_ended {
             self.end_replica(handle);
         }
-        settled.waiters
+        completed.waiters
     }
 }
 
 /// A lone waiter is told on the spot. Many are left to a task, so that the disk needn't wait for what they do next.
-fn tell(waiters: Vec<Waiter>, outcome: Outcome) {
+fn notify_waiters(waiters: Vec<Waiter>, outcome: Outcome) {
     let is_lone = waiters.len() == 1;
-    let tell_all = move || waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
-    if is_lone { tell_all() } else { runtime::spawn(async { tell_all() }) }
+    let notify_all = move || waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
+    if is_lone { notify_all() } else { runtime::spawn(async { notify_all() }) }
 }

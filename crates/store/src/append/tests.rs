@@ -47,7 +47,7 @@ impl Disk {
     }
 
     fn sync(&mut self, groups: Vec<Group<u32>>) {
-        groups.into_iter().for_each(|group| drop(self.backlog.settle(group, &Ok(()), self.now)));
+        groups.into_iter().for_each(|group| drop(self.backlog.complete(group, &Ok(()), self.now)));
     }
 
     /// The replica of each group in turn, until none is left.
@@ -151,23 +151,23 @@ fn a_failure_takes_the_later_appends_with_it() {
     disk.append(0, 10);
     let group = disk.alone().remove(0);
     disk.append(0, 10);
-    assert_eq!(disk.backlog.settle(group, &Err(StoreError::Full), disk.now).waiters, [0, 10]);
+    assert_eq!(disk.backlog.complete(group, &Err(StoreError::Full), disk.now).waiters, [0, 10]);
     assert!(disk.alone().is_empty() && !disk.backlog.has_work_for_journal());
 }
 
 #[test]
-fn every_append_is_settled_once_and_in_order_whatever_becomes_of_its_group() {
+fn every_append_completes_once_and_in_order_whatever_becomes_of_its_group() {
     for seed in 0..200 {
         sim_runtime::run(seed, async |world| {
             let (random, mut disk, mut at_disk) = (world.random(), Disk::new(), Vec::<Group<u32>>::new());
-            let mut unsettled = vec![VecDeque::new(); 8];
+            let mut pending = vec![VecDeque::new(); 8];
             let mut has_failed = [false; 8];
             for step in 0..2000 {
                 match random.below(4) {
                     0 if step < 300 => {
                         let replica = random.below(8);
                         if !has_failed[replica] {
-                            unsettled[replica].push_back(disk.ends[replica]);
+                            pending[replica].push_back(disk.ends[replica]);
                             disk.append(replica, random.spread(1..=2 * MIB));
                         }
                     }
@@ -180,17 +180,17 @@ fn every_append_is_settled_once_and_in_order_whatever_becomes_of_its_group() {
                         let group = at_disk.swap_remove(random.below(at_disk.len()));
                         let replica = group.handle.lease.file.0 as usize;
                         assert!(!has_failed[replica], "nothing is written after a failure (S6)");
-                        assert_eq!(Some(&group.position), unsettled[replica].front());
+                        assert_eq!(Some(&group.position), pending[replica].front());
                         has_failed[replica] = random.one_in(30);
                         let outcome = if has_failed[replica] { Err(StoreError::Full) } else { Ok(()) };
-                        for position in disk.backlog.settle(group, &outcome, disk.now).waiters {
-                            assert_eq!(Some(position), unsettled[replica].pop_front());
+                        for position in disk.backlog.complete(group, &outcome, disk.now).waiters {
+                            assert_eq!(Some(position), pending[replica].pop_front());
                         }
                     }
                     _ => {}
                 }
             }
-            assert!(unsettled.iter().all(VecDeque::is_empty), "a replica is in no line");
+            assert!(pending.iter().all(VecDeque::is_empty), "a replica is in no line");
         });
     }
 }

@@ -13,7 +13,7 @@ use super::format::PAGE_BYTES;
 use super::{Borrower, State};
 use crate::StoreError;
 use crate::layout::segment_path;
-use crate::receive::discard;
+use crate::receive::remove_leftover;
 use crate::store::Shared;
 
 const PACE_INTERVAL: Duration = Duration::from_millis(4);
@@ -22,23 +22,23 @@ const FINISH_BY: f64 = 0.9;
 
 impl Shared {
     /// Keeps the journal short while appends come, empties it when they stop, and then removes its files.
-    pub async fn keep_journal(self: Arc<Self>) {
+    pub async fn run_checkpoints(self: Arc<Self>) {
         self.finish_postponed_replay().await;
         loop {
             let (is_live, has_files) = {
                 let state = self.journal.state.lock();
                 (!state.live.is_empty(), !state.spare.is_empty())
             };
-            let news = self.journal.segment_begun.notified();
+            let segment_begun = self.journal.segment_begun.notified();
             if is_live {
                 if self.retire_what_is_due().await.is_ok() {
-                    let _ = runtime::timeout(self.config.journal_idle_timeout, news).await;
+                    let _ = runtime::timeout(self.config.journal_idle_timeout, segment_begun).await;
                 } else {
                     runtime::sleep(self.config.check_interval).await;
                 }
             } else if !has_files {
-                news.await;
-            } else if runtime::timeout(self.config.idle_file_timeout, news).await.is_err() {
+                segment_begun.await;
+            } else if runtime::timeout(self.config.idle_file_timeout, segment_begun).await.is_err() {
                 self.remove_spare_segments().await;
             }
         }
@@ -57,7 +57,7 @@ impl Shared {
 
     /// A replay writes only to files at their lease's version, and creates none, so it can't undo a removal or a new
     /// version. This must come before any other way of shortening or replacing a replica.
-    pub async fn rule_out_replay(self: &Arc<Self>, handle: Handle) -> Result<(), StoreError> {
+    pub async fn checkpoint_if_journaled(self: &Arc<Self>, handle: Handle) -> Result<(), StoreError> {
         if self.journal.mentions(handle) {
             runtime::cover("the journal is emptied for one replica");
             self.clone().checkpoint().await?;
@@ -66,7 +66,7 @@ impl Shared {
     }
 
     /// Makes a replica's own file durable up to `end`, if the journal has been standing in for it.
-    pub async fn catch_up(self: &Arc<Self>, handle: Handle, end: u32) -> Result<(), StoreError> {
+    pub async fn sync_journaled(self: &Arc<Self>, handle: Handle, end: u32) -> Result<(), StoreError> {
         let Some(borrower) = self.journal.borrower(handle) else { return Ok(()) };
         self.sync_borrower(handle, &borrower, end).await.map_err(|error| self.write_failed(&error))
     }
@@ -105,7 +105,7 @@ impl Shared {
                 }
                 owed
             });
-            self.catch_up_all(paced.boxed()).await?;
+            self.sync_all_journaled(paced.boxed()).await?;
             self.retire_oldest().await?;
         }
     }
@@ -117,7 +117,7 @@ impl Shared {
     }
 
     fn is_idle(&self, state: &State) -> bool {
-        state.last_turn.is_none_or(|last| last.elapsed() >= self.config.journal_idle_timeout)
+        state.last_bundle.is_none_or(|last| last.elapsed() >= self.config.journal_idle_timeout)
     }
 
     /// How much of the oldest segment's checkpoint should be done by now.
@@ -135,8 +135,11 @@ impl Shared {
         }
     }
 
-    async fn catch_up_all(self: &Arc<Self>, ends: BoxStream<'_, (Handle, u32)>) -> Result<(), StoreError> {
-        let syncs = ends.map(|(handle, end)| self.catch_up(handle, end));
+    async fn sync_all_journaled(
+        self: &Arc<Self>,
+        ends: BoxStream<'_, (Handle, u32)>,
+    ) -> Result<(), StoreError> {
+        let syncs = ends.map(|(handle, end)| self.sync_journaled(handle, end));
         // None is cut short by another's failure, or it might be the one that was told of its own.
         let outcomes = syncs.buffer_unordered(self.config.concurrent_syncs).boxed();
         outcomes.fold(Ok(()), |so_far, outcome| std::future::ready(so_far.and(outcome))).await
@@ -145,7 +148,7 @@ impl Shared {
     async fn retire_oldest(self: &Arc<Self>) -> Result<(), StoreError> {
         let _retiring = self.journal.retiring.lock().await;
         let Some(ends) = self.journal.state.lock().owed_by_oldest() else { return Ok(()) };
-        self.catch_up_all(stream::iter(ends).boxed()).await?;
+        self.sync_all_journaled(stream::iter(ends).boxed()).await?;
         let file = self.journal.state.lock().live[0].file.file.clone();
         let blanking = async {
             file.write_at(0, vec![vec![0; PAGE_BYTES].into()]).await?;
@@ -170,7 +173,7 @@ impl Shared {
         let _head = self.journal.head.lock().await;
         let spare = std::mem::take(&mut self.journal.state.lock().spare);
         for number in spare.into_iter().map(|file| file.number) {
-            discard(&segment_path(&self.dir, number)).await;
+            remove_leftover(&segment_path(&self.dir, number)).await;
         }
     }
 }

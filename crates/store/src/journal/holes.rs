@@ -11,7 +11,7 @@ use runtime::disk::{self, Mode};
 
 use crate::StoreError;
 use crate::layout::{HOLE, JOURNAL, parse_replica_name, replica_name};
-use crate::receive::discard;
+use crate::receive::remove_leftover;
 use crate::store::Shared;
 
 impl Shared {
@@ -32,13 +32,13 @@ impl Shared {
     }
 
     /// Lists as damaged the replicas that still have their holes, and drops the notes of the others.
-    pub async fn look_into_holes(self: &Arc<Self>) -> io::Result<()> {
+    pub async fn verify_holes(self: &Arc<Self>) -> io::Result<()> {
         let dir = self.dir.join(JOURNAL);
         for entry in disk::list(&dir).await? {
             if let Some((handle, _)) = entry.name.strip_prefix(HOLE).and_then(parse_replica_name)
                 && let Ok(_) | Err(StoreError::NoReplica) = self.clone().verify(handle).await
             {
-                discard(&dir.join(&entry.name)).await;
+                remove_leftover(&dir.join(&entry.name)).await;
             }
         }
         Ok(())

@@ -7,10 +7,10 @@
 mod checkpoint;
 mod format;
 mod holes;
-mod incomplete;
-mod postponed;
+mod incomplete_replay;
+mod postponed_replay;
 mod replay;
-mod retry;
+mod retry_replay;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -46,7 +46,7 @@ pub(crate) struct Journal {
     retiring: tokio::sync::Mutex<()>,
     segment_begun: Notify,
     /// Locked while the kept segments are read.
-    last_retry: tokio::sync::Mutex<Option<Arc<retry::KeptEntries>>>,
+    last_retry: tokio::sync::Mutex<Option<Arc<retry_replay::KeptEntries>>>,
 }
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ struct State {
     spare: Vec<SegmentFile>,
     /// The replicas that live segments have bytes for, unless they have since been removed.
     borrowers: BTreeMap<Handle, Arc<Borrower>>,
-    last_turn: Option<Instant>,
+    last_bundle: Option<Instant>,
     /// An earlier process's segments are still on the disk, which takes no writes until they have gone.
     is_replay_postponed: bool,
 }
@@ -124,7 +124,7 @@ impl Borrower {
 }
 
 /// A turn at the journal: any number of appends, and then one sync.
-pub(crate) struct Turn<'a> {
+pub(crate) struct BundleWriter<'a> {
     shared: &'a Shared,
     head: tokio::sync::MutexGuard<'a, Option<Head>>,
     bundle: Bundle,
@@ -170,9 +170,9 @@ impl State {
 
 impl Shared {
     /// `None` if the journal has no room. The replicas' own files must then be synced.
-    pub async fn take_turn(&self, entries: usize, bytes: usize) -> Option<Turn<'_>> {
+    pub async fn begin_bundle(&self, entries: usize, bytes: usize) -> Option<BundleWriter<'_>> {
         let mut head = self.journal.head.lock().await;
-        self.journal.state.lock().last_turn = Some(runtime::now());
+        self.journal.state.lock().last_bundle = Some(runtime::now());
         if head.is_none() {
             let file = self.blank_segment().await?;
             let (begun, ends) = (runtime::now(), BTreeMap::new());
@@ -182,7 +182,7 @@ impl Shared {
             *head = Some(Head { salt: runtime::random() });
         }
         let bundle = Bundle::with_room_for(entries, bytes);
-        Some(Turn { shared: self, head, bundle, ends: Vec::with_capacity(entries) })
+        Some(BundleWriter { shared: self, head, bundle, ends: Vec::with_capacity(entries) })
     }
 
     async fn blank_segment(&self) -> Option<SegmentFile> {
@@ -216,7 +216,7 @@ impl Shared {
     }
 }
 
-impl Turn<'_> {
+impl BundleWriter<'_> {
     /// Whether the journal can keep this replica's file open, too.
     pub fn has_room_for(&self, handle: Handle) -> bool {
         let state = self.shared.journal.state.lock();

@@ -23,7 +23,7 @@ const FRAMES: usize = 8;
 const RESEALED: Version = Version(4);
 
 /// One chunk, and what the store has said about it.
-struct Story {
+struct TrackedChunk {
     sample: Sample,
     /// How many frames the seal keeps. The second seal keeps one fewer.
     sealed_frames: usize,
@@ -40,7 +40,7 @@ struct Confirmed {
     removal_asked: bool,
 }
 
-impl Story {
+impl TrackedChunk {
     fn frames_at(&self, version: Version) -> usize {
         self.sealed_frames - usize::from(version == RESEALED)
     }
@@ -142,7 +142,7 @@ async fn pause(random: &Random, most_milliseconds: u64) {
 
 #[derive(Default)]
 struct Record {
-    stories: Vec<Rc<Story>>,
+    chunks: Vec<Rc<TrackedChunk>>,
     disk: Option<DiskId>,
     log_position: u64,
 }
@@ -163,33 +163,37 @@ fn config(random: &Random) -> Config {
 }
 
 /// One process: it writes new chunks, and does everything else to those and to the old ones.
-async fn live(record: Rc<RefCell<Record>>, random: Random) {
+async fn run_process(record: Rc<RefCell<Record>>, random: Random) {
     let Ok(store) = Store::open(Path::new(DIR), config(&random)).await else { return };
     assert_eq!(*record.borrow_mut().disk.get_or_insert(store.disk()), store.disk());
-    let mut stories = record.borrow().stories.clone();
-    let first_new = stories.len();
+    let mut chunks = record.borrow().chunks.clone();
+    let first_new = chunks.len();
     for index in first_new..first_new + 2 {
         let sample = Sample::new(index as u32, (0..FRAMES).map(|_| random.between(1..=900)));
-        stories.push(Rc::new(Story {
+        chunks.push(Rc::new(TrackedChunk {
             sample,
             sealed_frames: random.between(2..=FRAMES),
             confirmed: RefCell::default(),
         }));
     }
-    record.borrow_mut().stories.clone_from(&stories);
-    let appending = join_all(stories[first_new..].iter().map(|story| story.append(&store, &random)));
+    record.borrow_mut().chunks.clone_from(&chunks);
+    let appending = join_all(chunks[first_new..].iter().map(|chunk| chunk.append(&store, &random)));
     let acting = join_all((0..4).map(async |_| {
         for _ in 0..6 {
             pause(&random, 8).await;
-            let story = &stories[stories.len() - 1 - random.below(stories.len().min(4))];
+            let chunk = &chunks[chunks.len() - 1 - random.below(chunks.len().min(4))];
             let timeout = random.time(Duration::ZERO..=Duration::from_millis(40));
-            let _ = runtime::timeout(timeout, story.act(&store, &random)).await;
+            let _ = runtime::timeout(timeout, chunk.act(&store, &random)).await;
         }
     }));
     let remembering = async {
         while store.report().health == DiskHealth::Healthy && !random.one_in(4) {
             let index = record.borrow().log_position + 1;
-            if store.remember(LogPosition { index: LogIndex(index), epoch: LeaderEpoch(1) }).await.is_ok() {
+            if store
+                .save_log_position(LogPosition { index: LogIndex(index), epoch: LeaderEpoch(1) })
+                .await
+                .is_ok()
+            {
                 record.borrow_mut().log_position = index;
             }
         }
@@ -203,20 +207,20 @@ async fn check(record: Rc<RefCell<Record>>, disk: Volume) {
     assert!(
         store.log_position().map_or(0, |log_position| log_position.index.0) >= record.borrow().log_position
     );
-    let stories = record.borrow().stories.clone();
-    for story in stories {
-        story.check(&store, &disk).await;
+    let chunks = record.borrow().chunks.clone();
+    for chunk in chunks {
+        chunk.check(&store, &disk).await;
     }
     let files = disk.files().into_iter().filter(|(path, _)| path.starts_with("/disk/chunks"));
     assert_eq!(files.count(), store.replicas().len(), "no file is left over");
 }
 
-async fn lives(world: World) -> BTreeSet<&'static str> {
+async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
     let (machine, random) = (world.machine("a"), world.random().clone());
     let (disk, record) = (machine.disk(), Rc::<RefCell<Record>>::default());
     for life in 0..6 {
-        let living = machine.spawn(live(record.clone(), random.clone()));
-        let harming = async {
+        let living = machine.spawn(run_process(record.clone(), random.clone()));
+        let injecting_faults = async {
             for _ in 0..random.between(1..=3) {
                 machine.steps(random.between(1..=250) as u64).await;
                 match random.below(4) {
@@ -226,7 +230,7 @@ async fn lives(world: World) -> BTreeSet<&'static str> {
                 }
             }
         };
-        futures::future::select(living, std::pin::pin!(harming)).await;
+        futures::future::select(living, std::pin::pin!(injecting_faults)).await;
         disk.fail_syncs(0);
         disk.fail_writes(0);
         // After a mere crash the next process finds unsynced bytes in the cache, and must not vouch for them.
@@ -244,10 +248,10 @@ async fn lives(world: World) -> BTreeSet<&'static str> {
 #[test]
 fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
     let seeds = std::env::var("STORE_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
-    let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| sim_runtime::run(seed, lives)).collect();
+    let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| sim_runtime::run(seed, run_with_crashes)).collect();
     // No read is made to fail here, so this would be a file that isn't where the table has it.
     assert!(!reached.contains("a replica was unreadable"));
-    for probe in [
+    for mark in [
         "an append failed at the disk",
         "a seal cut a replica short",
         "a replica didn't match its seal",
@@ -258,6 +262,6 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
         "a replica is rewritten from the journal",
         "the journal is full",
     ] {
-        assert!(reached.contains(probe), "no seed reached {probe:?}");
+        assert!(reached.contains(mark), "no seed reached {mark:?}");
     }
 }

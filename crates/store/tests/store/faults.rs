@@ -115,7 +115,7 @@ fn a_full_disk_serves_reads_seals_and_deletes_and_recovers_once_there_is_room() 
         assert_eq!(Sample::small(2).append(&store, 0).await, Err(StoreError::Full));
         assert_eq!(Sample::small(3).copy(&store, SEALED, 1).await, Err(StoreError::Full));
         assert_eq!(big.read(&store, LEASED).await.unwrap(), big.bytes(1));
-        store.remember(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
+        store.save_log_position(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
         assert_eq!(store.adopt(next.handle, SEALED, next.prefixes[frame]).await, Ok(true));
         runtime::sleep(Duration::from_secs(10)).await;
         assert_eq!(store.report().health, DiskHealth::Full);
@@ -148,7 +148,7 @@ fn a_disk_that_keeps_failing_or_is_swapped_stays_failed() {
 }
 
 #[test]
-fn a_read_that_fails_once_condemns_nothing_but_one_that_keeps_failing_does() {
+fn a_replica_stays_listed_as_damaged_only_if_its_reads_keep_failing() {
     in_a_process(async |disk| {
         let (store, sample) = (open().await, Sample::small(0));
         sample.write(&store, 5).await;
@@ -176,7 +176,7 @@ fn a_scrub_finds_rot_beneath_the_page_cache_of_a_cold_replica() {
 }
 
 #[test]
-fn any_one_rotten_byte_of_the_identity_is_mended() {
+fn any_one_rotten_byte_of_the_identity_is_repaired() {
     in_a_process(async |disk| {
         let id = open().await.disk();
         for position in (0..52).chain(4096..4096 + 52) {

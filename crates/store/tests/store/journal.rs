@@ -133,14 +133,14 @@ fn a_hole_is_not_forgotten_wherever_the_start_that_made_it_is_cut_off() {
 }
 
 #[test]
-fn a_hole_is_forgotten_once_its_replica_is_mended_or_gone() {
-    for is_mended in [true, false] {
+fn a_hole_is_forgotten_once_its_replica_is_replaced_or_gone() {
+    for is_replaced in [true, false] {
         sim_runtime::run(0, async move |world| {
             let machine = world.machine("a");
             let sample = cut_short_under_the_journal(&machine).await;
             let dealing_with_it = async move {
                 let store = open().await;
-                if !is_mended {
+                if !is_replaced {
                     return store.delete(sample.handle).await.unwrap();
                 }
                 let mut copy = store.receive(sample.handle, LEASED, sample.whole()).await.unwrap();

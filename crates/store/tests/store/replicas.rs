@@ -10,7 +10,7 @@ use tallyfs_store::{Config, ReplicaInfo, Store, StoreError, replica_path};
 use tempfile::tempdir;
 
 use crate::sample::{LEASED, SEALED, Sample, until};
-use crate::start_up::{brisk, open};
+use crate::start_up::{fast_config, open};
 
 fn contents(dir: &Path) -> Vec<Vec<u8>> {
     fs::read_dir(dir).unwrap().filter_map(|entry| fs::read(entry.unwrap().path()).ok()).collect()
@@ -175,7 +175,7 @@ async fn deleting_frees_a_replica_and_quarantine_keeps_it_aside() {
 #[tokio::test(flavor = "multi_thread")]
 async fn many_open_replicas_share_a_few_file_descriptors() {
     let dir = tempdir().unwrap();
-    let store = Store::open(dir.path(), Config { open_files: 4, ..brisk() }).await.unwrap();
+    let store = Store::open(dir.path(), Config { open_files: 4, ..fast_config() }).await.unwrap();
     let samples: Vec<_> = (0..100).map(Sample::small).collect();
     for frame in 0..5 {
         let syncing = samples.iter().map(|sample| sample.append(&store, frame));

@@ -14,7 +14,7 @@ use tempfile::tempdir;
 
 use crate::sample::{LEASED, SEALED, Sample, until};
 
-pub fn brisk() -> Config {
+pub fn fast_config() -> Config {
     Config {
         check_interval: Duration::from_millis(10),
         lock_timeout: Duration::from_secs(30),
@@ -23,7 +23,7 @@ pub fn brisk() -> Config {
 }
 
 pub async fn open(dir: &Path) -> Store {
-    Store::open(dir, brisk()).await.unwrap()
+    Store::open(dir, fast_config()).await.unwrap()
 }
 
 fn log_position(index: u64) -> LogPosition {
@@ -38,8 +38,8 @@ async fn a_disk_keeps_its_id_its_cluster_and_its_newest_log_position() {
     let disk = store.disk();
     assert_eq!((store.cluster(), store.log_position()), (None, None));
     store.join(ClusterId(1)).await.unwrap();
-    store.remember(log_position(20)).await.unwrap();
-    store.remember(log_position(10)).await.unwrap();
+    store.save_log_position(log_position(20)).await.unwrap();
+    store.save_log_position(log_position(10)).await.unwrap();
     drop(store);
 
     let store = open(&path).await;
@@ -74,7 +74,7 @@ async fn the_identity_file_is_as_documented() {
 async fn a_locked_directory_is_refused() {
     let dir = tempdir().unwrap();
     let _first = open(dir.path()).await;
-    let second = Store::open(dir.path(), Config { lock_timeout: Duration::ZERO, ..brisk() }).await;
+    let second = Store::open(dir.path(), Config { lock_timeout: Duration::ZERO, ..fast_config() }).await;
     assert!(matches!(second, Err(OpenError::Locked(_))));
 }
 
@@ -82,9 +82,12 @@ async fn a_locked_directory_is_refused() {
 async fn somebody_elses_directory_is_refused_and_left_untouched() {
     let dir = tempdir().unwrap();
     fs::write(dir.path().join("thesis.tex"), "years of work").unwrap();
-    assert!(matches!(Store::open(dir.path(), brisk()).await, Err(OpenError::NotOurs { .. })));
+    assert!(matches!(Store::open(dir.path(), fast_config()).await, Err(OpenError::NotOurs { .. })));
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
-    assert!(matches!(Store::open(&dir.path().join("thesis.tex"), brisk()).await, Err(OpenError::Io { .. })));
+    assert!(matches!(
+        Store::open(&dir.path().join("thesis.tex"), fast_config()).await,
+        Err(OpenError::Io { .. })
+    ));
 }
 
 #[tokio::test]
@@ -107,13 +110,13 @@ async fn an_identity_that_is_lost_or_unknown_is_never_replaced() {
     };
     for bad in [with_both_changed(20), good[..30].to_vec(), Vec::new()] {
         fs::write(&path, &bad).unwrap();
-        assert!(matches!(Store::open(dir.path(), brisk()).await, Err(OpenError::DamagedIdentity(_))));
+        assert!(matches!(Store::open(dir.path(), fast_config()).await, Err(OpenError::DamagedIdentity(_))));
         assert_eq!(fs::read(&path).unwrap(), bad);
     }
     fs::write(&path, with_both_changed(8)).unwrap();
-    assert!(matches!(Store::open(dir.path(), brisk()).await, Err(OpenError::UnknownFormat { .. })));
+    assert!(matches!(Store::open(dir.path(), fast_config()).await, Err(OpenError::UnknownFormat { .. })));
     fs::remove_file(&path).unwrap();
-    assert!(matches!(Store::open(dir.path(), brisk()).await, Err(OpenError::NotOurs { .. })));
+    assert!(matches!(Store::open(dir.path(), fast_config()).await, Err(OpenError::NotOurs { .. })));
 }
 
 #[tokio::test]
@@ -143,7 +146,7 @@ async fn start_up_cuts_nothing() {
 }
 
 #[tokio::test]
-async fn start_up_keeps_the_newer_of_two_versions_and_leaves_strangers_alone() {
+async fn start_up_keeps_the_newer_of_two_versions_and_leaves_other_files_alone() {
     let dir = tempdir().unwrap();
     let (sample, chunks) = (Sample::small(0), dir.path().join("chunks"));
     drop(open(dir.path()).await);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
-use consensus::{MAX_COMMAND_BYTES, Machine, PartId};
+use consensus::{MAX_COMMAND_BYTES, PartId, StateMachine};
 use coordinator::catalog::{
     AdoptReceipt, Catalog, Command, HolderChange, Housekeeping, LeaseTerms, Proposal, ROOT, Reseal, Settings,
     Uptime,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use consensus::{Backup, BadPart, Machine, PartId};
+use consensus::{Backup, BadPart, PartId, StateMachine};
 use coordinator::Coordinator;
 use coordinator::catalog::{Catalog, Proposal};
 use protocol::frame::crc;
@@ -161,7 +161,7 @@ struct Transcript {
     commands: Vec<(LogIndex, Proposal)>,
 }
 
-impl Machine for Transcript {
+impl StateMachine for Transcript {
     type Command = Proposal;
     type Outcome = ();
 

@@ -29,7 +29,7 @@ static WRITTEN: LazyLock<(DiskId, Files)> = LazyLock::new(|| {
         let disk = machine.run(async {
             let store = Store::open(DATA.as_ref(), config()).await.unwrap();
             store.join(CLUSTER).await.unwrap();
-            store.remember(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
+            store.save_log_position(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
             for handle in (0..4).map(|index| LEASE.handle(ChunkIndex(index))) {
                 let bytes = Bytes::from(contents(handle));
                 for frame in bytes.chunks(bytes.len() / RECORDS) {

@@ -10,28 +10,35 @@ use std::time::Duration;
 
 use runtime::Instant;
 
-use crate::history::{RaftId, Vote};
+use crate::raft_types::{RaftId, Vote};
 
 /// The answers that this member has had as a candidate or a leader, under its latest vote.
 #[derive(Default)]
-pub struct Answers {
+pub struct QuorumReplies {
     pub committed: Option<u64>,
     vote: Option<Vote>,
-    latest: BTreeMap<RaftId, Answer>,
+    latest: BTreeMap<RaftId, QuorumReply>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Answer {
+pub struct QuorumReply {
     /// When it was asked for, since it may have been given at once.
     pub asked: Instant,
     /// The last index that it stands for. A vote stands for all of them, until the election is won.
     pub up_to: Option<u64>,
 }
 
-impl Answers {
+impl QuorumReplies {
     /// Notes an answer, and says whether it may count. If not, the ballot has to be given up, because openraft
     /// can't be made to forget the expired answer that this one would be added to.
-    pub fn admit(&mut self, vote: Vote, from: RaftId, answer: Answer, now: Instant, life: Duration) -> bool {
+    pub fn admit(
+        &mut self,
+        vote: Vote,
+        from: RaftId,
+        reply: QuorumReply,
+        now: Instant,
+        lifetime: Duration,
+    ) -> bool {
         if Some(vote) > self.vote {
             self.vote = Some(vote);
             self.latest.clear();
@@ -40,10 +47,10 @@ impl Answers {
             // That ballot has been given up, or won.
             return true;
         }
-        let latest = self.latest.entry(from).or_insert(answer);
-        if answer.up_to >= latest.up_to {
-            *latest = answer;
+        let latest = self.latest.entry(from).or_insert(reply);
+        if reply.up_to >= latest.up_to {
+            *latest = reply;
         }
-        self.latest.values().all(|answer| answer.up_to <= self.committed || now - answer.asked < life)
+        self.latest.values().all(|reply| reply.up_to <= self.committed || now - reply.asked < lifetime)
     }
 }

@@ -3,7 +3,7 @@
 //! The coordinator decides what is done, and how fast. Nothing here acts unasked.
 
 mod checks;
-mod claims;
+mod chunk_locks;
 mod copy;
 mod scrub;
 
@@ -20,15 +20,15 @@ use rpc::{Call, Identity, Pool, Router};
 use tokio::sync::Semaphore;
 
 use self::checks::Checks;
-use self::claims::{Claims, Turn};
+use self::chunk_locks::{ChunkGuard, ChunkLocks};
 use crate::Config;
 use crate::server::Server;
 
 /// Enough for removals to share their directory syncs.
 const DISCARDS_AT_ONCE: usize = 16;
 
-pub(crate) struct Maintenance {
-    claims: Claims,
+pub(crate) struct RepairState {
+    chunk_locks: ChunkLocks,
     /// Copies have connections of their own, so that no batch waits behind one.
     sources: Pool,
     paced_copy_slots: Semaphore,
@@ -39,10 +39,10 @@ pub(crate) struct Maintenance {
     checks: Checks,
 }
 
-impl Maintenance {
+impl RepairState {
     pub fn new(identity: Identity, config: &Config) -> Self {
         Self {
-            claims: Claims::new(config.claims_remembered),
+            chunk_locks: ChunkLocks::new(config.adopts_remembered),
             sources: Pool::new(identity),
             paced_copy_slots: Semaphore::new(config.copies_at_once),
             urgent_copy_slots: Semaphore::new(config.copies_at_once),
@@ -72,27 +72,27 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
 
 async fn adopt(server: Arc<Server>, order: Adopt) -> Result<bool, Refusal> {
     let adopting = async {
-        let turn = server.maintenance.claims.turn(order.disk, order.handle).await;
-        adopt_in_turn(&server, &order, &turn).await
+        let guard = server.repair.chunk_locks.lock(order.disk, order.handle).await;
+        adopt_locked(&server, &order, &guard).await
     };
     server.disk(order.disk)?.unless_hung(adopting).await
 }
 
-async fn adopt_in_turn(server: &Server, order: &Adopt, turn: &Turn<'_>) -> Result<bool, Refusal> {
+async fn adopt_locked(server: &Server, order: &Adopt, guard: &ChunkGuard<'_>) -> Result<bool, Refusal> {
     let store = server.disk(order.disk)?;
-    turn.claim(order.log_position.index);
-    server.settle(order.handle).await;
+    guard.note_adopt(order.log_position.index);
+    server.quiesce_chunk(order.handle).await;
     if store.replica(order.handle).is_none() {
-        server.note(order.log_position);
+        server.note_log_position(order.log_position);
         return Ok(false);
     }
-    server.act_on(order.log_position, store).await?;
+    server.persist_log_position(order.log_position, store).await?;
     Ok(store.adopt(order.handle, order.version, order.digest).await?)
 }
 
 async fn examine(server: Arc<Server>, order: Examine) -> Result<ChunkDigest, Refusal> {
     let store = server.disk(order.disk)?;
-    server.note(order.log_position);
+    server.note_log_position(order.log_position);
     // The first seal may have been made without us. A batch that we took after this answer could then be
     // acknowledged, beyond the new end (S13).
     let _ = server.leases.fence(order.handle.lease, order.log_position.index);
@@ -109,15 +109,15 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
         return Err(Refusal::Unavailable("the order is for another process at this address".to_owned()));
     }
     let (server, store) = (&server, server.disk(order.disk)?);
-    store.unless_hung(server.act_on(order.log_position, store)).await?;
-    let discard_one = |(handle, fate)| async move {
-        let turn = server.maintenance.claims.turn(order.disk, handle).await;
-        if !turn.may_discard(order.log_position.index) {
+    store.unless_hung(server.persist_log_position(order.log_position, store)).await?;
+    let discard_one = |(handle, mode)| async move {
+        let guard = server.repair.chunk_locks.lock(order.disk, handle).await;
+        if !guard.may_discard(order.log_position.index) {
             runtime::cover("a late discard spared a newer copy");
             return Ok(());
         }
-        server.settle(handle).await;
-        match fate {
+        server.quiesce_chunk(handle).await;
+        match mode {
             DiscardMode::Delete => store.delete(handle).await,
             DiscardMode::Quarantine => store.quarantine(handle).await,
             DiscardMode::Preserve => store.preserve(handle).await,
@@ -130,12 +130,12 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
 
 async fn audit(server: Arc<Server>, order: Audit) -> Result<Listing, Refusal> {
     let store = server.disk(order.disk)?.clone();
-    let (first, room) = (Bucket(runtime::random() as u8), server.config.listing_items);
+    let (first, items_max) = (Bucket(runtime::random() as u8), server.config.listing_items);
     let comparing = runtime::on_disk_thread(async move {
         let replicas = store.replicas().into_iter();
         let held: Vec<_> =
             replicas.map(|it| Item { handle: it.handle, version: it.version, length: it.length }).collect();
-        Listing::of_differences(&held, &order.expected, first, room)
+        Listing::of_differences(&held, &order.expected, first, items_max)
     });
     Ok(comparing.await)
 }

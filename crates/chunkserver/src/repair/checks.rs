@@ -78,7 +78,7 @@ pub async fn check(
         }
         Ok(Checked { version: replica.version, verified })
     };
-    let checks = &server.maintenance.checks;
+    let checks = &server.repair.checks;
     checks.share(&checks.checks, (disk, handle), by, scan).await
 }
 
@@ -91,12 +91,12 @@ pub async fn report_damage(server: Arc<Server>, report: ReportDamage, by: Princi
     }
     let scanner = server.clone();
     let scan = async move {
-        let _turn = scanner.maintenance.claims.turn(disk, handle).await;
+        let _guard = scanner.repair.chunk_locks.lock(disk, handle).await;
         if !store.damaged().contains(&handle) {
             let _ = store.verify(handle).await;
         }
         Ok(())
     };
-    let checks = &server.maintenance.checks;
+    let checks = &server.repair.checks;
     checks.share(&checks.reports, (disk, handle), by, scan).await
 }

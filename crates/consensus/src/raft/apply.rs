@@ -5,21 +5,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, mem};
 
 use futures::{Stream, TryStreamExt};
+use openraft::RaftSnapshotBuilder;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
-use openraft::{RaftSnapshotBuilder, Snapshot};
 use parking_lot::RwLock;
 use protocol::LogIndex;
 use tokio::sync::watch;
 
 use super::{Outcome, Types};
-use crate::Machine;
-use crate::history::{Content, DatedMembership, Entry, Mark};
-use crate::storage::{Image, Layer, Snapshots};
+use crate::StateMachine;
+use crate::raft_types::{Content, Entry, LoggedMembership, SnapshotMeta};
+use crate::storage::{Layer, Snapshot, Snapshots};
 
 /// The live machine.
-pub struct State<M> {
-    pub image: RwLock<Image<M>>,
+pub struct LiveState<M> {
+    pub live: RwLock<Snapshot<M>>,
     pub applied: watch::Sender<LogIndex>,
     /// The size of the entries that no snapshot has begun to cover.
     pub unsaved_bytes: AtomicU64,
@@ -27,69 +27,69 @@ pub struct State<M> {
     pub relied_on: Arc<()>,
 }
 
-impl<M: Machine> State<M> {
-    pub fn new(image: Image<M>) -> Self {
+impl<M: StateMachine> LiveState<M> {
+    pub fn new(snapshot: Snapshot<M>) -> Self {
         let state = Self {
-            image: RwLock::new(image),
+            live: RwLock::new(snapshot),
             applied: Default::default(),
             unsaved_bytes: 0.into(),
             relied_on: Arc::default(),
         };
-        state.announce();
+        state.publish_applied_index();
         state
     }
 
     fn apply(&self, entry: Entry) -> io::Result<Outcome> {
         self.unsaved_bytes.fetch_add(entry.bytes(), Ordering::Relaxed);
         let index = LogIndex(entry.id.index);
-        let mut image = self.image.write();
+        let mut live = self.live.write();
         let outcome: Outcome = match entry.content {
             Content::Blank => Box::new(()),
             Content::Command(bytes) => {
                 let command = postcard::from_bytes(&bytes).map_err(|_| {
                     io::Error::other(format!("this program doesn't understand log entry {index}; upgrade it"))
                 })?;
-                Box::new(image.machine.apply(index, command))
+                Box::new(live.machine.apply(index, command))
             }
             Content::Membership(membership) => {
-                image.mark.membership = Some(DatedMembership { since: entry.id, membership });
+                live.meta.membership = Some(LoggedMembership { since: entry.id, membership });
                 Box::new(())
             }
         };
-        image.mark.last = Some(entry.id);
+        live.meta.last = Some(entry.id);
         Ok(outcome)
     }
 
-    fn announce(&self) {
-        let last = self.image.read().mark.last;
+    fn publish_applied_index(&self) {
+        let last = self.live.read().meta.last;
         self.applied.send_replace(LogIndex(last.map_or(0, |id| id.index)));
     }
 }
 
 /// What stands behind a snapshot that openraft passes around.
-pub enum Source<M> {
+pub enum SnapshotSource<M> {
     Memory(M),
     /// Sent by the leader, and already on our disk.
     Received(Layer),
 }
 
-type Handle<M> = SnapshotOf<Types, Source<M>>;
+type SnapshotHandle<M> = SnapshotOf<Types, SnapshotSource<M>>;
 
-fn handle<M: Machine>(image: Image<M>) -> Handle<M> {
-    Snapshot { meta: image.mark.into(), snapshot: Source::Memory(image.machine) }
+fn to_openraft<M: StateMachine>(snapshot: Snapshot<M>) -> SnapshotHandle<M> {
+    openraft::Snapshot { meta: snapshot.meta.into(), snapshot: SnapshotSource::Memory(snapshot.machine) }
 }
 
 pub struct Applier<M> {
-    pub state: Arc<State<M>>,
+    pub state: Arc<LiveState<M>>,
     pub snapshots: Arc<Snapshots<M>>,
 }
 
-impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
-    type SnapshotData = Source<M>;
-    type SnapshotBuilder = Builder<M>;
+impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
+    type SnapshotData = SnapshotSource<M>;
+    type SnapshotBuilder = SnapshotBuilder<M>;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogIdOf<Types>>, StoredMembershipOf<Types>)> {
-        let meta = SnapshotMetaOf::<Types>::from(self.state.image.read().mark.clone());
+        let meta = SnapshotMetaOf::<Types>::from(self.state.live.read().meta.clone());
         Ok((meta.last_log_id, meta.last_membership))
     }
 
@@ -99,7 +99,7 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
     {
         while let Some((entry, proposer)) = entries.try_next().await? {
             let outcome = self.state.apply(entry.into())?;
-            self.state.announce();
+            self.state.publish_applied_index();
             if let Some(proposer) = proposer {
                 proposer.send(outcome);
             }
@@ -108,47 +108,51 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
         Ok(())
     }
 
-    async fn get_snapshot_builder(&mut self) -> Builder<M> {
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder<M> {
         self.state.unsaved_bytes.store(0, Ordering::Relaxed);
-        Builder { image: self.state.image.read().clone(), snapshots: self.snapshots.clone() }
+        SnapshotBuilder { snapshot: self.state.live.read().clone(), snapshots: self.snapshots.clone() }
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, source: Source<M>) -> io::Result<()> {
-        let (mark, snapshots) = (Mark::from(meta.clone()), self.snapshots.clone());
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMetaOf<Types>,
+        source: SnapshotSource<M>,
+    ) -> io::Result<()> {
+        let (meta, snapshots) = (SnapshotMeta::from(meta.clone()), self.snapshots.clone());
         // Letting go first keeps two machines from being in memory, but shows readers an empty one meanwhile.
         let may_empty = Arc::strong_count(&self.state.relied_on) == 1;
-        let outdated = may_empty.then(|| mem::take(&mut *self.state.image.write()));
+        let outdated = may_empty.then(|| mem::take(&mut *self.state.live.write()));
         let installing = runtime::on_disk_thread(async move {
             drop(outdated);
             let layer = match source {
-                Source::Memory(machine) => snapshots.write_layer(&machine, None).await?,
-                Source::Received(layer) => layer,
+                SnapshotSource::Memory(machine) => snapshots.write_layer(&machine, None).await?,
+                SnapshotSource::Received(layer) => layer,
             };
-            snapshots.install(mark, layer).await
+            snapshots.install(meta, layer).await
         });
-        let image = installing.await?;
-        let outdated = mem::replace(&mut *self.state.image.write(), image);
+        let snapshot = installing.await?;
+        let outdated = mem::replace(&mut *self.state.live.write(), snapshot);
         drop(outdated);
         self.state.unsaved_bytes.store(0, Ordering::Relaxed);
-        self.state.announce();
+        self.state.publish_applied_index();
         Ok(())
     }
 
-    async fn get_current_snapshot(&mut self) -> io::Result<Option<Handle<M>>> {
-        Ok(self.snapshots.current().map(handle))
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotHandle<M>>> {
+        Ok(self.snapshots.current().map(to_openraft))
     }
 }
 
-pub struct Builder<M> {
-    image: Image<M>,
+pub struct SnapshotBuilder<M> {
+    snapshot: Snapshot<M>,
     snapshots: Arc<Snapshots<M>>,
 }
 
-impl<M: Machine> RaftSnapshotBuilder<Types> for Builder<M> {
-    type SnapshotData = Source<M>;
+impl<M: StateMachine> RaftSnapshotBuilder<Types> for SnapshotBuilder<M> {
+    type SnapshotData = SnapshotSource<M>;
 
-    async fn build_snapshot(&mut self) -> io::Result<Handle<M>> {
-        let (image, snapshots) = (self.image.clone(), self.snapshots.clone());
-        runtime::on_disk_thread(async move { snapshots.save(image).await }).await.map(handle)
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotHandle<M>> {
+        let (snapshot, snapshots) = (self.snapshot.clone(), self.snapshots.clone());
+        runtime::on_disk_thread(async move { snapshots.save(snapshot).await }).await.map(to_openraft)
     }
 }

@@ -7,13 +7,13 @@ use rpc::Authorizer;
 use runtime::Instant;
 
 #[derive(Default)]
-pub(crate) struct Gate {
+pub(crate) struct FileTokenAuthorizer {
     /// With the time at which they were asked for.
     rules: RwLock<Option<(FileTokenRules, Instant)>>,
 }
 
-impl Gate {
-    pub fn follow(&self, rules: Option<FileTokenRules>, asked: Instant) {
+impl FileTokenAuthorizer {
+    pub fn set_rules(&self, rules: Option<FileTokenRules>, asked: Instant) {
         *self.rules.write() = rules.map(|rules| (rules, asked));
     }
 
@@ -25,7 +25,7 @@ impl Gate {
     }
 }
 
-impl Authorizer for Gate {
+impl Authorizer for FileTokenAuthorizer {
     fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal> {
         match (authorization, access, &*self.rules.read()) {
             (Authorization::FileToken(file_token), Access::File(needed, file), Some((rules, asked))) => {

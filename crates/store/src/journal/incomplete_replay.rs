@@ -15,7 +15,7 @@ use super::format::is_cut_short;
 use crate::layout::{
     CHUNKS, INCOMPLETE, JOURNAL, QUARANTINE, UNREPLAYED, parse_replica_name, replica_name, segment_paths,
 };
-use crate::receive::discard;
+use crate::receive::remove_leftover;
 use crate::store::Shared;
 
 impl Shared {
@@ -74,7 +74,7 @@ impl Shared {
             return Ok(());
         }
         if !listed.is_empty() {
-            discard(&self.incomplete_path()).await;
+            remove_leftover(&self.incomplete_path()).await;
         }
         for path in self.kept_segments().await? {
             // No sweep takes a file of this name. It may hold the last copy of records that a seal gave up on.

@@ -12,9 +12,9 @@ use openraft::{AsyncRuntime, TokioRuntime};
 use tokio::sync::oneshot;
 
 #[derive(Debug)]
-pub struct Seam;
+pub struct RuntimeAdapter;
 
-impl AsyncRuntime for Seam {
+impl AsyncRuntime for RuntimeAdapter {
     type JoinError = oneshot::error::RecvError;
     type JoinHandle<T: Send + 'static> = oneshot::Receiver<T>;
     type Sleep = BoxFuture<'static, ()>;

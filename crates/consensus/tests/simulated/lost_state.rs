@@ -7,7 +7,7 @@ use sim_runtime::{DiskLatency, Job, Machine, World};
 use tallyfs_consensus::{Backup, Config, StartError};
 
 use crate::cluster::{Cluster, Node, millis, seconds};
-use crate::tally::Put;
+use crate::test_machine::Put;
 
 fn wipe(node: &Node) {
     node.machine.cut_power();
@@ -24,8 +24,8 @@ fn a_wiped_member_is_rebuilt_from_a_snapshot_with_no_election() {
         let [_, wiped, _] = cluster.roles().await;
         wipe(&wiped);
         cluster.start(&wiped);
-        cluster.settle().await;
-        assert_eq!(cluster.referee.borrow().terms, 1);
+        cluster.converge().await;
+        assert_eq!(cluster.checker.borrow().terms, 1);
         assert!(world.coverage().contains_key("a coordinator receives a snapshot"));
     });
 }
@@ -43,11 +43,11 @@ fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
         cluster.commit(300).await;
         wipe(&wiped);
         cluster.start(&wiped);
-        cluster.settle().await;
+        cluster.converge().await;
         assert!(world.coverage().contains_key("a coordinator receives a snapshot"));
-        assert!(wiped.tally() == leader.tally());
+        assert!(wiped.state() == leader.state());
 
-        let backup = Backup { cluster: ClusterId(1), machine: leader.tally().unwrap() };
+        let backup = Backup { cluster: ClusterId(1), machine: leader.state().unwrap() };
         assert!(backup.blocks().all(|block| block.len() < MAX_MESSAGE_BYTES));
     });
 }
@@ -70,7 +70,7 @@ fn a_member_that_stops_at_any_step_of_taking_a_snapshot_catches_up() {
             behind.machine.steps(steps).await;
             stop(&behind.machine);
             cluster.start(&behind);
-            cluster.settle().await;
+            cluster.converge().await;
             world.coverage().contains_key("a coordinator's snapshot is ahead of its log")
         })
     };
@@ -91,7 +91,7 @@ fn a_deposed_leaders_work_never_sees_the_machine_go_back() {
         cluster.isolate(&deposed);
         cluster.commit(300).await;
         world.network().heal();
-        let count = || deposed.tally().unwrap().count;
+        let count = || deposed.state().unwrap().count;
         while count() < 300 {
             assert!(count() > 0);
             deposed.machine.steps(1).await;
@@ -109,7 +109,7 @@ fn a_damaged_member_sets_its_data_aside_and_rejoins() {
         damaged.machine.cut_power();
         assert!(damaged.machine.disk().rot("/data/log-000000000001", 20));
         cluster.start(&damaged);
-        cluster.settle().await;
+        cluster.converge().await;
         let is_kept = |(path, _): &(std::path::PathBuf, _)| path.to_string_lossy().contains("damaged-");
         assert_eq!(damaged.machine.disk().files().iter().filter(|file| is_kept(file)).count(), 2);
     });
@@ -129,7 +129,7 @@ fn rot_does_not_gather_on_running_members() {
         runtime::sleep(seconds(15)).await;
         cluster.nodes.iter().for_each(|node| node.machine.cut_power());
         cluster.start_all();
-        cluster.settle().await;
+        cluster.converge().await;
         assert!(!world.coverage().contains_key("a coordinator's damaged data is set aside"));
     });
 }
@@ -143,7 +143,7 @@ fn a_wiped_minority_rejoins_though_all_the_others_restart() {
             cluster.nodes.iter().for_each(|node| node.machine.cut_power());
             cluster.nodes[..size / 2].iter().for_each(wipe);
             cluster.start_all();
-            cluster.settle().await;
+            cluster.converge().await;
         });
     }
 }
@@ -168,7 +168,7 @@ fn the_survivors_of_a_destroyed_majority_go_on_only_when_the_loss_is_accepted() 
         sim_runtime::run(1, move |world| async move {
             let cluster = Cluster::new(&world, size).await;
             cluster.commit(10).await;
-            cluster.settle().await;
+            cluster.converge().await;
             let destroyed = &cluster.nodes[..size / 2 + 1];
             destroyed.iter().for_each(wipe);
             let forget = async |node: &Node, accept_loss| {
@@ -182,7 +182,7 @@ fn the_survivors_of_a_destroyed_majority_go_on_only_when_the_loss_is_accepted() 
             }
             cluster.stays_leaderless().await;
             forget(&destroyed[0], true).await.unwrap();
-            cluster.settle().await;
+            cluster.converge().await;
         });
     }
 }
@@ -225,7 +225,7 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
 
         leader.machine.disk().set_latency(DiskLatency::default());
         cluster.start(&leader);
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }
 
@@ -237,7 +237,7 @@ fn an_old_image_does_not_go_back_to_its_old_membership_when_the_others_fall_sile
         let image = forgetful.machine.disk().image();
         wipe(&other);
         cluster.start(&other);
-        cluster.settle().await;
+        cluster.converge().await;
 
         // By the image's membership, the only other voter is one whose disk is known to be gone.
         forgetful.machine.cut_power();
@@ -250,7 +250,7 @@ fn an_old_image_does_not_go_back_to_its_old_membership_when_the_others_fall_sile
 
         world.network().heal();
         cluster.start(&other);
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }
 
@@ -265,12 +265,12 @@ fn an_old_image_of_a_lone_voter_does_not_elect_itself() {
         cluster.start(&newcomer);
         let add = AddMember { addr: newcomer.addr.clone() };
         cluster.until("it to be added", async || cluster.call(&add).await.is_ok()).await;
-        cluster.settle().await;
+        cluster.converge().await;
 
         founder.machine.cut_power();
         founder.machine.disk().restore(&image);
         cluster.start(&founder);
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }
 
@@ -300,7 +300,7 @@ fn an_old_image_does_not_revive_a_deposed_leader() {
         assert!(deposed.machine.run(async move { this.read(&node, leadership).await }).await.is_err());
 
         world.network().heal();
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }
 
@@ -345,7 +345,7 @@ fn a_restarted_member_waits_while_a_silent_leader_could_count_its_answer() {
         leader.machine.cut_power();
         late.machine.cut_power();
         runtime::sleep(seconds(60)).await;
-        assert_eq!(cluster.referee.borrow().terms, 1);
+        assert_eq!(cluster.checker.borrow().terms, 1);
     });
 }
 
@@ -359,7 +359,7 @@ fn a_leader_does_not_count_an_answer_that_its_giver_may_have_forgotten() {
         network.lower_firewall(&leader.machine, &late.machine);
         assert!(proposal.await.unwrap().is_err(), "it was committed on two disks of five");
         network.heal();
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }
 
@@ -415,7 +415,7 @@ fn three_members_wait_for_a_silent_one_until_it_is_declared_destroyed() {
         cluster.commit(1).await;
         wipe(&destroyed);
         cluster.start(&destroyed);
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }
 
@@ -434,7 +434,7 @@ fn a_voter_that_stays_away_is_demoted_so_that_the_others_can_restart() {
             cluster.commit(1).await;
         }
         cluster.start(&away);
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }
 
@@ -451,7 +451,7 @@ fn a_demotion_does_not_make_one_wipe_fatal() {
         // One of two voters is left, which is no majority.
         wipe(&leader);
         cluster.start_all();
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }
 
@@ -466,6 +466,6 @@ fn a_failed_sync_stops_the_member() {
         assert!(matches!(*failing.failure.borrow(), Some(StartError::Stopped { .. })));
         failing.machine.crash();
         cluster.start(&failing);
-        cluster.settle().await;
+        cluster.converge().await;
     });
 }

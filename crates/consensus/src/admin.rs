@@ -9,40 +9,40 @@ use protocol::messages::members::{
 use protocol::{Addr, LogIndex, Refusal, Request};
 use rpc::Router;
 
-use crate::history::{DatedMembership, RaftId};
 use crate::member::Member;
-use crate::membership::{Ids, Membership, quorum};
-use crate::messages::{Destroyed, Survey};
-use crate::survey::Findings;
-use crate::{Leadership, Machine};
+use crate::membership::{MemberIds, Membership, quorum};
+use crate::messages::{DiskDestroyed, GetStatus};
+use crate::raft_types::{LoggedMembership, RaftId};
+use crate::status::MemberStatuses;
+use crate::{Leadership, StateMachine};
 
 /// Every member is sent every entry, so more would only slow the leader.
 pub const MAX_MEMBERS: usize = 9;
 
-pub fn add_routes<M: Machine>(member: &Arc<Member<M>>, router: &mut Router) {
+pub fn add_routes<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
     router.call(member, list).call(member, add).call(member, remove).call(member, forget);
 }
 
-pub async fn list<M: Machine>(
+pub async fn list<M: StateMachine>(
     member: Arc<Member<M>>,
     _: ListMembers,
 ) -> Result<Vec<members::Member>, Refusal> {
-    let (heard, membership) = newest_membership(&member).await?;
+    let (statuses, membership) = newest_membership(&member).await?;
     let describe = |(id, addr): (&RaftId, &Addr)| {
-        let standing = heard.of(*id);
-        let role = match standing {
-            Some(standing) if standing.leads => Role::Leader,
+        let status = statuses.of(*id);
+        let role = match status {
+            Some(status) if status.leads => Role::Leader,
             _ if membership.is_voter(*id) => Role::Voter,
             _ => Role::Learner,
         };
-        let condition = match standing {
-            Some(standing) if standing.is_disk_hung => Condition::DiskHung,
-            Some(standing) if standing.active => Condition::Up,
+        let condition = match status {
+            Some(status) if status.is_disk_hung => Condition::DiskHung,
+            Some(status) if status.active => Condition::Up,
             Some(_) => Condition::Waiting,
-            None if heard.is_gone(*id, addr) => Condition::DiskGone,
+            None if statuses.is_gone(*id, addr) => Condition::DiskGone,
             None => Condition::Unreachable,
         };
-        let last_index = standing.and_then(|standing| standing.last).map(|last| LogIndex(last.index));
+        let last_index = status.and_then(|status| status.last).map(|last| LogIndex(last.index));
         members::Member { addr: addr.clone(), role, condition, last_index }
     };
     let mut listed: Vec<_> = membership.members.iter().map(describe).collect();
@@ -50,23 +50,23 @@ pub async fn list<M: Machine>(
     Ok(listed)
 }
 
-async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) -> Result<(), Refusal> {
+async fn add<M: StateMachine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) -> Result<(), Refusal> {
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
-    let survey = || member.surveyor.pool.call(&addr, &Survey, member.peers.call_time());
+    let poll_statuses = || member.status_client.pool.call(&addr, &GetStatus, member.peers.call_timeout());
     // One that was started a moment ago turns callers away until its directory is ready.
-    let (mut found, deadline) = (survey().await, runtime::now() + AddMember::MAX_WAIT / 2);
+    let (mut found, deadline) = (poll_statuses().await, runtime::now() + AddMember::MAX_WAIT / 2);
     while found.is_err() && runtime::now() < deadline {
         runtime::sleep(member.config().heartbeat_interval).await;
-        found = survey().await;
+        found = poll_statuses().await;
     }
     let _changing = term.changing_membership.lock().await;
-    let current = settled_membership(&member)?;
+    let current = stable_membership(&member)?;
     if current.membership.id_at(&addr).is_some() {
         return Ok(());
     }
     let found = found
         .map_err(|error| Refusal::Unavailable(format!("{error}; start a coordinator at {addr} first")))?;
-    let objection = if found.addr != addr {
+    let reason = if found.addr != addr {
         format!("the coordinator at {addr} calls itself {}; use that address", found.addr)
     } else if found.cluster.is_some_and(|theirs| Some(&theirs) != member.cluster.get()) {
         format!("{addr} belongs to another cluster; empty its directory first")
@@ -77,21 +77,21 @@ async fn add<M: Machine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) 
         membership.members.insert(found.id, addr);
         return term.replace_membership(&current, membership).await;
     };
-    Err(Refusal::Invalid(objection))
+    Err(Refusal::Invalid(reason))
 }
 
-async fn remove<M: Machine>(
+async fn remove<M: StateMachine>(
     member: Arc<Member<M>>,
     RemoveMember { addr }: RemoveMember,
 ) -> Result<(), Refusal> {
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
-    let heard = member.survey().await;
+    let statuses = member.poll_statuses().await;
     let _changing = term.changing_membership.lock().await;
-    let mut current = settled_membership(&member)?;
+    let mut current = stable_membership(&member)?;
     let Some(id) = current.membership.id_at(&addr) else { return Ok(()) };
     let (voters, mut members) = (current.membership.voters(), current.membership.members.clone());
-    let staying = &voters - &Ids::from([id]);
-    if staying.iter().filter(|id| heard.of(**id).is_some_and(|standing| standing.active)).count()
+    let staying = &voters - &MemberIds::from([id]);
+    if staying.iter().filter(|id| statuses.of(**id).is_some_and(|status| status.active)).count()
         < quorum(&staying)
     {
         return Err(Refusal::Invalid(format!(
@@ -103,23 +103,23 @@ async fn remove<M: Machine>(
         return Err(member.not_leader());
     }
     if voters != staying {
-        let joint = Membership { electorates: vec![voters, staying.clone()], members: members.clone() };
+        let joint = Membership { voter_sets: vec![voters, staying.clone()], members: members.clone() };
         term.replace_membership(&current, joint).await?;
         current = member.peers.log.membership().ok_or(Refusal::InDoubt)?;
     }
     members.remove(&id);
-    term.replace_membership(&current, Membership { electorates: vec![staying], members }).await
+    term.replace_membership(&current, Membership { voter_sets: vec![staying], members }).await
 }
 
 /// The word is kept in memory, by the members that are running. Once they have a leader, it goes in the membership.
-async fn forget<M: Machine>(
+async fn forget<M: StateMachine>(
     member: Arc<Member<M>>,
     ForgetMember { addr, accept_loss }: ForgetMember,
 ) -> Result<(), Refusal> {
-    let (heard, membership) = newest_membership(&member).await?;
+    let (statuses, membership) = newest_membership(&member).await?;
     let unknown = || Refusal::Invalid(format!("{addr} is not a coordinator; see `tallyfs member list`"));
     let id = membership.id_at(&addr).ok_or_else(unknown)?;
-    if heard.of(id).is_some() {
+    if statuses.of(id).is_some() {
         return Err(Refusal::Invalid(format!(
             "{addr} is running and has its data; to take it out, use `tallyfs member remove`"
         )));
@@ -127,20 +127,24 @@ async fn forget<M: Machine>(
     if accept_loss {
         let mut gone = member.peers.gone.lock().clone();
         gone.insert(id);
-        check_write_off(&heard, &membership, &gone).map_err(Refusal::Invalid)?;
+        check_loss_can_be_accepted(&statuses, &membership, &gone).map_err(Refusal::Invalid)?;
     }
-    let (destroyed, limit) =
-        (Destroyed { member: id, written_off: accept_loss }, member.config().status_timeout);
+    let (destroyed, timeout) =
+        (DiskDestroyed { member: id, loss_accepted: accept_loss }, member.config().status_timeout);
     member.peers.forget(&destroyed);
-    let others = heard.0.keys().filter(|other| **other != member.options.addr);
-    join_all(others.map(|other| member.peers.control.call(other, &destroyed, limit))).await;
+    let others = statuses.0.keys().filter(|other| **other != member.options.addr);
+    join_all(others.map(|other| member.peers.control.call(other, &destroyed, timeout))).await;
     Ok(())
 }
 
 /// The survivors will rewrite history past their own logs, so nobody may be left who could know more of it.
-fn check_write_off(heard: &Findings, membership: &Membership, gone: &Ids) -> Result<(), String> {
-    let newest = membership.voters().into_iter().filter_map(|id| heard.of(id)?.last).max();
-    membership.members.iter().try_for_each(|(id, addr)| match heard.of(*id) {
+fn check_loss_can_be_accepted(
+    statuses: &MemberStatuses,
+    membership: &Membership,
+    gone: &MemberIds,
+) -> Result<(), String> {
+    let newest = membership.voters().into_iter().filter_map(|id| statuses.of(id)?.last).max();
+    membership.members.iter().try_for_each(|(id, addr)| match statuses.of(*id) {
         None if !gone.contains(id) => Err(format!("{addr} may still have its data; start it, or forget it first")),
         Some(learner) if learner.last > newest => Err(format!(
             "the learner at {addr} is ahead of every surviving voter; keep a copy of its directory, and empty it"
@@ -149,19 +153,22 @@ fn check_write_off(heard: &Findings, membership: &Membership, gone: &Ids) -> Res
     })
 }
 
-async fn newest_membership<M: Machine>(member: &Member<M>) -> Result<(Findings, Membership), Refusal> {
+async fn newest_membership<M: StateMachine>(
+    member: &Member<M>,
+) -> Result<(MemberStatuses, Membership), Refusal> {
     let cluster = *member.cluster.get().ok_or_else(|| member.not_leader())?;
-    let heard = member.survey().await;
-    let membership = heard.newest_membership(cluster).ok_or_else(|| member.not_leader())?.membership.clone();
-    Ok((heard, membership))
+    let statuses = member.poll_statuses().await;
+    let membership =
+        statuses.newest_membership(cluster).ok_or_else(|| member.not_leader())?.membership.clone();
+    Ok((statuses, membership))
 }
 
 /// The membership, unless the voters are in the middle of a change. The caller asks again when told `InDoubt`.
-fn settled_membership<M: Machine>(member: &Member<M>) -> Result<DatedMembership, Refusal> {
+fn stable_membership<M: StateMachine>(member: &Member<M>) -> Result<LoggedMembership, Refusal> {
     member
         .peers
         .log
         .membership()
-        .filter(|dated| dated.membership.electorates.len() == 1)
+        .filter(|logged| logged.membership.voter_sets.len() == 1)
         .ok_or(Refusal::InDoubt)
 }

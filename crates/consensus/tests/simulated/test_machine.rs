@@ -4,10 +4,10 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use protocol::LogIndex;
 use serde::{Deserialize, Serialize};
-use tallyfs_consensus::{BadPart, Machine, PartId};
+use tallyfs_consensus::{BadPart, PartId, StateMachine};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally {
+pub struct TestMachine {
     parts: OrdMap<PartId, Vec<u8>>,
     /// Derived, so that a missed `restored` shows.
     pub count: u64,
@@ -24,7 +24,7 @@ pub struct Put {
 const HISTORY: u8 = 0;
 const SLOT: u8 = 1;
 
-impl Tally {
+impl TestMachine {
     /// The nonces of the commands from position `from` on.
     pub fn history(&self, from: u64) -> impl Iterator<Item = u64> {
         let nonces = self.parts.range(PartId(HISTORY, from, 0)..PartId(SLOT, 0, 0));
@@ -32,7 +32,7 @@ impl Tally {
     }
 }
 
-impl Machine for Tally {
+impl StateMachine for TestMachine {
     type Command = Put;
     /// The command's position.
     type Outcome = u64;

@@ -59,7 +59,7 @@ impl RaftLogStorage<Types> for LogStore {
 
     /// Kept in memory only. A restarted member learns it again from the leader.
     async fn save_committed(&mut self, committed: Option<LogIdOf<Types>>) -> io::Result<()> {
-        self.0.answers.lock().committed = committed.map(|id| id.index);
+        self.0.quorum_replies.lock().committed = committed.map(|id| id.index);
         Ok(())
     }
 

@@ -10,37 +10,37 @@ use store::Store;
 use crate::server::Server;
 
 /// A disk that takes longer than this to finish its syncs leaves the coordinator to ask again.
-const SETTLE_TIME: Duration = Duration::from_secs(5);
+const QUIESCE_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) async fn fence(server: Arc<Server>, order: Fence) -> Result<FenceReply, Refusal> {
-    server.note(order.log_position);
+pub(crate) async fn handle_fence(server: Arc<Server>, order: Fence) -> Result<FenceReply, Refusal> {
+    server.note_log_position(order.log_position);
     if server.disk(order.replica.disk).is_ok_and(Store::is_stalled) {
         // The answer will be late, and the leader gives an accused server no lease until it has heard from it.
-        server.pulse.hurry();
+        server.heartbeat.send_now();
     }
     if order.replica.incarnation == server.incarnation {
-        from_memory(&server, &order).await
+        report_live_replica(&server, &order).await
     } else {
-        from_disk(&server, &order).await
+        report_restarted_replica(&server, &order).await
     }
 }
 
-async fn from_memory(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
-    let Some(held) = server.leases.fence(order.lease, order.log_position.index)? else {
+async fn report_live_replica(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
+    let Some(active) = server.leases.fence(order.lease, order.log_position.index)? else {
         runtime::cover("a lease is fenced before it was heard of");
         return Ok(FenceReply::Live { commit: Default::default(), chunks: Vec::new() });
     };
-    let fence_reply = runtime::timeout(SETTLE_TIME, held.replica.handle_fence(order.from)).await;
+    let fence_reply = runtime::timeout(QUIESCE_TIMEOUT, active.replica.handle_fence(order.from)).await;
     let fence_reply =
         fence_reply.map_err(|_| Refusal::Unavailable("the disk is still syncing".to_owned()))?;
     fence_reply.ok_or(Refusal::NoLease)
 }
 
-async fn from_disk(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
+async fn report_restarted_replica(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
     runtime::cover("a restarted witness testifies");
     let store = server.disk(order.replica.disk)?;
     // After lost history, even the process that had the replica is asked in this way (S19).
-    server.settle_lease(order.lease).await;
+    server.quiesce_lease(order.lease).await;
     let last = store.replicas_of(order.lease).iter().map(|replica| replica.handle.index).max();
     let (mut index, mut chunks) = (order.from, Vec::new());
     while Some(index) <= last {

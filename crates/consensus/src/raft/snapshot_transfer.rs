@@ -13,33 +13,33 @@ use protocol::wire::decode_message;
 use tokio::sync::{Mutex, mpsc};
 
 use super::Raft;
-use super::state::Source;
-use crate::Machine;
-use crate::history::{Mark, Vote};
-use crate::messages::{SnapshotEnd, SnapshotPiece};
-use crate::peers::{Lane, NoAnswer, Peers, Target};
-use crate::storage::{Draft, Part, Snapshots, pieces, slices};
+use super::apply::SnapshotSource;
+use crate::StateMachine;
+use crate::messages::{InstallSnapshotEnd, InstallSnapshotPiece};
+use crate::peers::{Channel, PeerError, Peers, Target};
+use crate::raft_types::{SnapshotMeta, Vote};
+use crate::storage::{LayerWriter, Part, Snapshots, pieces, slices};
 
 /// A piece may wait for a sync on a busy disk, and starting over is costly.
-const PIECE_TIME: Duration = Duration::from_secs(10);
-/// Loading the snapshot may take this long for each piece, beyond [`PIECE_TIME`].
-const LOAD_TIME_PER_PIECE: Duration = Duration::from_millis(30);
+const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Loading the snapshot may take this long for each piece, beyond [`PIECE_TIMEOUT`].
+const LOAD_TIMEOUT_PER_PIECE: Duration = Duration::from_millis(30);
 
 /// Gives the receiver's vote.
-pub async fn send<M: Machine>(
+pub async fn send<M: StateMachine>(
     peers: &Peers,
     target: &Target,
     vote: Vote,
-    mark: Mark,
+    meta: SnapshotMeta,
     machine: M,
-) -> Result<Vote, NoAnswer> {
+) -> Result<Vote, PeerError> {
     let (transfer, piece_bytes) = (runtime::random(), peers.config.piece_bytes);
     let piece = |number, bytes, continues| {
         peers.call_within(
             target,
-            Lane::Entries,
-            SnapshotPiece { transfer, number, bytes, continues },
-            PIECE_TIME,
+            Channel::Entries,
+            InstallSnapshotPiece { transfer, number, bytes, continues },
+            PIECE_TIMEOUT,
         )
     };
     // An absent member is tried again and again, so nothing is encoded until it has answered.
@@ -56,7 +56,7 @@ pub async fn send<M: Machine>(
     });
     let mut number = 1;
     while let Some(parts) =
-        to_send.recv().await.ok_or(NoAnswer::Withheld("the snapshot couldn't be encoded"))?
+        to_send.recv().await.ok_or(PeerError::Withheld("the snapshot couldn't be encoded"))?
     {
         let mut slices = slices(parts);
         while let Some(slice) = slices.next() {
@@ -64,13 +64,18 @@ pub async fn send<M: Machine>(
             number += 1;
         }
     }
-    let limit = PIECE_TIME + LOAD_TIME_PER_PIECE * number as u32;
+    let timeout = PIECE_TIMEOUT + LOAD_TIMEOUT_PER_PIECE * number as u32;
     peers
-        .call_within(target, Lane::Entries, SnapshotEnd { transfer, pieces: number, vote, mark }, limit)
+        .call_within(
+            target,
+            Channel::Entries,
+            InstallSnapshotEnd { transfer, pieces: number, vote, meta },
+            timeout,
+        )
         .await
 }
 
-pub struct Receiver<M> {
+pub struct SnapshotReceiver<M> {
     snapshots: Arc<Snapshots<M>>,
     incoming: Mutex<Option<Incoming>>,
 }
@@ -78,19 +83,19 @@ pub struct Receiver<M> {
 struct Incoming {
     transfer: u64,
     pieces: u64,
-    draft: Draft,
+    draft: LayerWriter,
     /// The slices so far of a list of parts that is too long for one message.
     partial: Vec<u8>,
 }
 
-impl<M: Machine> Receiver<M> {
+impl<M: StateMachine> SnapshotReceiver<M> {
     pub fn new(snapshots: Arc<Snapshots<M>>) -> Self {
         Self { snapshots, incoming: Mutex::default() }
     }
 
     pub async fn piece(
         &self,
-        SnapshotPiece { transfer, number, bytes, continues }: SnapshotPiece,
+        InstallSnapshotPiece { transfer, number, bytes, continues }: InstallSnapshotPiece,
     ) -> Result<(), Refusal> {
         let mut slot = self.incoming.lock().await;
         let Incoming { mut draft, mut partial, .. } = if number == 0 {
@@ -110,11 +115,11 @@ impl<M: Machine> Receiver<M> {
         Ok(())
     }
 
-    pub async fn end(&self, raft: &Raft<M>, end: SnapshotEnd) -> Result<Vote, Refusal> {
+    pub async fn end(&self, raft: &Raft<M>, end: InstallSnapshotEnd) -> Result<Vote, Refusal> {
         let draft = take(&mut *self.incoming.lock().await, end.transfer, end.pieces)?.draft;
         let layer = draft.finish().await.map_err(disk_failed)?;
         runtime::cover("a coordinator receives a snapshot");
-        let snapshot = Snapshot { meta: end.mark.into(), snapshot: Source::Received(layer) };
+        let snapshot = Snapshot { meta: end.meta.into(), snapshot: SnapshotSource::Received(layer) };
         let installed = raft.install_full_snapshot(end.vote.into(), snapshot).await;
         Ok(installed.map_err(|_| Refusal::InDoubt)?.vote.into())
     }

@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 
 use super::{journal_entries, read_segments};
 use crate::health::is_out_of_space;
-use crate::receive::discard;
+use crate::receive::remove_leftover;
 use crate::store::Shared;
 
 /// Each try reads the whole journal.
@@ -45,7 +45,7 @@ impl Shared {
         let mut segments = read_segments(&self.dir);
         while let Some((path, segment)) = segments.try_next().await? {
             if journal_entries(&segment).next().is_none() {
-                discard(&path).await;
+                remove_leftover(&path).await;
             }
         }
         Ok(())
@@ -56,7 +56,7 @@ impl Shared {
     pub async fn withhold_unreplayed(&self) -> io::Result<()> {
         for (handle, ranges) in self.journaled_ranges().await? {
             let mut table = self.table.lock();
-            if table.get(handle).is_some_and(|replica| replica.named == handle.lease.version) {
+            if table.get(handle).is_some_and(|replica| replica.name_version == handle.lease.version) {
                 table.update(handle, |replica| {
                     replica.unreplayed_from = ranges.iter().map(|range| range.start as u32).min();
                     replica.length =
@@ -84,7 +84,7 @@ impl Shared {
         self.check_identity().await?;
         self.table.lock().note_replayed();
         self.mark_incomplete().await?;
-        self.look_into_holes().await?;
+        self.verify_holes().await?;
         self.journal.state.lock().is_replay_postponed = false;
         Ok(())
     }

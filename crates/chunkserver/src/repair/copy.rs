@@ -12,15 +12,15 @@ use protocol::{ChunkDigest, Holder, Refusal};
 use runtime::Instant;
 use store::{Incoming, StoreError};
 
-use super::{Maintenance, adopt_in_turn};
+use super::{RepairState, adopt_locked};
 use crate::server::Server;
 
-const FETCH_TIME: Duration = Duration::from_secs(3);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// A copy that hasn't begun by now is dropped, since the leader has stopped waiting for it and ordered another.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 /// On a disk that is taking appends, a copy is synced in slices of this much of its time.
-const SLICE_TIME: Duration = Duration::from_millis(10);
-const LEAST_SLICE_BYTES: usize = 256 << 10;
+const SYNC_INTERVAL: Duration = Duration::from_millis(10);
+const SLICE_BYTES_MIN: usize = 256 << 10;
 
 pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), Refusal> {
     let Fetch { disk, handle, position, length } = request;
@@ -37,9 +37,9 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
     let store = server.disk(chunk.disk)?;
     let deadline = began + QUEUE_TIMEOUT + order.pace.delay();
     let busy = |_| Refusal::Unavailable("the server is busy with earlier copies".to_owned());
-    let turn = server.maintenance.claims.turn(chunk.disk, chunk.handle);
-    let turn = runtime::timeout_at(deadline, turn).await.map_err(busy)?;
-    match adopt_in_turn(server, chunk, &turn).await {
+    let guard = server.repair.chunk_locks.lock(chunk.disk, chunk.handle);
+    let guard = runtime::timeout_at(deadline, guard).await.map_err(busy)?;
+    match adopt_locked(server, chunk, &guard).await {
         Ok(true) => {
             runtime::cover("a copy's target had the chunk already");
             return Ok(());
@@ -48,18 +48,18 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
         Ok(false) | Err(Refusal::DiskFailed(_)) => {}
         Err(refusal) => return Err(refusal),
     }
-    let Maintenance { paced_copy_slots, urgent_copy_slots, .. } = &server.maintenance;
+    let RepairState { paced_copy_slots, urgent_copy_slots, .. } = &server.repair;
     let slots = if order.pace == Pace::UNTHROTTLED { urgent_copy_slots } else { paced_copy_slots };
     let _slot =
         runtime::timeout_at(deadline, slots.acquire()).await.map_err(busy)?.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
-    let mut gatherer = Gatherer::new(server, order);
+    let mut fetcher = FrameFetcher::new(server, order);
     while incoming.written_bytes() < chunk.digest.length as usize {
-        let frames = gatherer.next_frames().await?;
+        let frames = fetcher.next_frames().await?;
         // Neither pace can stand in for the other. A budget sets a rate for a long repair, from latencies that are
         // a second old. The copies after a failover are over sooner than that, so only the disk can time them.
         match order.pace {
-            Pace::SpreadOver(time) => trickle(&mut incoming, frames, chunk.digest, began, time).await?,
+            Pace::SpreadOver(time) => write_paced(&mut incoming, frames, chunk.digest, began, time).await?,
             Pace::YieldFor(time) => incoming.write_between_appends(frames, began + time).await?,
         }
     }
@@ -67,7 +67,7 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
 }
 
 /// Writes each byte no sooner than it is due, if the whole chunk is to take `spread_over`.
-async fn trickle(
+async fn write_paced(
     incoming: &mut Incoming,
     mut frames: Bytes,
     whole: ChunkDigest,
@@ -75,7 +75,7 @@ async fn trickle(
     spread_over: Duration,
 ) -> Result<(), StoreError> {
     let length = whole.length as usize;
-    let is_sliced = !spread_over.is_zero() && incoming.is_in_the_way();
+    let is_sliced = !spread_over.is_zero() && incoming.competes_with_appends();
     let slice_bytes = if is_sliced { slice_bytes(length, spread_over) } else { length };
     while !frames.is_empty() {
         let share_done = incoming.written_bytes() as f64 / length as f64;
@@ -91,12 +91,12 @@ async fn trickle(
 /// An append waits for whatever flush is under way, however low the copy's average rate. So a tighter budget has
 /// to mean smaller flushes, and not just fewer.
 fn slice_bytes(length: usize, spread_over: Duration) -> usize {
-    ((length as f64 * SLICE_TIME.div_duration_f64(spread_over)) as usize).max(LEAST_SLICE_BYTES)
+    ((length as f64 * SYNC_INTERVAL.div_duration_f64(spread_over)) as usize).max(SLICE_BYTES_MIN)
 }
 
 /// Takes each frame from whichever source has it whole, so a chunk survives rot in every one of its replicas,
 /// as long as that is in different places.
-struct Gatherer<'a> {
+struct FrameFetcher<'a> {
     server: &'a Server,
     chunk: &'a Adopt,
     sources: &'a [Holder],
@@ -106,7 +106,7 @@ struct Gatherer<'a> {
     unverified: BytesMut,
 }
 
-impl<'a> Gatherer<'a> {
+impl<'a> FrameFetcher<'a> {
     fn new(server: &'a Server, order: &'a MakeCopy) -> Self {
         let (verified, unverified) = (ChunkDigest::default(), BytesMut::new());
         Self { server, chunk: &order.adopt, sources: &order.sources, current: 0, verified, unverified }
@@ -131,13 +131,13 @@ impl<'a> Gatherer<'a> {
 
     async fn next_frames_from(&mut self, source: &Holder) -> Result<Bytes, String> {
         let (disk, handle, start) = (source.disk, self.chunk.handle, self.verified.length);
-        let connection = self.server.maintenance.sources.get(&source.addr);
+        let connection = self.server.repair.sources.get(&source.addr);
         loop {
             let position = start + self.unverified.len() as u32;
             let length = (self.chunk.digest.length - position).min(self.server.config.copy_piece_bytes);
             let fetch = Fetch { disk, handle, position, length };
             let ((), piece) =
-                connection.transfer(&fetch, &[], FETCH_TIME).await.map_err(|it| it.to_string())?;
+                connection.transfer(&fetch, &[], FETCH_TIMEOUT).await.map_err(|it| it.to_string())?;
             if piece.is_empty() || piece.len() > length as usize {
                 return Err(BadFrame::Incomplete.to_string());
             }

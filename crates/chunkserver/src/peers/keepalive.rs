@@ -11,9 +11,9 @@ use tokio::sync::Notify;
 use crate::replica::Replica;
 
 /// A lull begins when no lease has needed a peer for this many keepalive intervals.
-const LULL_INTERVALS: u32 = 10;
+const IDLE_INTERVALS: u32 = 10;
 /// In a lull, keepalives are this many times as far apart.
-const LULL_SLOWDOWN: u32 = 50;
+const IDLE_SLOWDOWN: u32 = 50;
 
 /// A busy peer is asked this many times as often. Each record keeps it busy for one of those keepalives, so they
 /// never outnumber the records.
@@ -21,22 +21,22 @@ const BUSY_FACTOR: u32 = 4;
 
 /// When a lease has a peer watched closely.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Vigil {
+pub(crate) enum KeepaliveMode {
     WhileInUse,
     /// An append to a silent primary is seen by nobody, so one secondary can't wait for that.
     Always,
 }
 
-pub(super) struct Cadence {
+pub(super) struct KeepaliveSchedule {
     pub interval: Duration,
     last_needed: Mutex<Instant>,
     needed_again: Notify,
     busy_until: Mutex<Instant>,
-    /// Each [`Vigil::Always`] holds a clone.
+    /// Each [`KeepaliveMode::Always`] holds a clone.
     always_needed: Arc<()>,
 }
 
-impl Cadence {
+impl KeepaliveSchedule {
     pub fn new(interval: Duration) -> Self {
         Self {
             interval,
@@ -53,11 +53,12 @@ impl Cadence {
         if self.is_busy() {
             return runtime::sleep(self.interval / BUSY_FACTOR).await;
         }
-        if Arc::strong_count(&self.always_needed) > 1 || self.last_needed.lock().elapsed() < self.lull() {
+        if Arc::strong_count(&self.always_needed) > 1 || self.last_needed.lock().elapsed() < self.idle_delay()
+        {
             return runtime::sleep(self.interval).await;
         }
         runtime::cover("keepalives slow down for an unused lease");
-        let _ = runtime::timeout(self.interval * LULL_SLOWDOWN, self.needed_again.notified()).await;
+        let _ = runtime::timeout(self.interval * IDLE_SLOWDOWN, self.needed_again.notified()).await;
     }
 
     pub fn is_busy(&self) -> bool {
@@ -66,31 +67,32 @@ impl Cadence {
 
     fn note_records(&self, records: u32) {
         let (now, mut busy_until) = (runtime::now(), self.busy_until.lock());
-        *busy_until = (now + self.lull()).min(now.max(*busy_until) + self.interval / BUSY_FACTOR * records);
+        *busy_until =
+            (now + self.idle_delay()).min(now.max(*busy_until) + self.interval / BUSY_FACTOR * records);
     }
 
     pub fn note_need(&self) {
         let now = runtime::now();
-        if now - std::mem::replace(&mut *self.last_needed.lock(), now) >= self.lull() {
+        if now - std::mem::replace(&mut *self.last_needed.lock(), now) >= self.idle_delay() {
             self.needed_again.notify_one();
         }
     }
 
     /// Keeps up with how much one lease is used, until this is dropped.
-    pub async fn follow(&self, replica: &Replica, vigil: Vigil) -> Infallible {
-        let _held = (vigil == Vigil::Always).then(|| self.always_needed.clone());
+    pub async fn track_lease(&self, replica: &Replica, mode: KeepaliveMode) -> Infallible {
+        let _held = (mode == KeepaliveMode::Always).then(|| self.always_needed.clone());
         loop {
             let (used, (index, before)) = (replica.next_sync(), replica.open_chunk());
             self.note_need();
-            runtime::sleep(self.lull() / 2).await;
+            runtime::sleep(self.idle_delay() / 2).await;
             let (later_index, after) = replica.open_chunk();
-            let plenty = BUSY_FACTOR * LULL_INTERVALS;
+            let plenty = BUSY_FACTOR * IDLE_INTERVALS;
             self.note_records(if later_index > index { plenty } else { after.records - before.records });
             used.await;
         }
     }
 
-    fn lull(&self) -> Duration {
-        self.interval * LULL_INTERVALS
+    fn idle_delay(&self) -> Duration {
+        self.interval * IDLE_INTERVALS
     }
 }

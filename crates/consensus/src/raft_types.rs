@@ -81,14 +81,14 @@ impl Entry {
 
 /// A membership, and the entry that brought it in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DatedMembership {
+pub struct LoggedMembership {
     pub since: EntryId,
     pub membership: Membership,
 }
 
 /// How much of the log a machine has applied.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct SnapshotMeta {
     pub last: Option<EntryId>,
-    pub membership: Option<DatedMembership>,
+    pub membership: Option<LoggedMembership>,
 }

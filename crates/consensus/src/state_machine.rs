@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 
 /// A deterministic state machine. Cloning it must be cheap: a snapshot is written from a copy-on-write clone.
-pub trait Machine: Default + Clone + Send + Sync + 'static {
+pub trait StateMachine: Default + Clone + Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send;
     type Outcome: Send + Sync + 'static;
 

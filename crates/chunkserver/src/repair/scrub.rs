@@ -8,11 +8,11 @@ use protocol::messages::commands::{Scrub, Scrubbed};
 use crate::server::Server;
 
 /// Opening a file costs about as much as reading this many bytes of it.
-const LEAST_BYTES_PER_REPLICA: u32 = 64 << 10;
+const BYTES_PER_REPLICA_MIN: u32 = 64 << 10;
 
 pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusal> {
     let store = server.disk(order.disk)?;
-    let scrubbed_to = server.maintenance.scrubbed_to.lock().entry(order.disk).or_default().clone();
+    let scrubbed_to = server.repair.scrubbed_to.lock().entry(order.disk).or_default().clone();
     let Ok(mut last) = scrubbed_to.try_lock() else {
         return Err(Refusal::Unavailable("an earlier scrub of this disk is still under way".to_owned()));
     };
@@ -33,7 +33,7 @@ pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusa
         let replica = &replicas[nth];
         // Open replicas too, since a quiet file's stays open for minutes. Whatever goes wrong, the store notes it.
         let _ = store.verify(replica.handle).await;
-        scrubbed.bytes += u64::from(replica.length.max(LEAST_BYTES_PER_REPLICA));
+        scrubbed.bytes += u64::from(replica.length.max(BYTES_PER_REPLICA_MIN));
         *last = Some(replica.handle);
         scrubbed.finished_pass |= nth + 1 == replicas.len();
         if scrubbed.bytes >= order.bytes {

@@ -27,13 +27,13 @@ pub(crate) struct Replica {
     /// The version that it is sure to have after a power cut.
     pub version: Version,
     /// The version in its file's name, which is ahead until the directory has been synced.
-    pub named: Version,
+    pub name_version: Version,
     /// The file may be longer, but bytes that are unsynced, or whose sync failed, count for nothing (S6).
     pub length: u32,
     pub open: bool,
     /// This process synced it, or has since emptied the page cache of it. Otherwise the cache may show bytes
     /// that an earlier process wrote, and that the disk never got.
-    pub trusted: bool,
+    pub is_cache_trusted: bool,
     /// From here on its bytes may be only in the journal, which the disk has had no room to replay.
     pub unreplayed_from: Option<u32>,
     /// A bad sector may have kept a replay from restoring all that was acknowledged.
@@ -77,7 +77,7 @@ struct OpenFile {
 }
 
 #[derive(Default)]
-pub(crate) struct Table {
+pub(crate) struct ReplicaTable {
     replicas: BTreeMap<Handle, Replica>,
     damaged: BTreeMap<Handle, Damage>,
     files: BTreeMap<Handle, OpenFile>,
@@ -85,7 +85,7 @@ pub(crate) struct Table {
     last_serial: u64,
 }
 
-impl Table {
+impl ReplicaTable {
     pub fn get(&self, handle: Handle) -> Option<Replica> {
         self.replicas.get(&handle).copied()
     }
@@ -98,10 +98,10 @@ impl Table {
         let replica = Replica {
             serial,
             version,
-            named: version,
+            name_version: version,
             length,
             open: false,
-            trusted: true,
+            is_cache_trusted: true,
             unreplayed_from: None,
             incomplete: false,
         };
@@ -121,7 +121,8 @@ impl Table {
 
     /// Returns whether the replica is here, and still at its lease's version.
     pub fn mark_incomplete(&mut self, handle: Handle) -> bool {
-        let replica = self.replicas.get_mut(&handle).filter(|replica| replica.named == handle.lease.version);
+        let replica =
+            self.replicas.get_mut(&handle).filter(|replica| replica.name_version == handle.lease.version);
         replica.map(|replica| replica.incomplete = true).is_some()
     }
 

@@ -14,7 +14,7 @@ use runtime::disk::{self, Mode};
 use super::format::is_cut_short;
 use super::{Journal, journal_entries};
 use crate::StoreError;
-use crate::health::{is_out_of_space, is_shortage};
+use crate::health::{is_out_of_space, is_resource_exhaustion};
 use crate::sectors::{Readable, read_until_error};
 use crate::store::Shared;
 
@@ -57,7 +57,9 @@ impl Shared {
             for entry in entries {
                 match file.write_at(entry.0.into(), vec![entry.1.clone()]).await {
                     Ok(()) => end = end.max(end_of(entry)),
-                    Err(error) if is_out_of_space(&error) || is_shortage(&error) => return Err(error),
+                    Err(error) if is_out_of_space(&error) || is_resource_exhaustion(&error) => {
+                        return Err(error);
+                    }
                     // To write part of a page, the kernel has to read the rest.
                     Err(error) if end_of(entry) > verified => unreadable = Some(self.describe(&error)),
                     Err(_) => {}
@@ -90,7 +92,7 @@ impl Shared {
                 of_replica.push((entry.position, bytes.slice_ref(entry.bytes)));
             }
             match error.filter(|_| is_cut_short(&bytes)) {
-                Some(error) if is_shortage(&error) => return Err(error),
+                Some(error) if is_resource_exhaustion(&error) => return Err(error),
                 Some(error) => kept.error = Some(self.describe(&error)),
                 None => {}
             }

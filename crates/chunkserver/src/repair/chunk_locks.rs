@@ -1,0 +1,77 @@
+//! Keeps an order to discard a replica from undoing a later order to hold it (S20).
+//!
+//! Orders can be delayed for any time, and come from leaders long deposed. So they are put in order here, by
+//! the decisions that they cite, and not by when they arrive.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use protocol::{DiskId, Handle, LogIndex};
+use tokio::sync::Notify;
+
+type Replica = (DiskId, Handle);
+
+pub struct ChunkLocks {
+    state: Mutex<State>,
+    unlocked: Notify,
+    adopts_max: usize,
+}
+
+#[derive(Default)]
+struct State {
+    /// The newest decision under which each replica was asked for.
+    adopted_at: BTreeMap<Replica, LogIndex>,
+    /// The newest claim that has been forgotten. Any replica may have been its subject.
+    forgotten: LogIndex,
+    locked: BTreeSet<Replica>,
+}
+
+impl ChunkLocks {
+    pub fn new(adopts_max: usize) -> Self {
+        Self { state: Mutex::default(), unlocked: Notify::new(), adopts_max }
+    }
+
+    /// Waits until no other order is at work on this replica.
+    pub async fn lock(&self, disk: DiskId, handle: Handle) -> ChunkGuard<'_> {
+        loop {
+            let unlocked = self.unlocked.notified();
+            if self.state.lock().locked.insert((disk, handle)) {
+                return ChunkGuard { chunk_locks: self, replica: (disk, handle) };
+            }
+            unlocked.await;
+        }
+    }
+}
+
+/// The sole right to change one replica.
+pub struct ChunkGuard<'a> {
+    chunk_locks: &'a ChunkLocks,
+    replica: Replica,
+}
+
+impl ChunkGuard<'_> {
+    /// Notes that a leader which knew of everything up to `index` may come to count on this replica.
+    pub fn note_adopt(&self, index: LogIndex) {
+        let mut state = self.chunk_locks.state.lock();
+        if state.adopted_at.len() >= self.chunk_locks.adopts_max {
+            let newest = std::mem::take(&mut state.adopted_at).into_values().max();
+            state.forgotten = state.forgotten.max(newest.unwrap_or_default());
+        }
+        let adopted_at = state.adopted_at.entry(self.replica).or_default();
+        *adopted_at = index.max(*adopted_at);
+    }
+
+    /// An older claim is no obstacle: the catalog turns down what comes of it.
+    pub fn may_discard(&self, index: LogIndex) -> bool {
+        let state = self.chunk_locks.state.lock();
+        index > state.forgotten
+            && state.adopted_at.get(&self.replica).is_none_or(|adopted_at| index > *adopted_at)
+    }
+}
+
+impl Drop for ChunkGuard<'_> {
+    fn drop(&mut self) {
+        self.chunk_locks.state.lock().locked.remove(&self.replica);
+        self.chunk_locks.unlocked.notify_waiters();
+    }
+}

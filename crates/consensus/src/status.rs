@@ -1,0 +1,54 @@
+//! Asking every address where it stands.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::{Addr, ClusterId};
+use rpc::{Identity, Pool};
+
+use crate::messages::{GetStatus, MemberStatus};
+use crate::raft_types::{LoggedMembership, RaftId};
+
+/// Its connections name no cluster, so that a node of the wrong one can be told from one that is down.
+pub struct StatusClient {
+    pub pool: Pool,
+    timeout: Duration,
+}
+
+/// The answers to one survey.
+#[derive(Clone, Debug, Default)]
+pub struct MemberStatuses(pub BTreeMap<Addr, MemberStatus>);
+
+impl StatusClient {
+    pub fn new(identity: &Identity, timeout: Duration) -> Self {
+        Self { pool: Pool::new(Identity::default().with(identity.credentials()).to_coordinators()), timeout }
+    }
+
+    pub async fn ask(&self, addrs: BTreeSet<Addr>) -> MemberStatuses {
+        let asking = addrs.into_iter().map(async |addr| {
+            let status = self.pool.call(&addr, &GetStatus, self.timeout).await.ok()?;
+            Some((addr, status))
+        });
+        MemberStatuses(join_all(asking).await.into_iter().flatten().collect())
+    }
+}
+
+impl MemberStatuses {
+    pub fn of(&self, member: RaftId) -> Option<&MemberStatus> {
+        self.0.values().find(|status| status.id == member)
+    }
+
+    /// Whether something other than `member` answered at its address.
+    pub fn is_gone(&self, member: RaftId, addr: &Addr) -> bool {
+        self.0.get(addr).is_some_and(|status| status.id != member)
+    }
+
+    pub fn within(&self, cluster: ClusterId) -> impl Iterator<Item = &MemberStatus> {
+        self.0.values().filter(move |status| status.cluster == Some(cluster))
+    }
+
+    pub fn newest_membership(&self, cluster: ClusterId) -> Option<&LoggedMembership> {
+        self.within(cluster).filter_map(|status| status.membership.as_ref()).max_by_key(|logged| logged.since)
+    }
+}
