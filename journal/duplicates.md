@@ -15,7 +15,7 @@ so seeing record 7 proves that 5 is in the file. It doesn't prove that 5 will *s
 provisional chunk, between 6 and 7, and the next lease holds 5, 6 and 7 again. The mark drops 5 and 6. If that chunk is then
 sealed again, shorter (S13), the split before never sees them either, and two acknowledged records reach nobody.
 
-**A range and a mark**, which is what was built (`client/src/read/duplicates.rs`). The range is what this reader passed
+**A range and a mark**, which is what was built (`client/src/read/dedup/filter.rs`). The range is what this reader passed
 itself. The mark covers the records before it, and is raised only by a look-back over chunks that can't shrink, or by
 delivering. Putting the single mark back fails two tests in `client/src/read/tests.rs`.
 
@@ -74,7 +74,7 @@ The check's own script, under the same fault, found 57 and 18 repeats in two run
 
 A cursor was at first only an offset. An independent check sealed a lease on one server, wiped that server, and restarted a tail every
 3 s: 82 repeats in a 30 s run. In two earlier runs, 28 of 79 first copies had dropped out at the second seal, and 51 were still in the file.
-Those are two faults, and a cursor now has a field for each (`client/src/read/{cursor,doubts}.rs`).
+Those are two faults, and a cursor now has a field for each (`client/src/read/cursor.rs` and `dedup/provisional.rs`).
 
 - **Where its readers began.** A record read from an open lease can't drop out, but its chunk can turn provisional later, and the reader
   couldn't have known. A look-back now trusts everything from that origin on, since it was delivered.

@@ -132,7 +132,7 @@ Each is at least as strict as what it replaced.
 | Change | Verdict | How we know |
 |---|---|---|
 | `read_once` (76cfa48) | Stricter | All that it excuses was excused before. With every reader made to allow repeats, it failed 10 seeds of 1,989. With its old excuse put back, those 10 passed |
-| Two scripted reads that now expect `Unsettled`, not a repeat (76cfa48) | Stricter | Both fail under that plant. The old behaviour is still tested, behind `allow_repeats` |
+| Two scripted reads that now expect `Unfinalized`, not a repeat (76cfa48) | Stricter | Both fail under that plant. The old behaviour is still tested, behind `allow_repeats` |
 | `same_bytes` (d6cb618) | Stricter | By reading: the replicas that it judges always include the one that it judged before |
 | `length_on` parses the identity file (7cc9a59) | As strict | By reading: rot reaches only the first of the two copies, and where no disk matches, its one caller judges them all |
 | `a_disk_that_lost_some_replicas…` (4bfde88) | As it first was | The file is the same, byte for byte, as before cf362a3 |

@@ -11,8 +11,8 @@ use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Re
 use protocol::{Access, Addr, FilePath, Lease, Nonce, Request, Token};
 use rpc::{CallError, Credentials, Identity, Pool};
 
-use crate::append::Outlets;
-use crate::read::Reputations;
+use crate::append::FileSenders;
+use crate::read::ReplicaSelector;
 use crate::{Config, Error};
 
 /// A connection to one cluster. Clones share everything, and separate clients nothing.
@@ -34,9 +34,9 @@ pub(crate) struct Shared {
     pub floods: Pool,
     pub reads: Pool,
     /// Tails and pings, which must not wait behind bulk data.
-    pub probes: Pool,
-    pub outlets: Outlets,
-    pub reputations: Reputations,
+    pub control: Pool,
+    pub senders: FileSenders,
+    pub replica_selector: ReplicaSelector,
 }
 
 impl Client {
@@ -95,9 +95,9 @@ impl Client {
             appends: Pool::new(identity.clone()),
             floods: Pool::new(identity.clone()),
             reads: Pool::new(identity.clone()),
-            probes: Pool::new(identity),
-            outlets: Outlets::default(),
-            reputations: Reputations::default(),
+            control: Pool::new(identity),
+            senders: FileSenders::default(),
+            replica_selector: ReplicaSelector::default(),
         };
         Self { shared: Arc::new(shared) }
     }
@@ -174,10 +174,10 @@ impl Client {
         &self,
         addr: &Addr,
         request: &R,
-        limit: Duration,
+        timeout: Duration,
     ) -> Result<R::Reply, Error> {
         self.prepare(request.access(), self.config().timeout).await?;
-        Ok(self.shared.probes.call(addr, request, limit).await?)
+        Ok(self.shared.control.call(addr, request, timeout).await?)
     }
 
     pub(crate) async fn call_within<R: Request>(
@@ -209,12 +209,12 @@ impl Client {
     }
 
     /// Whether a lease's primary answers a ping. If it doesn't, the coordinator is told.
-    pub(crate) async fn check_primary(&self, lease: &Lease, limit: Duration) -> bool {
+    pub(crate) async fn check_primary(&self, lease: &Lease, timeout: Duration) -> bool {
         let primary = lease.primary();
-        let answers = self.call_server(&primary.addr, &Ping, limit).await == Ok(primary.incarnation);
+        let answers = self.call_server(&primary.addr, &Ping, timeout).await == Ok(primary.incarnation);
         if !answers {
             runtime::cover("a client can't reach a primary");
-            let _ = self.call_within(&CannotReach { lease: lease.id }, limit).await;
+            let _ = self.call_within(&CannotReach { lease: lease.id }, timeout).await;
         }
         answers
     }

@@ -58,7 +58,7 @@ pub enum Error {
         "can't tell yet whether the next record is a repeat: its first copy may be near offset {offset}, where a \
          failover hasn't settled; try again, see `tallyfs status`, or read with `cat --allow-repeats`"
     )]
-    Unsettled { offset: Offset },
+    Unfinalized { offset: Offset },
     #[error("the frame at offset {offset} is damaged on every replica; run `tallyfs fsck`")]
     Damaged { offset: Offset },
 
@@ -87,7 +87,7 @@ impl Error {
             Self::Full
             | Self::Unavailable(_)
             | Self::Unsealed { .. }
-            | Self::Unsettled { .. }
+            | Self::Unfinalized { .. }
             | Self::Damaged { .. } => ErrorKind::Unhealthy,
             Self::Unreachable(_) => ErrorKind::Unreachable,
             Self::Unknown(_) => ErrorKind::Unknown,

@@ -63,20 +63,20 @@ mod client;
 mod config;
 mod error;
 mod lines;
-mod locate;
+mod locations;
 mod read;
 
 pub use append::{Ack, AppendOptions, Appender};
 pub use bytes::Bytes;
 pub use client::Client;
+pub use config::Config;
 pub use error::{AppendError, Error, ErrorKind};
 pub use lines::{Line, LineSplitter};
-pub use locate::{ChunkState, Location};
+pub use locations::{ChunkState, Location};
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, Token, WriterId};
 pub use rpc::Credentials;
-// For the model checker, which runs the real filter.
-pub use config::Config;
+// For the model checker and the fuzzer, which run the real filter.
 #[doc(hidden)]
-pub use read::duplicates;
+pub use read::dedup::filter as duplicate_filter;
 pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, Split, Start};

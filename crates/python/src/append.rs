@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView, PyString};
 
 use crate::errors::{raise, raise_outcome, seconds};
-use crate::process::{Home, Owned, lock};
+use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::session::Session;
 
 /// One writer of one file. Threads may share it. After a fork, the child's copy is a new writer.
@@ -24,7 +24,7 @@ pub struct Appender {
     writer: Mutex<Option<Writer>>,
 }
 
-type Writer = Owned<Arc<client::Appender>>;
+type Writer = ProcessLocal<Arc<client::Appender>>;
 
 impl Appender {
     pub fn open(
@@ -36,18 +36,18 @@ impl Appender {
         let writer =
             session.get().run(py, async |client| client.appender_with(&path, options.clone()).await)?;
         let file = writer.file();
-        let writer = Mutex::new(Some(Owned::new(Home::current(py)?, Arc::new(writer))));
+        let writer = Mutex::new(Some(ProcessLocal::new(ProcessRuntime::current(py)?, Arc::new(writer))));
         Ok(Self { session, path, file, options: AppendOptions { create: false, ..options }, writer })
     }
 
     /// This process's writer, if it has one.
-    fn existing(&self) -> Option<(Home, Arc<client::Appender>)> {
+    fn existing(&self) -> Option<(ProcessRuntime, Arc<client::Appender>)> {
         let writer = lock(&self.writer);
-        writer.as_ref().and_then(|writer| Some((writer.home, writer.get()?.clone())))
+        writer.as_ref().and_then(|writer| Some((writer.runtime, writer.get()?.clone())))
     }
 
     /// A child that went on with its parent's writer would reuse its sequence numbers (S8).
-    fn writer(&self, py: Python<'_>) -> PyResult<(Home, Arc<client::Appender>)> {
+    fn writer(&self, py: Python<'_>) -> PyResult<(ProcessRuntime, Arc<client::Appender>)> {
         loop {
             if let Some(existing) = self.existing() {
                 return Ok(existing);
@@ -61,7 +61,7 @@ impl Appender {
             if fresh.file() != self.file {
                 return Err(raise(Error::Removed));
             }
-            let fresh = Owned::new(Home::current(py)?, Arc::new(fresh));
+            let fresh = ProcessLocal::new(ProcessRuntime::current(py)?, Arc::new(fresh));
             // Another thread may have got there first.
             if let Some(inherited) = lock(&self.writer).as_mut().filter(|writer| writer.get().is_none()) {
                 *inherited = fresh;
@@ -75,24 +75,24 @@ impl Appender {
     /// Queues a record, waiting only for room. If this raises, the record was not queued.
     fn append(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<Ack> {
         let data = payload(data)?;
-        let (home, writer) = self.writer(py)?;
-        let ack = home.wait(py, writer.append(data))?.map_err(raise)?;
-        Ok(Ack(Owned::new(home, Mutex::new(Progress::Waiting(ack)))))
+        let (runtime, writer) = self.writer(py)?;
+        let ack = runtime.wait(py, writer.append(data))?.map_err(raise)?;
+        Ok(Ack(ProcessLocal::new(runtime, Mutex::new(AckState::Waiting(ack)))))
     }
 
     /// Waits for every record queued so far, and raises if any since the last flush has failed.
     fn flush(&self, py: Python<'_>) -> PyResult<()> {
-        let Some((home, writer)) = self.existing() else { return Ok(()) };
-        home.wait(py, writer.flush())?.map_err(raise_outcome)
+        let Some((runtime, writer)) = self.existing() else { return Ok(()) };
+        runtime.wait(py, writer.flush())?.map_err(raise_outcome)
     }
 
     /// Takes no more records, and flushes.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let closed = lock(&self.writer).take();
-        let Some((owned, writer)) = closed.as_ref().and_then(|owned| Some((owned, owned.get()?))) else {
+        let Some((local, writer)) = closed.as_ref().and_then(|local| Some((local, local.get()?))) else {
             return Ok(());
         };
-        owned.home.wait(py, writer.flush())?.map_err(raise_outcome)
+        local.runtime.wait(py, writer.flush())?.map_err(raise_outcome)
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {
@@ -130,21 +130,21 @@ fn payload(data: &Bound<'_, PyAny>) -> PyResult<Bytes> {
 
 /// What becomes of one record. Dropping it doesn't stop the append.
 #[pyclass(frozen, module = "tallyfs")]
-pub struct Ack(Owned<Mutex<Progress>>);
+pub struct Ack(ProcessLocal<Mutex<AckState>>);
 
-enum Progress {
+enum AckState {
     Waiting(client::Ack),
     Done(Result<Offset, AppendError>),
 }
 
 impl Ack {
     fn outcome(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Result<Offset, AppendError>> {
-        self.0.poll_until(py, timeout.map(seconds).transpose()?, |progress, context| {
-            let mut progress = lock(progress);
+        self.0.poll_until(py, timeout.map(seconds).transpose()?, |state, context| {
+            let mut state = lock(state);
             loop {
-                match &mut *progress {
-                    Progress::Waiting(ack) => *progress = Progress::Done(ready!(Pin::new(ack).poll(context))),
-                    Progress::Done(outcome) => return Poll::Ready(outcome.clone()),
+                match &mut *state {
+                    AckState::Waiting(ack) => *state = AckState::Done(ready!(Pin::new(ack).poll(context))),
+                    AckState::Done(outcome) => return Poll::Ready(outcome.clone()),
                 }
             }
         })

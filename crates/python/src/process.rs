@@ -19,21 +19,21 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The client's runtime in one process. It lasts until the process ends.
 #[derive(Clone, Copy)]
-pub struct Home {
+pub struct ProcessRuntime {
     pid: u32,
-    runtime: &'static Runtime,
+    tokio: &'static Runtime,
 }
 
-impl Home {
+impl ProcessRuntime {
     pub fn current(_: Python<'_>) -> PyResult<Self> {
-        static HOME: Mutex<Option<Home>> = Mutex::new(None);
-        let mut home = lock(&HOME);
-        if let Some(home) = home.filter(Self::is_current) {
-            return Ok(home);
+        static CURRENT: Mutex<Option<ProcessRuntime>> = Mutex::new(None);
+        let mut runtime = lock(&CURRENT);
+        if let Some(runtime) = runtime.filter(Self::is_current) {
+            return Ok(runtime);
         }
-        let runtime =
+        let tokio =
             Builder::new_multi_thread().worker_threads(1).thread_name("tallyfs").enable_all().build()?;
-        Ok(*home.insert(Self { pid: std::process::id(), runtime: Box::leak(Box::new(runtime)) }))
+        Ok(*runtime.insert(Self { pid: std::process::id(), tokio: Box::leak(Box::new(tokio)) }))
     }
 
     fn is_current(&self) -> bool {
@@ -41,7 +41,7 @@ impl Home {
     }
 
     pub fn spawn(self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.spawn(task);
+        self.tokio.spawn(task);
     }
 
     pub fn wait<T>(self, py: Python<'_>, work: impl Future<Output = T>) -> PyResult<T> {
@@ -54,11 +54,11 @@ impl Home {
     pub fn poll_until<T>(
         self,
         py: Python<'_>,
-        limit: Option<Duration>,
+        timeout: Option<Duration>,
         mut poll: impl FnMut(&mut Context<'_>) -> Poll<T>,
     ) -> PyResult<T> {
         thread_local!(static WAKER: Waker = Arc::new(Unpark(thread::current())).into());
-        let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         loop {
             py.check_signals()?;
             if !self.is_current() {
@@ -66,7 +66,7 @@ impl Home {
                     "this belongs to the process before the fork; make another",
                 ));
             }
-            let entered = self.runtime.enter();
+            let entered = self.tokio.enter();
             if let Poll::Ready(done) = WAKER.with(|waker| poll(&mut Context::from_waker(waker))) {
                 return Ok(done);
             }
@@ -90,37 +90,37 @@ impl Wake for Unpark {
 
 /// A value that only the process that made it may use. A child's copy may be halfway through a change, and shares
 /// its sockets with the parent.
-pub struct Owned<T> {
-    pub home: Home,
+pub struct ProcessLocal<T> {
+    pub runtime: ProcessRuntime,
     value: Option<T>,
 }
 
-impl<T> Owned<T> {
-    pub fn new(home: Home, value: T) -> Self {
-        Self { home, value: Some(value) }
+impl<T> ProcessLocal<T> {
+    pub fn new(runtime: ProcessRuntime, value: T) -> Self {
+        Self { runtime, value: Some(value) }
     }
 
     /// `None` after a fork.
     pub fn get(&self) -> Option<&T> {
-        self.value.as_ref().filter(|_| self.home.is_current())
+        self.value.as_ref().filter(|_| self.runtime.is_current())
     }
 
-    /// Waits as [`Home::poll_until`] does.
+    /// Waits as [`ProcessRuntime::poll_until`] does.
     pub fn poll_until<R>(
         &self,
         py: Python<'_>,
-        limit: Option<Duration>,
+        timeout: Option<Duration>,
         mut poll: impl FnMut(&T, &mut Context<'_>) -> Poll<R>,
     ) -> PyResult<R> {
         let value = self.value.as_ref().expect("it is there until dropped");
-        self.home.poll_until(py, limit, |context| poll(value, context))
+        self.runtime.poll_until(py, timeout, |context| poll(value, context))
     }
 }
 
-impl<T> Drop for Owned<T> {
+impl<T> Drop for ProcessLocal<T> {
     fn drop(&mut self) {
-        if self.home.is_current() {
-            let _entered = self.home.runtime.enter();
+        if self.runtime.is_current() {
+            let _entered = self.runtime.tokio.enter();
             self.value = None;
         } else {
             std::mem::forget(self.value.take());

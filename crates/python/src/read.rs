@@ -8,15 +8,15 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
 
 use crate::errors::raise;
-use crate::process::{Home, Owned, lock};
+use crate::process::{ProcessLocal, ProcessRuntime, lock};
 
 /// An iterator over records. After an exception, Ctrl-C included, it can go on from where it was.
 #[pyclass(frozen, module = "tallyfs")]
-pub struct Reader(Owned<Mutex<client::Reader>>);
+pub struct Reader(ProcessLocal<Mutex<client::Reader>>);
 
 impl Reader {
     pub fn new(py: Python<'_>, reader: client::Reader) -> PyResult<Self> {
-        Ok(Self(Owned::new(Home::current(py)?, Mutex::new(reader))))
+        Ok(Self(ProcessLocal::new(ProcessRuntime::current(py)?, Mutex::new(reader))))
     }
 }
 

@@ -12,24 +12,24 @@ use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
 
 use crate::errors::raise;
-use crate::process::{Home, Owned, lock};
+use crate::process::{ProcessLocal, ProcessRuntime, lock};
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_RECORDS: usize = 65_536;
 
 /// `Ok(None)` is the end, so that a task that has died can't pass for one.
-type Step = Result<Option<RecordBatch>, Error>;
+type BatchResult = Result<Option<RecordBatch>, Error>;
 
 /// Reads nothing until a batch is asked for, since engines open a stream just to see its schema.
 pub fn stream(
     py: Python<'_>,
-    home: Home,
+    runtime: ProcessRuntime,
     client: Client,
     splits: Vec<Split>,
 ) -> PyResult<Bound<'_, PyCapsule>> {
-    let (sender, steps) = mpsc::channel(1);
+    let (sender, batches) = mpsc::channel(1);
     let (start, started) = tokio::sync::oneshot::channel::<()>();
-    home.spawn(async move {
+    runtime.spawn(async move {
         _ = started.await;
         let last = tokio::select! {
             biased;
@@ -38,8 +38,8 @@ pub fn stream(
         };
         _ = sender.send(last).await;
     });
-    let inbox = Owned::new(home, Mutex::new(Inbox { steps, start: Some(start) }));
-    let batches = RecordBatchIterator::new(Batches { inbox, ended: false }, schema());
+    let receiver = ProcessLocal::new(runtime, Mutex::new(BatchReceiver { batches, start: Some(start) }));
+    let batches = RecordBatchIterator::new(Batches { receiver, ended: false }, schema());
     PyCapsule::new_with_value(py, FFI_ArrowArrayStream::new(Box::new(batches)), c"arrow_array_stream")
 }
 
@@ -49,7 +49,7 @@ fn schema() -> SchemaRef {
     Arc::new(Schema::new(vec![number("offset"), number("writer"), number("seq"), data]))
 }
 
-async fn produce(client: &Client, splits: &[Split], sender: &mpsc::Sender<Step>) -> Result<(), Error> {
+async fn produce(client: &Client, splits: &[Split], sender: &mpsc::Sender<BatchResult>) -> Result<(), Error> {
     for split in splits {
         let mut reader = client.read_split(split).await?;
         while let Some(batch) = next_batch(&mut reader).await? {
@@ -59,7 +59,7 @@ async fn produce(client: &Client, splits: &[Split], sender: &mpsc::Sender<Step>)
     Ok(())
 }
 
-async fn next_batch(reader: &mut Reader) -> Step {
+async fn next_batch(reader: &mut Reader) -> BatchResult {
     let (mut numbers, mut data) = ([(); 3].map(|()| UInt64Builder::new()), BinaryBuilder::new());
     let mut records = 0;
     while records < BATCH_RECORDS
@@ -78,26 +78,26 @@ async fn next_batch(reader: &mut Reader) -> Step {
     Ok((records > 0).then(|| RecordBatch::try_new(schema(), columns).expect("the columns fit the schema")))
 }
 
-struct Inbox {
-    steps: mpsc::Receiver<Step>,
-    /// Dropping this starts the reading. It comes after `steps`, so that an unused stream is closed first.
+struct BatchReceiver {
+    batches: mpsc::Receiver<BatchResult>,
+    /// Dropping this starts the reading. It comes after `batches`, so that an unused stream is closed first.
     start: Option<tokio::sync::oneshot::Sender<()>>,
 }
 
 /// Engines call this from any thread, with or without the GIL.
 struct Batches {
-    inbox: Owned<Mutex<Inbox>>,
+    receiver: ProcessLocal<Mutex<BatchReceiver>>,
     ended: bool,
 }
 
 impl Batches {
     fn receive(&self, py: Python<'_>) -> PyResult<Option<RecordBatch>> {
-        let step = self.inbox.poll_until(py, None, |inbox, context| {
-            let mut inbox = lock(inbox);
-            inbox.start = None;
-            inbox.steps.poll_recv(context)
+        let result = self.receiver.poll_until(py, None, |receiver, context| {
+            let mut receiver = lock(receiver);
+            receiver.start = None;
+            receiver.batches.poll_recv(context)
         });
-        step?
+        result?
             .unwrap_or_else(|| Err(Error::Invalid("this scan has failed; start another".into())))
             .map_err(raise)
     }

@@ -9,7 +9,7 @@ use pyo3::types::{PyCapsule, PyDict};
 
 use crate::append::Appender;
 use crate::errors::{raise, seconds};
-use crate::process::{Home, Owned, lock};
+use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::read::{Reader, Record};
 use crate::scan;
 
@@ -26,16 +26,16 @@ pub struct Session {
     coordinators: Vec<Addr>,
     timeout: Option<Duration>,
     token: Option<Token>,
-    client: Mutex<Option<Owned<Client>>>,
+    client: Mutex<Option<ProcessLocal<Client>>>,
 }
 
 impl Session {
     fn new_client(&self) -> Client {
-        let usual = Config::default();
-        let connect_timeout = self.timeout.unwrap_or(usual.connect_timeout);
-        let timeout = self.timeout.unwrap_or(usual.timeout);
+        let defaults = Config::default();
+        let connect_timeout = self.timeout.unwrap_or(defaults.connect_timeout);
+        let timeout = self.timeout.unwrap_or(defaults.timeout);
         let (coordinators, config) =
-            (self.coordinators.clone(), Config { connect_timeout, timeout, ..usual });
+            (self.coordinators.clone(), Config { connect_timeout, timeout, ..defaults });
         match &self.token {
             Some(token) => Client::with_token(coordinators, config, token),
             None => Client::new(coordinators, config),
@@ -43,18 +43,18 @@ impl Session {
     }
 
     /// This process's client, made on first use.
-    fn client(&self, home: Home) -> Client {
-        let mut slot = lock(&self.client);
-        slot.as_ref().and_then(Owned::get).cloned().unwrap_or_else(|| {
+    fn client(&self, runtime: ProcessRuntime) -> Client {
+        let mut cached = lock(&self.client);
+        cached.as_ref().and_then(ProcessLocal::get).cloned().unwrap_or_else(|| {
             let client = self.new_client();
-            *slot = Some(Owned::new(home, client.clone()));
+            *cached = Some(ProcessLocal::new(runtime, client.clone()));
             client
         })
     }
 
     pub fn run<T>(&self, py: Python<'_>, work: impl AsyncFnOnce(Client) -> Result<T, Error>) -> PyResult<T> {
-        let home = Home::current(py)?;
-        home.wait(py, work(self.client(home)))?.map_err(raise)
+        let runtime = ProcessRuntime::current(py)?;
+        runtime.wait(py, work(self.client(runtime)))?.map_err(raise)
     }
 }
 
@@ -78,24 +78,24 @@ impl Session {
     }
 
     fn appender(this: Py<Self>, py: Python<'_>, path: String, create: bool) -> PyResult<Appender> {
-        let usual = AppendOptions::default();
-        let give_up_after = this.get().timeout.unwrap_or(usual.give_up_after);
-        Appender::open(py, this, path, AppendOptions { create, give_up_after, ..usual })
+        let defaults = AppendOptions::default();
+        let give_up_after = this.get().timeout.unwrap_or(defaults.give_up_after);
+        Appender::open(py, this, path, AppendOptions { create, give_up_after, ..defaults })
     }
 
     fn read(
         &self,
         py: Python<'_>,
         path: &str,
-        place: Place,
+        place: StartArguments,
         stop: Option<u64>,
         follow: bool,
         frames: bool,
     ) -> PyResult<Reader> {
         let from = match place {
-            Place(Some(offset), ..) => Start::Offset(Offset(offset)),
-            Place(_, Some(count), _) => Start::Last(count),
-            Place(.., Some(cursor)) => Start::Cursor(cursor.parse().map_err(raise)?),
+            StartArguments(Some(offset), ..) => Start::Offset(Offset(offset)),
+            StartArguments(_, Some(count), _) => Start::Last(count),
+            StartArguments(.., Some(cursor)) => Start::Cursor(cursor.parse().map_err(raise)?),
             _ => Start::Beginning,
         };
         let give_up_after = self.timeout.unwrap_or(ReadOptions::default().give_up_after);
@@ -127,8 +127,8 @@ impl Session {
 
     fn scan<'py>(&self, py: Python<'py>, splits: Vec<String>) -> PyResult<Bound<'py, PyCapsule>> {
         let splits = splits.iter().map(|split| parse_split(split)).collect::<PyResult<_>>()?;
-        let home = Home::current(py)?;
-        scan::stream(py, home, self.client(home), splits)
+        let runtime = ProcessRuntime::current(py)?;
+        scan::stream(py, runtime, self.client(runtime), splits)
     }
 
     fn stat<'py>(&self, py: Python<'py>, path: &str) -> PyResult<Bound<'py, PyDict>> {
@@ -155,7 +155,7 @@ impl Session {
 
 /// Where to start reading: an offset, a count from the end, or a cursor.
 #[derive(FromPyObject)]
-struct Place(Option<u64>, Option<u64>, Option<String>);
+struct StartArguments(Option<u64>, Option<u64>, Option<String>);
 
 fn parse_split(json: &str) -> PyResult<Split> {
     serde_json::from_str(json).map_err(|error| raise(Error::Invalid(format!("that is not a split: {error}"))))

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use client::duplicates::{Duplicates, Verdict};
+use client::duplicate_filter::{Classification, DuplicateFilter};
 use protocol::frame::{Header, Kind};
 use protocol::{Offset, Sequence, WriterId};
 use stateright::Property;
@@ -148,11 +148,11 @@ fn file(scope: &Scope, state: &State, oldest_outstanding: u8) -> Vec<Frame> {
 /// The sequence numbers that a reader of `frames` delivers, if a look-back would show it `earlier`.
 fn read(frames: &[Frame], earlier: &[Frame]) -> Vec<u8> {
     let Some((start, _)) = frames.first() else { return Vec::new() };
-    let mut duplicates = Duplicates::new(*start, 16);
+    let mut duplicates = DuplicateFilter::new(*start, 16);
     let mut is_first = |(offset, header): &&Frame| loop {
-        let range = match duplicates.judge(*offset, header) {
-            Verdict::LookBack(range) => range,
-            verdict => return verdict == Verdict::First,
+        let range = match duplicates.classify(*offset, header) {
+            Classification::LookBack(range) => range,
+            verdict => return verdict == Classification::First,
         };
         let mut found = duplicates.begin_look_back(range.clone(), header.writer);
         earlier

@@ -10,9 +10,9 @@ use runtime::Instant;
 
 use crate::Config;
 
-const SAMPLE_TIME: Duration = Duration::from_secs(1);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Each move waits for the file's requests to be answered, so moves are kept rare.
-const STAY_TIME: Duration = Duration::from_secs(10);
+const STAY_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Flood {
@@ -24,7 +24,7 @@ pub struct Flood {
 
 impl Flood {
     pub fn is_on(&self, now: Instant) -> bool {
-        self.last_seen.is_some_and(|seen| now - seen < STAY_TIME)
+        self.last_seen.is_some_and(|seen| now - seen < STAY_DURATION)
     }
 
     /// The gap between two leases isn't growth.
@@ -32,7 +32,7 @@ impl Flood {
         self.sample_began = None;
     }
 
-    pub fn handle_answer(
+    pub fn handle_reply(
         &mut self,
         commit: Offset,
         sent: Instant,
@@ -41,7 +41,7 @@ impl Flood {
         config: &Config,
     ) {
         let (from, since) = *self.sample_began.get_or_insert((commit, now));
-        let samples = (now - since).div_duration_f64(SAMPLE_TIME);
+        let samples = (now - since).div_duration_f64(SAMPLE_INTERVAL);
         let grows_fast =
             commit.0.saturating_sub(from.0) as f64 > config.flood_bytes as f64 * samples.max(1.0);
         if samples >= 1.0 {
@@ -64,7 +64,7 @@ mod tests {
         let mut flood = Flood::default();
         for sent_ms in (0..2000).step_by(100) {
             let commit = Offset(bytes_per_second * sent_ms / 1000);
-            flood.handle_answer(commit, at(sent_ms), 0, at(sent_ms + took_ms), &Config::default());
+            flood.handle_reply(commit, at(sent_ms), 0, at(sent_ms + took_ms), &Config::default());
         }
         flood.is_on(at(2000 + took_ms))
     }

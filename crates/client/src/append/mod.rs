@@ -1,9 +1,9 @@
-//! Appending. [`writer`] and [`route`] decide, [`outlet`] moves the bytes, and [`supervisor`] keeps the time.
+//! Appending. [`writer`] and [`route`] decide, [`sender`] moves the bytes, and [`supervisor`] keeps the time.
 
+mod acks;
 mod flood;
-mod outlet;
-mod receipts;
 mod route;
+mod sender;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -18,10 +18,10 @@ use protocol::messages::tokens::GetWriterId;
 use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
 use tokio::sync::{Semaphore, oneshot};
 
-use self::outlet::Outlet;
-pub(crate) use self::outlet::Outlets;
-pub use self::receipts::Ack;
-use self::receipts::Receipt;
+pub use self::acks::Ack;
+use self::acks::AckSender;
+use self::sender::FileSender;
+pub(crate) use self::sender::FileSenders;
 use crate::{AppendError, Client, Error};
 
 /// What a record counts for beyond its payload, so that the number of tiny ones is bounded too.
@@ -47,7 +47,7 @@ impl Default for AppendOptions {
 ///
 /// It is bound to the file, not to its name. Records that are outstanding when it is dropped are still sent.
 pub struct Appender {
-    outlet: Arc<Outlet>,
+    sender: Arc<FileSender>,
     /// The id that it sends, and the one that the primary stores for that, which differ under a token.
     sent_writer: WriterId,
     writer: WriterId,
@@ -73,7 +73,7 @@ impl Client {
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let room = Arc::new(Semaphore::new(room_bytes));
         Ok(Appender {
-            outlet: Outlet::attach(self, &opened, writer, room.clone()),
+            sender: FileSender::attach(self, &opened, writer, room.clone()),
             sent_writer: writer,
             writer: stored_writer,
             chunk_size: opened.chunk_size,
@@ -100,9 +100,9 @@ impl Appender {
         Error::check_record(data.len(), self.max_record_bytes())?;
         let room = self.room_bytes.min(data.len() + RECORD_OVERHEAD_BYTES) as u32;
         let permit = self.room.acquire_many(room).await.expect("it is never closed");
-        let (sender, outcome) = oneshot::channel();
-        let receipt = Receipt { outcome: sender, room };
-        let sequence = self.outlet.append(self.sent_writer, data, self.give_up_after, receipt)?;
+        let (outcome_sender, outcome) = oneshot::channel();
+        let ack = AckSender { outcome: outcome_sender, room };
+        let sequence = self.sender.append(self.sent_writer, data, self.give_up_after, ack)?;
         permit.forget();
         Ok(Ack { sequence, outcome })
     }
@@ -110,18 +110,18 @@ impl Appender {
     /// Waits for the outcome of every record queued so far. Fails if any since the last flush did, and with
     /// [`AppendError::Unknown`] if any of those is in doubt.
     pub async fn flush(&self) -> Result<(), AppendError> {
-        self.outlet.flush(self.sent_writer).await.unwrap_or_else(|_| Err(receipts::stopped()))
+        self.sender.flush(self.sent_writer).await.unwrap_or_else(|_| Err(acks::stopped()))
     }
 
     /// Whether it has learned that its file was removed, or is beyond its token's reach. It then takes no more
     /// records, even if that is undone, so that none follows a gap unnoticed. A new appender starts afresh.
     pub fn is_closed(&self) -> bool {
-        self.outlet.is_barred()
+        self.sender.has_fatal_error()
     }
 
     /// The error that an outstanding record would fail with if its time ran out now.
     pub fn timeout_cause(&self) -> Error {
-        self.outlet.cause()
+        self.sender.timeout_cause()
     }
 
     /// The id that readers see on its records.
@@ -130,7 +130,7 @@ impl Appender {
     }
 
     pub fn file(&self) -> FileId {
-        self.outlet.file
+        self.sender.file
     }
 
     pub fn chunk_size(&self) -> ChunkSize {
@@ -144,7 +144,7 @@ impl Appender {
 
 impl Drop for Appender {
     fn drop(&mut self) {
-        self.outlet.detach(self.sent_writer);
+        self.sender.detach(self.sent_writer);
     }
 }
 

@@ -3,7 +3,7 @@
 use protocol::{ChunkSize, Lease, Offset, Version};
 use runtime::Instant;
 
-use super::writer::Mark;
+use super::writer::KnownCommitMark;
 use crate::Config;
 
 pub struct Route {
@@ -11,9 +11,9 @@ pub struct Route {
     lease: Option<Lease>,
     mark: Offset,
     /// `None` after a failure, so that an empty request finds out whether the primary is back.
-    mark_heard: Option<Instant>,
+    mark_received_at: Option<Instant>,
     /// Nothing is sent before this.
-    held_until: Option<Instant>,
+    backoff_until: Option<Instant>,
     /// Since the last acknowledgement.
     failures: u32,
     /// The last acknowledgement, or when there came to be something to wait for.
@@ -22,11 +22,11 @@ pub struct Route {
 
 /// What to do for a file that has records outstanding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Advice {
+pub struct StallChecks {
     /// Long-poll the coordinator for a newer lease, while still trying this one.
-    pub seek_lease: bool,
+    pub await_lease: bool,
     pub check_primary: bool,
-    pub ask_again: Instant,
+    pub next_check: Instant,
 }
 
 impl Route {
@@ -35,8 +35,8 @@ impl Route {
             chunk_size,
             lease: None,
             mark: Offset(0),
-            mark_heard: None,
-            held_until: None,
+            mark_received_at: None,
+            backoff_until: None,
             failures: 0,
             last_progress: Instant::BOOT,
         }
@@ -51,10 +51,10 @@ impl Route {
     }
 
     /// The lease to send under, unless it is better to wait.
-    pub fn poll_open(&self, now: Instant, config: &Config) -> Option<(&Lease, Mark)> {
-        let is_fresh = self.mark_heard.is_some_and(|heard| now - heard <= config.commit_mark_max_age);
-        let lease = self.lease.as_ref().filter(|_| !self.is_held(now))?;
-        Some((lease, Mark { offset: self.mark, is_fresh }))
+    pub fn poll_lease(&self, now: Instant, config: &Config) -> Option<(&Lease, KnownCommitMark)> {
+        let is_fresh = self.mark_received_at.is_some_and(|heard| now - heard <= config.commit_mark_max_age);
+        let lease = self.lease.as_ref().filter(|_| !self.is_backing_off(now))?;
+        Some((lease, KnownCommitMark { offset: self.mark, is_fresh }))
     }
 
     /// Moves to `lease` if it is newer. Going back would put a writer's records out of order.
@@ -62,14 +62,14 @@ impl Route {
         if lease.id.version <= self.version() {
             return false;
         }
-        self.handle_mark(self.chunk_size.start_of(lease.unrecorded), now);
+        self.handle_commit_mark(self.chunk_size.start_of(lease.unrecorded), now);
         self.handle_progress(now);
-        (self.lease, self.held_until) = (Some(lease), None);
+        (self.lease, self.backoff_until) = (Some(lease), None);
         true
     }
 
-    pub fn handle_mark(&mut self, mark: Offset, now: Instant) {
-        (self.mark, self.mark_heard) = (self.mark.max(mark), Some(now));
+    pub fn handle_commit_mark(&mut self, mark: Offset, now: Instant) {
+        (self.mark, self.mark_received_at) = (self.mark.max(mark), Some(now));
     }
 
     pub fn handle_progress(&mut self, now: Instant) {
@@ -78,28 +78,28 @@ impl Route {
 
     /// Returns whether this is news: many requests fail together, and count once.
     pub fn handle_failure(&mut self, now: Instant, config: &Config) -> bool {
-        self.mark_heard = None;
-        let is_news = !self.is_held(now);
-        if is_news {
-            self.held_until = Some(now + config.backoff(self.failures));
+        self.mark_received_at = None;
+        let is_new = !self.is_backing_off(now);
+        if is_new {
+            self.backoff_until = Some(now + config.backoff(self.failures));
             self.failures = self.failures.saturating_add(1);
         }
-        is_news
+        is_new
     }
 
-    pub fn advise(&self, now: Instant, config: &Config) -> Advice {
+    pub fn stall_checks(&self, now: Instant, config: &Config) -> StallChecks {
         let waited = now - self.last_progress;
         let stalled = waited >= config.stall_timeout;
-        let next_look = if stalled { now } else { self.last_progress } + config.stall_timeout;
-        let release = self.held_until.filter(|_| self.is_held(now));
-        Advice {
-            seek_lease: self.lease.is_none() || self.failures > 0 || release.is_some() || stalled,
+        let next_check = if stalled { now } else { self.last_progress } + config.stall_timeout;
+        let backoff_end = self.backoff_until.filter(|_| self.is_backing_off(now));
+        StallChecks {
+            await_lease: self.lease.is_none() || self.failures > 0 || backoff_end.is_some() || stalled,
             check_primary: self.lease.is_some() && waited >= config.ping_delay,
-            ask_again: release.map_or(next_look, |release| release.min(next_look)),
+            next_check: backoff_end.map_or(next_check, |backoff_end| backoff_end.min(next_check)),
         }
     }
 
-    fn is_held(&self, now: Instant) -> bool {
-        self.held_until.is_some_and(|until| now < until)
+    fn is_backing_off(&self, now: Instant) -> bool {
+        self.backoff_until.is_some_and(|until| now < until)
     }
 }

@@ -8,53 +8,53 @@ use protocol::messages::layout::AwaitLease;
 use rpc::Connection;
 use runtime::Instant;
 
-use super::outlet::{Duty, Outlet};
+use super::sender::{FileSender, NextAction};
 
-pub async fn supervise(outlet: Arc<Outlet>) {
+pub async fn supervise(sender: Arc<FileSender>) {
     // Boxed, so that an outlet with no troubles stays small.
-    let (mut seeking, mut checking) = (Fuse::terminated(), Fuse::terminated());
+    let (mut awaiting_lease, mut checking_primary) = (Fuse::terminated(), Fuse::terminated());
     loop {
-        let advice = match outlet.tick() {
-            Duty::Watch(advice) => Some(advice),
-            Duty::Sleep => None,
-            Duty::Retire => return,
+        let checks = match sender.tick() {
+            NextAction::Monitor(checks) => Some(checks),
+            NextAction::Sleep => None,
+            NextAction::Exit => return,
         };
-        if advice.is_some_and(|advice| advice.seek_lease) && seeking.is_terminated() {
-            seeking = seek_lease(&outlet).boxed().fuse();
+        if checks.is_some_and(|checks| checks.await_lease) && awaiting_lease.is_terminated() {
+            awaiting_lease = await_lease(&sender).boxed().fuse();
         }
-        if !advice.is_some_and(|advice| advice.check_primary) {
-            checking = Fuse::terminated();
-        } else if checking.is_terminated() {
-            checking = check_primary(&outlet).boxed().fuse();
+        if !checks.is_some_and(|checks| checks.check_primary) {
+            checking_primary = Fuse::terminated();
+        } else if checking_primary.is_terminated() {
+            checking_primary = check_primary(&sender).boxed().fuse();
         }
         let mut timer =
-            advice.map_or_else(Fuse::terminated, |advice| runtime::sleep_until(advice.ask_again).fuse());
+            checks.map_or_else(Fuse::terminated, |checks| runtime::sleep_until(checks.next_check).fuse());
         tokio::select! {
             biased;
-            () = &mut seeking => {}
-            () = &mut checking => {}
-            () = outlet.news.notified() => {}
+            () = &mut awaiting_lease => {}
+            () = &mut checking_primary => {}
+            () = sender.wake_supervisor.notified() => {}
             () = &mut timer => {}
         }
     }
 }
 
 /// One long poll, for all of the file's writers. They carry on with the lease they have meanwhile.
-async fn seek_lease(outlet: &Outlet) {
-    let (client, config) = (&outlet.client, outlet.client.config());
-    let (past, began) = (outlet.version(), runtime::now());
-    let before = outlet.connection().map(|connection| (connection.answered(), connection));
-    let reply = client.call_within(&AwaitLease { file: outlet.file, past }, config.connect_timeout).await;
+async fn await_lease(sender: &FileSender) {
+    let (client, config) = (&sender.client, sender.client.config());
+    let (past, began) = (sender.version(), runtime::now());
+    let before = sender.connection().map(|connection| (connection.answered(), connection));
+    let reply = client.call_within(&AwaitLease { file: sender.file, past }, config.connect_timeout).await;
     if matches!(&reply, Ok(Some(lease)) if lease.id.version > past && lease.follows_hand_over) {
-        hear_out(outlet).await;
+        drain_replies(sender).await;
     }
-    if outlet.handle_lease(reply)
+    if sender.handle_lease(reply)
         && let Some((answered, connection)) = before
     {
         runtime::spawn(close_if_silent(connection, answered, began + config.stall_timeout));
     }
-    if outlet.version() == past {
-        outlet.news.notify_one();
+    if sender.version() == past {
+        sender.wake_supervisor.notify_one();
         runtime::sleep_until(began + runtime::jitter(config.stall_timeout)).await;
     }
 }
@@ -71,20 +71,20 @@ async fn close_if_silent(connection: Connection, answered: u64, deadline: Instan
 
 /// A primary answers everything before it hands over, but news of its successor can overtake the answers. A record
 /// that was sent again without waiting for them would be stored twice.
-async fn hear_out(outlet: &Outlet) {
-    let config = outlet.client.config();
+async fn drain_replies(sender: &FileSender) {
+    let config = sender.client.config();
     let deadline = runtime::now() + config.ping_interval;
-    while outlet.awaits_answers() && runtime::now() < deadline {
+    while sender.awaits_replies() && runtime::now() < deadline {
         runtime::cover("an appender waits for a former primary's answers");
         runtime::sleep(config.backoff_min / 4).await;
     }
 }
 
 /// Tells a primary that is pushing back from one that is out of reach, or a connection that has died quietly.
-async fn check_primary(outlet: &Outlet) {
-    let (client, config) = (&outlet.client, outlet.client.config());
-    let Some(lease) = outlet.lease() else { return };
-    let before = outlet.connection().map(|connection| (connection.answered(), connection));
+async fn check_primary(sender: &FileSender) {
+    let (client, config) = (&sender.client, sender.client.config());
+    let Some(lease) = sender.lease() else { return };
+    let before = sender.connection().map(|connection| (connection.answered(), connection));
     let began = runtime::now();
     loop {
         let answers = client.check_primary(&lease, 2 * config.ping_delay).await;

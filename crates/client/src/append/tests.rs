@@ -12,7 +12,7 @@ use protocol::{
 use runtime::Instant;
 
 use super::route::Route;
-use super::writer::{Answer, FlightId, Mark, Outcome, Writer};
+use super::writer::{KnownCommitMark, Outcome, Reply, RequestId, Writer};
 use crate::Config;
 
 fn at(milliseconds: u64) -> Instant {
@@ -20,7 +20,7 @@ fn at(milliseconds: u64) -> Instant {
 }
 
 /// A writer whose records are known by their sequence numbers, and fall due at that many milliseconds.
-struct Bench {
+struct Harness {
     writer: Writer<u64>,
     config: Config,
     outcomes: Vec<(u64, Outcome)>,
@@ -28,7 +28,7 @@ struct Bench {
 
 #[derive(Clone, Debug)]
 struct Sent {
-    flight: FlightId,
+    request_id: RequestId,
     oldest: u64,
     headers: Vec<Header>,
 }
@@ -39,7 +39,7 @@ impl Sent {
     }
 }
 
-impl Bench {
+impl Harness {
     fn new(config: Config) -> Self {
         Self { writer: Writer::new(WriterId(1), protocol::ChunkSize::DEFAULT), config, outcomes: Vec::new() }
     }
@@ -51,14 +51,14 @@ impl Bench {
         }
     }
 
-    fn send_with(&mut self, mark: Mark) -> Option<Sent> {
+    fn send_with(&mut self, mark: KnownCommitMark) -> Option<Sent> {
         let batch = self.writer.poll_batch(mark, &self.config)?;
         let headers = batch.frames().map(|(header, _)| header).collect();
-        Some(Sent { flight: batch.flight, oldest: batch.oldest_outstanding.0, headers })
+        Some(Sent { request_id: batch.request_id, oldest: batch.oldest_outstanding.0, headers })
     }
 
     fn send(&mut self, mark: u64) -> Option<Sent> {
-        self.send_with(Mark { offset: Offset(mark), is_fresh: true })
+        self.send_with(KnownCommitMark { offset: Offset(mark), is_fresh: true })
     }
 
     fn push_and_send(&mut self, count: u64, mark: u64) -> Sent {
@@ -66,9 +66,9 @@ impl Bench {
         self.send(mark).unwrap()
     }
 
-    fn answer(&mut self, sent: &Sent, answer: Answer) {
+    fn reply(&mut self, sent: &Sent, reply: Reply) {
         self.writer
-            .handle_answer(sent.flight, answer, |record, outcome| self.outcomes.push((record, outcome)));
+            .handle_reply(sent.request_id, reply, |record, outcome| self.outcomes.push((record, outcome)));
     }
 
     fn give_up_through(&mut self, sequence: u64) {
@@ -77,8 +77,8 @@ impl Bench {
     }
 }
 
-fn stored(offsets: &[u64]) -> Answer {
-    Answer::Stored(offsets.iter().copied().map(Offset).collect())
+fn stored(offsets: &[u64]) -> Reply {
+    Reply::Stored(offsets.iter().copied().map(Offset).collect())
 }
 
 fn resent(look_back_to: u64) -> Kind {
@@ -87,66 +87,67 @@ fn resent(look_back_to: u64) -> Kind {
 
 #[test]
 fn records_gather_only_while_earlier_requests_are_unanswered() {
-    let mut bench = Bench::new(Config { eager_requests: 2, ..Config::default() });
-    let first = bench.push_and_send(1, 0);
-    bench.push_and_send(1, 0);
-    bench.push(3);
-    assert!(bench.send(0).is_none());
-    bench.answer(&first, stored(&[0]));
-    assert_eq!(bench.send(0).unwrap().headers.len(), 3);
+    let mut harness = Harness::new(Config { eager_requests: 2, ..Config::default() });
+    let first = harness.push_and_send(1, 0);
+    harness.push_and_send(1, 0);
+    harness.push(3);
+    assert!(harness.send(0).is_none());
+    harness.reply(&first, stored(&[0]));
+    assert_eq!(harness.send(0).unwrap().headers.len(), 3);
 }
 
 #[test]
 fn a_resent_record_carries_the_mark_of_its_first_send() {
-    let mut bench = Bench::new(Config::default());
-    bench.push_and_send(1, 100);
-    bench.push_and_send(1, 200);
-    bench.writer.start_again();
-    let again = bench.push_and_send(1, 900);
+    let mut harness = Harness::new(Config::default());
+    harness.push_and_send(1, 100);
+    harness.push_and_send(1, 200);
+    harness.writer.resend_outstanding();
+    let again = harness.push_and_send(1, 900);
     assert_eq!(again.records(), [(0, resent(100)), (1, resent(200)), (2, Kind::Record)]);
-    bench.writer.start_again();
-    assert_eq!(bench.send(5000).unwrap().records(), [(0, resent(100)), (1, resent(200)), (2, resent(900))]);
+    harness.writer.resend_outstanding();
+    assert_eq!(harness.send(5000).unwrap().records(), [(0, resent(100)), (1, resent(200)), (2, resent(900))]);
 }
 
 #[test]
 fn a_stale_mark_is_refreshed_by_one_empty_request() {
-    let (mut bench, stale) = (Bench::new(Config::default()), Mark { offset: Offset(0), is_fresh: false });
-    bench.push(1);
-    let question = bench.send_with(stale).unwrap();
-    assert!(question.headers.is_empty() && bench.send_with(stale).is_none());
-    bench.answer(&question, stored(&[]));
-    assert_eq!(bench.send(700).unwrap().records(), [(0, Kind::Record)]);
+    let (mut harness, stale) =
+        (Harness::new(Config::default()), KnownCommitMark { offset: Offset(0), is_fresh: false });
+    harness.push(1);
+    let question = harness.send_with(stale).unwrap();
+    assert!(question.headers.is_empty() && harness.send_with(stale).is_none());
+    harness.reply(&question, stored(&[]));
+    assert_eq!(harness.send(700).unwrap().records(), [(0, Kind::Record)]);
 }
 
 #[test]
 fn a_hand_over_duplicates_nothing_though_its_refusal_overtakes_an_acknowledgement() {
-    let mut bench = Bench::new(Config::default());
-    let (taken, late) = (bench.push_and_send(1, 0), bench.push_and_send(1, 0));
-    bench.answer(&late, Answer::Refused);
-    assert!(bench.send(0).is_none());
-    bench.answer(&taken, stored(&[40]));
-    assert_eq!(bench.outcomes, [(0, Outcome::Acknowledged(Offset(40)))]);
-    assert_eq!(bench.send(0).unwrap().records(), [(1, resent(0))]);
+    let mut harness = Harness::new(Config::default());
+    let (taken, late) = (harness.push_and_send(1, 0), harness.push_and_send(1, 0));
+    harness.reply(&late, Reply::Refused);
+    assert!(harness.send(0).is_none());
+    harness.reply(&taken, stored(&[40]));
+    assert_eq!(harness.outcomes, [(0, Outcome::Acknowledged(Offset(40)))]);
+    assert_eq!(harness.send(0).unwrap().records(), [(1, resent(0))]);
 }
 
 #[test]
 fn a_record_is_refused_only_if_every_send_of_it_was() {
-    let mut bench = Bench::new(Config::default());
-    let (lost, refused) = (bench.push_and_send(1, 0), bench.push_and_send(1, 0));
-    bench.answer(&lost, Answer::InDoubt);
-    bench.answer(&refused, Answer::Refused);
-    let again = bench.send(0).unwrap();
-    bench.answer(&again, Answer::Refused);
-    bench.push(1);
-    bench.give_up_through(2);
-    assert_eq!(bench.outcomes, [(0, Outcome::Unknown), (1, Outcome::Refused), (2, Outcome::Refused)]);
+    let mut harness = Harness::new(Config::default());
+    let (lost, refused) = (harness.push_and_send(1, 0), harness.push_and_send(1, 0));
+    harness.reply(&lost, Reply::InDoubt);
+    harness.reply(&refused, Reply::Refused);
+    let again = harness.send(0).unwrap();
+    harness.reply(&again, Reply::Refused);
+    harness.push(1);
+    harness.give_up_through(2);
+    assert_eq!(harness.outcomes, [(0, Outcome::Unknown), (1, Outcome::Refused), (2, Outcome::Refused)]);
 }
 
 #[test]
 fn a_writer_stays_within_what_a_primary_remembers() {
-    let mut bench = Bench::new(Config::default());
-    bench.push(MAX_OUTSTANDING_RECORDS + 5);
-    let sent: usize = std::iter::from_fn(|| bench.send(0)).map(|sent| sent.headers.len()).sum();
+    let mut harness = Harness::new(Config::default());
+    harness.push(MAX_OUTSTANDING_RECORDS + 5);
+    let sent: usize = std::iter::from_fn(|| harness.send(0)).map(|sent| sent.headers.len()).sum();
     assert_eq!(sent as u64, MAX_OUTSTANDING_RECORDS);
 }
 
@@ -167,17 +168,18 @@ fn a_route_only_moves_forward() {
     let mut route = Route::new(ChunkSize::try_from(1000).unwrap());
     assert!(route.handle_lease(lease(3, 7), at(0)));
     assert!(!route.handle_lease(lease(3, 7), at(0)) && !route.handle_lease(lease(1, 0), at(0)));
-    let (lease, mark) = route.poll_open(at(0), &Config::default()).unwrap();
+    let (lease, mark) = route.poll_lease(at(0), &Config::default()).unwrap();
     assert_eq!((lease.id.version, mark.offset), (Version(3), Offset(7000)));
 }
 
 #[test]
-fn a_silent_primary_is_doubted_in_stages_and_still_sent_to() {
+fn a_silent_primary_is_checked_in_stages_and_still_sent_to() {
     let (mut route, config) = (Route::new(ChunkSize::DEFAULT), Config::default());
     route.handle_lease(lease(1, 0), at(0));
-    let stage = |now| (route.advise(now, &config).seek_lease, route.advise(now, &config).check_primary);
+    let stage =
+        |now| (route.stall_checks(now, &config).await_lease, route.stall_checks(now, &config).check_primary);
     assert_eq!([at(99), at(100), at(1000)].map(stage), [(false, false), (true, false), (true, true)]);
-    assert!(route.poll_open(at(1000), &config).is_some());
+    assert!(route.poll_lease(at(1000), &config).is_some());
 }
 
 #[test]
@@ -185,8 +187,8 @@ fn a_failed_lease_is_tried_again_without_the_coordinator() {
     let (mut route, config) = (Route::new(ChunkSize::DEFAULT), Config::default());
     route.handle_lease(lease(1, 0), at(0));
     assert!(route.handle_failure(at(1), &config) && !route.handle_failure(at(2), &config));
-    assert!(route.poll_open(at(2), &config).is_none());
-    let (_, mark) = route.poll_open(route.advise(at(2), &config).ask_again, &config).unwrap();
+    assert!(route.poll_lease(at(2), &config).is_none());
+    let (_, mark) = route.poll_lease(route.stall_checks(at(2), &config).next_check, &config).unwrap();
     assert!(!mark.is_fresh);
 }
 
@@ -199,11 +201,11 @@ struct Primaries {
 }
 
 impl Primaries {
-    fn take(&mut self, sent: &Sent) -> Answer {
+    fn take(&mut self, sent: &Sent) -> Reply {
         self.oldest = self.oldest.max(sent.oldest);
         let next = self.taken.keys().last().map_or(0, |last| last + 1).max(self.oldest);
         if !(self.oldest..=next).contains(&sent.headers[0].sequence.0) {
-            return Answer::Refused;
+            return Reply::Refused;
         }
         let offsets = sent.headers.iter().map(|header| {
             Offset(*self.taken.entry(header.sequence.0).or_insert_with(|| {
@@ -211,7 +213,7 @@ impl Primaries {
                 self.file.len() as u64 - 1
             }))
         });
-        Answer::Stored(offsets.collect())
+        Reply::Stored(offsets.collect())
     }
 }
 
@@ -219,40 +221,40 @@ proptest! {
     /// Requests and answers are delayed, reordered and lost, leases change, and records are given up on.
     #[test]
     fn outcomes_are_honest_and_order_holds(steps in prop::collection::vec((0..12u8, 0..64usize), 0..300)) {
-        let mut bench = Bench::new(Config { eager_requests: 3, batch_bytes: 100, ..Config::default() });
+        let mut harness = Harness::new(Config { eager_requests: 3, batch_bytes: 100, ..Config::default() });
         let mut primaries = Primaries::default();
         // A request whose connection was lost can still arrive, and its answer goes nowhere.
-        let (mut requests, mut answers) = (Vec::<(Sent, bool)>::new(), Vec::<(Sent, Answer)>::new());
-        let calm = [(2, 0), (4, 0), (6, 0)].into_iter().cycle().take(3000);
-        for (step, pick) in steps.into_iter().chain(calm) {
+        let (mut requests, mut replies) = (Vec::<(Sent, bool)>::new(), Vec::<(Sent, Reply)>::new());
+        let fault_free = [(2, 0), (4, 0), (6, 0)].into_iter().cycle().take(3000);
+        for (step, pick) in steps.into_iter().chain(fault_free) {
             match step {
-                0 | 1 => bench.push(1),
-                2 | 3 => requests.extend(bench.send(primaries.file.len() as u64).map(|sent| (sent, true))),
+                0 | 1 => harness.push(1),
+                2 | 3 => requests.extend(harness.send(primaries.file.len() as u64).map(|sent| (sent, true))),
                 4 | 5 if !requests.is_empty() => {
                     let (sent, heard) = requests.remove(if step == 4 { 0 } else { pick % requests.len() });
-                    let answer = primaries.take(&sent);
-                    answers.extend(heard.then_some((sent, answer)));
+                    let reply = primaries.take(&sent);
+                    replies.extend(heard.then_some((sent, reply)));
                 }
-                6 | 7 if !answers.is_empty() => {
-                    let (sent, answer) = answers.remove(pick % answers.len());
-                    bench.answer(&sent, if step == 7 && pick < 20 { Answer::InDoubt } else { answer });
+                6 | 7 if !replies.is_empty() => {
+                    let (sent, reply) = replies.remove(pick % replies.len());
+                    harness.reply(&sent, if step == 7 && pick < 20 { Reply::InDoubt } else { reply });
                 }
                 8 if pick < 20 => for (sent, heard) in &mut requests {
                     if std::mem::take(heard) {
-                        bench.answer(sent, Answer::InDoubt);
+                        harness.reply(sent, Reply::InDoubt);
                     }
                 },
                 9 if pick < 20 => {
                     requests.clear();
                     primaries = Primaries { file: primaries.file, ..Primaries::default() };
-                    bench.writer.start_again();
+                    harness.writer.resend_outstanding();
                 }
-                10 if pick < 20 => bench.give_up_through(bench.writer.outstanding().start),
+                10 if pick < 20 => harness.give_up_through(harness.writer.outstanding().start),
                 _ => {}
             }
         }
 
-        prop_assert!(bench.writer.outstanding().is_empty() && bench.writer.wire_bytes() == 0);
+        prop_assert!(harness.writer.outstanding().is_empty() && harness.writer.wire_bytes() == 0);
         let mut first_copies = BTreeMap::new();
         for (offset, header) in (0..).zip(&primaries.file) {
             let first = *first_copies.entry(header.sequence.0).or_insert(offset);
@@ -263,7 +265,7 @@ proptest! {
         }
         prop_assert!(first_copies.values().is_sorted());
         let mut acknowledged = Vec::new();
-        for (index, (sequence, outcome)) in (0..).zip(bench.outcomes) {
+        for (index, (sequence, outcome)) in (0..).zip(harness.outcomes) {
             prop_assert_eq!(sequence, index);
             match outcome {
                 Outcome::Acknowledged(offset) => {

@@ -15,21 +15,21 @@ use crate::Config;
 pub struct Writer<T> {
     id: WriterId,
     /// A request is taken whole or not at all, so one that spanned many chunks might fit in no lease.
-    most_request_bytes: usize,
+    request_bytes_max: usize,
     /// Consecutive, from `oldest` on.
-    records: VecDeque<Outstanding<T>>,
+    records: VecDeque<OutstandingRecord<T>>,
     oldest: u64,
     next_to_send: u64,
     unsent_bytes: usize,
-    /// Consecutive, from `first_flight` on. All are under one lease.
-    flights: VecDeque<Flight>,
-    first_flight: u64,
+    /// Consecutive, from `first_request_id` on. All are under one lease.
+    inflight: VecDeque<InflightRequest>,
+    first_request_id: u64,
     /// A flight has failed. Once the rest are answered, the writer starts again from its oldest record.
-    broken: bool,
+    has_failed_request: bool,
     wire_bytes: usize,
 }
 
-struct Outstanding<T> {
+struct OutstandingRecord<T> {
     payload: Bytes,
     payload_checksum: u32,
     deadline: Instant,
@@ -37,27 +37,27 @@ struct Outstanding<T> {
     look_back_to: Option<Offset>,
     /// Some send of it was not refused.
     may_be_stored: bool,
-    receipt: T,
+    ack: T,
 }
 
-impl<T> Outstanding<T> {
+impl<T> OutstandingRecord<T> {
     fn frame_bytes(&self) -> usize {
         HEADER_BYTES + self.payload.len()
     }
 }
 
 /// A request on its way.
-struct Flight {
+struct InflightRequest {
     sequences: Range<u64>,
     bytes: usize,
-    answer: Option<Answer>,
+    reply: Option<Reply>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FlightId(u64);
+pub struct RequestId(u64);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Answer {
+pub enum Reply {
     Stored(Vec<Offset>),
     /// This send changed nothing.
     Refused,
@@ -73,7 +73,7 @@ pub enum Outcome {
 
 /// The newest commit mark that this client has heard for the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark {
+pub struct KnownCommitMark {
     pub offset: Offset,
     /// If not, an empty request goes ahead of any records, to bring back a newer one.
     pub is_fresh: bool,
@@ -81,7 +81,7 @@ pub struct Mark {
 
 /// A request to send.
 pub struct Batch<'a, T> {
-    pub flight: FlightId,
+    pub request_id: RequestId,
     pub oldest_outstanding: Sequence,
     pub bytes: usize,
     writer: &'a Writer<T>,
@@ -115,14 +115,14 @@ impl<T> Writer<T> {
     pub fn new(id: WriterId, chunk_size: ChunkSize) -> Self {
         Self {
             id,
-            most_request_bytes: MAX_APPEND_BYTES.min(chunk_size.bytes() as usize),
+            request_bytes_max: MAX_APPEND_BYTES.min(chunk_size.bytes() as usize),
             records: VecDeque::new(),
             oldest: 0,
             next_to_send: 0,
             unsent_bytes: 0,
-            flights: VecDeque::new(),
-            first_flight: 0,
-            broken: false,
+            inflight: VecDeque::new(),
+            first_request_id: 0,
+            has_failed_request: false,
             wire_bytes: 0,
         }
     }
@@ -137,15 +137,15 @@ impl<T> Writer<T> {
         self.wire_bytes
     }
 
-    pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadline: Instant, receipt: T) -> Sequence {
+    pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadline: Instant, ack: T) -> Sequence {
         let sequence = Sequence(self.outstanding().end);
-        let record = Outstanding {
+        let record = OutstandingRecord {
             payload,
             payload_checksum,
             deadline,
             look_back_to: None,
             may_be_stored: false,
-            receipt,
+            ack,
         };
         self.unsent_bytes += record.frame_bytes();
         self.records.push_back(record);
@@ -154,21 +154,21 @@ impl<T> Writer<T> {
 
     /// Nothing ever waits on a timer for company. Records gather only while earlier requests are unanswered.
     pub fn wants_to_send(&self, config: &Config) -> bool {
-        let worth_sending =
-            self.flights.len() < config.eager_requests || self.unsent_bytes >= config.batch_bytes;
-        let allowed = !self.broken && self.next_to_send - self.oldest < MAX_OUTSTANDING_RECORDS;
-        self.unsent_bytes > 0 && worth_sending && allowed
+        let should_send =
+            self.inflight.len() < config.eager_requests || self.unsent_bytes >= config.batch_bytes;
+        let allowed = !self.has_failed_request && self.next_to_send - self.oldest < MAX_OUTSTANDING_RECORDS;
+        self.unsent_bytes > 0 && should_send && allowed
     }
 
-    pub fn poll_batch(&mut self, mark: Mark, config: &Config) -> Option<Batch<'_, T>> {
-        if !self.wants_to_send(config) || !(mark.is_fresh || self.flights.is_empty()) {
+    pub fn poll_batch(&mut self, mark: KnownCommitMark, config: &Config) -> Option<Batch<'_, T>> {
+        if !self.wants_to_send(config) || !(mark.is_fresh || self.inflight.is_empty()) {
             return None;
         }
         let first = self.next_to_send;
         let (mut bytes, mut first_new) = (0, first);
         let sendable = if mark.is_fresh { MAX_OUTSTANDING_RECORDS - (first - self.oldest) } else { 0 };
         for record in self.records.range_mut((first - self.oldest) as usize..).take(sendable as usize) {
-            if bytes > 0 && bytes + record.frame_bytes() > config.batch_bytes.min(self.most_request_bytes) {
+            if bytes > 0 && bytes + record.frame_bytes() > config.batch_bytes.min(self.request_bytes_max) {
                 break;
             }
             bytes += record.frame_bytes();
@@ -180,75 +180,80 @@ impl<T> Writer<T> {
         }
         self.unsent_bytes -= bytes;
         self.wire_bytes += bytes;
-        let flight = FlightId(self.first_flight + self.flights.len() as u64);
+        let request_id = RequestId(self.first_request_id + self.inflight.len() as u64);
         let sequences = first..self.next_to_send;
-        self.flights.push_back(Flight { sequences: sequences.clone(), bytes, answer: None });
+        self.inflight.push_back(InflightRequest { sequences: sequences.clone(), bytes, reply: None });
         let oldest_outstanding = Sequence(self.oldest);
-        Some(Batch { flight, oldest_outstanding, bytes, writer: self, sequences, first_new })
+        Some(Batch { request_id, oldest_outstanding, bytes, writer: self, sequences, first_new })
     }
 
-    /// Whether the answer to `flight` would still be listened to.
-    pub fn awaits(&self, flight: FlightId) -> bool {
-        flight.0 >= self.first_flight
+    /// Whether the answer to `request` would still be listened to.
+    pub fn awaits(&self, request_id: RequestId) -> bool {
+        request_id.0 >= self.first_request_id
     }
 
     /// Answers take effect in the order of their requests, so that a writer's offsets only ever rise.
-    pub fn handle_answer(&mut self, flight: FlightId, answer: Answer, mut settle: impl FnMut(T, Outcome)) {
-        let Some(index) = flight.0.checked_sub(self.first_flight) else { return };
-        let flight = &mut self.flights[index as usize];
-        let answer = match answer {
-            Answer::Stored(offsets) if offsets.len() != flight.sequences.clone().count() => Answer::InDoubt,
-            answer => answer,
+    pub fn handle_reply(
+        &mut self,
+        request_id: RequestId,
+        reply: Reply,
+        mut complete: impl FnMut(T, Outcome),
+    ) {
+        let Some(index) = request_id.0.checked_sub(self.first_request_id) else { return };
+        let request = &mut self.inflight[index as usize];
+        let reply = match reply {
+            Reply::Stored(offsets) if offsets.len() != request.sequences.clone().count() => Reply::InDoubt,
+            reply => reply,
         };
-        self.broken |= !matches!(answer, Answer::Stored(_));
-        self.wire_bytes -= flight.bytes;
-        flight.answer = Some(answer);
-        while let Some(flight) = self.flights.pop_front_if(|flight| flight.answer.is_some()) {
-            self.first_flight += 1;
-            match flight.answer {
-                Some(Answer::Stored(offsets)) if flight.sequences.start <= self.oldest => {
-                    for offset in offsets.into_iter().skip((self.oldest - flight.sequences.start) as usize) {
-                        settle(self.pop().receipt, Outcome::Acknowledged(offset));
+        self.has_failed_request |= !matches!(reply, Reply::Stored(_));
+        self.wire_bytes -= request.bytes;
+        request.reply = Some(reply);
+        while let Some(request) = self.inflight.pop_front_if(|request| request.reply.is_some()) {
+            self.first_request_id += 1;
+            match request.reply {
+                Some(Reply::Stored(offsets)) if request.sequences.start <= self.oldest => {
+                    for offset in offsets.into_iter().skip((self.oldest - request.sequences.start) as usize) {
+                        complete(self.pop().ack, Outcome::Acknowledged(offset));
                     }
                 }
-                Some(Answer::Refused) => {}
-                _ => self.doubt(flight.sequences),
+                Some(Reply::Refused) => {}
+                _ => self.mark_may_be_stored(request.sequences),
             }
         }
-        if self.broken && self.flights.is_empty() {
-            self.start_again();
+        if self.has_failed_request && self.inflight.is_empty() {
+            self.resend_outstanding();
         }
     }
 
     /// Stops listening for answers, and sends everything outstanding once more. This is for a new lease, under
     /// which a record is appended again even if the old one has it (S9).
-    pub fn start_again(&mut self) {
-        while let Some(flight) = self.flights.pop_front() {
-            self.first_flight += 1;
-            if flight.answer != Some(Answer::Refused) {
-                self.doubt(flight.sequences);
+    pub fn resend_outstanding(&mut self) {
+        while let Some(request) = self.inflight.pop_front() {
+            self.first_request_id += 1;
+            if request.reply != Some(Reply::Refused) {
+                self.mark_may_be_stored(request.sequences);
             }
         }
-        self.broken = false;
+        self.has_failed_request = false;
         self.wire_bytes = 0;
         self.next_to_send = self.oldest;
-        self.unsent_bytes = self.records.iter().map(Outstanding::frame_bytes).sum();
+        self.unsent_bytes = self.records.iter().map(OutstandingRecord::frame_bytes).sum();
     }
 
     /// Gives up on the oldest records, as far as their deadlines satisfy `is_due`.
-    pub fn give_up(&mut self, is_due: impl Fn(Instant) -> bool, mut settle: impl FnMut(T, Outcome)) {
+    pub fn give_up(&mut self, is_due: impl Fn(Instant) -> bool, mut complete: impl FnMut(T, Outcome)) {
         while self.records.front().is_some_and(|record| is_due(record.deadline)) {
-            let flight = self.flights.iter().find(|flight| flight.sequences.contains(&self.oldest));
-            let on_its_way = flight.is_some_and(|flight| flight.answer != Some(Answer::Refused));
+            let request = self.inflight.iter().find(|request| request.sequences.contains(&self.oldest));
+            let is_inflight = request.is_some_and(|request| request.reply != Some(Reply::Refused));
             let record = self.pop();
-            settle(
-                record.receipt,
-                if record.may_be_stored || on_its_way { Outcome::Unknown } else { Outcome::Refused },
+            complete(
+                record.ack,
+                if record.may_be_stored || is_inflight { Outcome::Unknown } else { Outcome::Refused },
             );
         }
     }
 
-    fn pop(&mut self) -> Outstanding<T> {
+    fn pop(&mut self) -> OutstandingRecord<T> {
         let record = self.records.pop_front().expect("only outstanding records are settled");
         if self.next_to_send == self.oldest {
             self.next_to_send += 1;
@@ -258,7 +263,7 @@ impl<T> Writer<T> {
         record
     }
 
-    fn doubt(&mut self, sequences: Range<u64>) {
+    fn mark_may_be_stored(&mut self, sequences: Range<u64>) {
         let index = |sequence: u64| sequence.saturating_sub(self.oldest) as usize;
         for record in self.records.range_mut(index(sequences.start)..index(sequences.end)) {
             record.may_be_stored = true;

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use protocol::{FileId, Offset};
 use serde::{Deserialize, Serialize};
 
-use super::doubts::Doubts;
+use super::dedup::provisional::ProvisionalDeliveries;
 use crate::Error;
 
 /// Where a reader has got to. A reader that starts from it gives exactly the records that follow (S16).
@@ -21,7 +21,9 @@ pub struct Cursor {
     /// The first record that this reader gave, or the readers that it took over from. They have passed every
     /// frame from there to `offset`.
     pub(super) origin: Option<Offset>,
-    pub(super) doubts: Doubts,
+    /// The key is part of the format of cursors that callers have stored through serde.
+    #[serde(rename = "doubts")]
+    pub(super) provisional_deliveries: ProvisionalDeliveries,
 }
 
 impl Cursor {
@@ -39,12 +41,20 @@ impl Cursor {
     }
 
     pub(super) fn new(file: FileId, offset: Offset, is_boundary: bool) -> Self {
-        Self { file, offset, is_boundary, origin: None, doubts: Doubts::default() }
+        Self {
+            file,
+            offset,
+            is_boundary,
+            origin: None,
+            provisional_deliveries: ProvisionalDeliveries::default(),
+        }
     }
 
     /// What has been delivered, as the text has it after the offset.
     fn history(&self) -> impl Iterator<Item = u64> {
-        self.origin.into_iter().flat_map(|origin| [origin.0].into_iter().chain(self.doubts.to_numbers()))
+        self.origin
+            .into_iter()
+            .flat_map(|origin| [origin.0].into_iter().chain(self.provisional_deliveries.to_numbers()))
     }
 
     /// Catches a cursor that was cut short or edited, whose offset could no longer be trusted.
@@ -74,13 +84,14 @@ impl FromStr for Cursor {
             let history: Vec<_> =
                 fields.map(|field| u64::from_str_radix(field, 16).ok()).collect::<Option<_>>()?;
             let origin = history.first().copied().map(Offset);
-            let doubts = Doubts::from_numbers(history.get(1..).unwrap_or_default())?;
+            let provisional_deliveries =
+                ProvisionalDeliveries::from_numbers(history.get(1..).unwrap_or_default())?;
             let candidates = [true, false].map(|is_boundary| Self {
                 file,
                 offset,
                 is_boundary,
                 origin,
-                doubts: doubts.clone(),
+                provisional_deliveries: provisional_deliveries.clone(),
             });
             candidates.into_iter().find(|cursor| format!("{:08x}", cursor.checksum()) == checksum)
         };

@@ -17,13 +17,13 @@ use rustc_hash::FxHashMap;
 use crate::{Client, Error};
 
 /// Enough for most records, so that reading one usually takes one trip.
-const FIRST_GUESS_BYTES: u32 = 16 << 10;
+const FIRST_READ_BYTES: u32 = 16 << 10;
 /// A read is hedged once it has taken this many times as long as is usual.
 const HEDGE_FACTOR: u32 = 4;
 
 /// Where to read one chunk.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Replicas {
+pub struct ChunkReplicas {
     pub handle: Handle,
     /// The chunk's first offset.
     pub start: Offset,
@@ -34,15 +34,15 @@ pub struct Replicas {
 
 /// What a client has learned about the servers that it reads from.
 #[derive(Default)]
-pub struct Reputations(Mutex<Known>);
+pub struct ReplicaSelector(Mutex<SelectorState>);
 
 #[derive(Default)]
-struct Known {
-    shunned_until: FxHashMap<Addr, Instant>,
-    usual_time: Duration,
+struct SelectorState {
+    deprioritized_until: FxHashMap<Addr, Instant>,
+    average_latency: Duration,
 }
 
-enum Miss {
+enum FetchFailure {
     Call(CallError),
     /// The bytes came, and didn't verify.
     Damaged,
@@ -52,7 +52,7 @@ impl Client {
     /// Unverified bytes, and who gave them. They may stop short.
     pub(super) async fn fetch_bytes(
         self,
-        replicas: Arc<Replicas>,
+        replicas: Arc<ChunkReplicas>,
         position: u32,
         length: u32,
     ) -> Result<(Bytes, Holder), Error> {
@@ -60,19 +60,19 @@ impl Client {
             let (client, replicas) = (self.clone(), replicas.clone());
             async move { Ok((client.read_replica(&replicas, &holder, position, length).await?, holder)) }
         };
-        self.race(&replicas, position, attempt).await
+        self.hedged_read(&replicas, position, attempt).await
     }
 
     /// One whole frame, all from one replica, so that there is no doubt whom to blame if it is bad.
     pub(super) async fn fetch_frame(
         &self,
-        replicas: &Arc<Replicas>,
+        replicas: &Arc<ChunkReplicas>,
         position: u32,
     ) -> Result<(Bytes, Holder), Error> {
         let attempt = |holder: Holder| {
             let (client, replicas) = (self.clone(), replicas.clone());
             async move {
-                let mut bytes = client.read_replica(&replicas, &holder, position, FIRST_GUESS_BYTES).await?;
+                let mut bytes = client.read_replica(&replicas, &holder, position, FIRST_READ_BYTES).await?;
                 let length = Header::decode_at(&bytes, replicas.handle, position)?.frame_bytes();
                 if bytes.len() < length {
                     bytes = client.read_replica(&replicas, &holder, position, length as u32).await?;
@@ -81,52 +81,54 @@ impl Client {
                 Ok((bytes.slice(..length), holder))
             }
         };
-        self.race(replicas, position, attempt).await
+        self.hedged_read(replicas, position, attempt).await
     }
 
     async fn read_replica(
         &self,
-        replicas: &Replicas,
+        replicas: &ChunkReplicas,
         holder: &Holder,
         position: u32,
         length: u32,
-    ) -> Result<Bytes, Miss> {
-        let Replicas { handle, version, .. } = *replicas;
+    ) -> Result<Bytes, FetchFailure> {
+        let ChunkReplicas { handle, version, .. } = *replicas;
         let request = Read { disk: holder.disk, handle, version, position, length };
         let (connection, began) = (self.shared.reads.get(&holder.addr), runtime::now());
-        let ((), mut bytes) =
-            connection.transfer(&request, &[], self.config().read_timeout).await.map_err(Miss::Call)?;
-        let mut known = self.shared.reputations.0.lock();
-        known.usual_time = (known.usual_time * 7 + began.elapsed()) / 8;
+        let ((), mut bytes) = connection
+            .transfer(&request, &[], self.config().read_timeout)
+            .await
+            .map_err(FetchFailure::Call)?;
+        let mut state = self.shared.replica_selector.0.lock();
+        state.average_latency = (state.average_latency * 7 + began.elapsed()) / 8;
         bytes.truncate(length as usize);
         Ok(bytes)
     }
 
     /// Tries one holder after another, moving on as soon as one fails or is slow. The first success wins.
-    async fn race<T, F>(
+    async fn hedged_read<T, F>(
         &self,
-        replicas: &Replicas,
+        replicas: &ChunkReplicas,
         position: u32,
         attempt: impl Fn(Holder) -> F,
     ) -> Result<T, Error>
     where
         T: Send + 'static,
-        F: Future<Output = Result<T, Miss>> + Send + 'static,
+        F: Future<Output = Result<T, FetchFailure>> + Send + 'static,
     {
         let (holders, hedge_delay) = self.rank(&replicas.holders);
         let mut untried = holders.iter().enumerate();
-        let (mut running, mut misses) = (FuturesUnordered::new(), Vec::new());
+        let (mut running, mut failures) = (FuturesUnordered::new(), Vec::new());
         loop {
             if let Some((rank, holder)) = untried.next() {
                 running.push(attempt(holder.clone()).map(move |outcome| (rank, outcome)));
             }
-            let limit = if untried.len() > 0 { hedge_delay } else { self.config().read_timeout };
-            match runtime::timeout(limit, running.next()).await {
+            let timeout = if untried.len() > 0 { hedge_delay } else { self.config().read_timeout };
+            match runtime::timeout(timeout, running.next()).await {
                 Err(_) => runtime::cover("a reader hedges a slow read"),
-                Ok(None) => return Err(explain(replicas, position, misses)),
-                Ok(Some((rank, Err(miss)))) => misses.push((rank, miss)),
+                Ok(None) => return Err(all_replicas_failed(replicas, position, failures)),
+                Ok(Some((rank, Err(failure)))) => failures.push((rank, failure)),
                 Ok(Some((winner, Ok(found)))) => {
-                    self.blame_losers(replicas.handle, &holders, winner, &misses);
+                    self.penalize_replicas(replicas.handle, &holders, winner, &failures);
                     if !running.is_empty() {
                         // Their time limits are what closes a connection that has died quietly.
                         runtime::spawn(running.for_each(|_| async {}));
@@ -140,58 +142,68 @@ impl Client {
     /// Puts shunned servers last, and says how long to give each before asking the next as well.
     fn rank(&self, holders: &[Holder]) -> (Vec<Holder>, Duration) {
         let (now, config) = (runtime::now(), self.config());
-        let known = self.shared.reputations.0.lock();
+        let state = self.shared.replica_selector.0.lock();
         let mut holders = holders.to_vec();
         holders.sort_by_key(|holder| {
-            known.shunned_until.get(&holder.addr).filter(|until| **until > now).copied()
+            state.deprioritized_until.get(&holder.addr).filter(|until| **until > now).copied()
         });
-        (holders, (known.usual_time * HEDGE_FACTOR).min(config.read_timeout / 4).max(config.hedge_delay))
+        (holders, (state.average_latency * HEDGE_FACTOR).min(config.read_timeout / 4).max(config.hedge_delay))
     }
 
-    fn blame_losers(&self, handle: Handle, holders: &[Holder], winner: usize, misses: &[(usize, Miss)]) {
+    fn penalize_replicas(
+        &self,
+        handle: Handle,
+        holders: &[Holder],
+        winner: usize,
+        failures: &[(usize, FetchFailure)],
+    ) {
         for (rank, holder) in holders.iter().enumerate() {
-            match misses.iter().find(|(missed, _)| *missed == rank) {
-                Some((_, Miss::Damaged)) => self.report_damage(handle, holder),
+            match failures.iter().find(|(failed, _)| *failed == rank) {
+                Some((_, FetchFailure::Damaged)) => self.report_damage(handle, holder),
                 // It lacks this one replica, which says nothing about its others.
-                Some((_, Miss::Call(CallError::Refused(protocol::Refusal::NoReplica)))) => {}
-                _ if rank < winner => self.shun(&holder.addr),
+                Some((_, FetchFailure::Call(CallError::Refused(protocol::Refusal::NoReplica)))) => {}
+                _ if rank < winner => self.deprioritize(&holder.addr),
                 _ => {}
             }
         }
     }
 
-    fn shun(&self, addr: &Addr) {
+    fn deprioritize(&self, addr: &Addr) {
         let now = runtime::now();
-        let mut known = self.shared.reputations.0.lock();
-        known.shunned_until.retain(|_, until| *until > now);
-        known.shunned_until.insert(addr.clone(), now + self.config().deprioritize_duration);
+        let mut state = self.shared.replica_selector.0.lock();
+        state.deprioritized_until.retain(|_, until| *until > now);
+        state.deprioritized_until.insert(addr.clone(), now + self.config().deprioritize_duration);
     }
 
     /// The server checks for itself, so a mistaken report costs only that.
     pub(super) fn report_damage(&self, handle: Handle, holder: &Holder) {
         runtime::cover("a reader reports damage");
         tracing::warn!(%handle, server = %holder.addr, "a replica's bytes didn't verify; reading another");
-        self.shun(&holder.addr);
-        let (connection, limit) = (self.shared.probes.get(&holder.addr), self.config().read_timeout);
+        self.deprioritize(&holder.addr);
+        let (connection, timeout) = (self.shared.control.get(&holder.addr), self.config().read_timeout);
         let reply = connection.send(&ReportDamage { disk: holder.disk, handle }, &[]);
-        runtime::spawn(runtime::timeout(limit, reply).map(drop));
+        runtime::spawn(runtime::timeout(timeout, reply).map(drop));
     }
 }
 
-impl From<BadFrame> for Miss {
+impl From<BadFrame> for FetchFailure {
     fn from(_: BadFrame) -> Self {
         Self::Damaged
     }
 }
 
-fn explain(replicas: &Replicas, position: u32, misses: Vec<(usize, Miss)>) -> Error {
+fn all_replicas_failed(
+    replicas: &ChunkReplicas,
+    position: u32,
+    failures: Vec<(usize, FetchFailure)>,
+) -> Error {
     let offset = replicas.start + u64::from(position);
-    if !misses.is_empty() && misses.iter().all(|(_, miss)| matches!(miss, Miss::Damaged)) {
+    if !failures.is_empty() && failures.iter().all(|(_, failure)| matches!(failure, FetchFailure::Damaged)) {
         return Error::Damaged { offset };
     }
-    let reasons = misses.iter().map(|(_, miss)| match miss {
-        Miss::Call(error) => format!("{error}; "),
-        Miss::Damaged => "a replica is damaged; ".to_owned(),
+    let reasons = failures.iter().map(|(_, failure)| match failure {
+        FetchFailure::Call(error) => format!("{error}; "),
+        FetchFailure::Damaged => "a replica is damaged; ".to_owned(),
     });
     Error::Unavailable(format!(
         "no replica of chunk {} can be read at offset {offset}: {}see `tallyfs status`",

@@ -1,23 +1,21 @@
-//! Reading, in layers. [`survey`] asks what the file holds, and [`scope`] decides how much of that may be read.
+//! Reading, in layers. [`locator`] asks what the file holds, and [`visibility`] decides how much of that may be read.
 //! [`fetch`] gets bytes from a replica, [`scan`] reads ahead and has them [cut](cutter) into verified frames, and
-//! [`sieve`] drops padding and [`duplicates`].
+//! [`dedup`] drops padding and [`filter`].
 
 mod cursor;
-mod cutter;
-mod doubts;
-pub mod duplicates;
+mod decode;
+pub mod dedup;
 mod fetch;
+mod locate;
+mod plan;
 mod record;
 mod scan;
-mod scope;
 mod seek;
-mod sieve;
-mod source;
+mod source_file;
 mod split;
-mod stretch;
-mod survey;
 #[cfg(test)]
 mod tests;
+mod visibility;
 
 use std::time::Duration;
 use std::{fmt, vec};
@@ -29,14 +27,14 @@ use protocol::{Chunk, Offset};
 use runtime::Task;
 
 pub use self::cursor::Cursor;
-pub(crate) use self::fetch::Reputations;
+use self::dedup::{DedupReader, RecordBatch};
+pub(crate) use self::fetch::ReplicaSelector;
 pub use self::record::{Record, RecordKind};
-use self::scan::Scan;
-use self::scope::Purpose;
-use self::seek::Last;
-use self::sieve::{Sieve, Sifted};
-use self::source::Source;
+use self::scan::FrameScanner;
+use self::seek::LastRecords;
+use self::source_file::SourceFile;
 pub use self::split::Split;
+use self::visibility::ReadMode;
 use crate::{Client, Error};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -68,7 +66,7 @@ pub struct ReadOptions {
     /// repeats to one that will be resumed from a bare offset. A cursor has no need of it.
     pub hold_back_for: Duration,
     /// A resent record's first copy may be just before the reader's start, where a failover has yet to settle. This
-    /// gives the record after a brief wait, in place of [`Error::Unsettled`]. [`Start::End`] and [`Start::Last`]
+    /// gives the record after a brief wait, in place of [`Error::Unfinalized`]. [`Start::End`] and [`Start::Last`]
     /// imply it, since they carry on from no other reader.
     pub allow_repeats: bool,
 }
@@ -91,14 +89,14 @@ impl Default for ReadOptions {
 /// opened (S15, S16).
 pub struct Reader {
     /// Holds the work in progress, which is what makes [`next`](Self::next) safe to cancel.
-    batches: BoxStream<'static, Result<Option<Sifted>, Error>>,
+    batches: BoxStream<'static, Result<Option<RecordBatch>, Error>>,
     ready: vec::IntoIter<Record>,
-    ready_may_drop_out: bool,
+    is_ready_provisional: bool,
     /// The place after `ready`, and the history before it.
     cursor: Cursor,
-    source: Source,
+    source: SourceFile,
     /// Asks what has become of the chunks that the cursor has doubts about.
-    review: Option<Task<Vec<Chunk>>>,
+    pruning: Option<Task<Vec<Chunk>>>,
 }
 
 impl Client {
@@ -106,8 +104,8 @@ impl Client {
         let opened = self.open(path, false).await?;
         let (file, source) = (opened.file, self.source(opened, options.give_up_after));
         let allows_repeats = options.allow_repeats || matches!(options.from, Start::End | Start::Last(_));
-        let source = Source { hold_back_for: options.hold_back_for, allows_repeats, ..source };
-        let mut last = Last::default();
+        let source = SourceFile { hold_back_for: options.hold_back_for, allows_repeats, ..source };
+        let mut last = LastRecords::default();
         let cursor = match options.from {
             Start::Cursor(ref cursor) if cursor.file != file => {
                 return Err(Error::Invalid(format!(
@@ -131,27 +129,35 @@ impl Client {
                 Cursor::at_boundary(file, last.start)
             }
         };
-        Ok(Reader::new(&source, cursor, &options, Purpose::Retrace, last))
+        Ok(Reader::new(&source, cursor, &options, ReadMode::Delivered, last))
     }
 
-    fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> Source {
+    fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> SourceFile {
         let (client, hold_back_for) = (self.clone(), Duration::ZERO);
-        Source { client, file, chunk_size, give_up_after, hold_back_for, allows_repeats: false }
+        SourceFile { client, file, chunk_size, give_up_after, hold_back_for, allows_repeats: false }
     }
 }
 
 impl Reader {
-    /// `retrace_as` is how to read what others deliver, from the cursor's origin to its place.
-    fn new(source: &Source, cursor: Cursor, options: &ReadOptions, retrace_as: Purpose, last: Last) -> Self {
-        let purpose = if options.follow { Purpose::Follow } else { Purpose::Snapshot };
+    /// `delivered_mode` is how to read what others deliver, from the cursor's origin to its place.
+    fn new(
+        source: &SourceFile,
+        cursor: Cursor,
+        options: &ReadOptions,
+        delivered_mode: ReadMode,
+        last: LastRecords,
+    ) -> Self {
+        let mode = if options.follow { ReadMode::Follow } else { ReadMode::Snapshot };
         let boundary = if cursor.is_boundary { cursor.offset } else { source.chunk_start(cursor.offset) };
-        let mut sieve = Sieve::new(source, Scan::new(source, purpose, boundary, options.to), &cursor);
-        (sieve.keeps_all_frames, sieve.retrace_as, sieve.owed) = (options.frames, retrace_as, last);
-        sieve.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
-        let batches = stream::unfold(sieve, |mut sieve| async { Some((sieve.next().await, sieve)) });
+        let mut dedup =
+            DedupReader::new(source, FrameScanner::new(source, mode, boundary, options.to), &cursor);
+        (dedup.keeps_all_frames, dedup.delivered_mode, dedup.expected) =
+            (options.frames, delivered_mode, last);
+        dedup.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
+        let batches = stream::unfold(dedup, |mut dedup| async { Some((dedup.next().await, dedup)) });
         let (batches, ready, source) = (batches.boxed(), Vec::new().into_iter(), source.clone());
-        let mut reader = Self { batches, ready, ready_may_drop_out: false, cursor, source, review: None };
-        reader.review_doubts(Duration::ZERO);
+        let mut reader = Self { batches, ready, is_ready_provisional: false, cursor, source, pruning: None };
+        reader.prune_provisional_deliveries(Duration::ZERO);
         reader
     }
 
@@ -163,13 +169,13 @@ impl Reader {
             if let Some(record) = self.next_ready() {
                 return Ok(Some(record));
             }
-            self.review_doubts(self.source.client.config().finalize_timeout);
-            let Some(Sifted { records, end, may_drop_out, .. }) =
+            self.prune_provisional_deliveries(self.source.client.config().finalize_timeout);
+            let Some(RecordBatch { records, end, is_provisional, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {
                 return Ok(None);
             };
-            (self.ready, self.ready_may_drop_out) = (records.into_iter(), may_drop_out);
+            (self.ready, self.is_ready_provisional) = (records.into_iter(), is_provisional);
             if end >= self.cursor.offset {
                 (self.cursor.offset, self.cursor.is_boundary) = (end, true);
             }
@@ -181,7 +187,7 @@ impl Reader {
         let record = self.ready.next()?;
         self.cursor.origin.get_or_insert(record.offset);
         if record.kind == RecordKind::Record {
-            self.cursor.doubts.handle_delivery(&record, self.ready_may_drop_out);
+            self.cursor.provisional_deliveries.handle_delivery(&record, self.is_ready_provisional);
         }
         Some(record)
     }
@@ -194,14 +200,15 @@ impl Reader {
     }
 
     /// Keeps the cursor short once seals have settled. No record waits for this.
-    fn review_doubts(&mut self, delay: Duration) {
-        if let Some(chunks) = self.review.as_mut().and_then(FutureExt::now_or_never) {
-            self.cursor.doubts.handle_chunks(&chunks, self.source.chunk_size);
-            self.review = None;
+    fn prune_provisional_deliveries(&mut self, delay: Duration) {
+        if let Some(chunks) = self.pruning.as_mut().and_then(FutureExt::now_or_never) {
+            self.cursor.provisional_deliveries.handle_chunks(&chunks, self.source.chunk_size);
+            self.pruning = None;
         }
-        if self.review.is_none() && !self.cursor.doubts.is_empty() {
-            let (source, offset) = (self.source.clone(), self.cursor.doubts.any_offset().unwrap_or_default());
-            self.review = Some(Task::spawn(async move {
+        if self.pruning.is_none() && !self.cursor.provisional_deliveries.is_empty() {
+            let (source, offset) =
+                (self.source.clone(), self.cursor.provisional_deliveries.random_offset().unwrap_or_default());
+            self.pruning = Some(Task::spawn(async move {
                 runtime::sleep(delay).await;
                 let layout = source.locate(source.chunk_size.index_of(offset), u32::MAX).await;
                 layout.map(|layout| layout.chunks).unwrap_or_default()

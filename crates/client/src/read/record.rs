@@ -2,7 +2,7 @@
 
 use protocol::{Offset, Sequence, WriterId};
 
-use super::cutter::Frame;
+use super::decode::Frame;
 use crate::Bytes;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,15 +7,15 @@ use bytes::Bytes;
 use protocol::{Holder, Offset};
 use runtime::Task;
 
-use super::cutter::{Cutter, Frame};
-use super::scope::Purpose;
-use super::source::Source;
-use super::stretch::{Ending, Extent};
-use super::survey::Survey;
+use super::decode::{Frame, FrameDecoder};
+use super::locate::Locator;
+use super::plan::{Extent, ExtentEnd};
+use super::source_file::SourceFile;
+use super::visibility::ReadMode;
 use crate::Error;
 
-pub struct Scan {
-    survey: Survey,
+pub struct FrameScanner {
+    locator: Locator,
     /// A frame boundary. All the frames before it have been given out.
     at: Offset,
     /// Frames that start here or later aren't wanted.
@@ -24,10 +24,10 @@ pub struct Scan {
     fetches: VecDeque<(Extent, Fetch)>,
     extents: VecDeque<Extent>,
     planned_to: Offset,
-    cutter: Option<Cutter>,
+    decoder: Option<FrameDecoder>,
     /// Some replica gave bad bytes for the next frame, so it is to be fetched on its own.
-    wary: bool,
-    may_drop_out: bool,
+    refetches_frame: bool,
+    is_provisional: bool,
 }
 
 enum Fetch {
@@ -35,19 +35,19 @@ enum Fetch {
     Running(Task<Result<(Bytes, Holder), Error>>),
 }
 
-impl Scan {
+impl FrameScanner {
     /// `from` must be a frame boundary.
-    pub fn new(source: &Source, purpose: Purpose, from: Offset, until: Option<Offset>) -> Self {
+    pub fn new(source: &SourceFile, mode: ReadMode, from: Offset, until: Option<Offset>) -> Self {
         Self {
-            survey: Survey::new(source.clone(), purpose),
+            locator: Locator::new(source.clone(), mode),
             at: from,
             until: until.unwrap_or(Offset(u64::MAX)),
             fetches: VecDeque::new(),
             extents: VecDeque::new(),
             planned_to: from,
-            cutter: None,
-            wary: false,
-            may_drop_out: false,
+            decoder: None,
+            refetches_frame: false,
+            is_provisional: false,
         }
     }
 
@@ -56,12 +56,12 @@ impl Scan {
     }
 
     /// Whether the frames that were given out last could yet be cut off by a second seal (S13).
-    pub fn may_drop_out(&self) -> bool {
-        self.may_drop_out
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
     }
 
     pub fn follows(&self) -> bool {
-        self.survey.purpose == Purpose::Follow
+        self.locator.mode == ReadMode::Follow
     }
 
     /// Moves on to a later frame boundary.
@@ -78,13 +78,13 @@ impl Scan {
         while self.at < self.until {
             match self.step().await {
                 Ok(frames) if self.at > from => {
-                    self.survey.handle_progress();
+                    self.locator.handle_progress();
                     return Ok(Some(frames));
                 }
                 Ok(_) => {}
                 Err(error) => {
                     self.drop_plan();
-                    self.survey.handle_failure(error).await?;
+                    self.locator.handle_failure(error).await?;
                 }
             }
         }
@@ -95,12 +95,12 @@ impl Scan {
     fn drop_plan(&mut self) {
         self.fetches.clear();
         self.extents.clear();
-        (self.planned_to, self.cutter) = (self.at, None);
+        (self.planned_to, self.decoder) = (self.at, None);
     }
 
     async fn step(&mut self) -> Result<Vec<Frame>, Error> {
         if self.fetches.is_empty() && self.extents.is_empty() {
-            self.plan().await?;
+            self.make_plan().await?;
         }
         self.read_ahead();
         let mut frames = Vec::new();
@@ -109,14 +109,14 @@ impl Scan {
                 Fetch::Done(fetched) => fetched,
                 Fetch::Running(task) => task.await?,
             };
-            self.may_drop_out = extent.may_drop_out;
-            if !self.cut(&extent, bytes, &mut frames) {
-                self.survey.source.client.report_damage(extent.replicas.handle, &holder);
-                self.wary = true;
+            self.is_provisional = extent.is_provisional;
+            if !self.decode(&extent, bytes, &mut frames) {
+                self.locator.source.client.report_damage(extent.replicas.handle, &holder);
+                self.refetches_frame = true;
                 self.drop_plan();
             }
         }
-        if self.cutter.as_ref().is_none_or(|cutter| !cutter.is_mid_frame()) {
+        if self.decoder.as_ref().is_none_or(|decoder| !decoder.is_mid_frame()) {
             let next = self.fetches.front().map(|(extent, _)| extent).or(self.extents.front());
             self.at = next.map_or(self.planned_to, Extent::start).max(self.at);
         }
@@ -127,30 +127,31 @@ impl Scan {
         Ok(frames)
     }
 
-    async fn plan(&mut self) -> Result<(), Error> {
-        let mut stretch = self.survey.next(self.at, self.until).await?;
-        if stretch.is_last && self.survey.purpose != Purpose::Follow {
-            self.until = self.until.min(stretch.end);
+    async fn make_plan(&mut self) -> Result<(), Error> {
+        let mut plan = self.locator.next(self.at, self.until).await?;
+        if plan.is_last && self.locator.mode != ReadMode::Follow {
+            self.until = self.until.min(plan.end);
         }
-        stretch.clip(self.until);
-        if let Some(first) = stretch.extents.front_mut() {
-            if self.wary {
-                stretch.pushed =
-                    Some(self.survey.source.client.fetch_frame(&first.replicas, first.from).await?);
+        plan.clip(self.until);
+        if let Some(first) = plan.extents.front_mut() {
+            if self.refetches_frame {
+                plan.inline_bytes =
+                    Some(self.locator.source.client.fetch_frame(&first.replicas, first.from).await?);
             }
-            if let Some((mut bytes, holder)) = stretch.pushed {
+            if let Some((mut bytes, holder)) = plan.inline_bytes {
                 let piece = first.split_to(bytes.len() as u32);
                 bytes.truncate((piece.to - piece.from) as usize);
                 self.fetches.push_back((piece, Fetch::Done((bytes, holder))));
-                stretch.extents.pop_front_if(|first| first.from == first.to);
+                plan.extents.pop_front_if(|first| first.from == first.to);
             }
         }
-        (self.extents, self.planned_to, self.cutter, self.wary) = (stretch.extents, stretch.end, None, false);
+        (self.extents, self.planned_to, self.decoder, self.refetches_frame) =
+            (plan.extents, plan.end, None, false);
         Ok(())
     }
 
     fn read_ahead(&mut self) {
-        let client = &self.survey.source.client;
+        let client = &self.locator.source.client;
         while self.fetches.len() < client.config().reads_ahead.max(1)
             && let Some(extent) = self.extents.front_mut()
         {
@@ -162,18 +163,19 @@ impl Scan {
     }
 
     /// Adds the frames that `bytes` complete. Returns whether they were all that `piece` should hold.
-    fn cut(&mut self, piece: &Extent, bytes: Bytes, frames: &mut Vec<Frame>) -> bool {
+    fn decode(&mut self, piece: &Extent, bytes: Bytes, frames: &mut Vec<Frame>) -> bool {
         let (handle, start) = (piece.replicas.handle, piece.replicas.start);
-        let continued = mem::take(&mut self.cutter).filter(|cutter| cutter.handle == handle);
-        let cutter = self.cutter.insert(continued.unwrap_or_else(|| Cutter::new(handle, start, piece.from)));
+        let continued = mem::take(&mut self.decoder).filter(|decoder| decoder.handle == handle);
+        let decoder =
+            self.decoder.insert(continued.unwrap_or_else(|| FrameDecoder::new(handle, start, piece.from)));
         let is_whole = bytes.len() == (piece.to - piece.from) as usize;
-        let verified = cutter.cut(bytes, frames).is_ok();
-        self.at = cutter.offset();
-        if cutter.is_padded() {
+        let verified = decoder.decode(bytes, frames).is_ok();
+        self.at = decoder.offset();
+        if decoder.is_padded() {
             while self.fetches.pop_front_if(|(extent, _)| extent.replicas.handle == handle).is_some() {}
             self.extents.pop_front_if(|extent| extent.replicas.handle == handle);
             return true;
         }
-        verified && is_whole && (piece.ending == Ending::Cut || !cutter.is_mid_frame())
+        verified && is_whole && (piece.ending == ExtentEnd::Unaligned || !decoder.is_mid_frame())
     }
 }

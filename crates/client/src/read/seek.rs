@@ -6,32 +6,32 @@ use protocol::frame::Kind;
 use protocol::messages::layout::LayoutTail;
 use protocol::{ChunkIndex, Offset, Sequence, WriterId};
 
-use super::cutter::{Cutter, Frame};
-use super::scan::Scan;
-use super::scope::Purpose;
-use super::sieve::{Sieve, Sifted};
-use super::source::Source;
-use super::survey::Survey;
+use super::decode::{Frame, FrameDecoder};
+use super::dedup::{DedupReader, RecordBatch};
+use super::locate::Locator;
+use super::scan::FrameScanner;
+use super::source_file::SourceFile;
+use super::visibility::ReadMode;
 use super::{Cursor, Record, RecordKind};
 use crate::{Client, Error};
 
 /// A file's last records, as they were when counted. A seal may settle, or be made again, before they are read.
 #[derive(Default)]
-pub struct Last {
+pub struct LastRecords {
     pub start: Offset,
     pub records: u64,
     /// Those that were resent, and were taken for first copies.
     pub resent: BTreeSet<(WriterId, Sequence)>,
 }
 
-impl Source {
+impl SourceFile {
     /// A frame boundary after every record that has been acknowledged.
     pub async fn find_end(&self) -> Result<Offset, Error> {
-        let mut survey = Survey::new(self.clone(), Purpose::Snapshot);
+        let mut locator = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
             let end = match self.locate(ChunkIndex(u32::MAX), 1).await?.tail {
                 LayoutTail::End { next } => Ok(self.chunk_size.start_of(next)),
-                LayoutTail::Open(lease) => survey.commit_mark(&lease).await,
+                LayoutTail::Open(lease) => locator.commit_mark(&lease).await,
                 LayoutTail::Unsealed { indices, .. } => {
                     Err(Error::Unsealed { offset: self.chunk_size.start_of(indices.start) })
                 }
@@ -39,27 +39,27 @@ impl Source {
             };
             match end {
                 Ok(end) => return Ok(end),
-                Err(error) => survey.handle_failure(error).await?,
+                Err(error) => locator.handle_failure(error).await?,
             }
         }
     }
 
     /// Where the last `count` records before `end` start. It reads a chunk at a time, backwards.
-    pub async fn find_last(&self, count: u64, end: Offset) -> Result<Last, Error> {
-        let (mut found, mut until) = (Last { start: end, ..Last::default() }, end);
+    pub async fn find_last(&self, count: u64, end: Offset) -> Result<LastRecords, Error> {
+        let (mut found, mut until) = (LastRecords { start: end, ..LastRecords::default() }, end);
         while found.records < count
             && let Some(from) = self.chunk_before(until).await?
         {
-            let mut sieve = Sieve::new(
+            let mut dedup = DedupReader::new(
                 self,
-                Scan::new(self, Purpose::Snapshot, from, Some(until)),
+                FrameScanner::new(self, ReadMode::Snapshot, from, Some(until)),
                 &Cursor::at_boundary(self.file, from),
             );
             // Each has its offset, and its name too if it was resent.
             let mut last = VecDeque::new();
             loop {
-                let Sifted { records, resent, .. } = match sieve.next().await {
-                    Ok(Some(sifted)) => sifted,
+                let RecordBatch { records, resent, .. } = match dedup.next().await {
+                    Ok(Some(batch)) => batch,
                     Ok(None) => break,
                     Err(Error::Trimmed { .. }) => return Ok(found),
                     Err(error) => return Err(error),
@@ -105,21 +105,22 @@ impl Source {
 
     /// One try at one frame, which fails if none starts exactly at `offset`.
     async fn fetch_at(&self, offset: Offset) -> Result<Option<Frame>, Error> {
-        let stretch = Survey::new(self.clone(), Purpose::Snapshot).next(offset, offset + 1).await?;
-        let Some(extent) = stretch.extents.front().filter(|extent| extent.start() == offset) else {
+        let plan = Locator::new(self.clone(), ReadMode::Snapshot).next(offset, offset + 1).await?;
+        let Some(extent) = plan.extents.front().filter(|extent| extent.start() == offset) else {
             return Ok(None);
         };
         let (bytes, _) = self.client.fetch_frame(&extent.replicas, extent.from).await?;
         let mut frames = Vec::new();
-        let cut =
-            Cutter::new(extent.replicas.handle, extent.replicas.start, extent.from).cut(bytes, &mut frames);
-        cut.expect("the frame has been verified");
+        let decoded = FrameDecoder::new(extent.replicas.handle, extent.replicas.start, extent.from)
+            .decode(bytes, &mut frames);
+        decoded.expect("the frame has been verified");
         Ok(frames.pop())
     }
 
     /// Only a walk from the chunk's start can tell a wrong offset from a damaged frame.
     async fn walk_to(&self, offset: Offset) -> Result<Option<Frame>, Error> {
-        let mut scan = Scan::new(self, Purpose::Snapshot, self.chunk_start(offset), Some(offset + 1));
+        let mut scan =
+            FrameScanner::new(self, ReadMode::Snapshot, self.chunk_start(offset), Some(offset + 1));
         let mut last = None;
         while let Some(mut frames) = scan.next().await? {
             last = frames.pop().or(last);

@@ -4,9 +4,9 @@ use protocol::messages::namespace::Opened;
 use protocol::{Addr, ChunkSize, FileId, Offset};
 use serde::{Deserialize, Serialize};
 
-use super::scope::Purpose;
-use super::stretch::Stretch;
-use super::survey::Survey;
+use super::locate::Locator;
+use super::plan::ReadPlan;
+use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions, Reader, Start};
 use crate::{Client, Error};
 
@@ -33,33 +33,34 @@ impl Client {
     /// this waits briefly for such a chunk to settle, and otherwise makes one split of it and all that follows.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
         let opened @ Opened { file, chunk_size } = self.open(path, false).await?;
-        let mut survey = Survey::new(self.source(opened, self.config().timeout), Purpose::Snapshot);
+        let mut locator = Locator::new(self.source(opened, self.config().timeout), ReadMode::Snapshot);
         let (mut splits, mut at) = (Vec::<Split>::new(), Offset(0));
-        let (settled_by, mut is_unsettled) = (runtime::now() + self.config().finalize_timeout, false);
+        let (finalize_deadline, mut is_unfinalized) =
+            (runtime::now() + self.config().finalize_timeout, false);
         loop {
-            let stretch = match survey.next(at, Offset(u64::MAX)).await {
-                Ok(stretch) if runtime::now() < settled_by && goes_past_unsettled_chunk(&stretch) => {
+            let plan = match locator.next(at, Offset(u64::MAX)).await {
+                Ok(plan) if runtime::now() < finalize_deadline && goes_past_provisional_chunk(&plan) => {
                     runtime::sleep(self.config().stall_timeout).await;
-                    survey = Survey::new(survey.source, Purpose::Snapshot);
+                    locator = Locator::new(locator.source, ReadMode::Snapshot);
                     continue;
                 }
-                Ok(stretch) => stretch,
+                Ok(plan) => plan,
                 Err(Error::Trimmed { start }) => {
                     (splits, at) = (Vec::new(), start);
                     continue;
                 }
                 Err(error) => {
-                    survey.handle_failure(error).await?;
+                    locator.handle_failure(error).await?;
                     continue;
                 }
             };
-            survey.handle_progress();
-            for extent in &stretch.extents {
+            locator.handle_progress();
+            for extent in &plan.extents {
                 let (from, bytes) = (extent.start(), u64::from(extent.to - extent.from));
                 let origin = splits.first().map_or(from, |first| first.from);
                 match splits.last_mut() {
                     Some(last)
-                        if is_unsettled || extent.from > 0 || last.bytes + bytes / 2 <= target_bytes =>
+                        if is_unfinalized || extent.from > 0 || last.bytes + bytes / 2 <= target_bytes =>
                     {
                         (last.to, last.bytes) = (from + bytes, last.bytes + bytes);
                     }
@@ -77,12 +78,12 @@ impl Client {
                         });
                     }
                 }
-                is_unsettled |= extent.may_drop_out;
+                is_unfinalized |= extent.is_provisional;
             }
-            if stretch.is_last {
+            if plan.is_last {
                 return Ok(splits);
             }
-            at = stretch.end;
+            at = plan.end;
         }
     }
 
@@ -94,10 +95,10 @@ impl Client {
         let is_boundary = source.chunk_start(split.from) == split.from;
         let cursor =
             Cursor { origin: Some(split.origin), ..Cursor::new(split.file, split.from, is_boundary) };
-        Ok(Reader::new(&source, cursor, &options, Purpose::OtherSplits, Default::default()))
+        Ok(Reader::new(&source, cursor, &options, ReadMode::OtherSplits, Default::default()))
     }
 }
 
-fn goes_past_unsettled_chunk(stretch: &Stretch) -> bool {
-    stretch.extents.iter().rev().skip(usize::from(stretch.is_last)).any(|extent| extent.may_drop_out)
+fn goes_past_provisional_chunk(plan: &ReadPlan) -> bool {
+    plan.extents.iter().rev().skip(usize::from(plan.is_last)).any(|extent| extent.is_provisional)
 }

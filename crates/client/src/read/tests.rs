@@ -5,8 +5,8 @@ use proptest::prelude::*;
 use protocol::frame::{Header, Kind};
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId};
 
-use super::cutter::{Cutter, Frame};
-use super::duplicates::{Duplicates, Verdict};
+use super::decode::{Frame, FrameDecoder};
+use super::dedup::filter::{Classification, DuplicateFilter};
 use super::{Cursor, Record, RecordKind};
 
 const HANDLE: Handle =
@@ -24,31 +24,35 @@ fn chunk_of(lengths: &[usize]) -> (Vec<u8>, Vec<Frame>) {
     (bytes, frames)
 }
 
-fn cut_in_pieces(bytes: &[u8], piece_bytes: usize) -> (Vec<Frame>, bool) {
-    let (mut cutter, mut frames) = (Cutter::new(HANDLE, Offset(0), 0), Vec::new());
-    let all_good =
-        bytes.chunks(piece_bytes).all(|piece| cutter.cut(Bytes::copy_from_slice(piece), &mut frames).is_ok());
-    (frames, all_good && !cutter.is_mid_frame())
+fn decode_in_pieces(bytes: &[u8], piece_bytes: usize) -> (Vec<Frame>, bool) {
+    let (mut decoder, mut frames) = (FrameDecoder::new(HANDLE, Offset(0), 0), Vec::new());
+    let all_good = bytes
+        .chunks(piece_bytes)
+        .all(|piece| decoder.decode(Bytes::copy_from_slice(piece), &mut frames).is_ok());
+    (frames, all_good && !decoder.is_mid_frame())
 }
 
 #[test]
 fn a_record_within_one_read_is_not_copied() {
     let (bytes, mut frames) = (Bytes::from(chunk_of(&[10, 20]).0), Vec::new());
-    Cutter::new(HANDLE, Offset(0), 0).cut(bytes.clone(), &mut frames).unwrap();
+    FrameDecoder::new(HANDLE, Offset(0), 0).decode(bytes.clone(), &mut frames).unwrap();
     assert!(bytes.as_ptr_range().contains(&frames[1].payload.as_ptr()));
 }
 
 #[test]
 fn one_look_back_serves_more_writers_than_a_reader_usually_remembers() {
-    let mut duplicates = Duplicates::new(Offset(10), 2).growing_to(32);
-    let Verdict::LookBack(range) = duplicates.judge(Offset(10), &header(0, 0, Some(0))) else {
+    let mut filter = DuplicateFilter::new(Offset(10), 2).growing_to(32);
+    let Classification::LookBack(range) = filter.classify(Offset(10), &header(0, 0, Some(0))) else {
         panic!("its first copy may be before the reader's start");
     };
-    let mut found = duplicates.begin_look_back(range, WriterId(0));
+    let mut found = filter.begin_look_back(range, WriterId(0));
     (0..10).for_each(|writer| found.observe(Offset(writer), &header(writer, 0, None)));
-    duplicates.handle_look_back(found);
+    filter.handle_look_back(found);
     for writer in 0..10 {
-        assert_eq!(duplicates.judge(Offset(10 + writer), &header(writer, 0, Some(0))), Verdict::Duplicate);
+        assert_eq!(
+            filter.classify(Offset(10 + writer), &header(writer, 0, Some(0))),
+            Classification::Duplicate
+        );
     }
 }
 
@@ -70,7 +74,7 @@ fn a_cursor_stays_short_however_many_writers_it_has_seen() {
     for writer in 0..100_000 {
         let frame =
             Frame { offset: Offset(writer), header: header(!writer, 1 << 62, None), payload: Bytes::new() };
-        cursor.doubts.handle_delivery(&Record::new(frame, RecordKind::Record), true);
+        cursor.provisional_deliveries.handle_delivery(&Record::new(frame, RecordKind::Record), true);
     }
     assert!(cursor.to_string().len() < 70_000);
 }
@@ -88,24 +92,24 @@ fn deliver(
     limit: usize,
     trusted: impl Fn(usize) -> bool,
 ) -> (Vec<usize>, usize) {
-    let (mut duplicates, mut delivered, mut scanned) =
-        (Duplicates::new(Offset(start as u64), limit), Vec::new(), 0);
+    let (mut filter, mut delivered, mut scanned) =
+        (DuplicateFilter::new(Offset(start as u64), limit), Vec::new(), 0);
     for (place, header) in file.iter().enumerate().skip(start) {
         let offset = Offset(place as u64);
-        let mut verdict = duplicates.judge(offset, header);
-        if let Verdict::LookBack(range) = verdict {
-            let mut found = duplicates.begin_look_back(range.clone(), header.writer);
+        let mut classification = filter.classify(offset, header);
+        if let Classification::LookBack(range) = classification {
+            let mut found = filter.begin_look_back(range.clone(), header.writer);
             for earlier in (range.start.0 as usize..range.end.0 as usize).filter(|earlier| trusted(*earlier))
             {
                 found.observe(Offset(earlier as u64), &file[earlier]);
                 scanned += 1;
             }
-            duplicates.handle_look_back(found);
-            verdict = duplicates.judge(offset, header);
+            filter.handle_look_back(found);
+            classification = filter.classify(offset, header);
         }
-        assert!(!matches!(verdict, Verdict::LookBack(_)), "one look-back settles a record");
-        assert!(duplicates.remembered_writers() <= 2 * limit + 2);
-        delivered.extend((verdict == Verdict::First).then_some(place));
+        assert!(!matches!(classification, Classification::LookBack(_)), "one look-back settles a record");
+        assert!(filter.remembered_writers() <= 2 * limit + 2);
+        delivered.extend((classification == Classification::First).then_some(place));
     }
     (delivered, scanned)
 }
@@ -118,7 +122,7 @@ fn one_look_back_serves_every_writer() {
 }
 
 #[test]
-fn a_reader_that_is_short_of_room_looks_back_once_a_writer_and_not_once_a_record() {
+fn a_reader_whose_table_is_full_looks_back_once_a_writer_and_not_once_a_record() {
     let others = (1..=50).map(|writer| header(writer, 0, None));
     let file: Vec<_> = others.chain((0..20).map(|sequence| header(0, sequence, Some(0)))).collect();
     assert_eq!(deliver(&file, 50, 4, |_| true), ((50..70).collect(), 50));
@@ -177,11 +181,11 @@ proptest! {
         piece_bytes in 1..500usize,
     ) {
         let (bytes, frames) = chunk_of(&lengths);
-        prop_assert_eq!(cut_in_pieces(&bytes, piece_bytes), (frames, true));
+        prop_assert_eq!(decode_in_pieces(&bytes, piece_bytes), (frames, true));
     }
 
     #[test]
-    fn a_flipped_bit_stops_the_cut_at_its_frame(
+    fn a_flipped_bit_stops_decoding_at_its_frame(
         lengths in prop::collection::vec(1..200usize, 1..20),
         piece_bytes in 1..500usize,
         bit in any::<prop::sample::Index>(),
@@ -190,7 +194,7 @@ proptest! {
         let bit = bit.index(bytes.len() * 8);
         bytes[bit / 8] ^= 1 << (bit % 8);
         frames.retain(|frame| frame.offset.0 as usize + frame.header.frame_bytes() <= bit / 8);
-        prop_assert_eq!(cut_in_pieces(&bytes, piece_bytes), (frames, false));
+        prop_assert_eq!(decode_in_pieces(&bytes, piece_bytes), (frames, false));
     }
 
     #[test]

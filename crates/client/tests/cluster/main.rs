@@ -1,8 +1,8 @@
 //! What a user of the client sees of a whole cluster, one situation at a time.
 
+mod abusive_clients;
 mod cluster;
 mod full_start;
-mod greed;
 mod housekeeping;
 
 use std::time::Duration;
@@ -195,7 +195,7 @@ fn appenders_and_readers_are_bound_to_the_file_and_not_its_name() {
 }
 
 #[test]
-fn a_lease_with_no_witness_is_never_taken_for_the_end_of_the_file() {
+fn a_lease_with_no_reachable_replica_is_never_taken_for_the_end_of_the_file() {
     on_cluster(async |cluster| {
         let appender = cluster.appender(FOREVER).await;
         append(&appender, 5).await;

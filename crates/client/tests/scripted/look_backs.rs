@@ -13,65 +13,65 @@ fn resent_from(bounds: impl IntoIterator<Item = Offset>) -> Vec<(WriterId, u64, 
 
 #[test]
 fn look_backs_to_mid_frame_padding_and_gaps_report_no_damage_and_read_each_chunk_once() {
-    on_stage(async |stage| {
-        stage.add_chunk(0, (0..4).map(first));
-        stage.add_chunk(2, (4..8).map(first));
-        let in_frames = |chunk| (1..10).rev().map(move |byte| place(chunk, 1) + byte);
-        let bounds = [Offset(u64::MAX), place(2, 20)].into_iter().chain(in_frames(2));
-        stage.add_frames(3, |_| resent_from(bounds.chain([place(1, 7)]).chain(in_frames(0))));
-        stage.add_chunk(4, (3..9).map(again));
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, (0..4).map(first));
+        cluster.add_chunk(2, (4..8).map(first));
+        let in_frames = |chunk| (1..10).rev().map(move |byte| offset_of(chunk, 1) + byte);
+        let bounds = [Offset(u64::MAX), offset_of(2, 20)].into_iter().chain(in_frames(2));
+        cluster.add_frames(3, |_| resent_from(bounds.chain([offset_of(1, 7)]).chain(in_frames(0))));
+        cluster.add_chunk(4, (3..9).map(resent));
 
-        assert_eq!(stage.read(Start::Offset(place(3, 0))).await, [&[99; 21][..], &[8]].concat());
-        assert_eq!(stage.script().reported, []);
-        assert_eq!(stage.script().bytes_served as u64, (4 + 4 + 21 + 6) * FRAME_BYTES);
+        assert_eq!(cluster.read(Start::Offset(offset_of(3, 0))).await, [&[99; 21][..], &[8]].concat());
+        assert_eq!(cluster.script().reported, []);
+        assert_eq!(cluster.script().bytes_served as u64, (4 + 4 + 21 + 6) * FRAME_BYTES);
     });
 }
 
 #[test]
 fn a_frame_that_is_hidden_in_a_payload_is_not_taken_for_another_writers() {
-    on_stage(async |stage| {
-        stage.add_frames(0, |handle| {
+    on_fake_cluster(async |cluster| {
+        cluster.add_frames(0, |handle| {
             let forged = Header::record(WriterId(1), Sequence(1000), b"x").stamp(handle, HEADER_BYTES as u32);
             vec![(WriterId(2), 0, Kind::Record, [&forged.encode()[..], b"x"].concat())]
         });
-        stage.add_frames(1, |_| resent_from([Offset(HEADER_BYTES as u64)]));
-        stage.add_chunk(2, [(0, Kind::Resent { look_back_to: place(1, 0) })]);
-        assert_eq!(stage.read(Start::Offset(place(1, 0))).await, [99, 0]);
+        cluster.add_frames(1, |_| resent_from([Offset(HEADER_BYTES as u64)]));
+        cluster.add_chunk(2, [(0, Kind::Resent { look_back_to: offset_of(1, 0) })]);
+        assert_eq!(cluster.read(Start::Offset(offset_of(1, 0))).await, [99, 0]);
     });
 }
 
 #[test]
 fn a_look_back_is_limited_by_what_is_stored_and_not_by_gaps() {
-    on_stage(async |mut stage| {
-        let config = Config { look_back_bytes_max: 40 * FRAME_BYTES, ..stage.client.config().clone() };
-        stage.client = Client::new(["coordinator:1".into()], config);
-        (0..10).for_each(|chunk| stage.add_chunk(chunk as u32, (10 * chunk..10 * chunk + 10).map(first)));
+    on_fake_cluster(async |mut cluster| {
+        let config = Config { look_back_bytes_max: 40 * FRAME_BYTES, ..cluster.client.config().clone() };
+        cluster.client = Client::new(["coordinator:1".into()], config);
+        (0..10).for_each(|chunk| cluster.add_chunk(chunk as u32, (10 * chunk..10 * chunk + 10).map(first)));
         // Nobody could read this one, and an honest look-back would wait for it.
-        stage.script().layout.chunks[0].provisional = true;
-        stage.add_frames(1000, |_| resent_from((0..10).map(|chunk| place(chunk, 0))));
-        stage.add_chunk(
+        cluster.script().layout.chunks[0].provisional = true;
+        cluster.add_frames(1000, |_| resent_from((0..10).map(|chunk| offset_of(chunk, 0))));
+        cluster.add_chunk(
             1001,
-            (99..101).map(|sequence| (sequence, Kind::Resent { look_back_to: place(9, 9) })),
+            (99..101).map(|sequence| (sequence, Kind::Resent { look_back_to: offset_of(9, 9) })),
         );
 
-        assert_eq!(stage.read(Start::Offset(place(1000, 0))).await, [&[99; 10][..], &[100]].concat());
-        assert!(stage.script().bytes_served as u64 <= (40 + 12) * FRAME_BYTES);
+        assert_eq!(cluster.read(Start::Offset(offset_of(1000, 0))).await, [&[99; 10][..], &[100]].concat());
+        assert!(cluster.script().bytes_served as u64 <= (40 + 12) * FRAME_BYTES);
     });
 }
 
 #[test]
 fn look_backs_that_step_through_trimmed_chunks_do_not_cost_a_request_each() {
-    on_stage(async |stage| {
-        stage.add_chunk(1000, (0..4).map(first));
-        stage.script().layout.start = place(1000, 0);
-        stage.script().layout.trimmed_to = place(1000, 0);
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(1000, (0..4).map(first));
+        cluster.script().layout.start = offset_of(1000, 0);
+        cluster.script().layout.trimmed_to = offset_of(1000, 0);
         for chunk in 0..20 {
-            stage.add_frames(1001 + chunk as u32, |_| {
-                let frames = resent_from((0..25).map(|nth| place(999 - 25 * chunk - nth, 1))).into_iter();
+            cluster.add_frames(1001 + chunk as u32, |_| {
+                let frames = resent_from((0..25).map(|nth| offset_of(999 - 25 * chunk - nth, 1))).into_iter();
                 frames.map(|(id, n, kind, payload)| (WriterId(id.0 + 25 * chunk), n, kind, payload)).collect()
             });
         }
-        assert_eq!(stage.read(Start::Offset(place(1001, 0))).await, [99; 500]);
-        assert!(stage.script().layouts_served < 50);
+        assert_eq!(cluster.read(Start::Offset(offset_of(1001, 0))).await, [99; 500]);
+        assert!(cluster.script().layouts_served < 50);
     });
 }

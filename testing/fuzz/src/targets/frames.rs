@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use client::duplicates::{Duplicates, Verdict};
+use client::duplicate_filter::{Classification, DuplicateFilter};
 use protocol::frame::{self, HEADER_BYTES, Header, Kind};
 use protocol::{ChunkDigest, Handle, Offset, Sequence, WriterId};
 use serde::Deserialize;
@@ -130,20 +130,20 @@ fn honest_file(steps: &[u8]) -> Vec<Header> {
 
 /// The offsets that a reader delivers from `start` on. One look-back must be enough for any record.
 fn deliver(file: &[Header], start: usize, remembered: u8) -> Vec<usize> {
-    let mut filter = Duplicates::new(Offset(start as u64), usize::from(remembered % 20));
+    let mut filter = DuplicateFilter::new(Offset(start as u64), usize::from(remembered % 20));
     let is_delivered = |at: &usize| {
         let (offset, header) = (Offset(*at as u64), &file[*at]);
-        let mut verdict = filter.judge(offset, header);
-        if let Verdict::LookBack(range) = verdict {
+        let mut verdict = filter.classify(offset, header);
+        if let Classification::LookBack(range) = verdict {
             let mut found = filter.begin_look_back(range.clone(), header.writer);
             for earlier in range.start.0..range.end.0.min(offset.0) {
                 found.observe(Offset(earlier), &file[earlier as usize]);
             }
             filter.handle_look_back(found);
-            verdict = filter.judge(offset, header);
+            verdict = filter.classify(offset, header);
         }
-        assert!(!matches!(verdict, Verdict::LookBack(_)), "a reader would look back for ever");
-        verdict == Verdict::First
+        assert!(!matches!(verdict, Classification::LookBack(_)), "a reader would look back for ever");
+        verdict == Classification::First
     };
     (start..file.len()).filter(is_delivered).collect()
 }

@@ -13,19 +13,19 @@ pub struct Frame {
     pub payload: Bytes,
 }
 
-pub struct Cutter {
+pub struct FrameDecoder {
     pub handle: Handle,
     chunk_start: Offset,
     /// Of the next frame.
     position: u32,
     /// The start of the next frame, if the last bytes ended inside it. Only such frames are copied.
-    carried: BytesMut,
+    partial_frame: BytesMut,
     padded: bool,
 }
 
-impl Cutter {
+impl FrameDecoder {
     pub fn new(handle: Handle, chunk_start: Offset, position: u32) -> Self {
-        Self { handle, chunk_start, position, carried: BytesMut::new(), padded: false }
+        Self { handle, chunk_start, position, partial_frame: BytesMut::new(), padded: false }
     }
 
     /// Where the frames so far end.
@@ -38,24 +38,25 @@ impl Cutter {
     }
 
     pub fn is_mid_frame(&self) -> bool {
-        !self.carried.is_empty()
+        !self.partial_frame.is_empty()
     }
 
     /// Takes the chunk's next bytes. On an error, `frames` has all those before the one at fault.
-    pub fn cut(&mut self, mut bytes: Bytes, frames: &mut Vec<Frame>) -> Result<(), BadFrame> {
+    pub fn decode(&mut self, mut bytes: Bytes, frames: &mut Vec<Frame>) -> Result<(), BadFrame> {
         while self.is_mid_frame() && !bytes.is_empty() {
-            let header = Header::decode_at(&self.carried, self.handle, self.position);
-            let wanted = header.map_or(HEADER_BYTES, |header| header.frame_bytes()) - self.carried.len();
-            self.carried.extend_from_slice(&bytes.split_to(wanted.min(bytes.len())));
-            if let Some(header) = self.verify(&self.carried)? {
-                let mut whole = mem::take(&mut self.carried).freeze();
+            let header = Header::decode_at(&self.partial_frame, self.handle, self.position);
+            let wanted =
+                header.map_or(HEADER_BYTES, |header| header.frame_bytes()) - self.partial_frame.len();
+            self.partial_frame.extend_from_slice(&bytes.split_to(wanted.min(bytes.len())));
+            if let Some(header) = self.verify(&self.partial_frame)? {
+                let mut whole = mem::take(&mut self.partial_frame).freeze();
                 frames.push(self.take(header, &mut whole));
             }
         }
         while !self.padded && !bytes.is_empty() {
             match self.verify(&bytes)? {
                 Some(header) => frames.push(self.take(header, &mut bytes)),
-                None => self.carried.extend_from_slice(&mem::take(&mut bytes)),
+                None => self.partial_frame.extend_from_slice(&mem::take(&mut bytes)),
             }
         }
         Ok(())
@@ -65,7 +66,7 @@ impl Cutter {
     fn verify(&self, bytes: &[u8]) -> Result<Option<Header>, BadFrame> {
         match frame::verify(bytes, self.handle, self.position) {
             Err(BadFrame::Incomplete) => Ok(None),
-            verdict => verdict.map(Some),
+            result => result.map(Some),
         }
     }
 

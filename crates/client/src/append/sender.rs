@@ -18,22 +18,22 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
+use super::acks::{AckSender, PendingAcks};
 use super::flood::Flood;
-use super::receipts::{Receipt, Receipts};
-use super::route::{Advice, Route};
+use super::route::{Route, StallChecks};
 use super::supervisor::supervise;
-use super::writer::{Answer, FlightId, Writer};
+use super::writer::{Reply, RequestId, Writer};
 use crate::{AppendError, Client, Error};
 
 /// A client's outlets. Each is here for as long as it has a writer.
 #[derive(Default)]
-pub struct Outlets(Mutex<FxHashMap<FileId, Weak<Outlet>>>);
+pub struct FileSenders(Mutex<FxHashMap<FileId, Weak<FileSender>>>);
 
-pub struct Outlet {
+pub struct FileSender {
     pub client: Client,
     pub file: FileId,
     /// Wakes the supervisor.
-    pub news: Notify,
+    pub wake_supervisor: Notify,
     state: Mutex<State>,
 }
 
@@ -44,69 +44,74 @@ struct State {
     flood: Flood,
     /// `connection` is the one for floods.
     set_apart: bool,
-    slots: FxHashMap<WriterId, Slot>,
+    writers: FxHashMap<WriterId, WriterEntry>,
     /// Writers that take turns to send, a batch each.
-    turns: VecDeque<WriterId>,
+    send_queue: VecDeque<WriterId>,
     outstanding_records: u64,
     wire_bytes: usize,
     /// The supervisor has no timer set.
-    asleep: bool,
+    is_supervisor_asleep: bool,
     /// What each last said that was wrong, to explain a record that is given up on.
-    coordinator_trouble: Option<Error>,
-    primary_trouble: Option<Error>,
+    last_coordinator_error: Option<Error>,
+    last_primary_error: Option<Error>,
     /// Why nothing more can be appended, and since when: the file is removed, or the token no longer reaches it.
-    barred: Option<(Error, Instant)>,
+    fatal_error: Option<(Error, Instant)>,
 }
 
-struct Slot {
-    writer: Writer<Receipt>,
-    receipts: Receipts,
-    has_turn: bool,
+struct WriterEntry {
+    writer: Writer<AckSender>,
+    acks: PendingAcks,
+    is_queued: bool,
     /// Its appender is gone. The slot stays until its records have their outcomes.
     detached: bool,
 }
 
 /// A request that awaits its answer.
 #[derive(Clone, Copy)]
-struct Sent {
+struct SentRequest {
     writer: WriterId,
-    flight: FlightId,
+    request_id: RequestId,
     at: Instant,
 }
 
-pub enum Duty {
-    Watch(Advice),
+pub enum NextAction {
+    Monitor(StallChecks),
     Sleep,
-    Retire,
+    Exit,
 }
 
-impl Outlet {
+impl FileSender {
     /// Adds a writer to the file's outlet, which is started if need be.
     pub fn attach(client: &Client, opened: &Opened, id: WriterId, room: Arc<Semaphore>) -> Arc<Self> {
-        let mut outlets = client.shared.outlets.0.lock();
+        let mut senders = client.shared.senders.0.lock();
         // A removed file can be restored, and its new appenders must not inherit the verdict.
-        let running = outlets.get(&opened.file).and_then(Weak::upgrade).filter(|outlet| !outlet.is_barred());
-        let outlet = running.unwrap_or_else(|| {
+        let running =
+            senders.get(&opened.file).and_then(Weak::upgrade).filter(|sender| !sender.has_fatal_error());
+        let sender = running.unwrap_or_else(|| {
             let state = Mutex::new(State::new(Route::new(opened.chunk_size)));
-            let outlet =
-                Arc::new(Self { client: client.clone(), file: opened.file, news: Notify::new(), state });
-            outlets.insert(opened.file, Arc::downgrade(&outlet));
-            runtime::spawn(supervise(outlet.clone()));
-            outlet
+            let sender = Arc::new(Self {
+                client: client.clone(),
+                file: opened.file,
+                wake_supervisor: Notify::new(),
+                state,
+            });
+            senders.insert(opened.file, Arc::downgrade(&sender));
+            runtime::spawn(supervise(sender.clone()));
+            sender
         });
-        let slot = Slot {
+        let entry = WriterEntry {
             writer: Writer::new(id, opened.chunk_size),
-            receipts: Receipts::new(room),
-            has_turn: false,
+            acks: PendingAcks::new(room),
+            is_queued: false,
             detached: false,
         };
-        outlet.state.lock().slots.insert(id, slot);
-        outlet
+        sender.state.lock().writers.insert(id, entry);
+        sender
     }
 
     pub fn detach(&self, id: WriterId) {
-        self.state.lock().with_slot(id, |slot| slot.detached = true);
-        self.news.notify_one();
+        self.state.lock().with_writer(id, |entry| entry.detached = true);
+        self.wake_supervisor.notify_one();
     }
 
     pub fn append(
@@ -114,39 +119,39 @@ impl Outlet {
         id: WriterId,
         payload: Bytes,
         give_up_after: Duration,
-        receipt: Receipt,
+        ack: AckSender,
     ) -> Result<Sequence, Error> {
         let (checksum, now) = (crc(&payload), runtime::now());
         let mut state = self.state.lock();
-        if let Some((cause, _)) = &state.barred {
+        if let Some((cause, _)) = &state.fatal_error {
             return Err(cause.clone());
         }
         if state.outstanding_records == 0 {
             state.route.handle_progress(now);
         }
-        if std::mem::take(&mut state.asleep) {
-            self.news.notify_one();
+        if std::mem::take(&mut state.is_supervisor_asleep) {
+            self.wake_supervisor.notify_one();
         }
         let sequence =
-            state.with_slot(id, |slot| slot.writer.push(payload, checksum, now + give_up_after, receipt));
-        self.take_turn(&mut state, id);
+            state.with_writer(id, |entry| entry.writer.push(payload, checksum, now + give_up_after, ack));
+        self.enqueue_if_ready(&mut state, id);
         self.send(&mut state, now);
         Ok(sequence.expect("a slot outlives its appender"))
     }
 
     pub fn flush(&self, id: WriterId) -> oneshot::Receiver<Result<(), AppendError>> {
         let flushed =
-            self.state.lock().with_slot(id, |slot| slot.receipts.flush(slot.writer.outstanding().end));
+            self.state.lock().with_writer(id, |entry| entry.acks.flush(entry.writer.outstanding().end));
         flushed.expect("a slot outlives its appender")
     }
 
-    fn take_turn(&self, state: &mut State, id: WriterId) {
-        if let Some(slot) = state.slots.get_mut(&id)
-            && !slot.has_turn
-            && slot.writer.wants_to_send(self.client.config())
+    fn enqueue_if_ready(&self, state: &mut State, id: WriterId) {
+        if let Some(entry) = state.writers.get_mut(&id)
+            && !entry.is_queued
+            && entry.writer.wants_to_send(self.client.config())
         {
-            slot.has_turn = true;
-            state.turns.push_back(id);
+            entry.is_queued = true;
+            state.send_queue.push_back(id);
         }
     }
 
@@ -163,13 +168,13 @@ impl Outlet {
         }
         let pool = if state.set_apart { &self.client.shared.floods } else { &self.client.shared.appends };
         while state.wire_bytes < config.wire_bytes
-            && state.barred.is_none()
-            && let Some((lease, mark)) = state.route.poll_open(now, config)
-            && let Some(id) = state.turns.pop_front()
+            && state.fatal_error.is_none()
+            && let Some((lease, mark)) = state.route.poll_lease(now, config)
+            && let Some(id) = state.send_queue.pop_front()
         {
-            let Some(slot) = state.slots.get_mut(&id) else { continue };
-            slot.has_turn = false;
-            let Some(batch) = slot.writer.poll_batch(mark, config) else { continue };
+            let Some(entry) = state.writers.get_mut(&id) else { continue };
+            entry.is_queued = false;
+            let Some(batch) = entry.writer.poll_batch(mark, config) else { continue };
             state.wire_bytes += batch.bytes;
             state.connection.take_if(|connection| connection.is_closed());
             let connection = state.connection.get_or_insert_with(|| pool.get(&lease.primary().addr));
@@ -182,15 +187,16 @@ impl Outlet {
                     out.share(payload);
                 }
             };
-            let (outlet, sent) = (Arc::downgrade(self), Sent { writer: id, flight: batch.flight, at: now });
+            let (sender, sent) =
+                (Arc::downgrade(self), SentRequest { writer: id, request_id: batch.request_id, at: now });
             let then = move |reply| {
-                let Some(outlet) = outlet.upgrade() else { return };
-                let (now, mut state) = (runtime::now(), outlet.state.lock());
-                outlet.handle_reply(&mut state, sent, reply, now);
-                outlet.send(&mut state, now);
+                let Some(sender) = sender.upgrade() else { return };
+                let (now, mut state) = (runtime::now(), sender.state.lock());
+                sender.handle_reply(&mut state, sent, reply, now);
+                sender.send(&mut state, now);
             };
             match connection.send_then(&request, batch.bytes, write, then) {
-                Ok(()) => self.take_turn(state, id),
+                Ok(()) => self.enqueue_if_ready(state, id),
                 Err(error) => self.handle_reply(state, sent, Err(error), now),
             }
         }
@@ -199,105 +205,106 @@ impl Outlet {
     fn handle_reply(
         &self,
         state: &mut State,
-        Sent { writer: id, flight, at }: Sent,
+        SentRequest { writer: id, request_id, at }: SentRequest,
         reply: Result<Appended, CallError>,
         now: Instant,
     ) {
-        if !state.slots.get(&id).is_some_and(|slot| slot.writer.awaits(flight)) {
+        if !state.writers.get(&id).is_some_and(|entry| entry.writer.awaits(request_id)) {
             return;
         }
-        let answer = match reply {
+        let reply = match reply {
             Ok(Appended { offsets, commit }) => {
-                state.route.handle_mark(commit, now);
-                state.flood.handle_answer(commit, at, state.wire_bytes, now, self.client.config());
+                state.route.handle_commit_mark(commit, now);
+                state.flood.handle_reply(commit, at, state.wire_bytes, now, self.client.config());
                 if !offsets.is_empty() {
                     state.route.handle_progress(now);
-                    (state.coordinator_trouble, state.primary_trouble) = (None, None);
+                    (state.last_coordinator_error, state.last_primary_error) = (None, None);
                 }
-                Answer::Stored(offsets)
+                Reply::Stored(offsets)
             }
             Err(error) => {
-                let answer = if error.is_in_doubt() { Answer::InDoubt } else { Answer::Refused };
+                let reply = if error.is_in_doubt() { Reply::InDoubt } else { Reply::Refused };
                 if state.route.handle_failure(now, self.client.config()) {
-                    state.primary_trouble = Some(match error {
+                    state.last_primary_error = Some(match error {
                         CallError::Refused(refusal) => refusal.into(),
                         // The cluster isn't out of reach unless its coordinators are.
                         lost => Error::Unavailable(format!("the file has no working primary: {lost}")),
                     });
-                    self.news.notify_one();
+                    self.wake_supervisor.notify_one();
                 }
-                answer
+                reply
             }
         };
-        state.with_slot(id, |Slot { writer, receipts, .. }| {
-            writer.handle_answer(flight, answer, |receipt, outcome| receipts.settle(receipt, outcome, None));
+        state.with_writer(id, |WriterEntry { writer, acks, .. }| {
+            writer.handle_reply(request_id, reply, |ack, outcome| acks.complete(ack, outcome, None));
         });
-        self.take_turn(state, id);
+        self.enqueue_if_ready(state, id);
     }
 
     /// Takes in the coordinator's answer to `AwaitLease`. Returns whether requests were left unanswered.
     pub fn handle_lease(&self, reply: Result<Option<Lease>, Error>) -> bool {
         let mut state = self.state.lock();
         if let Err(cause @ (Error::Removed | Error::Unauthenticated(_) | Error::Forbidden(_))) = &reply {
-            state.barred.get_or_insert((cause.clone(), runtime::now()));
+            state.fatal_error.get_or_insert((cause.clone(), runtime::now()));
         }
-        state.coordinator_trouble = reply.as_ref().err().cloned();
+        state.last_coordinator_error = reply.as_ref().err().cloned();
         if !reply.ok().flatten().is_some_and(|lease| state.route.handle_lease(lease, runtime::now())) {
             return false;
         }
         state.flood.handle_lease();
         let abandons_requests = state.wire_bytes > 0;
-        (state.connection, state.primary_trouble) = (None, None);
-        for id in state.writers() {
-            state.with_slot(id, |slot| slot.writer.start_again());
+        (state.connection, state.last_primary_error) = (None, None);
+        for id in state.writer_ids() {
+            state.with_writer(id, |entry| entry.writer.resend_outstanding());
         }
         abandons_requests
     }
 
     /// Does whatever the passing of time calls for, and says what the supervisor should do next.
-    pub fn tick(self: &Arc<Self>) -> Duty {
+    pub fn tick(self: &Arc<Self>) -> NextAction {
         let now = runtime::now();
         let mut state = self.state.lock();
-        let (barred_for, cause) = (state.barred.as_ref().map(|(_, since)| now - *since), state.cause());
-        for id in state.writers() {
-            state.with_slot(id, |Slot { writer, receipts, .. }| {
+        let (fatal_error_age, cause) =
+            (state.fatal_error.as_ref().map(|(_, since)| now - *since), state.timeout_cause());
+        for id in state.writer_ids() {
+            state.with_writer(id, |WriterEntry { writer, acks, .. }| {
                 // An answer that is on its way is worth a short wait, since without it the outcome is unknown.
-                let is_barred = barred_for.is_some_and(|time| {
+                let is_abandoned = fatal_error_age.is_some_and(|time| {
                     writer.wire_bytes() == 0 || time >= self.client.config().connect_timeout
                 });
-                let is_due = |deadline| is_barred || deadline <= now;
-                writer.give_up(is_due, |receipt, outcome| receipts.settle(receipt, outcome, Some(&cause)));
+                let is_due = |deadline| is_abandoned || deadline <= now;
+                writer.give_up(is_due, |ack, outcome| acks.complete(ack, outcome, Some(&cause)));
             });
-            self.take_turn(&mut state, id);
+            self.enqueue_if_ready(&mut state, id);
         }
         self.send(&mut state, now);
         if state.outstanding_records > 0 {
-            return Duty::Watch(state.route.advise(now, self.client.config()));
+            return NextAction::Monitor(state.route.stall_checks(now, self.client.config()));
         }
-        state.asleep = true;
+        state.is_supervisor_asleep = true;
         drop(state);
-        self.retire_if_unused()
+        self.exit_if_unused()
     }
 
-    fn retire_if_unused(self: &Arc<Self>) -> Duty {
-        let mut outlets = self.client.shared.outlets.0.lock();
+    fn exit_if_unused(self: &Arc<Self>) -> NextAction {
+        let mut senders = self.client.shared.senders.0.lock();
         let state = self.state.lock();
-        if state.slots.is_empty() || state.barred.is_some() {
-            outlets.retain(|_, outlet| outlet.as_ptr() != Arc::as_ptr(self));
-            return Duty::Retire;
+        if state.writers.is_empty() || state.fatal_error.is_some() {
+            senders.retain(|_, sender| sender.as_ptr() != Arc::as_ptr(self));
+            return NextAction::Exit;
         }
-        Duty::Sleep
+        NextAction::Sleep
     }
 
-    pub fn is_barred(&self) -> bool {
-        self.state.lock().barred.is_some()
+    pub fn has_fatal_error(&self) -> bool {
+        self.state.lock().fatal_error.is_some()
     }
 
-    pub fn cause(&self) -> Error {
-        self.state.lock().cause()
+    pub fn timeout_cause(&self) -> Error {
+        self.state.lock().timeout_cause()
     }
 
-    pub fn awaits_answers(&self) -> bool {
+    pub fn awaits_replies(&self) -> bool {
         self.state.lock().wire_bytes > 0
     }
 
@@ -321,47 +328,47 @@ impl State {
             connection: None,
             flood: Flood::default(),
             set_apart: false,
-            slots: FxHashMap::default(),
-            turns: VecDeque::new(),
+            writers: FxHashMap::default(),
+            send_queue: VecDeque::new(),
             outstanding_records: 0,
             wire_bytes: 0,
-            asleep: false,
-            coordinator_trouble: None,
-            primary_trouble: None,
-            barred: None,
+            is_supervisor_asleep: false,
+            last_coordinator_error: None,
+            last_primary_error: None,
+            fatal_error: None,
         }
     }
 
-    fn writers(&self) -> Vec<WriterId> {
-        self.slots.keys().copied().collect()
+    fn writer_ids(&self) -> Vec<WriterId> {
+        self.writers.keys().copied().collect()
     }
 
     /// Changes a slot, keeps the file's totals in step with it, and drops it once it is done with.
-    fn with_slot<T>(&mut self, id: WriterId, change: impl FnOnce(&mut Slot) -> T) -> Option<T> {
-        let slot = self.slots.get_mut(&id)?;
-        let count = |slot: &Slot| slot.writer.outstanding().end - slot.writer.outstanding().start;
-        self.outstanding_records -= count(slot);
-        self.wire_bytes -= slot.writer.wire_bytes();
-        let result = change(slot);
-        slot.receipts.give_back_room();
-        if slot.detached && count(slot) == 0 {
-            self.slots.remove(&id);
+    fn with_writer<T>(&mut self, id: WriterId, change: impl FnOnce(&mut WriterEntry) -> T) -> Option<T> {
+        let entry = self.writers.get_mut(&id)?;
+        let count = |entry: &WriterEntry| entry.writer.outstanding().end - entry.writer.outstanding().start;
+        self.outstanding_records -= count(entry);
+        self.wire_bytes -= entry.writer.wire_bytes();
+        let result = change(entry);
+        entry.acks.give_back_room();
+        if entry.detached && count(entry) == 0 {
+            self.writers.remove(&id);
         } else {
-            self.outstanding_records += count(slot);
-            self.wire_bytes += slot.writer.wire_bytes();
+            self.outstanding_records += count(entry);
+            self.wire_bytes += entry.writer.wire_bytes();
         }
         Some(result)
     }
 
-    fn cause(&self) -> Error {
-        if let Some((cause, _)) = &self.barred {
+    fn timeout_cause(&self) -> Error {
+        if let Some((cause, _)) = &self.fatal_error {
             return cause.clone();
         }
         let silence = || match self.route.lease() {
             Some(lease) => format!("the file's primary, {}, didn't answer in time", lease.primary().addr),
             None => "the coordinator didn't give the file a primary in time".to_owned(),
         };
-        let trouble = self.coordinator_trouble.as_ref().or(self.primary_trouble.as_ref());
-        trouble.cloned().unwrap_or_else(|| Error::Unavailable(silence()))
+        let last_error = self.last_coordinator_error.as_ref().or(self.last_primary_error.as_ref());
+        last_error.cloned().unwrap_or_else(|| Error::Unavailable(silence()))
     }
 }

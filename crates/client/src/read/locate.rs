@@ -9,14 +9,14 @@ use protocol::{Lease, LeaseId, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
 
-use super::scope::{Purpose, Scope, Stop};
-use super::source::Source;
-use super::stretch::{MAX_FRAME_BYTES, Stretch};
+use super::plan::{MAX_FRAME_BYTES, ReadPlan};
+use super::source_file::SourceFile;
+use super::visibility::{ReadMode, StopReason, Visibility};
 use crate::{Client, Error};
 
-pub struct Survey {
-    pub source: Source,
-    pub purpose: Purpose,
+pub struct Locator {
+    pub source: SourceFile,
+    pub mode: ReadMode,
     seed: u32,
     /// The file's version when the read began.
     first_version: Option<Version>,
@@ -26,119 +26,119 @@ pub struct Survey {
     /// Ends when the file is past `version`.
     watch: Option<Task<Version>>,
     /// A lease whose primary didn't answer, and when. Its commit mark is asked for through the leader for a while.
-    unreached: Option<(LeaseId, Instant)>,
+    unreachable_primary: Option<(LeaseId, Instant)>,
     /// Since when there has been no progress, and how many failures.
-    trouble: Option<(Instant, u32)>,
+    failing_since: Option<(Instant, u32)>,
     /// A look-back that allows repeats has waited long enough for provisional chunks, and now goes round them.
     skips_provisional: bool,
     /// Since when a follower has been waiting for a seal to settle.
-    held_since: Option<Instant>,
+    held_back_since: Option<Instant>,
 }
 
-impl Survey {
-    pub fn new(source: Source, purpose: Purpose) -> Self {
+impl Locator {
+    pub fn new(source: SourceFile, mode: ReadMode) -> Self {
         Self {
             source,
-            purpose,
+            mode,
             seed: runtime::random() as u32,
             first_version: None,
             version: Version(0),
             open: None,
             watch: None,
-            unreached: None,
-            trouble: None,
+            unreachable_primary: None,
+            failing_since: None,
             skips_provisional: false,
-            held_since: None,
+            held_back_since: None,
         }
     }
 
     /// One try at what lies from `at` on. A follower that is at the end waits here for a while.
-    pub async fn next(&mut self, at: Offset, until: Offset) -> Result<Stretch, Error> {
+    pub async fn next(&mut self, at: Offset, until: Offset) -> Result<ReadPlan, Error> {
         let chunk_size = self.source.chunk_size;
-        let mut stretch = Stretch::new(chunk_size, at, self.seed);
+        let mut plan = ReadPlan::new(chunk_size, at, self.seed);
         if self.open.is_none() {
             let (from, last) = (chunk_size.index_of(at), chunk_size.index_of(until));
             let layout = self.source.locate(from, (last.0 - from.0).saturating_add(1)).await?;
-            self.read_layout(layout, &mut stretch, until)?;
+            self.read_layout(layout, &mut plan, until)?;
         }
         if let Some(lease) = self.open.take() {
-            let waits = self.purpose == Purpose::Follow && stretch.end == at;
-            match self.tail(&lease, &mut stretch, waits).await {
+            let waits = self.mode == ReadMode::Follow && plan.end == at;
+            match self.tail(&lease, &mut plan, waits).await {
                 Ok(()) => self.open = Some(lease),
-                Err(error) if stretch.end == at => return Err(error),
+                Err(error) if plan.end == at => return Err(error),
                 Err(_) => {}
             }
-        } else if self.purpose == Purpose::Follow && stretch.end == at {
-            self.changed().await;
+        } else if self.mode == ReadMode::Follow && plan.end == at {
+            self.await_new_version().await;
         }
-        Ok(stretch)
+        Ok(plan)
     }
 
-    fn read_layout(&mut self, layout: Layout, stretch: &mut Stretch, until: Offset) -> Result<(), Error> {
-        let at = stretch.end;
+    fn read_layout(&mut self, layout: Layout, plan: &mut ReadPlan, until: Offset) -> Result<(), Error> {
+        let at = plan.end;
         if at < layout.trimmed_to {
             return Err(Error::Trimmed { start: layout.start });
         }
         if layout.version > self.version {
             (self.version, self.watch) = (layout.version, None);
         }
-        let scope = Scope {
-            purpose: self.purpose,
+        let visibility = Visibility {
+            mode: self.mode,
             at,
             until,
             first_version: *self.first_version.get_or_insert(layout.version),
             skips_provisional: self.skips_provisional,
             holds_back: self.holds_back(&layout),
         };
-        match scope.cover(layout, stretch) {
-            Stop::Unsettled if stretch.end <= at => return Err(Error::Unsealed { offset: stretch.end }),
-            Stop::Unsettled | Stop::Done => {}
-            Stop::Open(lease) => {
-                self.held_since = None;
-                self.open = Some(lease).filter(|_| stretch.end < until);
+        match visibility.extend_plan(layout, plan) {
+            StopReason::Unfinalized if plan.end <= at => return Err(Error::Unsealed { offset: plan.end }),
+            StopReason::Unfinalized | StopReason::Done => {}
+            StopReason::Open(lease) => {
+                self.held_back_since = None;
+                self.open = Some(lease).filter(|_| plan.end < until);
             }
         }
         Ok(())
     }
 
     fn holds_back(&mut self, layout: &Layout) -> bool {
-        let is_unsettled = layout.chunks.iter().any(|chunk| chunk.provisional)
+        let is_unfinalized = layout.chunks.iter().any(|chunk| chunk.provisional)
             || matches!(layout.tail, LayoutTail::Unsealed { .. });
-        let waits = is_unsettled && self.purpose == Purpose::Follow;
-        self.held_since = waits.then(|| self.held_since.unwrap_or_else(runtime::now));
-        self.held_since.is_some_and(|since| since.elapsed() < self.source.hold_back_for)
+        let waits = is_unfinalized && self.mode == ReadMode::Follow;
+        self.held_back_since = waits.then(|| self.held_back_since.unwrap_or_else(runtime::now));
+        self.held_back_since.is_some_and(|since| since.elapsed() < self.source.hold_back_for)
     }
 
     pub async fn commit_mark(&mut self, lease: &Lease) -> Result<Offset, Error> {
         self.version = self.version.max(lease.id.version);
         let chunk_size = self.source.chunk_size;
-        let mut stretch = Stretch::new(chunk_size, chunk_size.start_of(lease.unrecorded), self.seed);
-        self.tail(lease, &mut stretch, false).await.map(|()| stretch.end)
+        let mut plan = ReadPlan::new(chunk_size, chunk_size.start_of(lease.unrecorded), self.seed);
+        self.tail(lease, &mut plan, false).await.map(|()| plan.end)
     }
 
     /// Asks the primary for its commit mark. A paused one never answers, so the coordinator is watched too.
-    async fn tail(&mut self, lease: &Lease, stretch: &mut Stretch, wait: bool) -> Result<(), Error> {
+    async fn tail(&mut self, lease: &Lease, plan: &mut ReadPlan, wait: bool) -> Result<(), Error> {
         let client = self.source.client.clone();
         let (config, primary) = (client.config(), lease.primary());
         let request = Tail {
             lease: lease.id,
-            from: stretch.end,
+            from: plan.end,
             max_bytes: if wait { MAX_FRAME_BYTES.min(config.read_bytes) } else { 0 },
             wait,
         };
-        let is_unreached = self
-            .unreached
+        let is_unreachable = self
+            .unreachable_primary
             .is_some_and(|(id, at)| id == lease.id && at.elapsed() < config.deprioritize_duration);
         let asking = async {
-            if is_unreached {
+            if is_unreachable {
                 Box::pin(tail_via_leader(&client, &request)).await
             } else {
-                client.shared.probes.get(&primary.addr).transfer(&request, &[], config.ping_interval).await
+                client.shared.control.get(&primary.addr).transfer(&request, &[], config.ping_interval).await
             }
         };
         let replaced = async {
             runtime::sleep(config.stall_timeout).await;
-            self.changed().await;
+            self.await_new_version().await;
         };
         let reply = tokio::select! {
             biased;
@@ -148,45 +148,46 @@ impl Survey {
                 return Err(Error::Unavailable(format!("the primary, {}, was replaced", primary.addr)));
             }
         };
-        let (CommitMark(commit), pushed): (_, Bytes) =
-            reply.map_err(|error| self.tail_failed(lease, is_unreached, error))?;
-        stretch.add_open(lease, commit);
-        stretch.pushed = Some((pushed, primary.holder())).filter(|(bytes, _)| wait && !bytes.is_empty());
-        stretch.is_last = true;
+        let (CommitMark(commit), inline_bytes): (_, Bytes) =
+            reply.map_err(|error| self.tail_failed(lease, is_unreachable, error))?;
+        plan.add_open(lease, commit);
+        plan.inline_bytes =
+            Some((inline_bytes, primary.holder())).filter(|(bytes, _)| wait && !bytes.is_empty());
+        plan.is_last = true;
         Ok(())
     }
 
     /// The next try goes the other way: through the leader if the primary was silent, and otherwise straight to it.
     fn tail_failed(&mut self, lease: &Lease, was_via_leader: bool, error: CallError) -> Error {
         let is_silent = !was_via_leader && !matches!(error, CallError::Refused(_));
-        self.unreached = is_silent.then(|| (lease.id, runtime::now()));
+        self.unreachable_primary = is_silent.then(|| (lease.id, runtime::now()));
         Error::Unavailable(format!("the file's primary can't say where it ends: {error}"))
     }
 
     /// Waits for the file's version to rise. The long poll outlives the wait, so that waiting often is cheap.
-    async fn changed(&mut self) {
+    async fn await_new_version(&mut self) {
         let (source, past) = (&self.source, self.version);
         self.version = self.watch.get_or_insert_with(|| Task::spawn(watch(source.clone(), past))).await;
         (self.watch, self.open) = (None, None);
     }
 
     pub fn handle_progress(&mut self) {
-        self.trouble = None;
+        self.failing_since = None;
     }
 
     /// Waits until it is worth trying again, with a fresh layout, or gives the error back.
     pub async fn handle_failure(&mut self, error: Error) -> Result<(), Error> {
         self.open = None;
-        let (since, failures) = self.trouble.take().unwrap_or((runtime::now(), 0));
+        let (since, failures) = self.failing_since.take().unwrap_or((runtime::now(), 0));
         let config = self.source.client.config();
         let may_skip = self.source.allows_repeats
             && matches!(
-                (self.purpose, &error),
-                (Purpose::LookBack | Purpose::Retrace, Error::Unsealed { .. })
+                (self.mode, &error),
+                (ReadMode::LookBack | ReadMode::Delivered, Error::Unsealed { .. })
             );
-        let timeout = match (self.purpose, &error) {
+        let timeout = match (self.mode, &error) {
             _ if !error.is_transient() => return Err(error),
-            (Purpose::Follow, _) => Duration::MAX,
+            (ReadMode::Follow, _) => Duration::MAX,
             _ if may_skip => config.finalize_timeout,
             // Only a repair that is already under way could help.
             (_, Error::Damaged { .. }) => config.finalize_timeout.min(self.source.give_up_after),
@@ -194,8 +195,9 @@ impl Survey {
         };
         if since.elapsed() < timeout {
             tracing::debug!(file = %self.source.file, %error, "a reader waits");
-            self.trouble = Some((since, failures.saturating_add(1)));
-            let _ = runtime::timeout(runtime::jitter(config.backoff(failures)), self.changed()).await;
+            self.failing_since = Some((since, failures.saturating_add(1)));
+            let _ =
+                runtime::timeout(runtime::jitter(config.backoff(failures)), self.await_new_version()).await;
         } else if may_skip {
             runtime::cover("a look-back stops waiting for a provisional chunk");
             self.skips_provisional = true;
@@ -216,7 +218,7 @@ async fn tail_via_leader(
 }
 
 /// Ends early, with `past`, on news that the next look at the layout will explain, such as a removal.
-async fn watch(source: Source, past: Version) -> Version {
+async fn watch(source: SourceFile, past: Version) -> Version {
     loop {
         let pause = runtime::sleep(source.client.config().stall_timeout);
         match source.client.call(&Watch { file: source.file, past }).await {

@@ -37,30 +37,30 @@ pub fn stopped() -> AppendError {
 }
 
 /// The other end of an [`Ack`].
-pub struct Receipt {
+pub struct AckSender {
     pub outcome: oneshot::Sender<Result<Offset, AppendError>>,
     /// What the record took of its appender's room.
     pub room: u32,
 }
 
 /// Settles one writer's receipts, in order.
-pub struct Receipts {
+pub struct PendingAcks {
     room: Arc<Semaphore>,
     freed: usize,
-    settled: u64,
+    completed: u64,
     /// Each waits until that many records are settled.
     flushes: VecDeque<(u64, oneshot::Sender<Result<(), AppendError>>)>,
     /// The worst that no flush has reported yet.
     failure: Option<AppendError>,
 }
 
-impl Receipts {
+impl PendingAcks {
     pub fn new(room: Arc<Semaphore>) -> Self {
-        Self { room, freed: 0, settled: 0, flushes: VecDeque::new(), failure: None }
+        Self { room, freed: 0, completed: 0, flushes: VecDeque::new(), failure: None }
     }
 
     /// Anything but an acknowledgement needs a `cause`.
-    pub fn settle(&mut self, receipt: Receipt, outcome: Outcome, cause: Option<&Error>) {
+    pub fn complete(&mut self, ack: AckSender, outcome: Outcome, cause: Option<&Error>) {
         let cause = || cause.expect("a failure has a cause").clone();
         let outcome = match outcome {
             Outcome::Acknowledged(offset) => Ok(offset),
@@ -73,9 +73,9 @@ impl Receipts {
             runtime::cover("an appender gives up on a record");
             self.failure = Some(error.clone());
         }
-        self.settled += 1;
-        self.freed += receipt.room as usize;
-        let _ = receipt.outcome.send(outcome);
+        self.completed += 1;
+        self.freed += ack.room as usize;
+        let _ = ack.outcome.send(outcome);
         self.finish_flushes();
     }
 
@@ -94,7 +94,7 @@ impl Receipts {
 
     fn finish_flushes(&mut self) {
         let mut reported = false;
-        while let Some((_, done)) = self.flushes.pop_front_if(|(records, _)| *records <= self.settled) {
+        while let Some((_, done)) = self.flushes.pop_front_if(|(records, _)| *records <= self.completed) {
             reported |= done.send(self.failure.clone().map_or(Ok(()), Err)).is_ok();
         }
         // A flush that is already waiting covers the failed record too.

@@ -7,30 +7,30 @@ use bytes::Bytes;
 use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
 use protocol::{Chunk, ChunkIndex, ChunkSize, Handle, Holder, Lease, Offset, ReplicaSlot, Version};
 
-use super::fetch::Replicas;
+use super::fetch::ChunkReplicas;
 
 pub const MAX_FRAME_BYTES: u32 = (HEADER_BYTES + MAX_RECORD_BYTES) as u32;
 
 /// Part of a chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extent {
-    pub replicas: Arc<Replicas>,
+    pub replicas: Arc<ChunkReplicas>,
     pub from: u32,
     /// Unless a pad comes first. An open lease's earlier chunks are known only to end with one.
     pub to: u32,
-    pub ending: Ending,
+    pub ending: ExtentEnd,
     /// Its chunk is provisional, or not yet sealed (S13).
-    pub may_drop_out: bool,
+    pub is_provisional: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
+pub enum ExtentEnd {
     /// Nothing can follow in this chunk.
-    Final,
+    EndOfChunk,
     /// A frame ends here, and more may follow.
-    Boundary,
+    FrameBoundary,
     /// Perhaps in the middle of a frame.
-    Cut,
+    Unaligned,
 }
 
 impl Extent {
@@ -41,7 +41,7 @@ impl Extent {
     /// Splits off at most `bytes` from the front.
     pub fn split_to(&mut self, bytes: u32) -> Self {
         let middle = self.to.min(self.from.saturating_add(bytes));
-        let ending = if middle < self.to { Ending::Cut } else { self.ending };
+        let ending = if middle < self.to { ExtentEnd::Unaligned } else { self.ending };
         let front = Self { replicas: self.replicas.clone(), to: middle, ending, ..*self };
         self.from = middle;
         front
@@ -49,22 +49,22 @@ impl Extent {
 }
 
 /// All that a file holds from where a reader is up to `end`.
-pub struct Stretch {
+pub struct ReadPlan {
     chunk_size: ChunkSize,
     /// Decides which replica of each chunk is tried first.
     seed: u32,
     pub extents: VecDeque<Extent>,
     /// The first extent's first bytes, if a primary sent them along.
-    pub pushed: Option<(Bytes, Holder)>,
+    pub inline_bytes: Option<(Bytes, Holder)>,
     /// A frame boundary.
     pub end: Offset,
     /// Nothing that had been acknowledged when the read began is past `end`.
     pub is_last: bool,
 }
 
-impl Stretch {
+impl ReadPlan {
     pub fn new(chunk_size: ChunkSize, from: Offset, seed: u32) -> Self {
-        Self { chunk_size, seed, extents: VecDeque::new(), pushed: None, end: from, is_last: false }
+        Self { chunk_size, seed, extents: VecDeque::new(), inline_bytes: None, end: from, is_last: false }
     }
 
     /// There is nothing before chunk `index`, and never will be.
@@ -74,13 +74,13 @@ impl Stretch {
 
     pub fn add_recorded(&mut self, chunk: Chunk) {
         let Chunk { handle, version, holders, digest, provisional } = chunk;
-        self.add(handle, version, holders, digest.length, Ending::Final, provisional);
+        self.add(handle, version, holders, digest.length, ExtentEnd::EndOfChunk, provisional);
     }
 
     /// The seal may yet keep more of the first chunk that isn't whole, so nothing after that is read.
     pub fn add_verified(&mut self, chunks: Vec<Chunk>) {
         for Chunk { handle, version, holders, digest, .. } in chunks {
-            let ending = if digest.padded { Ending::Final } else { Ending::Boundary };
+            let ending = if digest.padded { ExtentEnd::EndOfChunk } else { ExtentEnd::FrameBoundary };
             self.add(handle, version, holders, digest.length, ending, true);
             if !digest.padded {
                 return;
@@ -93,9 +93,9 @@ impl Stretch {
         while self.end < commit {
             let index = self.chunk_size.index_of(self.end);
             let (to, ending) = if index < self.chunk_size.index_of(commit) {
-                (self.chunk_size.bytes(), Ending::Final)
+                (self.chunk_size.bytes(), ExtentEnd::EndOfChunk)
             } else {
-                (self.chunk_size.position_of(commit), Ending::Boundary)
+                (self.chunk_size.position_of(commit), ExtentEnd::FrameBoundary)
             };
             self.add(
                 lease.id.handle(index),
@@ -114,18 +114,18 @@ impl Stretch {
         version: Version,
         mut holders: Vec<Holder>,
         to: u32,
-        ending: Ending,
-        may_drop_out: bool,
+        ending: ExtentEnd,
+        is_provisional: bool,
     ) {
         let start = self.chunk_size.start_of(handle.index);
         let from = self.end.0.saturating_sub(start.0);
         if from < u64::from(to) {
             let first = self.seed.wrapping_add(handle.index.0) as usize % holders.len().max(1);
             holders.rotate_left(first);
-            let replicas = Arc::new(Replicas { handle, start, version, holders });
-            self.extents.push_back(Extent { replicas, from: from as u32, to, ending, may_drop_out });
+            let replicas = Arc::new(ChunkReplicas { handle, start, version, holders });
+            self.extents.push_back(Extent { replicas, from: from as u32, to, ending, is_provisional });
         }
-        let covered = if ending == Ending::Final { self.chunk_size.bytes() } else { to };
+        let covered = if ending == ExtentEnd::EndOfChunk { self.chunk_size.bytes() } else { to };
         self.end = self.end.max(start + u64::from(covered));
     }
 

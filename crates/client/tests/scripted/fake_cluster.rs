@@ -26,16 +26,16 @@ pub struct Script {
     pub layouts_served: usize,
 }
 
-pub struct Stage {
+pub struct FakeCluster {
     pub client: Client,
     pub servers: Vec<Machine>,
     script: Arc<Mutex<Script>>,
 }
 
 /// Runs a test on enough seeds that each replica gets to be tried first.
-pub fn on_stage(test: impl AsyncFn(Stage) + Copy + 'static) {
+pub fn on_fake_cluster(test: impl AsyncFn(FakeCluster) + Copy + 'static) {
     for seed in 0..12 {
-        sim_runtime::run(seed, move |world| async move { test(Stage::new(&world)).await });
+        sim_runtime::run(seed, move |world| async move { test(FakeCluster::new(&world)).await });
     }
 }
 
@@ -44,11 +44,11 @@ pub fn first(sequence: u64) -> (u64, Kind) {
     (sequence, Kind::Record)
 }
 
-pub fn again(sequence: u64) -> (u64, Kind) {
+pub fn resent(sequence: u64) -> (u64, Kind) {
     (sequence, Kind::Resent { look_back_to: Offset(0) })
 }
 
-impl Stage {
+impl FakeCluster {
     fn new(world: &World) -> Self {
         let tail = LayoutTail::End { next: ChunkIndex(0) };
         let layout =
@@ -110,10 +110,10 @@ impl Stage {
         script.layout.tail = LayoutTail::End { next: handle.index + 1 };
     }
 
-    pub fn spoil(&self, server: u64, chunk: u32, spoil: impl FnOnce(&mut Version, &mut Vec<u8>)) {
+    pub fn corrupt(&self, server: u64, chunk: u32, corrupt: impl FnOnce(&mut Version, &mut Vec<u8>)) {
         let mut script = self.script();
         let (version, bytes) = script.replicas.get_mut(&(server, chunk)).unwrap();
-        spoil(version, bytes);
+        corrupt(version, bytes);
     }
 
     /// Changes the script while the test is busy reading.

@@ -9,7 +9,7 @@ use protocol::{ChunkIndex, ChunkSize, FileId, Offset};
 use crate::{Client, Error};
 
 #[derive(Clone)]
-pub struct Source {
+pub struct SourceFile {
     pub client: Client,
     pub file: FileId,
     pub chunk_size: ChunkSize,
@@ -20,7 +20,7 @@ pub struct Source {
     pub allows_repeats: bool,
 }
 
-impl Source {
+impl SourceFile {
     pub async fn locate(&self, from: ChunkIndex, limit: u32) -> Result<Layout, Error> {
         let limit = limit.clamp(1, self.client.config().locate_chunks);
         let timeout = self.give_up_after.min(self.client.config().timeout);

@@ -1,48 +1,51 @@
 //! From frames to records: sorts out padding and duplicates, and looks back when it has to (S16).
 
+pub mod filter;
+pub(super) mod provisional;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use protocol::frame::{Header, Kind};
 use protocol::{Offset, WriterId};
 
-use super::cutter::Frame;
-use super::duplicates::{Duplicates, LookBack, Verdict};
-use super::scan::Scan;
-use super::scope::Purpose;
-use super::seek::Last;
-use super::source::Source;
+use self::filter::{Classification, DuplicateFilter, LookBack};
+use super::decode::Frame;
+use super::scan::FrameScanner;
+use super::seek::LastRecords;
+use super::source_file::SourceFile;
+use super::visibility::ReadMode;
 use super::{Cursor, Record, RecordKind};
 use crate::Error;
 
 /// A reader whose look-backs find many writers may come to remember this many times the usual number of writers.
-const MOST_GROWTH: usize = 16;
+const WRITERS_GROWTH_FACTOR_MAX: usize = 16;
 /// After this many look-backs that found no frame, the next goes to the horizon. Otherwise a writer could lead a reader
 /// back through a trimmed part of the file, one chunk for each record.
 const EMPTY_LOOK_BACKS_MAX: usize = 8;
 
 /// Some records, and the frame boundary after them.
-pub struct Sifted {
+pub struct RecordBatch {
     pub records: Vec<Record>,
     /// The offsets of those that had been sent before.
     pub resent: Vec<Offset>,
     pub end: Offset,
     /// They are from a provisional chunk or an unsealed lease (S13).
-    pub may_drop_out: bool,
+    pub is_provisional: bool,
 }
 
-pub struct Sieve {
-    source: Source,
-    scan: Scan,
+pub struct DedupReader {
+    source: SourceFile,
+    scan: FrameScanner,
     /// Frames before this are scanned only to find where the next one starts.
     from: Offset,
     /// The frames from here to `from` are passed by readers that this one took over from, or by earlier splits.
     origin: Offset,
-    pub retrace_as: Purpose,
+    pub delivered_mode: ReadMode,
     /// The first frame at or after `from`.
-    first_passed: Option<Offset>,
-    unjudged: VecDeque<Frame>,
-    duplicates: Duplicates,
+    first_scanned: Option<Offset>,
+    unclassified: VecDeque<Frame>,
+    filter: DuplicateFilter,
     /// A look-back to before this would read more than is allowed.
     horizon: Offset,
     empty_look_backs: usize,
@@ -50,83 +53,84 @@ pub struct Sieve {
     pub from_beginning: bool,
     pub keeps_all_frames: bool,
     /// What has been counted, and has yet to be given, whatever a look-back would find by now.
-    pub owed: Last,
+    pub expected: LastRecords,
 }
 
-impl Sieve {
-    pub fn new(source: &Source, scan: Scan, cursor: &Cursor) -> Self {
+impl DedupReader {
+    pub fn new(source: &SourceFile, scan: FrameScanner, cursor: &Cursor) -> Self {
         let (from, origin) = (cursor.offset, cursor.origin.unwrap_or(cursor.offset));
         let limit = source.client.config().remembered_writers;
-        let mut duplicates = Duplicates::new(from, limit).growing_to(MOST_GROWTH * limit);
-        duplicates.inherit(origin, cursor.doubts.clone());
+        let mut filter = DuplicateFilter::new(from, limit).growing_to(WRITERS_GROWTH_FACTOR_MAX * limit);
+        filter.inherit(origin, cursor.provisional_deliveries.clone());
         Self {
             source: source.clone(),
             scan,
             from,
             origin,
-            retrace_as: Purpose::Retrace,
-            first_passed: None,
-            unjudged: VecDeque::new(),
-            duplicates,
+            delivered_mode: ReadMode::Delivered,
+            first_scanned: None,
+            unclassified: VecDeque::new(),
+            filter,
             horizon: Offset(0),
             empty_look_backs: 0,
             from_beginning: false,
             keeps_all_frames: false,
-            owed: Last::default(),
+            expected: LastRecords::default(),
         }
     }
 
     /// `None` is the end. After an error, it can be asked again.
-    pub async fn next(&mut self) -> Result<Option<Sifted>, Error> {
-        if self.unjudged.is_empty() {
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>, Error> {
+        if self.unclassified.is_empty() {
             match self.scan.next().await {
-                Ok(Some(frames)) => self.unjudged = frames.into(),
-                Ok(None) => return self.check_nothing_is_owed().await.map(|()| None),
+                Ok(Some(frames)) => self.unclassified = frames.into(),
+                Ok(None) => return self.check_expected_were_delivered().await.map(|()| None),
                 Err(Error::Trimmed { start }) if self.from_beginning => self.scan.skip_to(start),
                 Err(error) => return Err(error),
             }
-            self.from_beginning &= self.unjudged.is_empty();
+            self.from_beginning &= self.unclassified.is_empty();
         }
-        let (mut records, mut resent) = (Vec::with_capacity(self.unjudged.len()), Vec::new());
-        while let Some(frame) = self.unjudged.front() {
-            self.first_passed =
-                self.first_passed.or(Some(frame.offset).filter(|offset| *offset >= self.from));
+        let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
+        while let Some(frame) = self.unclassified.front() {
+            self.first_scanned =
+                self.first_scanned.or(Some(frame.offset).filter(|offset| *offset >= self.from));
             let kind = match frame.header.kind {
                 _ if frame.offset < self.from => None,
                 Kind::Pad => Some(RecordKind::Pad),
-                _ if self.owed.resent.remove(&(frame.header.writer, frame.header.sequence)) => {
-                    self.duplicates.judge(frame.offset, &Header { kind: Kind::Record, ..frame.header });
+                _ if self.expected.resent.remove(&(frame.header.writer, frame.header.sequence)) => {
+                    self.filter.classify(frame.offset, &Header { kind: Kind::Record, ..frame.header });
                     Some(RecordKind::Record)
                 }
-                _ => match self.duplicates.judge(frame.offset, &self.within_horizon(frame.header)) {
-                    Verdict::First => Some(RecordKind::Record),
-                    Verdict::Duplicate => Some(RecordKind::Duplicate),
+                _ => match self.filter.classify(frame.offset, &self.within_horizon(frame.header)) {
+                    Classification::First => Some(RecordKind::Record),
+                    Classification::Duplicate => Some(RecordKind::Duplicate),
                     // What is ready goes out first, since a look-back can be slow, or fail.
-                    Verdict::LookBack(_) if !records.is_empty() => break,
-                    Verdict::LookBack(range) => {
+                    Classification::LookBack(_) if !records.is_empty() => break,
+                    Classification::LookBack(range) => {
                         self.look_back(range, frame.offset, frame.header.writer).await?;
                         continue;
                     }
                 },
             };
-            let frame = self.unjudged.pop_front().expect("it was just judged");
+            let frame = self.unclassified.pop_front().expect("it was just judged");
             if let Some(kind) = kind.filter(|kind| self.keeps_all_frames || *kind == RecordKind::Record) {
                 resent.extend(matches!(frame.header.kind, Kind::Resent { .. }).then_some(frame.offset));
                 let record = Record::new(frame, kind);
                 if kind == RecordKind::Record {
-                    self.owed.records = self.owed.records.saturating_sub(1);
-                    self.duplicates.handle_delivery(&record, self.scan.may_drop_out());
+                    self.expected.records = self.expected.records.saturating_sub(1);
+                    self.filter.handle_delivery(&record, self.scan.is_provisional());
                 }
                 records.push(record);
             }
         }
-        let end = self.unjudged.front().map_or(self.scan.at(), |frame| frame.offset);
-        Ok(Some(Sifted { records, resent, end, may_drop_out: self.scan.may_drop_out() }))
+        let end = self.unclassified.front().map_or(self.scan.at(), |frame| frame.offset);
+        Ok(Some(RecordBatch { records, resent, end, is_provisional: self.scan.is_provisional() }))
     }
 
     /// Records that were counted may have dropped out since (S13). A short answer mustn't pass for the whole.
-    async fn check_nothing_is_owed(&mut self) -> Result<(), Error> {
-        if self.owed.records == 0 || self.source.locate(Default::default(), 1).await?.start > self.owed.start
+    async fn check_expected_were_delivered(&mut self) -> Result<(), Error> {
+        if self.expected.records == 0
+            || self.source.locate(Default::default(), 1).await?.start > self.expected.start
         {
             return Ok(());
         }
@@ -181,18 +185,18 @@ impl Sieve {
             }
             Err(error) => return Err(error),
         };
-        let mut found = self.duplicates.begin_look_back(range.clone(), writer);
+        let mut found = self.filter.begin_look_back(range.clone(), writer);
         // What this reader has delivered itself counts, even if it could yet drop out.
-        let own = self.first_passed.expect("it is at or before this frame");
-        for (purpose, part) in [
-            (Purpose::LookBack, range.start..range.end.min(self.origin)),
-            (self.retrace_as, range.start.max(self.origin)..range.end.min(self.from)),
-            (Purpose::Snapshot, range.start.max(own)..range.end),
+        let own = self.first_scanned.expect("it is at or before this frame");
+        for (mode, part) in [
+            (ReadMode::LookBack, range.start..range.end.min(self.origin)),
+            (self.delivered_mode, range.start.max(self.origin)..range.end.min(self.from)),
+            (ReadMode::Snapshot, range.start.max(own)..range.end),
         ] {
-            Box::pin(scan_into(&self.source, purpose, part, &mut found, self.scan.follows())).await?;
+            Box::pin(scan_into(&self.source, mode, part, &mut found, self.scan.follows())).await?;
         }
         self.empty_look_backs += usize::from(found.is_empty());
-        self.duplicates.handle_look_back(found);
+        self.filter.handle_look_back(found);
         Ok(())
     }
 }
@@ -200,18 +204,18 @@ impl Sieve {
 /// A copy that is gone for good is no reason to hold a record back. One that is out of reach, or whose fate is
 /// open, is. So is one that another split may have delivered before it went.
 async fn scan_into(
-    source: &Source,
-    purpose: Purpose,
+    source: &SourceFile,
+    mode: ReadMode,
     range: Range<Offset>,
     found: &mut LookBack,
     follows: bool,
 ) -> Result<(), Error> {
-    let mut scan = Scan::new(source, purpose, range.start, Some(range.end));
+    let mut scan = FrameScanner::new(source, mode, range.start, Some(range.end));
     loop {
         match scan.next().await {
             Ok(Some(frames)) => frames.iter().for_each(|frame| found.observe(frame.offset, &frame.header)),
             Ok(None) => return Ok(()),
-            Err(error) if purpose == Purpose::OtherSplits => return Err(error),
+            Err(error) if mode == ReadMode::OtherSplits => return Err(error),
             Err(Error::Trimmed { start }) => {
                 runtime::cover("a look-back meets a trim");
                 scan.skip_to(start);
@@ -224,7 +228,7 @@ async fn scan_into(
             Err(error) if follows && error.is_transient() => {
                 runtime::sleep(source.client.config().backoff_max).await
             }
-            Err(Error::Unsealed { offset }) => return Err(Error::Unsettled { offset }),
+            Err(Error::Unsealed { offset }) => return Err(Error::Unfinalized { offset }),
             Err(error) => return Err(error),
         }
     }

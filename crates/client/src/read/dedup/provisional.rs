@@ -10,43 +10,43 @@ use std::collections::BTreeMap;
 use protocol::{Chunk, ChunkSize, Offset, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
-use super::Record;
+use crate::Record;
 
 /// Past this, the writers heard from longest ago are left out, and their records may be repeated.
-const MAX_WRITERS: usize = 1024;
+const WRITERS_MAX: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Doubts(BTreeMap<WriterId, Run>);
+pub struct ProvisionalDeliveries(BTreeMap<WriterId, SequenceRange>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Run {
+struct SequenceRange {
     first: Sequence,
     last: Sequence,
     last_offset: Offset,
 }
 
-impl Doubts {
+impl ProvisionalDeliveries {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn has(&self, writer: WriterId, sequence: Sequence) -> bool {
-        self.0.get(&writer).is_some_and(|run| (run.first..=run.last).contains(&sequence))
+    pub fn contains(&self, writer: WriterId, sequence: Sequence) -> bool {
+        self.0.get(&writer).is_some_and(|range| (range.first..=range.last).contains(&sequence))
     }
 
-    pub fn handle_delivery(&mut self, record: &Record, may_drop_out: bool) {
+    pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool) {
         let (last, last_offset) = (record.sequence, record.offset);
         match self.0.get_mut(&record.writer) {
             // A run never grows downwards, since the records in between may be still to come.
-            Some(run) if last <= run.last => {}
-            Some(run) if may_drop_out => *run = Run { last, last_offset, ..*run },
+            Some(range) if last <= range.last => {}
+            Some(range) if is_provisional => *range = SequenceRange { last, last_offset, ..*range },
             // Whatever could be resent has a copy before this one, which will stay (S8).
             Some(_) => drop(self.0.remove(&record.writer)),
-            None if may_drop_out => {
-                if self.0.len() >= MAX_WRITERS {
-                    self.forget_half();
+            None if is_provisional => {
+                if self.0.len() >= WRITERS_MAX {
+                    self.evict_half();
                 }
-                self.0.insert(record.writer, Run { first: last, last, last_offset });
+                self.0.insert(record.writer, SequenceRange { first: last, last, last_offset });
             }
             None => {}
         }
@@ -57,32 +57,33 @@ impl Doubts {
         for chunk in chunks.iter().filter(|chunk| !chunk.provisional) {
             let start = chunk_size.start_of(chunk.handle.index);
             let kept = start..start + u64::from(chunk.digest.length);
-            self.0.retain(|_, run| !kept.contains(&run.last_offset));
+            self.0.retain(|_, range| !kept.contains(&range.last_offset));
         }
     }
 
     /// A place worth asking about. It is drawn at random, so that a run that did drop out hides no others.
-    pub fn any_offset(&self) -> Option<Offset> {
+    pub fn random_offset(&self) -> Option<Offset> {
         let draw = runtime::random() as usize % self.0.len().max(1);
-        self.0.values().nth(draw).map(|run| run.last_offset)
+        self.0.values().nth(draw).map(|range| range.last_offset)
     }
 
     pub fn to_numbers(&self) -> impl Iterator<Item = u64> {
-        self.0.iter().flat_map(|(writer, run)| [writer.0, run.first.0, run.last.0, run.last_offset.0])
+        self.0.iter().flat_map(|(writer, range)| [writer.0, range.first.0, range.last.0, range.last_offset.0])
     }
 
     pub fn from_numbers(numbers: &[u64]) -> Option<Self> {
-        let (runs, rest) = numbers.as_chunks();
-        let run = |&[writer, first, last, offset]: &[u64; 4]| {
-            let run = Run { first: Sequence(first), last: Sequence(last), last_offset: Offset(offset) };
-            (WriterId(writer), run)
+        let (ranges, rest) = numbers.as_chunks();
+        let range = |&[writer, first, last, offset]: &[u64; 4]| {
+            let range =
+                SequenceRange { first: Sequence(first), last: Sequence(last), last_offset: Offset(offset) };
+            (WriterId(writer), range)
         };
-        (rest.is_empty() && runs.len() <= MAX_WRITERS).then(|| Self(runs.iter().map(run).collect()))
+        (rest.is_empty() && ranges.len() <= WRITERS_MAX).then(|| Self(ranges.iter().map(range).collect()))
     }
 
-    fn forget_half(&mut self) {
-        let mut offsets: Vec<_> = self.0.values().map(|run| run.last_offset).collect();
-        let forgotten_to = *offsets.select_nth_unstable(MAX_WRITERS / 2).1;
-        self.0.retain(|_, run| run.last_offset > forgotten_to);
+    fn evict_half(&mut self) {
+        let mut offsets: Vec<_> = self.0.values().map(|range| range.last_offset).collect();
+        let evicted_to = *offsets.select_nth_unstable(WRITERS_MAX / 2).1;
+        self.0.retain(|_, range| range.last_offset > evicted_to);
     }
 }
