@@ -26,7 +26,7 @@ In each of these the test was changed, not the system.
 
 | Test | What the replacement let through | Now |
 |---|---|---|
-| `a_file_finds_a_trio_without_the_server_that_accuses_everyone`, 818b53f. Its one look could land on a retry that is made by design | A file that went back to the cut-off server in the last second, and stayed | It keeps the 60 looks, and then makes the old assertion after one more append |
+| `a_file_finds_three_servers_without_the_one_that_reports_everyone`, 818b53f. Its one look could land on a retry that is made by design | A file that went back to the cut-off server in the last second, and stayed | It keeps the 60 looks, and then makes the old assertion after one more append |
 | `a_full_cluster_says_so…`, 25b2277. Its limit on bytes counted the store's reserve | Replicas that were only moved to quarantine | No replicas, *and* the old limit on all but the reserve |
 | Scripted runs, b5b0d28. The calm waited 120 s for a lease that, as shipped, may last that long | They ran with an idle time of 5 s for 60 s. That changed what stories test: the `read-after-expiry` plant stopped being caught | The shipped time again. The calm waits out one idle time first, where two would use up its limit. Random runs are unaffected |
 | The lab's spot reads, c358460. They went by name, after the lab had removed the file and a late producer had made the name again | In a set that rotates, *any* name that led to another file or to none, even the current one's | Only a generation old enough to have been removed is excused. That is stricter than the first form too |

@@ -1,4 +1,4 @@
-//! A coordinator's limits and times. What all members must agree on is in [`Settings`](crate::Settings).
+//! A coordinator's limits, timeouts and intervals. What all members must agree on is in [`Settings`](crate::Settings).
 
 use std::time::Duration;
 
@@ -9,36 +9,37 @@ pub struct Config {
     pub heartbeat_interval: Duration,
     /// A server is missing after this much silence, and its leases end.
     pub heartbeat_timeout: Duration,
-    /// Progress is gathered for this long, and proposed as one entry.
+    /// Primaries' progress reports are batched for this long, and proposed as one entry.
     pub progress_interval: Duration,
     /// An idle log gets an entry at least this often, so an election sets ages back by no more than this.
     pub uptime_interval: Duration,
 
     /// How far a lease's limit is kept beyond its finished chunks, so that appends outlast an election.
     pub chunk_allowance_bytes: u64,
-    /// About how long a lease that has finished a chunk stays put. One that hasn't stays ten times as long.
+    /// About how long until a lease that has finished a chunk is handed over. One that hasn't gets ten times as long.
     pub rotation_interval: Duration,
-    /// How long a server has to take up a new lease, or more if the file's leases have been failing.
+    /// How long a server has to acknowledge a new lease. It gets longer if the file's leases have been failing.
     pub notify_timeout: Duration,
     /// How long a primary has to hand over, before it is fenced.
     pub hand_over_timeout: Duration,
-    /// A slow disk that syncs this much while its slower appends wait is taken for overworked, rather than sick.
+    /// A slow disk that syncs this much while its slower appends wait counts as overloaded, rather than faulty.
     pub overloaded_bytes: u64,
-    /// How long the other witnesses are waited for, once a live one has answered (S10).
+    /// How long a seal waits for the other replicas' reports, once the first has come (S10).
     pub seal_delay_max: Duration,
 
-    /// The first time out for a server that fails a lease, or for a file that keeps moving. Each next one doubles.
+    /// The first back-off for a server that fails a lease, or for a file that keeps failing over. Each next one doubles.
     pub backoff_min: Duration,
     pub backoff_max: Duration,
 
-    /// The most room that a disk must have to be given a lease. It is a twentieth of the disk if that is less.
+    /// The free space that a disk must have to be given a lease, or a twentieth of the disk if that is less.
     pub reserve_bytes: u64,
     pub entries_per_page: usize,
     pub chunks_per_layout: u32,
-    /// Look-ups beyond this wait their turn, so that a flood of them never queues ahead of a seal.
+    /// `Locate` requests beyond this many wait, so that a flood of them never queues ahead of a seal.
     pub concurrent_lookups_max: usize,
 
-    /// How long a file token lasts: how long clients outlast an election, and keep a file that has left their scope.
+    /// How long a file token is valid. That is how long clients can work without a leader, and also how long they keep
+    /// access to a file that has left their scope.
     pub file_token_lifetime: Duration,
     pub connections: rpc::Limits,
     pub repair: crate::RepairConfig,
@@ -73,8 +74,9 @@ impl Default for Config {
 }
 
 impl Config {
-    /// Skipping a lease uses up this many of a file's four billion indices (S12), hence the cap.
-    pub(crate) fn reach(&self, chunk_size: ChunkSize) -> u32 {
+    /// The chunk allowance, in chunks. Skipping a lease uses up this many of a file's four billion indices (S12),
+    /// hence the cap.
+    pub(crate) fn chunk_allowance(&self, chunk_size: ChunkSize) -> u32 {
         (self.chunk_allowance_bytes / u64::from(chunk_size.bytes())).clamp(2, 1 << 15) as u32
     }
 }

@@ -1,4 +1,4 @@
-//! Counting failures that come one after another.
+//! Counting consecutive failures, and the back-off that they earn.
 
 use std::time::Duration;
 
@@ -8,32 +8,34 @@ use crate::Config;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct FailureStreak {
-    strikes: u32,
-    last: Option<Instant>,
+    count: u32,
+    last_failure: Option<Instant>,
 }
 
 impl FailureStreak {
-    /// How many there have been in a row. A calm spell wipes them out, if it outlasts a tenure or two.
-    pub fn strikes(&self, now: Instant, config: &Config) -> u32 {
-        let calm = self.wait(0, config) + 2 * config.backoff_max;
-        if self.last.is_some_and(|last| now < last + calm) { self.strikes } else { 0 }
+    /// The number of failures in a row. It goes back to zero after a time with none, which outlasts a rotation
+    /// interval or two.
+    pub fn count(&self, now: Instant, config: &Config) -> u32 {
+        let reset_delay = self.delay(0, config) + 2 * config.backoff_max;
+        if self.last_failure.is_some_and(|last| now < last + reset_delay) { self.count } else { 0 }
     }
 
-    pub fn strike(&mut self, now: Instant, config: &Config) {
-        *self = Self { strikes: self.strikes(now, config).saturating_add(1), last: Some(now) };
+    pub fn record(&mut self, now: Instant, config: &Config) {
+        *self = Self { count: self.count(now, config).saturating_add(1), last_failure: Some(now) };
     }
 
-    pub fn last(&self) -> Option<Instant> {
-        self.last
+    pub fn last_failure(&self) -> Option<Instant> {
+        self.last_failure
     }
 
-    /// How long to hold off after the last strike, if the first `forgiven` cost nothing.
-    pub fn wait(&self, forgiven: u32, config: &Config) -> Duration {
+    /// The back-off after the last failure, if the first `tolerated` failures cost nothing.
+    pub fn delay(&self, tolerated: u32, config: &Config) -> Duration {
         let backoff = runtime::Backoff::new(config.backoff_min, config.backoff_max);
-        self.strikes.checked_sub(forgiven + 1).map_or(Duration::ZERO, |earlier| backoff.delay(earlier))
+        self.count.checked_sub(tolerated + 1).map_or(Duration::ZERO, |earlier| backoff.delay(earlier))
     }
 
-    pub fn has_waited(&self, time: Duration, now: Instant) -> bool {
-        self.last.is_none_or(|last| now >= last + time)
+    /// Whether `delay` has passed since the last failure.
+    pub fn has_waited(&self, delay: Duration, now: Instant) -> bool {
+        self.last_failure.is_none_or(|last| now >= last + delay)
     }
 }

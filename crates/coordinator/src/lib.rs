@@ -1,8 +1,8 @@
 //! The coordinator: a replicated [`catalog`] of files, chunks and leases, and the work of its leader.
 //!
 //! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`](lease::seal) of a failed lease,
-//! and the [`servers`]'s placement. The `leader` moves messages for them, for one leader epoch at a time, and runs
-//! [`repair`]. The `service` passes each request to it, or says who leads.
+//! and placement on [`servers`]. The `service` moves messages for them: it routes each request to this member's
+//! `Leader`, or says which member leads. A `Leader` lasts for one leader epoch, and also runs [`repair`].
 
 pub mod catalog;
 mod config;
@@ -70,9 +70,10 @@ impl Coordinator {
         Self::start_watched(options, Box::new(|_, _, _, _| {})).await
     }
 
-    /// Lets `watch` add to what the member answers on its port, and call the others in its name.
+    /// Like [`start`](Self::start), but lets `watch` add routes to the member's port, and call the other members under its
+    /// identity.
     ///
-    /// The box has Raft compiled once, here, and not among the code of every caller.
+    /// Boxed, so that openraft's generic code is compiled once in this crate, and not in each crate that uses it.
     pub fn start_watched(
         options: StartOptions,
         watch: Watcher,
@@ -101,10 +102,10 @@ impl Coordinator {
         let service = Arc::new(CoordinatorService::new(consensus.clone(), &identity));
         service.add_routes(&mut router);
         router.authorizer(service.clone()).limits(config.connections);
-        let probed = service.clone();
-        watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || probed.stats()));
+        let stats_source = service.clone();
+        watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || stats_source.stats()));
         let background = [
-            Task::spawn(service.clone().hold(addr.clone(), identity.clone(), config)),
+            Task::spawn(service.clone().lead_when_elected(addr.clone(), identity.clone(), config)),
             Task::spawn(rpc::serve(listener, identity, router)),
         ];
         Ok(Self { addr, consensus, service, _background: background })
@@ -114,7 +115,7 @@ impl Coordinator {
         &self.addr
     }
 
-    /// This member's copy, which may lag the leader's.
+    /// This member's copy of the catalog, which may lag the leader's.
     pub fn catalog(&self) -> Catalog {
         self.consensus.read(Catalog::clone)
     }
@@ -123,12 +124,12 @@ impl Coordinator {
         self.service.leader().is_ok()
     }
 
-    /// Waits for something that the member can't carry on from.
+    /// Waits for a fatal error.
     pub async fn failed(&self) -> StartError {
         self.consensus.failed().await.into()
     }
 
-    /// Hands the lead to another member, so that stopping this one costs no election.
+    /// Transfers leadership to another member, so that stopping this one costs no election.
     pub async fn leave(&self) {
         self.consensus.step_down().await;
     }
@@ -140,7 +141,7 @@ impl Drop for Coordinator {
     }
 }
 
-/// Has running, blank members form a cluster. It is safe to repeat.
+/// Forms a cluster from running, blank members. It is safe to repeat.
 pub async fn init(
     members: &[Addr],
     settings: Settings,

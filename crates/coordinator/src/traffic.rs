@@ -9,15 +9,15 @@ use protocol::messages::traffic::{LATENCY_BOUNDS, LATENCY_BUCKETS, RecentAppends
 const SECONDS_KEPT: u64 = 600;
 /// A second isn't shown until every server's next heartbeat is due.
 const SECONDS_UNREPORTED: u64 = 2;
-/// A file's rate is an average in which what is this old counts for 1/e.
-const FADE_SECONDS: f64 = 5.0;
+/// The time constant of the exponential moving average of a file's rate.
+const DECAY_SECONDS: f64 = 5.0;
 
-/// Times are since the leader was elected.
+/// Appends by the second, and by file. Times are since the leader was elected.
 #[derive(Default)]
 pub struct TrafficHistory {
     first_second: u64,
     seconds: VecDeque<Second>,
-    /// Each file's rate, and when that was.
+    /// Each file's rate, and when it was last updated.
     rates: BTreeMap<FileId, (f64, Duration)>,
 }
 
@@ -30,7 +30,7 @@ struct Second {
 impl TrafficHistory {
     /// Spreads a report over the seconds that it covers. Heartbeats are jittered, so putting each in the second of
     /// its arrival would show a steady load as a ragged one.
-    pub fn note(&mut self, RecentAppends { over, tally, busiest }: &RecentAppends, now: Duration) {
+    pub fn record(&mut self, RecentAppends { over, tally, busiest }: &RecentAppends, now: Duration) {
         self.advance(now);
         let (end, length) = (now.as_secs_f64(), over.as_secs_f64().max(1e-6));
         let covered = (self.first_second.max((end - length) as u64)..=now.as_secs()).map(|it| it as f64);
@@ -43,8 +43,8 @@ impl TrafficHistory {
         }
         for (file, bytes) in busiest {
             let rate = self.rates.entry(*file).or_default();
-            let weight = 1.0 - (-length / FADE_SECONDS).exp();
-            *rate = (faded(*rate, now) + weight * *bytes as f64 / length, now);
+            let weight = 1.0 - (-length / DECAY_SECONDS).exp();
+            *rate = (decayed(*rate, now) + weight * *bytes as f64 / length, now);
         }
     }
 
@@ -63,7 +63,7 @@ impl TrafficHistory {
 
     /// In bytes a second, busiest first.
     pub fn busiest(&self, now: Duration) -> Vec<(FileId, u64)> {
-        let rates = self.rates.iter().map(|(file, rate)| (*file, faded(*rate, now) as u64));
+        let rates = self.rates.iter().map(|(file, rate)| (*file, decayed(*rate, now) as u64));
         let mut rates: Vec<_> = rates.filter(|(_, rate)| *rate > 0).collect();
         rates.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
         rates
@@ -77,12 +77,12 @@ impl TrafficHistory {
         self.seconds.drain(..self.seconds.len().min((first - self.first_second) as usize));
         self.first_second = first;
         self.seconds.resize((now.as_secs() - first + 1) as usize, Second::default());
-        self.rates.retain(|_, (_, at)| now.saturating_sub(*at).as_secs_f64() < 2.0 * FADE_SECONDS);
+        self.rates.retain(|_, (_, at)| now.saturating_sub(*at).as_secs_f64() < 2.0 * DECAY_SECONDS);
     }
 }
 
-fn faded((rate, at): (f64, Duration), now: Duration) -> f64 {
-    rate * (-now.saturating_sub(at).as_secs_f64() / FADE_SECONDS).exp()
+fn decayed((rate, at): (f64, Duration), now: Duration) -> f64 {
+    rate * (-now.saturating_sub(at).as_secs_f64() / DECAY_SECONDS).exp()
 }
 
 impl Second {

@@ -33,21 +33,21 @@ fn input(commit: u64, reports: [ReplicaReport; 3]) -> SealInput {
 }
 
 fn end(reports: [ReplicaReport; 3]) -> Option<u64> {
-    choose_end(&input(0, reports)).map(|verdict| verdict.end.0)
+    choose_end(&input(0, reports)).map(|decision| decision.end.0)
 }
 
-fn holders(verdict: &SealDecision) -> Vec<(bool, [bool; 3])> {
-    verdict.chunks.iter().map(|kept| (kept.finished, kept.held)).collect()
+fn holders(decision: &SealDecision) -> Vec<(bool, [bool; 3])> {
+    decision.chunks.iter().map(|chunk| (chunk.finished, chunk.held)).collect()
 }
 
 #[test]
-fn the_shortest_live_witness_decides() {
+fn the_shortest_live_replica_decides() {
     assert_eq!(end([live(900, 300), live(500, 200), live(700, 300)]), Some(500));
     assert_eq!(end([Silent, Silent, live(700, 300)]), Some(700));
 }
 
 #[test]
-fn a_restarted_witness_never_shortens_the_end() {
+fn a_restarted_replica_never_shortens_the_end() {
     assert_eq!(end([restarted(&[]), live(700, 300), restarted(&[100])]), Some(700));
     assert_eq!(end([restarted(&[100]), restarted(&[700]), restarted(&[])]), Some(700));
 }
@@ -72,18 +72,18 @@ fn no_end_is_below_a_commit_mark_that_anyone_reported() {
 #[test]
 fn rotten_replicas_make_up_a_whole_between_them() {
     let reports = [restarted(&[1000, 40, 300]), restarted(&[10, 1000]), Destroyed];
-    let verdict = choose_end(&input(1000, reports)).unwrap();
-    assert_eq!(verdict.end, Offset(2300));
+    let decision = choose_end(&input(1000, reports)).unwrap();
+    assert_eq!(decision.end, Offset(2300));
     let (first, second) = ([true, false, false], [false, true, false]);
-    assert_eq!(holders(&verdict), [(true, first), (false, second), (false, first)]);
+    assert_eq!(holders(&decision), [(true, first), (false, second), (false, first)]);
 }
 
 #[test]
-fn a_chunk_that_exists_only_in_pieces_is_kept_and_left_to_be_mended() {
+fn a_chunk_that_no_one_replica_holds_whole_is_kept_and_left_to_be_finalized() {
     let reports = [restarted(&[100, 1000, 300]), restarted(&[500, 1000]), Destroyed];
-    let verdict = choose_end(&SealInput { merged: vec![chunk(1000)], ..input(2000, reports) }).unwrap();
-    assert_eq!(verdict.end, Offset(2300));
-    assert_eq!(holders(&verdict)[..2], [(false, [false; 3]), (false, [true, true, false])]);
+    let decision = choose_end(&SealInput { merged: vec![chunk(1000)], ..input(2000, reports) }).unwrap();
+    assert_eq!(decision.end, Offset(2300));
+    assert_eq!(holders(&decision)[..2], [(false, [false; 3]), (false, [true, true, false])]);
 }
 
 #[test]
@@ -94,22 +94,22 @@ fn nothing_is_kept_after_a_chunk_that_nobody_has_whole() {
 
 #[test]
 fn a_silent_replica_holds_only_what_was_finished() {
-    let verdict = choose_end(&input(0, [Silent, live(2300, 1200), live(2800, 1000)])).unwrap();
-    assert_eq!(verdict.commit, Offset(1200));
+    let decision = choose_end(&input(0, [Silent, live(2300, 1200), live(2800, 1000)])).unwrap();
+    assert_eq!(decision.commit, Offset(1200));
     let reports = [false, true, true];
-    assert_eq!(holders(&verdict), [(true, [true; 3]), (false, reports), (false, reports)]);
+    assert_eq!(holders(&decision), [(true, [true; 3]), (false, reports), (false, reports)]);
 }
 
 #[test]
 fn a_lease_that_took_nothing_leaves_no_chunk() {
-    let verdict = choose_end(&input(0, [live(300, 0), live(0, 0), Silent])).unwrap();
-    assert_eq!(verdict.chunks, []);
+    let decision = choose_end(&input(0, [live(300, 0), live(0, 0), Silent])).unwrap();
+    assert_eq!(decision.chunks, []);
 }
 
 #[test]
-fn readers_of_an_overdue_seal_get_what_a_witness_verified() {
-    let kept = verified(&input(1000, [restarted(&[1000, 300]), Silent, Silent]));
-    let lengths: Vec<_> = kept.iter().map(|kept| (kept.digest.length, kept.held)).collect();
+fn readers_of_an_overdue_seal_get_what_a_replica_verified() {
+    let chunk = verified(&input(1000, [restarted(&[1000, 300]), Silent, Silent]));
+    let lengths: Vec<_> = chunk.iter().map(|chunk| (chunk.digest.length, chunk.held)).collect();
     assert_eq!(lengths, [(1000, [true, false, false]), (300, [true, false, false])]);
 }
 
@@ -143,11 +143,11 @@ proptest! {
             }
         });
         let can_decide = !reports.contains(&Silent) || replicas.iter().any(|replica| replica.0 == 1);
-        let verdict = choose_end(&input(0, reports));
-        prop_assert_eq!(verdict.is_some(), can_decide);
-        if let Some(verdict) = verdict {
-            prop_assert!(verdict.end.0 >= acknowledged);
-            prop_assert!(verdict.chunks.iter().all(|kept| kept.held.contains(&true)));
+        let decision = choose_end(&input(0, reports));
+        prop_assert_eq!(decision.is_some(), can_decide);
+        if let Some(decision) = decision {
+            prop_assert!(decision.end.0 >= acknowledged);
+            prop_assert!(decision.chunks.iter().all(|chunk| chunk.held.contains(&true)));
         }
     }
 }

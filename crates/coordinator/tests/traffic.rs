@@ -21,7 +21,7 @@ fn a_steady_load_looks_steady_however_heartbeats_fall() {
     let (mut traffic_history, mut now) = (TrafficHistory::default(), Duration::ZERO);
     for millis in [750, 1250, 50, 1200, 900].into_iter().cycle().take(1000) {
         now += millis * MS;
-        traffic_history.note(&steady(millis), now);
+        traffic_history.record(&steady(millis), now);
     }
     let samples = traffic_history.samples(UNIX_EPOCH, now);
     assert_eq!(samples.len(), 599);
@@ -36,7 +36,7 @@ fn a_steady_load_looks_steady_however_heartbeats_fall() {
 #[test]
 fn a_quiet_cluster_shows_no_latency_and_no_busy_file() {
     let (mut traffic_history, later) = (TrafficHistory::default(), Duration::from_secs(1_000_000));
-    traffic_history.note(&steady(5000), 500 * MS);
+    traffic_history.record(&steady(5000), 500 * MS);
     assert!(traffic_history.samples(UNIX_EPOCH, later).iter().all(|it| (it.bytes, it.p99) == (0, None)));
     assert_eq!(traffic_history.busiest(later), []);
 }

@@ -16,23 +16,23 @@ const FAILOVERS_PER_LEASE_MAX: u64 = 3;
 pub struct FailoverRate(BTreeMap<u64, u64>);
 
 impl FailoverRate {
-    /// Starts from the few that the catalog remembers. Their times are by the wall clock, which is good enough here.
-    pub fn inherited_with(catalog: &Catalog, time_of_day: SystemTime) -> Self {
+    /// Starts from the few failovers that the catalog remembers. Their times are by the wall clock, which is good enough here.
+    pub fn from_catalog(catalog: &Catalog, time_of_day: SystemTime) -> Self {
         let mut rate = Self::default();
         for age in catalog.failovers().filter_map(|failover| time_of_day.duration_since(failover.at).ok()) {
             if age < WINDOW {
-                rate.note(Uptime(catalog.uptime().0.saturating_sub(age)));
+                rate.record(Uptime(catalog.uptime().0.saturating_sub(age)));
             }
         }
         rate
     }
 
-    pub fn note(&mut self, at: Uptime) {
+    pub fn record(&mut self, at: Uptime) {
         *self.0.entry(at.0.as_secs()).or_default() += 1;
         self.0 = self.0.split_off(&at.0.saturating_sub(WINDOW).as_secs());
     }
 
-    /// The number in the window, if it is too high.
+    /// The number of failovers in the window, if it is too high.
     pub fn excess(&self, now: Uptime, open_leases: u64) -> Option<u64> {
         let recent = self.0.range(now.0.saturating_sub(WINDOW).as_secs()..).map(|(_, count)| *count);
         let count = recent.clone().sum();

@@ -1,4 +1,4 @@
-//! Where a failed lease's data ends, and who holds it (S10). Values in, values out.
+//! Where a failed lease's data ends, and who holds it (S10). No IO.
 
 use protocol::messages::commands::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// What is known from one of a lease's three replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReplicaReport {
-    /// Nothing yet. However long that lasts, silence isn't loss.
+    /// No reply to the fence yet. However long that lasts, silence isn't loss.
     Silent,
     /// Its server has shown a new disk, or an operator has declared it destroyed.
     Destroyed,
@@ -35,20 +35,20 @@ impl ReplicaReport {
     }
 }
 
-/// All that the decision rests on.
+/// Everything that the seal is decided from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SealInput {
     pub chunk_size: ChunkSize,
-    /// The chunk that every testimony starts at.
+    /// The chunk that every report starts at.
     pub from: ChunkIndex,
     /// The highest commit mark that the coordinator had been told of.
     pub commit: Offset,
     pub reports: [ReplicaReport; 3],
-    /// Each chunk as far as the reports hold it between them, frame by frame, if that has been looked into.
+    /// Each chunk as far as the replicas hold it between them, frame by frame. Empty until they have been merged.
     pub merged: Vec<ChunkDigest>,
 }
 
-/// The decision.
+/// Where the lease's data ends, and the chunks that it leaves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealDecision {
     pub end: Offset,
@@ -63,14 +63,14 @@ pub struct SealedChunk {
     pub digest: ChunkDigest,
     /// Wholly below a commit mark, so it keeps the lease's version. The others get the seal's (S11).
     pub finished: bool,
-    /// By replica.
+    /// Which of the lease's replicas hold it, by slot.
     pub held: [bool; 3],
 }
 
 /// Where the lease's data ends, or `None` while that can't be known.
 ///
 /// Every acknowledged byte was synced on all three replicas, and a process that never stopped can't have
-/// forgotten that, so its report is never short. A restarted one's may be, so without a live witness it takes
+/// forgotten that, so its report is never short. A restarted one's may be, so without a live replica the end is
 /// the longest of all that could still exist.
 pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
     let reports = &input.reports;
@@ -81,7 +81,7 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
 
     let commit = live().map(|(commit, _)| commit).fold(input.commit, Offset::max);
     let end = input.end_of(&chunks);
-    (end >= commit).then(|| SealDecision { end, commit, chunks: input.keep(chunks, commit) })
+    (end >= commit).then(|| SealDecision { end, commit, chunks: input.sealed_chunks(chunks, commit) })
 }
 
 /// What a replica says of the frames that follow a prefix.
@@ -91,7 +91,7 @@ pub enum Continuation {
     Verified(ChunkDigest),
     /// It has none, but it knows that it may have lost some. That says as little as a destroyed disk does.
     Lost,
-    /// It is silent, or can't read there. Either may pass.
+    /// It is silent, or can't read there. Either may be temporary.
     Unknown,
 }
 
@@ -110,9 +110,9 @@ pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDige
     }
 }
 
-/// What the reports heard so far have verified between them, for readers of a lease whose seal is overdue.
+/// What the replicas that have replied have verified between them, for readers of a lease whose seal is overdue.
 pub fn verified(input: &SealInput) -> Vec<SealedChunk> {
-    input.keep(longest(&SealInput { merged: Vec::new(), ..input.clone() }), Offset(0))
+    input.sealed_chunks(longest(&SealInput { merged: Vec::new(), ..input.clone() }), Offset(0))
 }
 
 fn longest(input: &SealInput) -> Vec<ChunkDigest> {
@@ -129,16 +129,15 @@ fn unbroken(chunks: impl Iterator<Item = ChunkDigest>) -> Vec<ChunkDigest> {
 }
 
 impl SealInput {
-    /// Whether there is no live witness, and nobody left to wait for.
+    /// Whether no replica is live or silent, and at least one has restarted. The seal then rests on disks alone.
     pub fn all_restarted_or_destroyed(&self) -> bool {
-        let is_final =
-            |witness: &ReplicaReport| *witness != ReplicaReport::Silent && witness.live().is_none();
+        let is_final = |report: &ReplicaReport| *report != ReplicaReport::Silent && report.live().is_none();
         self.reports.iter().all(is_final) && self.reports.iter().any(|it| *it != ReplicaReport::Destroyed)
     }
 
     /// The most that is known to be left of the `nth` chunk.
     pub fn longest_of(&self, nth: usize) -> Option<ChunkDigest> {
-        let replicas = self.reports.iter().filter_map(|witness| witness.chunks().get(nth));
+        let replicas = self.reports.iter().filter_map(|report| report.chunks().get(nth));
         replicas.chain(self.merged.get(nth)).max_by_key(|digest| digest.length).copied()
     }
 
@@ -153,10 +152,10 @@ impl SealInput {
         }
     }
 
-    fn keep(&self, chunks: Vec<ChunkDigest>, commit: Offset) -> Vec<SealedChunk> {
-        // A chunk that only exists in pieces has to be mended, and provisional chunks are consecutive.
+    fn sealed_chunks(&self, chunks: Vec<ChunkDigest>, commit: Offset) -> Vec<SealedChunk> {
+        // A chunk that no one replica holds whole has yet to be finalized, and provisional chunks are consecutive.
         let mut all_held = true;
-        let keep = |(nth, digest): (usize, ChunkDigest)| {
+        let describe = |(nth, digest): (usize, ChunkDigest)| {
             all_held &= self.reports.iter().any(|replica| replica.covers(nth, &digest));
             let finished =
                 all_held && digest.padded && self.chunk_size.end_of(self.index(nth), &digest) <= commit;
@@ -166,6 +165,6 @@ impl SealInput {
             };
             SealedChunk { digest, finished, held: self.reports.each_ref().map(holds) }
         };
-        chunks.into_iter().enumerate().map(keep).collect()
+        chunks.into_iter().enumerate().map(describe).collect()
     }
 }

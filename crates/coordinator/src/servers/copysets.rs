@@ -1,4 +1,4 @@
-//! The few trios of servers that chunks are placed on.
+//! The few sets of three servers that chunks are placed on.
 //!
 //! If any three servers could share a chunk, almost any three failures at once would lose one. So the servers
 //! stand in a few shuffled rings, and a copyset is a server with the next two along a ring that are in other

@@ -31,8 +31,8 @@ impl ServerRegistry {
 
     /// How the catalog's record of who is down has to change.
     ///
-    /// When most servers are silent, the cluster is being stopped or this leader is cut off. That is held against
-    /// nobody, or the next leader would copy the chunks of whichever servers came back last.
+    /// When most servers are silent, the cluster is being stopped or this leader is cut off. That counts as no
+    /// server's downtime, or the next leader would copy the chunks of whichever servers came back last.
     pub fn downtime_changes(
         &self,
         catalog: &Catalog,

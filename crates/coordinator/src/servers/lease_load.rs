@@ -1,7 +1,7 @@
 //! The append load on each disk, as the sum of its leases.
 //!
 //! A disk's own figure is a heartbeat old, so a burst of grants would all pick the same idle disk. A lease is
-//! booked here the moment it is placed, at the rate that its file was last seen to have.
+//! counted here the moment it is placed, at the rate that its file was last seen to have.
 
 use std::time::Duration;
 
@@ -12,81 +12,86 @@ use rustc_hash::FxHashMap;
 
 use crate::catalog::DiskNumber;
 
-/// What a lease costs even when it carries next to nothing, in bytes a second.
-const LEAST_WEIGHT: u64 = 256 << 10;
-const GREATEST_WEIGHT: u64 = 1 << 40;
+/// The rate that a lease counts for even when it carries next to nothing, in bytes a second.
+const RATE_MIN: u64 = 256 << 10;
+const RATE_MAX: u64 = 1 << 40;
 /// A rate taken over less time than this is mostly noise.
-const WEIGHING_TIME: Duration = Duration::from_millis(500);
+const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub struct Bookings {
-    by_file: FxHashMap<FileId, Booking>,
-    by_disk: FxHashMap<DiskNumber, Load>,
-    total_weight: u64,
+pub struct LeaseLoad {
+    by_file: FxHashMap<FileId, LeaseRate>,
+    by_disk: FxHashMap<DiskNumber, DiskLoad>,
+    total_rate: u64,
 }
 
 #[derive(Clone, Copy)]
-struct Booking {
-    /// By replica.
+struct LeaseRate {
+    /// By slot, so the primary's is first.
     disks: [DiskNumber; 3],
-    weight: u64,
-    last_mark: Option<(LeaseId, Offset, Instant)>,
+    rate: u64,
+    last_sample: Option<(LeaseId, Offset, Instant)>,
 }
 
-/// In bytes a second.
+/// A disk's load, in bytes a second.
 #[derive(Clone, Copy, Default)]
-pub struct Load {
+pub struct DiskLoad {
     pub written: u64,
     /// The part for which this disk's server is the primary.
-    pub led: u64,
+    pub as_primary: u64,
 }
 
-impl Bookings {
-    pub fn load(&self, disk: DiskNumber) -> Load {
+impl LeaseLoad {
+    pub fn disk_load(&self, disk: DiskNumber) -> DiskLoad {
         self.by_disk.get(&disk).copied().unwrap_or_default()
     }
 
-    /// Gives the file's weight. One that isn't known is taken to be like the others.
-    pub fn cancel(&mut self, file: FileId) -> u64 {
-        let Some(booking) = self.by_file.remove(&file) else {
-            return self.total_weight.checked_div(self.by_file.len() as u64).unwrap_or(LEAST_WEIGHT);
+    /// Removes the file's lease, and returns its rate. A file that has none is taken to have the average rate.
+    pub fn remove(&mut self, file: FileId) -> u64 {
+        let Some(lease_rate) = self.by_file.remove(&file) else {
+            return self.total_rate.checked_div(self.by_file.len() as u64).unwrap_or(RATE_MIN);
         };
-        self.count(&booking, -1);
-        booking.weight
+        self.add_to_totals(&lease_rate, -1);
+        lease_rate.rate
     }
 
-    pub fn book(&mut self, file: FileId, disks: [DiskNumber; 3], weight: u64) {
-        self.put(file, Booking { disks, weight, last_mark: None });
+    pub fn insert(&mut self, file: FileId, disks: [DiskNumber; 3], rate: u64) {
+        self.replace(file, LeaseRate { disks, rate, last_sample: None });
     }
 
-    /// If the lease has advanced, gives its disks, and since when.
-    pub fn weigh(&mut self, progress: &Progress, now: Instant) -> Option<([DiskNumber; 3], Instant)> {
-        let mut booking = *self.by_file.get(&progress.lease.file)?;
+    /// Updates the lease's rate. If its commit mark has advanced, returns its disks and the time of the previous sample.
+    pub fn handle_progress(
+        &mut self,
+        progress: &Progress,
+        now: Instant,
+    ) -> Option<([DiskNumber; 3], Instant)> {
+        let mut lease_rate = *self.by_file.get(&progress.lease.file)?;
         let mut advanced = None;
-        if let Some((_, commit, then)) = booking.last_mark.filter(|(lease, ..)| *lease == progress.lease) {
-            if now - then < WEIGHING_TIME {
+        if let Some((_, commit, then)) = lease_rate.last_sample.filter(|(lease, ..)| *lease == progress.lease)
+        {
+            if now - then < SAMPLE_INTERVAL_MIN {
                 return None;
             }
-            advanced = (progress.commit > commit).then_some((booking.disks, then));
-            let rate = progress.commit.0.saturating_sub(commit.0) as f64 / (now - then).as_secs_f64();
-            booking.weight = booking.weight.midpoint((rate as u64).clamp(LEAST_WEIGHT, GREATEST_WEIGHT));
+            advanced = (progress.commit > commit).then_some((lease_rate.disks, then));
+            let sampled = progress.commit.0.saturating_sub(commit.0) as f64 / (now - then).as_secs_f64();
+            lease_rate.rate = lease_rate.rate.midpoint((sampled as u64).clamp(RATE_MIN, RATE_MAX));
         }
-        booking.last_mark = Some((progress.lease, progress.commit, now));
-        self.put(progress.lease.file, booking);
+        lease_rate.last_sample = Some((progress.lease, progress.commit, now));
+        self.replace(progress.lease.file, lease_rate);
         advanced
     }
 
-    fn put(&mut self, file: FileId, booking: Booking) {
-        if let Some(before) = self.by_file.insert(file, booking) {
-            self.count(&before, -1);
+    fn replace(&mut self, file: FileId, lease_rate: LeaseRate) {
+        if let Some(before) = self.by_file.insert(file, lease_rate) {
+            self.add_to_totals(&before, -1);
         }
-        self.count(&booking, 1);
+        self.add_to_totals(&lease_rate, 1);
     }
 
-    fn count(&mut self, booking: &Booking, sign: i64) {
-        let add = |sum: &mut u64| *sum = sum.strict_add_signed(sign * booking.weight as i64);
-        add(&mut self.total_weight);
-        add(&mut self.by_disk.entry(booking.disks[0]).or_default().led);
-        booking.disks.iter().for_each(|disk| add(&mut self.by_disk.entry(*disk).or_default().written));
+    fn add_to_totals(&mut self, lease_rate: &LeaseRate, sign: i64) {
+        let add = |sum: &mut u64| *sum = sum.strict_add_signed(sign * lease_rate.rate as i64);
+        add(&mut self.total_rate);
+        add(&mut self.by_disk.entry(lease_rate.disks[0]).or_default().as_primary);
+        lease_rate.disks.iter().for_each(|disk| add(&mut self.by_disk.entry(*disk).or_default().written));
     }
 }

@@ -1,4 +1,4 @@
-//! What a leader knows of the servers beyond the catalog: who is up, who can be trusted, and who is busy.
+//! What a leader knows of the servers beyond the catalog: which are up, which are penalized, and how loaded.
 //!
 //! Only [`downtime`] is replicated. A promise rests only on [`ServerState::last_heard`], from which a lease is taken to
 //! run out (S3). No IO: time is an argument.
@@ -19,8 +19,8 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use self::copysets::Copysets;
-use self::lease_load::Bookings;
-use self::penalties::Conduct;
+use self::lease_load::LeaseLoad;
+use self::penalties::FailureHistory;
 use crate::Config;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
 
@@ -29,15 +29,15 @@ pub struct ServerRegistry {
     chunk_bytes: u64,
     states: BTreeMap<ServerNumber, ServerState>,
     /// The disks that are present.
-    shelves: FxHashMap<DiskNumber, Shelf>,
-    /// Silence before this says nothing about a server, since nobody was listening.
+    disk_entries: FxHashMap<DiskNumber, DiskEntry>,
+    /// Silence before this says nothing about a server, since this leader wasn't listening, or couldn't yet be found.
     listening_since: Instant,
     last_tick: Instant,
-    /// Those that are `Fit`.
+    /// The servers that are `Eligible`.
     copysets: Copysets,
-    benched: BTreeSet<ServerNumber>,
-    cramped: BTreeSet<ServerNumber>,
-    bookings: Bookings,
+    excluded: BTreeSet<ServerNumber>,
+    low_on_space: BTreeSet<ServerNumber>,
+    lease_load: LeaseLoad,
 }
 
 /// One chunkserver, as this leader has found it.
@@ -52,27 +52,28 @@ pub struct ServerState {
     pub missing: bool,
     pub leaving: bool,
     pub failed_disks: Vec<FailedDisk>,
-    /// Accused, and not heard from since.
-    pub doubted: bool,
+    /// Named as the suspect of a failed lease, and not heard from since.
+    pub suspected: bool,
     /// Its rack seems to have failed, and it has not been heard from since.
     in_failed_rack: bool,
-    conduct: Conduct,
-    benched_until: Instant,
-    fitness: Fitness,
+    history: FailureHistory,
+    excluded_until: Instant,
+    eligibility: Eligibility,
 }
 
 /// Whether a server can be given a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fitness {
-    Fit,
-    /// Only if there aren't three that are fit.
-    Benched,
-    /// It would be, if it had room.
-    Cramped,
-    Out,
+enum Eligibility {
+    Eligible,
+    /// Penalized, so it is used only if there aren't three eligible servers.
+    Excluded,
+    /// None of its disks has enough free space.
+    LowOnSpace,
+    /// Down, suspected, leaving or out of service.
+    Ineligible,
 }
 
-struct Shelf {
+struct DiskEntry {
     id: DiskId,
     server: ServerNumber,
     report: Option<DiskReport>,
@@ -87,11 +88,11 @@ impl ServerRegistry {
             config,
             chunk_bytes: catalog.chunk_size().bytes().into(),
             states: BTreeMap::new(),
-            shelves: FxHashMap::default(),
+            disk_entries: FxHashMap::default(),
             copysets: Copysets::default(),
-            benched: BTreeSet::new(),
-            cramped: BTreeSet::new(),
-            bookings: Bookings::default(),
+            excluded: BTreeSet::new(),
+            low_on_space: BTreeSet::new(),
+            lease_load: LeaseLoad::default(),
         };
         catalog.servers().for_each(|(number, _)| registry.refresh_server(catalog, number, now));
         registry.inherit_downtime(catalog);
@@ -109,58 +110,59 @@ impl ServerRegistry {
 
     /// From the last heartbeat of the process that now runs the disk.
     pub fn disk_report(&self, disk: DiskNumber) -> Option<&DiskReport> {
-        self.shelves.get(&disk)?.report.as_ref()
+        self.disk_entries.get(&disk)?.report.as_ref()
     }
 
     /// Whether the disk can be read, for all that is known.
     pub fn is_up(&self, disk: DiskNumber) -> bool {
-        self.shelves.get(&disk).is_some_and(|shelf| {
-            let failed = shelf.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
-            !failed && !self.states[&shelf.server].missing
+        self.disk_entries.get(&disk).is_some_and(|entry| {
+            let failed = entry.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
+            !failed && !self.states[&entry.server].missing
         })
     }
 
-    /// Whether the disk is up, and its server hasn't been accused since it was last heard from.
+    /// Whether the disk is up, and its server isn't suspected.
     pub fn is_responsive(&self, disk: DiskNumber) -> bool {
-        self.is_up(disk) && !self.states[&self.shelves[&disk].server].doubted
+        self.is_up(disk) && !self.states[&self.disk_entries[&disk].server].suspected
     }
 
-    /// Takes in what the catalog now says about a server.
+    /// Brings a server's state into line with the catalog.
     pub fn refresh_server(&mut self, catalog: &Catalog, number: ServerNumber, now: Instant) {
-        self.set_fitness(number, Fitness::Out);
+        self.set_eligibility(number, Eligibility::Ineligible);
         let before = self.states.remove(&number);
         let mut reports = BTreeMap::new();
         for disk in before.iter().flat_map(|state| &state.server.disks) {
-            if self.shelves.get(disk).is_some_and(|shelf| shelf.server == number) {
-                reports.extend(self.shelves.remove(disk).and_then(|shelf| Some((*disk, shelf.report?))));
+            if self.disk_entries.get(disk).is_some_and(|entry| entry.server == number) {
+                reports.extend(self.disk_entries.remove(disk).and_then(|entry| Some((*disk, entry.report?))));
             }
         }
         let Some(server) = catalog.server(number).cloned() else { return };
         let state = match before {
             Some(same) if same.server.incarnation == server.incarnation => ServerState { server, ..same },
-            // A restart is a fresh chance, but a server that keeps failing is benched for longer each time.
+            // A restart ends an exclusion but keeps the history, so a server that keeps failing is excluded for longer.
             earlier => {
                 reports.clear();
-                ServerState::new(server, earlier.map(|state| state.conduct).unwrap_or_default(), now)
+                ServerState::new(server, earlier.map(|state| state.history).unwrap_or_default(), now)
             }
         };
         for disk in state.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
         {
-            let shelf = Shelf { id: catalog.disk(*disk).id, server: number, report: reports.remove(disk) };
-            self.shelves.insert(*disk, shelf);
+            let entry =
+                DiskEntry { id: catalog.disk(*disk).id, server: number, report: reports.remove(disk) };
+            self.disk_entries.insert(*disk, entry);
         }
         self.states.insert(number, state);
-        self.review(number, now);
+        self.update_eligibility(number, now);
     }
 
-    /// Notes a sign of life.
-    pub fn greet(&mut self, number: ServerNumber, now: Instant) {
+    /// Records that the server has just been heard from.
+    pub fn mark_alive(&mut self, number: ServerNumber, now: Instant) {
         if let Some(state) = self.states.get_mut(&number) {
             if std::mem::take(&mut state.missing) {
                 tracing::info!(server = %state.server.addr, "a missing server is back");
             }
-            (state.last_heard, state.doubted, state.in_failed_rack) = (Some(now), false, false);
-            self.review(number, now);
+            (state.last_heard, state.suspected, state.in_failed_rack) = (Some(now), false, false);
+            self.update_eligibility(number, now);
         }
     }
 
@@ -173,21 +175,21 @@ impl ServerRegistry {
         state.leaving = heartbeat.leaving;
         state.failed_disks.clone_from(&heartbeat.failed_disks);
         for disk in &state.server.disks {
-            if let Some(shelf) = self.shelves.get_mut(disk) {
-                let report = heartbeat.disks.iter().find(|report| report.disk == shelf.id);
-                shelf.report = report.cloned().map(DiskReport::clamped);
+            if let Some(entry) = self.disk_entries.get_mut(disk) {
+                let report = heartbeat.disks.iter().find(|report| report.disk == entry.id);
+                entry.report = report.cloned().map(DiskReport::clamped);
             }
         }
         for progress in &heartbeat.progress {
-            if let Some((disks, since)) = self.bookings.weigh(progress, now) {
-                disks.into_iter().for_each(|disk| self.acquit(disk, since));
+            if let Some((disks, since)) = self.lease_load.handle_progress(progress, now) {
+                disks.into_iter().for_each(|disk| self.reset_failures(disk, since));
             }
         }
-        self.greet(number, now);
+        self.mark_alive(number, now);
         true
     }
 
-    /// Gives the servers that have just gone missing. Due every [`tick_interval`](Self::tick_interval).
+    /// Returns the servers that have just gone missing. To be called every [`tick_interval`](Self::tick_interval).
     pub fn tick(&mut self, now: Instant) -> Vec<ServerNumber> {
         if now - self.last_tick > 3 * self.tick_interval() {
             runtime::cover("a leader finds that it was paused");
@@ -203,8 +205,8 @@ impl ServerRegistry {
                 || (was_silent && state.silence(now) > 2 * self.config.heartbeat_timeout);
             gone.extend(state.missing.then_some(*number));
         }
-        for number in self.benched.iter().chain(&gone).copied().collect::<Vec<_>>() {
-            self.review(number, now);
+        for number in self.excluded.iter().chain(&gone).copied().collect::<Vec<_>>() {
+            self.update_eligibility(number, now);
         }
         gone
     }
@@ -213,11 +215,12 @@ impl ServerRegistry {
         self.config.heartbeat_timeout / 12
     }
 
-    /// Whether a lease's replica should be handed over while that can still be done in peace.
+    /// Whether the disk's leases should be handed over now, before they would have to fail over.
     pub fn should_vacate(&self, disk: DiskNumber) -> bool {
-        self.shelves.get(&disk).is_some_and(|shelf| {
-            let nearly_full = shelf.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve(it) / 2);
-            nearly_full || self.states[&shelf.server].wants_out()
+        self.disk_entries.get(&disk).is_some_and(|entry| {
+            let nearly_full =
+                entry.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve_bytes(it) / 2);
+            nearly_full || self.states[&entry.server].is_leaving_service()
         })
     }
 
@@ -226,52 +229,54 @@ impl ServerRegistry {
         self.copysets.len() >= 3 && self.copysets.racks() > 1
     }
 
-    fn reserve(&self, report: &DiskReport) -> u64 {
+    fn reserve_bytes(&self, report: &DiskReport) -> u64 {
         (report.total_bytes / 20).min(self.config.reserve_bytes).max(2 * self.chunk_bytes)
     }
 
     /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a notification soon shows that.
     pub fn has_space(&self, disk: DiskNumber) -> bool {
-        let roomy = |it: &DiskReport| it.health == DiskHealth::Healthy && it.free_bytes >= self.reserve(it);
-        self.shelves.get(&disk).is_some_and(|shelf| shelf.report.as_ref().is_none_or(roomy))
+        let is_usable =
+            |it: &DiskReport| it.health == DiskHealth::Healthy && it.free_bytes >= self.reserve_bytes(it);
+        self.disk_entries.get(&disk).is_some_and(|entry| entry.report.as_ref().is_none_or(is_usable))
     }
 
-    fn review(&mut self, number: ServerNumber, now: Instant) {
+    fn update_eligibility(&mut self, number: ServerNumber, now: Instant) {
         let state = &self.states[&number];
         let disks = || state.server.disks.iter().copied();
-        let fitness = if state.doubted || state.wants_out() || !disks().any(|disk| self.is_up(disk)) {
-            Fitness::Out
-        } else if !disks().any(|disk| self.has_space(disk)) {
-            Fitness::Cramped
-        } else if now < state.benched_until || state.in_failed_rack {
-            Fitness::Benched
-        } else {
-            Fitness::Fit
-        };
-        self.set_fitness(number, fitness);
+        let eligibility =
+            if state.suspected || state.is_leaving_service() || !disks().any(|disk| self.is_up(disk)) {
+                Eligibility::Ineligible
+            } else if !disks().any(|disk| self.has_space(disk)) {
+                Eligibility::LowOnSpace
+            } else if now < state.excluded_until || state.in_failed_rack {
+                Eligibility::Excluded
+            } else {
+                Eligibility::Eligible
+            };
+        self.set_eligibility(number, eligibility);
     }
 
-    fn set_fitness(&mut self, number: ServerNumber, fitness: Fitness) {
-        let Some(state) = self.states.get_mut(&number).filter(|it| it.fitness != fitness) else {
+    fn set_eligibility(&mut self, number: ServerNumber, eligibility: Eligibility) {
+        let Some(state) = self.states.get_mut(&number).filter(|it| it.eligibility != eligibility) else {
             return;
         };
-        match std::mem::replace(&mut state.fitness, fitness) {
-            Fitness::Fit => self.copysets.remove(number, &state.server.rack),
-            Fitness::Benched => _ = self.benched.remove(&number),
-            Fitness::Cramped => _ = self.cramped.remove(&number),
-            Fitness::Out => {}
+        match std::mem::replace(&mut state.eligibility, eligibility) {
+            Eligibility::Eligible => self.copysets.remove(number, &state.server.rack),
+            Eligibility::Excluded => _ = self.excluded.remove(&number),
+            Eligibility::LowOnSpace => _ = self.low_on_space.remove(&number),
+            Eligibility::Ineligible => {}
         }
-        match fitness {
-            Fitness::Fit => self.copysets.insert(number, &state.server.rack),
-            Fitness::Benched => _ = self.benched.insert(number),
-            Fitness::Cramped => _ = self.cramped.insert(number),
-            Fitness::Out => {}
+        match eligibility {
+            Eligibility::Eligible => self.copysets.insert(number, &state.server.rack),
+            Eligibility::Excluded => _ = self.excluded.insert(number),
+            Eligibility::LowOnSpace => _ = self.low_on_space.insert(number),
+            Eligibility::Ineligible => {}
         }
     }
 }
 
 impl ServerState {
-    fn new(server: Arc<Server>, conduct: Conduct, now: Instant) -> Self {
+    fn new(server: Arc<Server>, history: FailureHistory, now: Instant) -> Self {
         Self {
             server,
             last_heard: None,
@@ -280,11 +285,11 @@ impl ServerState {
             missing: false,
             leaving: false,
             failed_disks: Vec::new(),
-            doubted: false,
+            suspected: false,
             in_failed_rack: false,
-            conduct,
-            benched_until: Instant::BOOT,
-            fitness: Fitness::Out,
+            history,
+            excluded_until: Instant::BOOT,
+            eligibility: Eligibility::Ineligible,
         }
     }
 
@@ -292,7 +297,7 @@ impl ServerState {
         self.last_heard.is_some() && !self.missing
     }
 
-    fn wants_out(&self) -> bool {
+    fn is_leaving_service(&self) -> bool {
         self.leaving || self.server.mode != Mode::InService
     }
 }

@@ -11,15 +11,15 @@ use runtime::Instant;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Grant};
 use crate::servers::{ServerRegistry, ServerState};
 
-/// Of each kind of trouble. The rest are counted.
+/// The most alarms shown of each kind. The rest are only counted.
 const SHOWN_MAX: usize = 10;
 
-/// A sentence for each thing, by how bad it is.
+/// One sentence for each problem, by severity.
 #[derive(Default)]
 pub struct Alarms {
     /// Something can't be appended to or read.
     pub outages: Vec<String>,
-    /// All works, but with less to spare than there should be, or the leader can't tell yet.
+    /// Everything works, but with less redundancy than there should be, or the leader can't tell yet.
     pub warnings: Vec<String>,
     /// No cause for alarm.
     pub notices: Vec<String>,
@@ -67,7 +67,7 @@ impl Alarms {
                 if is_out { &mut out } else { &mut down }.push(sentence);
             } else if state.last_heard.is_none() {
                 awaited.push(format!("the leader is new, and doesn't know yet whether server {addr} is up"));
-            } else if state.doubted {
+            } else if state.suspected {
                 down.push(format!("server {addr} has failed a lease, and has not been heard from since"));
             }
         }
@@ -106,7 +106,7 @@ pub fn first_few(sentences: impl IntoIterator<Item = String>, what: &str) -> Vec
     shown
 }
 
-/// Also says whether the cluster no longer counts on the server.
+/// Describes a server that is down, and says whether the cluster no longer counts on the server.
 fn describe_down(
     catalog: &Catalog,
     state: &ServerState,
@@ -118,21 +118,21 @@ fn describe_down(
     let grace_left = catalog.settings().repair_delay.checked_sub(silence);
     let (outlook, is_expected_back) = match (server.mode, grace_left) {
         (Mode::Maintenance { until }, _) if let Ok(left) = until.duration_since(time_of_day) => {
-            (format!("its maintenance has {} left", show(left)), false)
+            (format!("its maintenance has {} left", format_seconds(left)), false)
         }
         (Mode::Draining, _) => ("it was being drained".to_owned(), false),
-        (_, Some(left)) => (format!("its grace period has {} left", show(left)), true),
+        (_, Some(left)) => (format!("its grace period has {} left", format_seconds(left)), true),
         (_, None) => ("its grace period is over".to_owned(), false),
     };
     let sentence = format!(
         "server {} is down, for {} now; {outlook}; replicas that it holds: {replicas}",
         server.addr,
-        show(silence)
+        format_seconds(silence)
     );
     (sentence, replicas == 0 && !is_expected_back)
 }
 
-fn show(time: Duration) -> humantime::FormattedDuration {
+fn format_seconds(time: Duration) -> humantime::FormattedDuration {
     humantime::format_duration(Duration::from_secs(time.as_secs()))
 }
 

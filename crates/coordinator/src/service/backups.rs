@@ -1,4 +1,4 @@
-//! Handing out a copy of the catalog, a block at a time, while it goes on changing.
+//! Streaming a backup of the catalog, a block at a time, while it goes on changing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +15,12 @@ use crate::catalog::Catalog;
 /// An old catalog takes more memory the more that the live one changes, so it isn't kept for a caller that has gone.
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub(super) struct Outgoing {
+pub(super) struct BackupStream {
     nonce: Nonce,
-    /// `None` follows the last.
+    /// `None` follows the last block.
     blocks: mpsc::Receiver<Option<Bytes>>,
-    given: u64,
-    /// Kept in case its reply was lost.
+    sent_count: u64,
+    /// The last block sent, kept in case its reply was lost.
     last: Option<Bytes>,
 }
 
@@ -29,7 +29,8 @@ impl Leader {
         self.confirm().await?;
         let backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
         let (info, (sender, blocks)) = (backup.machine.info(), mpsc::channel(1));
-        *self.backup.lock().await = Some(Outgoing { nonce: begin.nonce, blocks, given: 0, last: None });
+        *self.backup.lock().await =
+            Some(BackupStream { nonce: begin.nonce, blocks, sent_count: 0, last: None });
         self.spawn(async move {
             for block in backup.blocks().map(Some).chain([None]) {
                 if runtime::timeout(READER_TIMEOUT, sender.send(block)).await != Ok(Ok(())) {
@@ -46,13 +47,13 @@ impl Leader {
                 "the backup was cut short by an election, a long pause or another backup; take it again";
             Refusal::Invalid(cause.to_owned())
         };
-        let mut outgoing = self.backup.lock().await;
-        let outgoing = outgoing.as_mut().filter(|it| it.nonce == read.nonce).ok_or_else(dropped)?;
-        if read.block == outgoing.given {
-            outgoing.last = outgoing.blocks.recv().await.ok_or_else(dropped)?;
-            outgoing.given += 1;
+        let mut stream = self.backup.lock().await;
+        let stream = stream.as_mut().filter(|it| it.nonce == read.nonce).ok_or_else(dropped)?;
+        if read.block == stream.sent_count {
+            stream.last = stream.blocks.recv().await.ok_or_else(dropped)?;
+            stream.sent_count += 1;
         }
-        let is_last_given = outgoing.given.checked_sub(1) == Some(read.block);
-        is_last_given.then(|| outgoing.last.clone()).ok_or_else(dropped)
+        let is_last_sent = stream.sent_count.checked_sub(1) == Some(read.block);
+        is_last_sent.then(|| stream.last.clone()).ok_or_else(dropped)
     }
 }

@@ -1,171 +1,84 @@
-//! Requests to end a lease, from its replicas and its clients, how much patience each gets, and who is blamed.
-//!
-//! A false alarm costs only a short chunk, but it adds to the load that caused it. So a file whose leases keep
-//! ending for lateness waits longer each time. Whoever is turned down asks again if the trouble lasts.
+//! Requests to end a lease, from its replicas and its clients: which are acted on, and which servers are penalized.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use protocol::messages::admin::{FailOver, Reason};
 use protocol::messages::heartbeat::{Cause, ReportFailure};
 use protocol::messages::layout::CannotReach;
-use protocol::{Access, FileId, Incarnation, LeaseId, Principal, Refusal, Rights};
-use runtime::Instant;
-use rustc_hash::FxHashMap;
+use protocol::{Access, Incarnation, LeaseId, Principal, Refusal, Rights};
 
 use super::{HandOverCause, Leader};
-use crate::Config;
-use crate::catalog::{Command, Grant, ServerNumber, Stage};
-use crate::failure_streak::FailureStreak;
-
-const LATENESS_FORGIVEN: u32 = 2;
-const MOVES_FORGIVEN: u32 = 3;
-const MOST_SHUNNED: usize = 32;
-/// A principal may move this many leases at once, as when its machines lose a rack, and then one in each interval.
-const MOVE_BURST: u32 = 100;
-const MOVE_INTERVAL: Duration = Duration::from_millis(500);
-
-#[derive(Default)]
-pub struct Complaints {
-    by_file: FxHashMap<FileId, History>,
-    /// A token bucket for each principal that has moved leases, as the time at which it is full again.
-    moves_refilled_at: FxHashMap<Principal, Instant>,
-}
-
-#[derive(Default)]
-struct History {
-    lateness: FailureStreak,
-    /// Leases ended because a client couldn't reach the primary.
-    moves: FailureStreak,
-    /// Those primaries, oldest first.
-    shunned: Vec<ServerNumber>,
-}
-
-impl Complaints {
-    pub fn shunned(&self, file: FileId) -> &[ServerNumber] {
-        self.by_file.get(&file).map_or(&[], |history| &history.shunned)
-    }
-
-    pub fn note_lateness(&mut self, file: FileId, now: Instant, config: &Config) {
-        self.by_file.entry(file).or_default().lateness.strike(now, config);
-    }
-
-    pub fn notify_timeout(&self, file: FileId, now: Instant, config: &Config) -> Duration {
-        let strikes = self.by_file.get(&file).map_or(0, |history| history.lateness.strikes(now, config));
-        runtime::Backoff::new(config.notify_timeout, config.notify_timeout * 8)
-            .delay(strikes.saturating_sub(1))
-    }
-
-    /// Whether the file's back-off is over, or has lasted for `at_most`.
-    fn heeds_lateness(&self, file: FileId, at_most: Duration, now: Instant, config: &Config) -> bool {
-        let Some(History { lateness, .. }) = self.by_file.get(&file) else { return true };
-        lateness.has_waited(lateness.wait(LATENESS_FORGIVEN, config).min(at_most), now)
-    }
-
-    /// Notes that a client can't reach `primary`, unless the file or the principal has moved leases too often lately.
-    fn heeds_client(
-        &mut self,
-        file: FileId,
-        primary: ServerNumber,
-        principal: Principal,
-        now: Instant,
-        config: &Config,
-    ) -> bool {
-        let refilled_at = self.moves_refilled_at.get(&principal).map_or(now, |at| now.max(*at));
-        if refilled_at - now >= MOVE_BURST * MOVE_INTERVAL {
-            return false;
-        }
-        let History { moves, shunned, .. } = self.by_file.entry(file).or_default();
-        // Hundreds of appenders may complain of one lease at once, and that is one complaint.
-        let wait = moves.wait(MOVES_FORGIVEN, config).clamp(config.backoff_min / 2, config.backoff_min * 8);
-        if !moves.has_waited(wait, now) {
-            return false;
-        }
-        self.moves_refilled_at.insert(principal, refilled_at + MOVE_INTERVAL);
-        moves.strike(now, config);
-        shunned.retain(|server| *server != primary);
-        shunned.drain(..shunned.len().saturating_sub(MOST_SHUNNED - 1));
-        shunned.push(primary);
-        true
-    }
-
-    /// A shunned primary is remembered for many tenures, or each hand-over would stall the same client again.
-    pub fn forget_old(&mut self, now: Instant, config: &Config) {
-        self.moves_refilled_at.retain(|_, at| *at > now);
-        self.by_file.retain(|_, history| {
-            history.lateness.strikes(now, config) > 0
-                || !history.moves.has_waited(10 * config.rotation_interval, now)
-        });
-    }
-}
+use crate::catalog::{Command, Grant, Stage};
 
 impl Leader {
-    pub async fn report_failure(self: Arc<Self>, report_failure: ReportFailure) -> Result<(), Refusal> {
-        let Some(grant) = self.grant_of(report_failure.lease).filter(|grant| grant.stage.is_open()) else {
+    pub async fn report_failure(self: Arc<Self>, report: ReportFailure) -> Result<(), Refusal> {
+        let Some(grant) = self.grant_of(report.lease).filter(|grant| grant.stage.is_open()) else {
             return self.confirm().await;
         };
         let has_replica =
             |incarnation| grant.lease.replicas.iter().any(|replica| replica.incarnation == incarnation);
-        if !has_replica(report_failure.reporter) || !has_replica(report_failure.suspect) {
-            return Err(Refusal::Invalid(format!("lease {} doesn't name that server", report_failure.lease)));
+        if !has_replica(report.reporter) || !has_replica(report.suspect) {
+            return Err(Refusal::Invalid(format!("lease {} doesn't name that server", report.lease)));
         }
-        let is_slow = report_failure.cause == Cause::Slow;
-        let suspect =
-            grant.lease.replicas.iter().position(|replica| replica.incarnation == report_failure.suspect);
+        let is_slow = report.cause == Cause::Slow;
+        let suspect_slot =
+            grant.lease.replicas.iter().position(|replica| replica.incarnation == report.suspect);
         if is_slow
-            && suspect.is_some_and(|replica| self.registry.read().is_stalled_with_spare(grant.disks[replica]))
+            && suspect_slot
+                .is_some_and(|slot| self.registry.read().is_stalled_with_alternative(grant.disks[slot]))
         {
-            // Waiting is for a load that the whole cluster shares, and this is one disk's trouble.
+            // No back-off: that is for a load which the whole cluster shares, and this is one disk's trouble.
+            return self.end_lease(report.lease, Reason::Reported(report.cause), Some(report.suspect)).await;
+        }
+        if is_slow && self.lease_states.lock().get(&report.lease).is_some_and(|state| state.overloaded) {
             return self
-                .end(
-                    report_failure.lease,
-                    Reason::Reported(report_failure.cause),
-                    Some(report_failure.suspect),
-                )
+                .propose_lease_end(self.hand_over_command(report.lease, HandOverCause::Overloaded))
                 .await;
         }
-        if is_slow && self.wards.lock().get(&report_failure.lease).is_some_and(|ward| ward.swamped) {
-            return self.move_on(self.hand_over(report_failure.lease, HandOverCause::Overloaded)).await;
-        }
-        if !self.heeds(&report_failure) {
-            runtime::cover("a suspicion is met with patience");
+        if !self.should_fail_over(&report) {
+            runtime::cover("a failure report is turned down by back-off");
             return Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()));
         }
-        if is_slow && self.is_swamped(&grant, report_failure.suspect) {
-            runtime::cover("a lease is handed over from a swamped disk");
-            self.wards.lock().entry(report_failure.lease).and_modify(|ward| ward.swamped = true);
-            self.complaints.lock().note_lateness(report_failure.lease.file, runtime::now(), &self.config);
-            self.blame(&grant, Some(report_failure.suspect));
-            return self.move_on(self.hand_over(report_failure.lease, HandOverCause::Overloaded)).await;
+        if is_slow && self.is_overloaded(&grant, report.suspect) {
+            runtime::cover("a lease is handed over from an overloaded disk");
+            self.lease_states.lock().entry(report.lease).and_modify(|state| state.overloaded = true);
+            self.failover_limiter.lock().record_timeout(report.lease.file, runtime::now(), &self.config);
+            self.penalize_servers(&grant, Some(report.suspect));
+            return self
+                .propose_lease_end(self.hand_over_command(report.lease, HandOverCause::Overloaded))
+                .await;
         }
-        self.end(report_failure.lease, Reason::Reported(report_failure.cause), Some(report_failure.suspect))
-            .await
+        self.end_lease(report.lease, Reason::Reported(report.cause), Some(report.suspect)).await
     }
 
     /// Whether a replica is behind because of all that it is syncing. It will then get through what it has been sent,
     /// which a failover would only have the writers send again.
-    fn is_swamped(&self, grant: &Grant, suspect: Incarnation) -> bool {
-        let replica = grant.lease.replicas.iter().position(|replica| replica.incarnation == suspect);
+    fn is_overloaded(&self, grant: &Grant, suspect: Incarnation) -> bool {
+        let slot = grant.lease.replicas.iter().position(|replica| replica.incarnation == suspect);
         let registry = self.registry.read();
-        replica.and_then(|replica| registry.disk_report(grant.disks[replica])).is_some_and(|report| {
+        slot.and_then(|slot| registry.disk_report(grant.disks[slot])).is_some_and(|report| {
             let backlog_bytes = report.append_bytes_per_second as f64 * report.append_latency.as_secs_f64();
             backlog_bytes >= self.config.overloaded_bytes as f64
         })
     }
 
-    fn heeds(&self, ReportFailure { lease, suspect, cause, .. }: &ReportFailure) -> bool {
+    /// Whether a failure report ends the lease now. A hard failure always does. A timeout is rate-limited, because it
+    /// may be overload, and a failover adds load.
+    fn should_fail_over(&self, ReportFailure { lease, suspect, cause, .. }: &ReportFailure) -> bool {
         let (config, now) = (&self.config, runtime::now());
-        let at_most = match cause {
+        let delay_max = match cause {
             // The lease can't go on after any of these.
             Cause::Gone | Cause::DiskFailed | Cause::Refused => return true,
             Cause::Silent => config.heartbeat_timeout,
             Cause::Slow => config.backoff_max / 2,
         };
-        // When most servers are called slow it is the load, and a lease is as well off where it is.
+        // When most servers are reported slow, the cause is load, and moving the lease gains nothing.
         let server = self.read(|catalog| catalog.server_run_by(*suspect));
-        let futile = *cause == Cause::Slow && server.is_some_and(|it| self.registry.read().cannot_spare(it));
-        let young = self.wards.lock().get(lease).is_none_or(|ward| now - ward.since < at_most);
-        !(futile && young) && self.complaints.lock().heeds_lateness(lease.file, at_most, now, config)
+        let is_futile =
+            *cause == Cause::Slow && server.is_some_and(|it| self.registry.read().is_indispensable(it));
+        let is_young = self.lease_states.lock().get(lease).is_none_or(|state| now - state.since < delay_max);
+        !(is_futile && is_young)
+            && self.failover_limiter.lock().allows_timeout_failover(lease.file, delay_max, now, config)
     }
 
     pub async fn cannot_reach(
@@ -180,54 +93,63 @@ impl Leader {
             let grant = catalog.lease(lease).filter(|grant| grant.stage.is_open())?;
             catalog.server_run_by(grant.lease.primary().incarnation)
         });
-        let heeded =
-            |it| self.complaints.lock().heeds_client(lease.file, it, principal, runtime::now(), &self.config);
-        if !primary.is_some_and(heeded) {
+        let is_allowed = |it| {
+            self.failover_limiter.lock().try_move_for_client(
+                lease.file,
+                it,
+                principal,
+                runtime::now(),
+                &self.config,
+            )
+        };
+        if !primary.is_some_and(is_allowed) {
             return Ok(());
         }
         runtime::cover("a lease moves for a client that can't reach it");
-        self.end(lease, Reason::ClientCannotReach, None).await
+        self.end_lease(lease, Reason::ClientCannotReach, None).await
     }
 
     pub async fn request_failover(self: Arc<Self>, FailOver { lease }: FailOver) -> Result<(), Refusal> {
-        self.end(lease, Reason::Requested, None).await
+        self.end_lease(lease, Reason::Requested, None).await
     }
 
-    async fn end(
+    async fn end_lease(
         self: &Arc<Self>,
         lease: LeaseId,
         reason: Reason,
         suspect: Option<Incarnation>,
     ) -> Result<(), Refusal> {
-        self.move_on(Command::End { lease, reason, suspect }).await
+        self.propose_lease_end(Command::End { lease, reason, suspect }).await
     }
 
-    /// It is just as well if somebody else has moved the lease on first.
-    async fn move_on(self: &Arc<Self>, command: Command) -> Result<(), Refusal> {
+    /// Proposes the end or hand-over of a lease. It also succeeds if something else has ended the lease first.
+    async fn propose_lease_end(self: &Arc<Self>, command: Command) -> Result<(), Refusal> {
         match self.propose(command).await {
             Ok(_) | Err(Refusal::NoLease) => Ok(()),
             Err(refusal) => Err(refusal),
         }
     }
 
-    /// Keeps the next lease away from what ended this one. Gives the accused.
-    pub(super) fn apportion_blame(&self, grant: &Grant) -> Option<Incarnation> {
+    /// Applies the penalties that the lease's end calls for, so that the next lease avoids its cause. Returns the suspect.
+    pub(super) fn apply_penalties(&self, grant: &Grant) -> Option<Incarnation> {
         let Stage::Ending { reason, suspect } = grant.stage else { return None };
         let (id, now) = (grant.lease.id, runtime::now());
         if matches!(reason, Reason::Reported(Cause::Silent | Cause::Slow) | Reason::LeaseUnacknowledged) {
-            self.complaints.lock().note_lateness(id.file, now, &self.config);
+            self.failover_limiter.lock().record_timeout(id.file, now, &self.config);
         }
         if matches!(
             reason,
             Reason::Reported(_) | Reason::LeaseUnacknowledged | Reason::HandOverOverdue | Reason::Damaged
         ) {
-            self.blame(grant, suspect);
+            self.penalize_servers(grant, suspect);
         }
         suspect
     }
 
-    fn blame(&self, grant: &Grant, suspect: Option<Incarnation>) {
-        let Some(granted) = self.wards.lock().get(&grant.lease.id).map(|ward| ward.since) else { return };
+    fn penalize_servers(&self, grant: &Grant, suspect: Option<Incarnation>) {
+        let Some(granted) = self.lease_states.lock().get(&grant.lease.id).map(|state| state.since) else {
+            return;
+        };
         self.read(|catalog| {
             let incarnations = grant.lease.replicas.iter().map(|replica| replica.incarnation);
             let replicas =

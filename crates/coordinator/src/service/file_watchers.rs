@@ -1,4 +1,4 @@
-//! Waking those who wait on one file, and nobody else.
+//! Waking the tasks that wait for a change to one file's leases or chunks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,24 +8,24 @@ use protocol::FileId;
 use tokio::sync::SetOnce;
 
 #[derive(Default)]
-pub struct News {
+pub struct FileWatchers {
     /// Not a hash map, since a caller can ask about any id, and could make them collide.
-    awaited: Mutex<BTreeMap<FileId, Arc<SetOnce<()>>>>,
+    by_file: Mutex<BTreeMap<FileId, Arc<SetOnce<()>>>>,
 }
 
-impl News {
-    /// Resolves at the first news after this *call*. So call it, then look, then await it.
-    pub fn next(&self, file: FileId) -> impl Future<Output = ()> + Send + use<> {
-        let news = self.awaited.lock().entry(file).or_default().clone();
-        async move { *news.wait().await }
+impl FileWatchers {
+    /// Resolves at the first change after this *call*. So call it, then check the state, then await it.
+    pub fn changed(&self, file: FileId) -> impl Future<Output = ()> + Send + use<> {
+        let signal = self.by_file.lock().entry(file).or_default().clone();
+        async move { *signal.wait().await }
     }
 
-    pub fn tell(&self, file: FileId) {
-        let news = self.awaited.lock().remove(&file);
-        news.inspect(|news| _ = news.set(()));
+    pub fn notify(&self, file: FileId) {
+        let signal = self.by_file.lock().remove(&file);
+        signal.inspect(|signal| _ = signal.set(()));
     }
 
-    pub fn forget_unawaited(&self) {
-        self.awaited.lock().retain(|_, news| Arc::strong_count(news) > 1);
+    pub fn prune(&self) {
+        self.by_file.lock().retain(|_, signal| Arc::strong_count(signal) > 1);
     }
 }

@@ -1,4 +1,4 @@
-//! Answering chunkservers' heartbeats with heartbeat replies, and noticing when they stop.
+//! Answering chunkservers' heartbeats, and noticing when they stop.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ const ROUTINE_ROUNDS: u32 = 50;
 impl Leader {
     /// Answers after one quorum round. What the heartbeat calls for is committed in the background.
     pub async fn heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
-        // The time is noted before the heartbeat reply is made, since a lease is taken to run out from then (S3).
+        // The time is noted before the reply is made, since a lease is taken to run out from then (S3).
         let is_known = self.read(|catalog| {
             let number = catalog.server_run_by(heartbeat.incarnation);
             number.is_some_and(|number| {
@@ -27,17 +27,18 @@ impl Leader {
             })
         });
         if let Some(appends) = heartbeat.appends.as_ref().filter(|_| is_known) {
-            self.traffic_history.lock().note(appends, self.began.elapsed());
+            self.traffic_history.lock().record(appends, self.began.elapsed());
         }
-        let known = |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
+        let server_addr =
+            |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
         let confirmed = if is_known && self.is_routine(&heartbeat) {
             self.leadership.confirm_batched(self.config.heartbeat_interval / ROUTINE_ROUNDS).await
         } else {
             self.leadership.confirm().await
         };
-        let checked = confirmed.and_then(|()| self.check_log_position(known, heartbeat.log_position));
+        let checked = confirmed.and_then(|()| self.check_log_position(server_addr, heartbeat.log_position));
         if is_known || self.check_history().is_ok() {
-            // A stranger to a leader that has stopped is told to register, and so says who it is.
+            // Once the leader has stopped for lost history, an unknown server is told to register, and so says who it is.
             checked?;
         }
         self.read(|catalog| {
@@ -46,9 +47,9 @@ impl Leader {
             }
             let leases = catalog.leases_on(heartbeat.incarnation);
             leases
-                .filter_map(|grant| self.remedy(catalog, grant, &heartbeat))
-                .for_each(|command| self.suggest(command));
-            self.gather_progress(catalog, &heartbeat);
+                .filter_map(|grant| self.lease_command_for(catalog, grant, &heartbeat))
+                .for_each(|command| self.propose_in_background(command));
+            self.queue_progress(catalog, &heartbeat);
             Ok(HeartbeatReply {
                 log_position: catalog.log_position(),
                 assignments: catalog.assignments(heartbeat.incarnation),
@@ -62,18 +63,17 @@ impl Leader {
         })
     }
 
-    /// Whether nobody is waiting for this server to hear of anything.
+    /// Whether the reply can wait for a shared quorum round, because no lease is waiting for this server to hear of it.
     fn is_routine(&self, heartbeat: &Heartbeat) -> bool {
-        let is_settled = |grant: &Grant| grant.stage == Stage::Active && self.is_announced(grant.lease.id);
-        !heartbeat.leaving && self.read(|catalog| catalog.leases_on(heartbeat.incarnation).all(is_settled))
+        let is_steady = |grant: &Grant| grant.stage == Stage::Active && self.is_announced(grant.lease.id);
+        !heartbeat.leaving && self.read(|catalog| catalog.leases_on(heartbeat.incarnation).all(is_steady))
     }
 
-    /// What to do about a lease, given what one of its servers says of itself.
-    fn remedy(&self, catalog: &Catalog, grant: &Grant, heartbeat: &Heartbeat) -> Option<Command> {
+    /// The command to end or hand over a lease, if the heartbeat of one of its servers calls for that.
+    fn lease_command_for(&self, catalog: &Catalog, grant: &Grant, heartbeat: &Heartbeat) -> Option<Command> {
         let lease = Some(&grant.lease).filter(|_| grant.stage.is_open())?;
-        let replica =
-            lease.replicas.iter().position(|replica| replica.incarnation == heartbeat.incarnation)?;
-        let report = heartbeat.disks.iter().find(|report| report.disk == lease.replicas[replica].disk)?;
+        let slot = lease.replicas.iter().position(|replica| replica.incarnation == heartbeat.incarnation)?;
+        let report = heartbeat.disks.iter().find(|report| report.disk == lease.replicas[slot].disk)?;
         let is_open = |handle: &Handle| handle.lease == lease.id && handle.index >= lease.unrecorded;
         let reason = match report.health {
             DiskHealth::Failed => Reason::DiskFailed,
@@ -81,39 +81,41 @@ impl Leader {
             DiskHealth::Healthy if report.damaged.iter().any(is_open) => Reason::Damaged,
             DiskHealth::Healthy => {
                 let registry = self.registry.read();
-                let cause = if registry.should_vacate(grant.disks[replica]) {
+                let cause = if registry.should_vacate(grant.disks[slot]) {
                     HandOverCause::Vacating
                 } else if registry.can_spread() && catalog.rack_count(grant) == 1 {
                     HandOverCause::OneRack
                 } else {
                     return None;
                 };
-                return (grant.stage == Stage::Active).then(|| self.hand_over(lease.id, cause));
+                return (grant.stage == Stage::Active).then(|| self.hand_over_command(lease.id, cause));
             }
         };
         Some(Command::End { lease: lease.id, reason, suspect: Some(heartbeat.incarnation) })
     }
 
-    /// Ends the leases of servers that go missing. Replicas usually accuse one long before this, unless it is
+    /// Ends the leases of servers that go missing. Its peers usually report a server long before this, unless it is
     /// cut off from the coordinator alone, or all three are gone.
-    pub(super) async fn keep_watch(self: Arc<Self>) {
+    pub(super) async fn expire_missing_servers(self: Arc<Self>) {
         let interval = self.registry.read().tick_interval();
         loop {
             let now = runtime::now();
             let missing = self.registry.write().tick(now);
-            missing.into_iter().for_each(|number| self.read(|catalog| self.give_up_on(catalog, number)));
-            self.complaints.lock().forget_old(now, &self.config);
-            self.news.forget_unawaited();
+            missing
+                .into_iter()
+                .for_each(|number| self.read(|catalog| self.handle_missing_server(catalog, number)));
+            self.failover_limiter.lock().prune(now, &self.config);
+            self.file_watchers.prune();
             runtime::sleep(interval).await;
         }
     }
 
-    fn give_up_on(self: &Arc<Self>, catalog: &Catalog, number: ServerNumber) {
+    fn handle_missing_server(self: &Arc<Self>, catalog: &Catalog, number: ServerNumber) {
         let Some(server) = catalog.server(number) else { return };
         tracing::warn!(server = %server.addr, "a server has missed its heartbeats");
         for grant in catalog.leases_on(server.incarnation).filter(|grant| grant.stage.is_open()) {
             let (lease, suspect) = (grant.lease.id, Some(server.incarnation));
-            self.suggest(Command::End { lease, reason: Reason::MissedHeartbeats, suspect });
+            self.propose_in_background(Command::End { lease, reason: Reason::MissedHeartbeats, suspect });
         }
     }
 }

@@ -10,26 +10,26 @@ use runtime::Instant;
 use super::Leader;
 use crate::catalog::{Catalog, Command};
 
-/// With no more servers silent than this, one of every lease's three has spoken.
+/// With no more servers silent than this, one of every lease's three servers has reported.
 const SILENT_TOLERATED: usize = 2;
 
-pub(super) struct Alarm {
-    /// No lease has been renewed since.
+pub(super) struct HistoryAlarm {
+    /// When the alarm was raised. No lease has been renewed since.
     raised: Instant,
-    /// The newest decision that isn't in our history, and when a server last showed one.
+    /// The newest log position that isn't in our history, and when a server last showed one.
     shown: Option<(LogPosition, Instant)>,
     /// The catalog came from a backup, or this leader epoch is about to end. Either way the alarm doesn't lapse.
     is_latched: bool,
-    /// The catalog's servers that have shown their newest decision since.
+    /// The catalog's servers that have shown their newest log position since.
     heard: BTreeSet<Addr>,
 }
 
-impl Alarm {
+impl HistoryAlarm {
     fn new(is_latched: bool) -> Self {
         Self { raised: runtime::now(), shown: None, is_latched, heard: BTreeSet::new() }
     }
 
-    pub fn inherited_with(catalog: &Catalog) -> Option<Self> {
+    pub fn from_catalog(catalog: &Catalog) -> Option<Self> {
         catalog.is_restored().then(|| Self::new(true)).inspect(|alarm| tracing::error!("{}", alarm.refusal()))
     }
 
@@ -55,19 +55,19 @@ impl Leader {
         has_seen: Option<LogPosition>,
     ) -> Result<(), Refusal> {
         if let Some(log_position) = has_seen.filter(|it| !self.read(|catalog| catalog.is_in_history(*it))) {
-            runtime::cover("a server shows a decision that the leader never made");
-            let mut alarm = self.alarm.lock();
-            let is_news = alarm.is_none();
-            let alarm = alarm.get_or_insert_with(|| Alarm::new(false));
+            runtime::cover("a server shows a log position that isn't in the leader's history");
+            let mut alarm = self.history_alarm.lock();
+            let is_new = alarm.is_none();
+            let alarm = alarm.get_or_insert_with(|| HistoryAlarm::new(false));
             let newest = alarm.shown.map_or(log_position, |(earlier, _)| earlier.max(log_position));
             alarm.shown = Some((newest, runtime::now()));
-            if is_news {
+            if is_new {
                 tracing::error!("{}", alarm.refusal());
             }
         }
         self.check_history().inspect_err(|_| {
             let server = self.read(server);
-            if let Some(alarm) = &mut *self.alarm.lock() {
+            if let Some(alarm) = &mut *self.history_alarm.lock() {
                 alarm.heard.extend(server);
             }
         })
@@ -75,7 +75,7 @@ impl Leader {
 
     /// The alarm lasts for as long as some server keeps raising it, and a while after.
     pub fn check_history(&self) -> Result<(), Refusal> {
-        let mut alarm = self.alarm.lock();
+        let mut alarm = self.history_alarm.lock();
         let has_lapsed = |(_, shown): (_, Instant)| shown.elapsed() > self.config.backoff_max;
         alarm.take_if(|alarm| !alarm.is_latched && alarm.shown.is_some_and(has_lapsed));
         alarm.as_ref().map_or(Ok(()), |alarm| Err(alarm.refusal()))
@@ -89,8 +89,8 @@ impl Leader {
     fn loss(&self) -> Option<Loss> {
         self.check_history().err()?;
         self.read(|catalog| {
-            let alarm = self.alarm.lock();
-            let Alarm { shown, heard, .. } = alarm.as_ref()?;
+            let alarm = self.history_alarm.lock();
+            let HistoryAlarm { shown, heard, .. } = alarm.as_ref()?;
             let addrs = catalog.servers().map(|(_, server)| &server.addr);
             let silent = addrs.filter(|addr| !heard.contains(*addr)).cloned().collect();
             Some(Loss { newest_shown: shown.map(|(log_position, _)| log_position.index), silent })
@@ -100,7 +100,9 @@ impl Leader {
     pub async fn accept_loss(self: Arc<Self>, accept: AcceptLoss) -> Result<(), Refusal> {
         self.leadership.confirm().await?;
         let _accepting = self.accepting_loss.lock().await;
-        let Some(raised) = self.alarm.lock().as_ref().map(|alarm| alarm.raised) else { return Ok(()) };
+        let Some(raised) = self.history_alarm.lock().as_ref().map(|alarm| alarm.raised) else {
+            return Ok(());
+        };
         // Every lease has to run out first, those of the lost history too (S3).
         runtime::sleep_until(raised + self.read(|catalog| catalog.settings().lease_duration_max())).await;
         let Some(Loss { newest_shown, silent }) = self.loss() else { return Ok(()) };
@@ -112,7 +114,7 @@ impl Leader {
                 silent[0]
             )));
         }
-        self.alarm.lock().get_or_insert_with(|| Alarm::new(true)).is_latched = true;
+        self.history_alarm.lock().get_or_insert_with(|| HistoryAlarm::new(true)).is_latched = true;
         let command = Command::AcceptLoss(newest_shown.unwrap_or_default());
         let outcome = self.leadership.propose(self.clock.stamp(command)).await;
         // All that this leader epoch has in memory is about the catalog as it was. The next begins at once, and the

@@ -20,7 +20,7 @@ impl Leader {
         let grant = self.grant_of(lease).filter(|grant| grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let request = Tail { lease, from, max_bytes: 0, wait };
         match self
-            .tails
+            .tail_relay
             .call(&grant.lease.primary().addr, request, principal, self.config.heartbeat_interval)
             .await
         {
@@ -31,25 +31,25 @@ impl Leader {
     }
 
     pub async fn locate(self: Arc<Self>, locate: Locate) -> Result<Layout, Refusal> {
-        let turn = self.look_ups.acquire().await;
+        let permit = self.lookup_permits.acquire().await;
         self.confirm().await?;
         let locate = Locate { limit: locate.limit.min(self.config.chunks_per_layout), ..locate };
         let mut layout = self.layout(&locate)?;
-        drop(turn);
-        // A reader would find that the primary hasn't heard of the lease. Its steward settles that within a notification.
+        drop(permit);
+        // A reader would find that the primary hasn't heard of the lease. The wait lasts only until its notification ends.
         while let LayoutTail::Open(lease) = &layout.tail
             && !self.is_announced(lease.id)
         {
-            let news = self.news.next(locate.file);
+            let changed = self.file_watchers.changed(locate.file);
             layout = self.layout(&locate)?;
             if matches!(&layout.tail, LayoutTail::Open(lease) if !self.is_announced(lease.id)) {
-                runtime::timeout(LONG_POLL, news).await.map_err(|_| Refusal::InDoubt)?;
+                runtime::timeout(LONG_POLL, changed).await.map_err(|_| Refusal::InDoubt)?;
             }
         }
         if let LayoutTail::Unsealed { lease, verified, .. } = &mut layout.tail
-            && let Some(ward) = self.wards.lock().get(lease)
+            && let Some(state) = self.lease_states.lock().get(lease)
         {
-            verified.extend(ward.verified.iter().filter(|chunk| chunk.handle.index >= locate.from).cloned());
+            verified.extend(state.verified.iter().filter(|chunk| chunk.handle.index >= locate.from).cloned());
         }
         Ok(layout)
     }
@@ -65,9 +65,9 @@ impl Leader {
         let deadline = runtime::now() + LONG_POLL;
         self.confirm().await?;
         loop {
-            let news = self.news.next(file);
+            let changed = self.file_watchers.changed(file);
             let version = self.read(|catalog| catalog.live_file(file).map(|file| file.version))?;
-            if version > past || runtime::timeout_at(deadline, news).await.is_err() {
+            if version > past || runtime::timeout_at(deadline, changed).await.is_err() {
                 return Ok(version);
             }
         }

@@ -1,4 +1,4 @@
-//! Asking for hand-overs, and the one line in the log that each lease gets when it ends.
+//! Recording why each lease ends, and logging one line when it does.
 
 use protocol::LeaseId;
 use protocol::messages::admin::Reason;
@@ -34,22 +34,22 @@ impl HandOverCause {
 }
 
 impl Leader {
-    /// Gives the command that asks for a hand-over, and keeps its cause for the log.
-    pub(super) fn hand_over(&self, lease: LeaseId, cause: HandOverCause) -> Command {
-        self.note_hand_over_cause(lease, cause);
+    /// Returns the command that asks for a hand-over, and keeps its cause for the log.
+    pub(super) fn hand_over_command(&self, lease: LeaseId, cause: HandOverCause) -> Command {
+        self.record_hand_over_cause(lease, cause);
         Command::HandOver(lease)
     }
 
     /// The first cause given for a lease stands.
-    pub(super) fn note_hand_over_cause(&self, lease: LeaseId, cause: HandOverCause) {
-        if let Some(ward) = self.wards.lock().get_mut(&lease) {
-            ward.hand_over_cause.get_or_insert(cause);
+    pub(super) fn record_hand_over_cause(&self, lease: LeaseId, cause: HandOverCause) {
+        if let Some(state) = self.lease_states.lock().get_mut(&lease) {
+            state.hand_over_cause.get_or_insert(cause);
         }
     }
 
     pub(super) fn cause_of_release(&self, command: &Command) -> Option<HandOverCause> {
         let Command::Release { progress, .. } = command else { return None };
-        self.wards.lock().get(&progress.lease)?.hand_over_cause
+        self.lease_states.lock().get(&progress.lease)?.hand_over_cause
     }
 
     /// `hand_over_cause` is what was noted for the lease, if it was released.
@@ -62,7 +62,7 @@ impl Leader {
                 tracing::info!(%lease, file, %servers, "lease ended by a fence, because the file was removed");
             }
             Stage::Ending { reason, .. } => {
-                self.failover_rate.lock().note(self.clock.uptime());
+                self.failover_rate.lock().record(self.clock.uptime());
                 let suspect = grant.suspect().map(|replica| tracing::field::display(&replica.addr));
                 tracing::warn!(%lease, file, %servers, suspect, "lease ended by a failover, because {reason}");
             }

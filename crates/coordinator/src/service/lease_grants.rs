@@ -10,10 +10,10 @@ use protocol::{FileId, Lease, LeaseId, Refusal, TokenId};
 use super::{HandOverCause, Leader};
 use crate::catalog::{Command, LeaseTerms, Stage};
 
-/// Where a file stands, for an appender.
-enum Prospect {
+/// Whether a file has a lease that an appender can use.
+enum LeaseStatus {
     Ready(Lease),
-    /// A lease is being announced or sealed, and its steward will have news.
+    /// A lease is being announced or sealed, and its task will notify the file's watchers.
     Pending,
     Unleased,
 }
@@ -27,39 +27,39 @@ impl Leader {
         let deadline = runtime::now() + LONG_POLL;
         self.confirm().await?;
         loop {
-            let news = self.news.next(file);
-            let (answer, look_again) = match self.prospect(file)? {
-                Prospect::Ready(lease) if lease.id.version > past => return Ok(Some(lease)),
-                Prospect::Ready(lease) => (Ok(Some(lease)), deadline),
-                Prospect::Pending => (Ok(None), deadline),
-                // A server that turns healthy is no file's news, so this has to look again by itself.
-                Prospect::Unleased => match self.grant(file, token).await {
+            let changed = self.file_watchers.changed(file);
+            let (answer, retry_at) = match self.lease_status(file)? {
+                LeaseStatus::Ready(lease) if lease.id.version > past => return Ok(Some(lease)),
+                LeaseStatus::Ready(lease) => (Ok(Some(lease)), deadline),
+                LeaseStatus::Pending => (Ok(None), deadline),
+                // No file's watchers are notified when a server turns healthy, so this has to poll.
+                LeaseStatus::Unleased => match self.grant(file, token).await {
                     Err(Refusal::Full) => return Err(Refusal::Full),
                     granted => (granted.map(|()| None), runtime::now() + self.config.progress_interval),
                 },
             };
-            let _ = runtime::timeout_at(look_again.min(deadline), news).await;
+            let _ = runtime::timeout_at(retry_at.min(deadline), changed).await;
             if runtime::now() >= deadline {
                 return answer;
             }
         }
     }
 
-    fn prospect(&self, file: FileId) -> Result<Prospect, Refusal> {
+    fn lease_status(&self, file: FileId) -> Result<LeaseStatus, Refusal> {
         self.read(|catalog| {
             catalog.live_file(file)?;
             Ok(match catalog.current_lease(file) {
                 Some(it) if it.stage.is_open() && self.is_announced(it.lease.id) => {
-                    Prospect::Ready(it.lease.clone())
+                    LeaseStatus::Ready(it.lease.clone())
                 }
-                Some(_) => Prospect::Pending,
-                None => Prospect::Unleased,
+                Some(_) => LeaseStatus::Pending,
+                None => LeaseStatus::Unleased,
             })
         })
     }
 
     pub(super) fn is_announced(&self, lease: LeaseId) -> bool {
-        self.wards.lock().get(&lease).is_some_and(|ward| ward.announced)
+        self.lease_states.lock().get(&lease).is_some_and(|state| state.announced)
     }
 
     /// Of all the appenders that find a file without a lease, one proposes it.
@@ -84,7 +84,7 @@ impl Leader {
     pub async fn release(self: Arc<Self>, Release { progress, idle }: Release) -> Result<(), Refusal> {
         let lease = progress.lease;
         if self.grant_of(lease).is_some_and(|grant| grant.stage == Stage::Active) {
-            self.note_hand_over_cause(
+            self.record_hand_over_cause(
                 lease,
                 if idle { HandOverCause::Idle } else { HandOverCause::Exhausted },
             );
@@ -105,27 +105,28 @@ impl Leader {
     }
 
     fn place(&self, file: FileId) -> Result<LeaseTerms, Refusal> {
-        let shunned = self.complaints.lock().shunned(file).to_vec();
-        let chunk_allowance =
-            self.read(|catalog| catalog.live_file(file).map(|_| self.config.reach(catalog.chunk_size())))?;
+        let unreachable_primaries = self.failover_limiter.lock().unreachable_primaries(file).to_vec();
+        let chunk_allowance = self.read(|catalog| {
+            catalog.live_file(file).map(|_| self.config.chunk_allowance(catalog.chunk_size()))
+        })?;
         Ok(LeaseTerms {
-            replicas: self.registry.write().place(file, &shunned, runtime::now())?,
+            replicas: self.registry.write().place(file, &unreachable_primaries, runtime::now())?,
             chunk_allowance,
         })
     }
 
-    /// Proposes a command that may start or finish one of a file's leases, and books the load that results.
+    /// Proposes a command that may start or finish one of a file's leases, and updates the load that results.
     pub(super) async fn propose_placed(
         self: &Arc<Self>,
         file: FileId,
         command: Command,
     ) -> Result<(), Refusal> {
         let answer = self.propose(command).await;
-        self.rebook(file);
+        self.refresh_lease_load(file);
         answer.map(drop)
     }
 
-    pub(super) fn rebook(&self, file: FileId) {
+    pub(super) fn refresh_lease_load(&self, file: FileId) {
         self.read(|catalog| self.registry.write().refresh_lease_load(catalog, file));
     }
 }

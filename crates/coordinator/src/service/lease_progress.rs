@@ -1,4 +1,4 @@
-//! Getting the chunks that primaries report as finished into the table.
+//! Recording in the chunk table the chunks that primaries report as finished.
 
 use std::sync::Arc;
 
@@ -11,24 +11,24 @@ use crate::catalog::{Catalog, Command};
 const CHUNKS_PER_ENTRY: usize = 8192;
 
 impl Leader {
-    pub(super) fn gather_progress(&self, catalog: &Catalog, heartbeat: &Heartbeat) {
-        let is_news = |progress: &&Progress| {
+    pub(super) fn queue_progress(&self, catalog: &Catalog, heartbeat: &Heartbeat) {
+        let has_advanced = |progress: &&Progress| {
             catalog.lease(progress.lease).is_some_and(|grant| {
                 grant.lease.primary().incarnation == heartbeat.incarnation && progress.commit > grant.commit
             })
         };
-        for progress in heartbeat.progress.iter().filter(is_news) {
-            self.progress.lock().insert(progress.lease, progress.clone());
+        for progress in heartbeat.progress.iter().filter(has_advanced) {
+            self.pending_progress.lock().insert(progress.lease, progress.clone());
             self.progress_arrived.notify_one();
         }
     }
 
     /// Records finished chunks and raises limits, for all leases together. What fails is reported again.
     pub(super) async fn record_progress(self: Arc<Self>) {
-        let chunk_allowance = self.config.reach(self.read(Catalog::chunk_size));
+        let chunk_allowance = self.config.chunk_allowance(self.read(Catalog::chunk_size));
         loop {
             self.progress_arrived.notified().await;
-            let mut waiting = std::mem::take(&mut *self.progress.lock()).into_values().peekable();
+            let mut waiting = std::mem::take(&mut *self.pending_progress.lock()).into_values().peekable();
             while waiting.peek().is_some() {
                 let (mut reports, mut chunks) = (Vec::new(), 0);
                 while let Some(progress) = waiting.next_if(|_| chunks < CHUNKS_PER_ENTRY) {

@@ -11,10 +11,10 @@ use super::Leader;
 use crate::catalog::DiskNumber;
 use crate::lease::seal::{self, Continuation};
 
-const EXAMINE_TIME: Duration = Duration::from_secs(10);
+const EXAMINE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Leader {
-    /// Carries a verified prefix on through whichever of `disks` has the next frame, until none has, or it is
+    /// Extends a verified prefix through whichever of `disks` has the next frame, until none has, or it is
     /// `at_most` long. `None` while that can't be known.
     pub async fn merge_replicas(
         &self,
@@ -28,8 +28,8 @@ impl Leader {
                 let Some(holder) = self.read(|catalog| catalog.holder(*disk)) else {
                     return Continuation::Unknown;
                 };
-                let order = ExamineRest { disk: holder.disk, handle, after: prefix, at_most };
-                match self.fences.call(&holder.addr, &order, EXAMINE_TIME).await {
+                let request = ExamineRest { disk: holder.disk, handle, after: prefix, at_most };
+                match self.fences.call(&holder.addr, &request, EXAMINE_TIMEOUT).await {
                     Ok(verified) => Continuation::Verified(verified),
                     Err(CallError::Refused(Refusal::Incomplete)) => Continuation::Lost,
                     Err(_) => Continuation::Unknown,
@@ -39,7 +39,7 @@ impl Leader {
             if longer == prefix {
                 break;
             }
-            runtime::cover("a chunk is merged together from rotten replicas");
+            runtime::cover("a chunk is merged from rotten replicas");
             prefix = longer;
         }
         Some(prefix)

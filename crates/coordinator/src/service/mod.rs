@@ -1,9 +1,11 @@
-//! The leader's work, for one leader epoch. All that it keeps in memory can be rebuilt from the catalog and heartbeats.
+//! The coordinator's RPC service: the [`routes`], and the [`Leader`] that answers them for one leader epoch.
 //!
-//! Each lease has a [`steward`], a task that sees it from grant to seal. Everything else proposes a command,
-//! and [`Leader::notice`] wakes whoever is waiting on what that changed.
+//! All that the leader keeps in memory can be rebuilt from the catalog and heartbeats.
 //!
-//! Locks are taken in this order: the catalog, then the registry, then any other.
+//! Each lease has a [`lease_task`], which drives it from grant to seal. Everything else proposes a command,
+//! and [`Leader::handle_change`] wakes whoever is waiting on what that changed.
+//!
+//! Locks are taken in this order: the catalog, then the server registry, then any other.
 
 mod alarms;
 mod backups;
@@ -41,14 +43,14 @@ use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot};
 
-use self::failure_reports::Complaints;
-use self::file_watchers::News;
+use self::file_watchers::FileWatchers;
 use self::lease_ends::HandOverCause;
 use self::relay::Relay;
 pub(crate) use self::routes::CoordinatorService;
-use self::uptime::Clock;
+use self::uptime::UptimeClock;
 use crate::Config;
 use crate::catalog::{Answer, Catalog, Change, Command};
+use crate::lease::failover_limiter::FailoverLimiter;
 use crate::lease::failover_rate::FailoverRate;
 use crate::repair::{self, Repair};
 use crate::servers::ServerRegistry;
@@ -65,50 +67,50 @@ pub(crate) struct Leader {
     pub repair: Repair,
     pub identity: Identity,
     pub began: Instant,
-    pub clock: Clock,
+    pub clock: UptimeClock,
     addr: Addr,
     consensus: Consensus<Catalog>,
     leadership: Leadership<Catalog>,
-    over: SetOnce<()>,
+    stepped_down: SetOnce<()>,
     /// Set while history is known to be lost (S19).
-    alarm: Mutex<Option<history_loss::Alarm>>,
+    history_alarm: Mutex<Option<history_loss::HistoryAlarm>>,
     /// When a server was last refused for having a copy of another's disk, and what it was told.
-    last_clone: Mutex<Option<(Instant, String)>>,
+    last_cloned_disk: Mutex<Option<(Instant, String)>>,
     accepting_loss: tokio::sync::Mutex<()>,
-    backup: tokio::sync::Mutex<Option<backups::Outgoing>>,
+    backup: tokio::sync::Mutex<Option<backups::BackupStream>>,
 
-    look_ups: Semaphore,
-    news: News,
-    /// One for each lease that has a steward.
-    wards: Mutex<FxHashMap<LeaseId, Ward>>,
+    lookup_permits: Semaphore,
+    file_watchers: FileWatchers,
+    /// One for each lease that has a lease task.
+    lease_states: Mutex<FxHashMap<LeaseId, LeaseState>>,
     /// The files for which a grant is being proposed.
     granting: Mutex<FxHashSet<FileId>>,
-    complaints: Mutex<Complaints>,
+    failover_limiter: Mutex<FailoverLimiter>,
     failover_rate: Mutex<FailoverRate>,
-    progress: Mutex<BTreeMap<LeaseId, Progress>>,
+    pending_progress: Mutex<BTreeMap<LeaseId, Progress>>,
     progress_arrived: Notify,
     traffic_history: Mutex<TrafficHistory>,
-    /// By the time of day.
+    /// When this leader was elected, by the wall clock.
     elected: SystemTime,
-    /// A notification that runs out of time closes its connection, so fences have their own.
+    /// A notification that times out closes its connection, so fences have their own.
     notifications: Pool,
     fences: Pool,
     /// For readers that can't reach a primary.
-    tails: Relay,
+    tail_relay: Relay,
 }
 
-/// What a lease's steward has found out.
-struct Ward {
+/// What the leader keeps in memory about one unsealed lease.
+struct LeaseState {
     /// When this leader granted it, or inherited it.
     since: Instant,
-    /// All three servers hold it, so clients may be told.
+    /// All three servers have acknowledged it, so clients may be told.
     announced: bool,
-    /// One of its disks was found overworked, so it is handed over however slow that disk then is.
-    swamped: bool,
+    /// One of its disks was found overloaded, so it is handed over however slow that disk then is.
+    overloaded: bool,
     hand_over_cause: Option<HandOverCause>,
     /// When this leader began to fence it.
     fenced: Option<Instant>,
-    /// What its reports have verified, once the seal is overdue.
+    /// What its replicas have verified, once the seal is overdue.
     verified: Vec<Chunk>,
 }
 
@@ -120,7 +122,7 @@ impl Leader {
         identity: &Identity,
         config: &Config,
     ) -> Result<Arc<Self>, Refusal> {
-        let clock = consensus.read(Clock::carry_on);
+        let clock = consensus.read(UptimeClock::resume);
         open_epoch(&consensus, &leadership, &clock, identity).await?;
         let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
         let leader = Arc::new(Self {
@@ -134,39 +136,39 @@ impl Leader {
             addr: addr.clone(),
             consensus,
             leadership,
-            over: SetOnce::new(),
-            alarm: Mutex::new(history_loss::Alarm::inherited_with(&catalog)),
-            last_clone: Mutex::default(),
+            stepped_down: SetOnce::new(),
+            history_alarm: Mutex::new(history_loss::HistoryAlarm::from_catalog(&catalog)),
+            last_cloned_disk: Mutex::default(),
             accepting_loss: Default::default(),
             backup: Default::default(),
-            look_ups: Semaphore::new(config.concurrent_lookups_max),
-            news: News::default(),
-            wards: Mutex::default(),
+            lookup_permits: Semaphore::new(config.concurrent_lookups_max),
+            file_watchers: FileWatchers::default(),
+            lease_states: Mutex::default(),
             granting: Mutex::default(),
-            complaints: Mutex::default(),
-            failover_rate: Mutex::new(FailoverRate::inherited_with(&catalog, runtime::wall_time())),
-            progress: Mutex::default(),
+            failover_limiter: Mutex::default(),
+            failover_rate: Mutex::new(FailoverRate::from_catalog(&catalog, runtime::wall_time())),
+            pending_progress: Mutex::default(),
             progress_arrived: Notify::new(),
             traffic_history: Mutex::default(),
             elected: runtime::wall_time(),
             notifications: Pool::new(identity.clone()),
             fences: Pool::new(identity.clone()),
-            tails: Relay::new(identity.clone()),
+            tail_relay: Relay::new(identity.clone()),
         });
         for grant in catalog.leases() {
             // One that has committed nothing may have been granted in the last moment of the last leader epoch.
-            let is_taken_up = grant.commit > catalog.chunk_size().start_of(grant.lease.first);
-            leader.appoint_steward(grant.lease.id, is_taken_up);
+            let is_announced = grant.commit > catalog.chunk_size().start_of(grant.lease.first);
+            leader.spawn_lease_task(grant.lease.id, is_announced);
         }
         Ok(leader)
     }
 
-    /// Starts the leader's standing tasks, and returns when its leader epoch is over.
-    pub async fn epoch(self: &Arc<Self>) {
+    /// Starts the leader's background tasks, and returns when its leader epoch is over.
+    pub async fn run(self: &Arc<Self>) {
         tracing::info!("leading the cluster");
-        self.spawn(self.clone().keep_watch());
+        self.spawn(self.clone().expire_missing_servers());
         self.spawn(self.clone().record_progress());
-        self.spawn(self.clone().mark_time());
+        self.spawn(self.clone().record_uptime());
         repair::start(self);
         self.during_epoch(self.leadership.lost()).await;
         self.step_down();
@@ -181,14 +183,14 @@ impl Leader {
     }
 
     pub fn step_down(&self) {
-        let _ = self.over.set(());
+        let _ = self.stepped_down.set(());
     }
 
     /// `None` if the leader epoch ends first.
     pub async fn during_epoch<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
-            _ = self.over.wait() => None,
+            _ = self.stepped_down.wait() => None,
             done = work => Some(done),
         }
     }
@@ -215,12 +217,12 @@ impl Leader {
         self.check_history()?;
         let (leader, (reply, answer)) = (self.clone(), oneshot::channel());
         self.spawn(async move {
-            // The lease's ward may be gone by the time that its release is noticed.
+            // The lease's state may be gone by the time that its release has been applied.
             let hand_over_cause = leader.cause_of_release(&command);
             let outcome = leader.leadership.propose(leader.clock.stamp(command)).await;
             match &outcome {
                 Ok(outcome) => {
-                    outcome.changes.iter().for_each(|change| leader.notice(change, hand_over_cause))
+                    outcome.changes.iter().for_each(|change| leader.handle_change(change, hand_over_cause))
                 }
                 // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
                 Err(Refusal::InDoubt) => leader.step_down(),
@@ -231,21 +233,21 @@ impl Leader {
         answer.await.unwrap_or(Err(Refusal::InDoubt))
     }
 
-    /// Proposes a command whose cause will show itself again if this fails.
-    fn suggest(self: &Arc<Self>, command: Command) {
+    /// Proposes a command without waiting or retrying, so it is only for those whose cause will be seen again.
+    fn propose_in_background(self: &Arc<Self>, command: Command) {
         let leader = self.clone();
         self.spawn(async move { drop(leader.propose(command).await) });
     }
 
-    /// Changes can be noticed out of order, so this goes by how the catalog is now.
-    fn notice(self: &Arc<Self>, change: &Change, hand_over_cause: Option<HandOverCause>) {
+    /// Reacts to a change in the catalog. Changes can arrive out of order, so this goes by how the catalog is now.
+    fn handle_change(self: &Arc<Self>, change: &Change, hand_over_cause: Option<HandOverCause>) {
         match *change {
             Change::LeaseEnded(ref grant) => self.log_lease_end(grant, hand_over_cause),
             Change::File(file) => {
                 self.read(|it| {
-                    it.leases_of(file).for_each(|grant| self.appoint_steward(grant.lease.id, false))
+                    it.leases_of(file).for_each(|grant| self.spawn_lease_task(grant.lease.id, false))
                 });
-                self.news.tell(file);
+                self.file_watchers.notify(file);
             }
             Change::Sealed(lease) => _ = self.seals.send(lease),
             Change::Server(number) => {
@@ -259,7 +261,7 @@ impl Leader {
 async fn open_epoch(
     consensus: &Consensus<Catalog>,
     leadership: &Leadership<Catalog>,
-    clock: &Clock,
+    clock: &UptimeClock,
     identity: &Identity,
 ) -> Result<(), Refusal> {
     leadership.propose(clock.stamp(Command::BeginEpoch(LeaderEpoch(runtime::random())))).await?;

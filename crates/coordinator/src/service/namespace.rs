@@ -1,4 +1,4 @@
-//! Answering for files and directories by name.
+//! The requests that name files and directories by path.
 
 use std::sync::Arc;
 
@@ -55,7 +55,7 @@ impl Leader {
         let outcome = self.clone().change_once(remove.nonce, Command::Remove(remove).by(token)).await;
         if let Ok(()) | Err(Refusal::NotFound(_)) = outcome {
             // An earlier removal may have been given up on, and this caller will take the files to be gone (S3).
-            self.outlast_all(self.read(|catalog| leases_removed_from(catalog, &path))).await?;
+            self.wait_for_lease_ends(self.read(|catalog| leases_removed_from(catalog, &path))).await?;
         }
         outcome
     }
@@ -67,21 +67,22 @@ impl Leader {
             None => self.propose(command).await?,
         };
         let Answer::AwaitLeaseEnds(leases) = answer else { return Ok(()) };
-        self.outlast_all(leases).await
+        self.wait_for_lease_ends(leases).await
     }
 
-    async fn outlast_all(&self, leases: Vec<LeaseId>) -> Result<(), Refusal> {
-        let outlasting = async {
+    /// Waits until each of the leases is sealed or has expired.
+    async fn wait_for_lease_ends(&self, leases: Vec<LeaseId>) -> Result<(), Refusal> {
+        let waiting = async {
             for lease in leases {
                 self.until_sealed_or(lease, |stage| stage == Stage::Skipped).await;
             }
         };
         // Callers don't expect this request to be held, so they hear well before they would give up on it.
-        runtime::timeout(LONG_POLL / 2, outlasting).await.map_err(|_| Refusal::InDoubt)
+        runtime::timeout(LONG_POLL / 2, waiting).await.map_err(|_| Refusal::InDoubt)
     }
 }
 
-/// Those that may still be live, of files in the trash that were at `path` or under it.
+/// The leases that may still be live, of files in the trash that were at `path` or under it.
 fn leases_removed_from(catalog: &Catalog, path: &FilePath) -> Vec<LeaseId> {
     let was_within = |file| catalog.path_of(file).parse().is_ok_and(|was: FilePath| was.is_within(path));
     let ending = catalog.leases().filter(|grant| matches!(grant.stage, Stage::Ending { .. }));

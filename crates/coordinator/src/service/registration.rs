@@ -1,4 +1,4 @@
-//! Letting a chunkserver's process in, unless it has a copy of a disk that another is running.
+//! Registering a chunkserver's process, unless it has a copy of a disk that another is running.
 
 use std::sync::Arc;
 
@@ -23,24 +23,25 @@ impl Leader {
         command: fn(Register) -> Command,
         register: Register,
     ) -> Result<Registered, Refusal> {
-        let known = |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
+        let server_addr =
+            |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
         self.leadership.confirm().await?;
-        self.check_log_position(known, register.log_position).inspect_err(|_| {
+        self.check_log_position(server_addr, register.log_position).inspect_err(|_| {
             // A leader that has stopped can't register it, but shouldn't tell the operator that it is down.
             if let Some(number) = self.check_history().err().and(self.read(|it| it.server_at(&register.addr)))
             {
-                self.registry.write().greet(number, runtime::now());
+                self.registry.write().mark_alive(number, runtime::now());
             }
         })?;
         let incarnation = register.incarnation;
         if !self.read(|catalog| catalog.is_registered(&register)) {
-            self.check_for_clones(&register).await?;
+            self.check_for_cloned_disks(&register).await?;
             self.reconnect(&register.addr);
             self.propose(command(register)).await?;
         }
         self.read(|catalog| {
             if let Some(number) = catalog.server_run_by(incarnation) {
-                self.registry.write().greet(number, runtime::now());
+                self.registry.write().mark_alive(number, runtime::now());
             }
             Ok(Registered { cluster: self.cluster(), chunk_size: catalog.chunk_size() })
         })
@@ -58,30 +59,30 @@ impl Leader {
 
     /// A disk may move to another server. But if the last one is still running it, this is a copy, and each would
     /// take the disk from the other for ever.
-    async fn check_for_clones(&self, register: &Register) -> Result<(), Refusal> {
+    async fn check_for_cloned_disks(&self, register: &Register) -> Result<(), Refusal> {
         for id in &register.disks {
-            let rival = self.read(|catalog| {
+            let owner = self.read(|catalog| {
                 let disk = catalog.disk_number(*id).filter(|disk| self.registry.read().is_up(*disk))?;
                 catalog.server(catalog.disk(disk).server).filter(|it| it.addr != register.addr).cloned()
             });
-            let Some(rival) = rival.filter(|rival| rival.incarnation != register.incarnation) else {
+            let Some(owner) = owner.filter(|owner| owner.incarnation != register.incarnation) else {
                 continue;
             };
-            if self.fences.call(&rival.addr, &Ping, self.config.notify_timeout).await == Ok(rival.incarnation)
+            if self.fences.call(&owner.addr, &Ping, self.config.notify_timeout).await == Ok(owner.incarnation)
             {
-                let complaint = format!(
+                let message = format!(
                     "{} can't join: its disk {id} is a copy of one that {} is running; empty its directory",
-                    register.addr, rival.addr
+                    register.addr, owner.addr
                 );
-                *self.last_clone.lock() = Some((runtime::now(), complaint.clone()));
-                return Err(Refusal::Invalid(complaint));
+                *self.last_cloned_disk.lock() = Some((runtime::now(), message.clone()));
+                return Err(Refusal::Invalid(message));
             }
         }
         Ok(())
     }
 
-    pub(super) fn clone_alarm(&self) -> Option<String> {
-        let (refused, complaint) = self.last_clone.lock().clone()?;
-        (refused.elapsed() < self.config.heartbeat_timeout).then_some(complaint)
+    pub(super) fn cloned_disk_alarm(&self) -> Option<String> {
+        let (refused, message) = self.last_cloned_disk.lock().clone()?;
+        (refused.elapsed() < self.config.heartbeat_timeout).then_some(message)
     }
 }

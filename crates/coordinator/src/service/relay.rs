@@ -1,6 +1,6 @@
 //! Passing a client's call on to the leader, when the client can't reach the leader itself.
 //!
-//! So no client's word is ever needed to replace a leader.
+//! So a client never needs a leader to be replaced, and can't cause an election.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +12,9 @@ use rpc::{CallError, Identity, Pool};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, oneshot};
 
-/// How long the leader may take, beyond the request's hold. The client gives up sooner, and tries again.
+/// How long the leader may take, beyond a long poll's own wait. The client gives up sooner, and tries again.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How often a relayed call looks whether this member still follows that leader.
+/// How often a relayed call checks whether this member still follows that leader.
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The most that one principal's calls may take of the connections that all relayed calls share.
 const SHARE_BYTES: usize = 4 << 20;
@@ -39,7 +39,7 @@ impl Relay {
         addr: &Addr,
         request: R,
         principal: Principal,
-        limit: Duration,
+        timeout: Duration,
     ) -> Result<R::Reply, CallError> {
         let share = {
             let mut shares = self.shares.lock();
@@ -50,13 +50,13 @@ impl Relay {
         let permit = share.acquire_many_owned(bytes as u32).await.expect("it is never closed");
         let (connection, (reply, outcome)) = (self.pool.get(addr), oneshot::channel());
         runtime::spawn(async move {
-            let _ = reply.send(connection.call(&request, limit).await);
+            let _ = reply.send(connection.call(&request, timeout).await);
             drop(permit);
         });
         outcome.await.unwrap_or(Err(Refusal::InDoubt.into()))
     }
 
-    /// `not_leader` gives this member's refusal of the moment, which names the leader that it follows.
+    /// `not_leader` gives this member's current refusal, which names the leader that it follows.
     pub async fn forward<R: Request>(
         &self,
         leader: &Addr,

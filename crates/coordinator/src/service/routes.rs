@@ -1,4 +1,4 @@
-//! Who answers at this member: its leader of the moment, or a pointer to somebody else's.
+//! Routing each request to this member's [`Leader`], or refusing it with the address of the member that leads.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -39,18 +39,18 @@ impl CoordinatorService {
         router.call(self, |service, CountServerCalls| async move { Ok(service.server_call_count()) });
         self.route(router, Leader::who_leads);
 
-        self.route_as(router, Leader::open);
+        self.route_with_token(router, Leader::open);
         self.route(router, Leader::stat);
         self.route(router, Leader::list);
-        self.route_as(router, Leader::make_directory);
-        self.route_as(router, Leader::rename);
-        self.route_as(router, Leader::remove);
+        self.route_with_token(router, Leader::make_directory);
+        self.route_with_token(router, Leader::rename);
+        self.route_with_token(router, Leader::remove);
 
-        self.route_as(router, Leader::await_lease);
+        self.route_with_token(router, Leader::await_lease);
         self.route(router, Leader::locate);
         self.route(router, Leader::watch);
-        self.route_for(router, Leader::cannot_reach);
-        self.route_for(router, Leader::tail);
+        self.route_with_principal(router, Leader::cannot_reach);
+        self.route_with_principal(router, Leader::tail);
 
         self.route(router, Leader::register);
         self.route(router, Leader::register_partial);
@@ -70,7 +70,7 @@ impl CoordinatorService {
         self.route(router, Leader::revoke_token);
         self.route(router, Leader::list_tokens);
         self.route(router, Leader::grant_file_token);
-        self.route_as(router, Leader::get_writer_id);
+        self.route_with_token(router, Leader::get_writer_id);
         self.route(router, Leader::get_quotas);
         self.route(router, Leader::set_quota);
         self.route(router, Leader::rotate_signing_key);
@@ -81,35 +81,37 @@ impl CoordinatorService {
         self.route(router, operator::ask_repair);
         self.route(router, operator::set_limits);
         self.route(router, operator::rebalance);
-        self.route_as(router, operator::preview_drop);
+        self.route_with_token(router, operator::preview_drop);
         self.route(router, operator::trim);
         self.route(router, operator::set_retention);
         self.route(router, operator::ask_retention);
-        self.route_as(router, operator::list_trash);
-        self.route_as(router, operator::undelete);
-        self.route_as(router, operator::empty_trash);
+        self.route_with_token(router, operator::list_trash);
+        self.route_with_token(router, operator::undelete);
+        self.route_with_token(router, operator::empty_trash);
     }
 
-    /// Has the leader answer `R`, if this member has one, and for as long as it does.
+    /// Routes `R` to this member's leader. A request still running when the leader epoch ends is refused as in doubt.
     pub fn route<R: Request, F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static>(
         self: &Arc<Self>,
         router: &mut Router,
         answer: impl Fn(Arc<Leader>, R) -> F + Copy + Send + Sync + 'static,
     ) {
-        self.route_as(router, move |leader, request, _| answer(leader, request));
+        self.route_with_token(router, move |leader, request, _| answer(leader, request));
     }
 
     /// Like [`route`](Self::route), for an answer that depends on the caller's token.
-    fn route_as<R: Request, F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static>(
+    fn route_with_token<R: Request, F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static>(
         self: &Arc<Self>,
         router: &mut Router,
         answer: impl Fn(Arc<Leader>, R, Option<TokenId>) -> F + Copy + Send + Sync + 'static,
     ) {
-        self.route_for(router, move |leader, request, principal| answer(leader, request, principal.token()));
+        self.route_with_principal(router, move |leader, request, principal| {
+            answer(leader, request, principal.token())
+        });
     }
 
     /// Like [`route`](Self::route), for an answer that is limited for each caller, with or without a token.
-    fn route_for<R: Request, F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static>(
+    fn route_with_principal<R: Request, F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static>(
         self: &Arc<Self>,
         router: &mut Router,
         answer: impl Fn(Arc<Leader>, R, Principal) -> F + Copy + Send + Sync + 'static,
@@ -167,8 +169,8 @@ impl CoordinatorService {
         }
     }
 
-    /// Leads whenever this member is elected.
-    pub async fn hold(self: Arc<Self>, addr: Addr, identity: Identity, config: Config) {
+    /// Runs a new [`Leader`] each time that this member is elected.
+    pub async fn lead_when_elected(self: Arc<Self>, addr: Addr, identity: Identity, config: Config) {
         let Some(consensus) = self.consensus.read().clone() else { return };
         loop {
             let leadership = consensus.lead().await;
@@ -176,8 +178,12 @@ impl CoordinatorService {
                 Ok(leader) => {
                     *self.leader.write() = Some(leader.clone());
                     let service = self.clone();
-                    leader.spawn(leader.clone().stay_within_reach(move || service.server_call_count()));
-                    leader.epoch().await;
+                    leader.spawn(
+                        leader
+                            .clone()
+                            .transfer_leadership_if_unreachable(move || service.server_call_count()),
+                    );
+                    leader.run().await;
                     *self.leader.write() = None;
                 }
                 Err(_) => runtime::sleep(config.progress_interval).await,
@@ -196,11 +202,11 @@ impl CoordinatorService {
 impl Authorizer for CoordinatorService {
     fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal> {
         let Authorization::Token(key) = authorization else {
-            return Err(Refusal::Unauthenticated("a coordinator takes tokens, not passes".to_owned()));
+            return Err(Refusal::Unauthenticated("a coordinator takes tokens, not file tokens".to_owned()));
         };
         let authorise = |catalog: &Catalog| catalog.authorise(key, access, runtime::wall_time());
-        let verdict = self.consensus.read().as_ref().ok_or(Refusal::InDoubt)?.read(authorise);
-        // A follower may not have heard of the token yet, so only the leader's no is final.
-        verdict.map_err(|refusal| self.leader().err().unwrap_or(refusal))
+        let outcome = self.consensus.read().as_ref().ok_or(Refusal::InDoubt)?.read(authorise);
+        // A follower may not have heard of the token yet, so only the leader's refusal is final.
+        outcome.map_err(|refusal| self.leader().err().unwrap_or(refusal))
     }
 }

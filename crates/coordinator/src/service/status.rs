@@ -1,4 +1,4 @@
-//! The cluster's health at a glance.
+//! The requests for the cluster's status and its recent traffic.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -94,7 +94,7 @@ impl Leader {
         let refusals = [self.check_history(), registry.can_place()].into_iter().filter_map(Result::err);
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
         alarms.add_leases(catalog, registry, |grant| {
-            let fenced = self.wards.lock().get(&grant.lease.id).and_then(|ward| ward.fenced);
+            let fenced = self.lease_states.lock().get(&grant.lease.id).and_then(|state| state.fenced);
             grant.stage == Stage::Skipped
                 || fenced.is_some_and(|at| now - at >= self.config.heartbeat_timeout)
         });
@@ -102,7 +102,7 @@ impl Leader {
         alarms.add_servers(catalog, registry, now, runtime::wall_time());
         alarms.add_failed_disks(registry);
         alarms.add_coordinators(members);
-        alarms.warnings.extend(self.clone_alarm());
+        alarms.warnings.extend(self.cloned_disk_alarm());
         if let Some(count) = self.failover_rate.lock().excess(self.clock.uptime(), open_leases) {
             let window = failover_rate::WINDOW.as_secs();
             alarms.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));

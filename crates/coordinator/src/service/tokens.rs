@@ -1,4 +1,4 @@
-//! Answering for tokens and their quotas, and handing out passes.
+//! The requests for tokens, quotas, file tokens and writer ids.
 
 use std::sync::Arc;
 
@@ -69,7 +69,7 @@ impl Leader {
         self.propose(Command::SetQuota(request)).await.map(drop)
     }
 
-    /// Or anyone could plant a token in an open cluster, for the day when it is secured.
+    /// Refuses in a cluster without credentials, where anyone could otherwise create a token that works once it is secured.
     fn check_secured(&self) -> Result<(), Refusal> {
         let open =
             || Refusal::Invalid("the cluster runs without credentials, so it has no tokens".to_owned());

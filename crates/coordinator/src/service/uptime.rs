@@ -1,4 +1,4 @@
-//! Carrying the cluster's [`Uptime`] on through a leader epoch.
+//! Advancing the cluster's [`Uptime`] during a leader epoch, and recording it in the log.
 
 use std::sync::Arc;
 
@@ -7,13 +7,13 @@ use runtime::Instant;
 use super::Leader;
 use crate::catalog::{Catalog, Command, Proposal, Uptime};
 
-pub struct Clock {
+pub struct UptimeClock {
     inherited: Uptime,
     since: Instant,
 }
 
-impl Clock {
-    pub(super) fn carry_on(catalog: &Catalog) -> Self {
+impl UptimeClock {
+    pub(super) fn resume(catalog: &Catalog) -> Self {
         Self { inherited: catalog.uptime(), since: runtime::now() }
     }
 
@@ -28,16 +28,16 @@ impl Clock {
 
 impl Leader {
     /// Keeps the catalog's uptime and its record of who is down fresh, since an election loses what isn't in the log.
-    pub(super) async fn mark_time(self: Arc<Self>) {
+    pub(super) async fn record_uptime(self: Arc<Self>) {
         loop {
             runtime::sleep(self.config.heartbeat_interval / 4).await;
-            if let Some(command) = self.read(|catalog| self.next_mark(catalog)) {
+            if let Some(command) = self.read(|catalog| self.next_uptime_command(catalog)) {
                 let _ = self.propose(command).await;
             }
         }
     }
 
-    fn next_mark(&self, catalog: &Catalog) -> Option<Command> {
+    fn next_uptime_command(&self, catalog: &Catalog) -> Option<Command> {
         let uptime = self.clock.uptime();
         let changes = self.registry.read().downtime_changes(catalog, runtime::now(), uptime);
         if !changes.is_empty() {
@@ -49,7 +49,7 @@ impl Leader {
         } else {
             self.config.uptime_interval
         };
-        // However short a leader's term is, most of it is recorded.
+        // However short a leader epoch is, most of it is recorded.
         let unrecorded = uptime.since(catalog.uptime())?;
         (unrecorded >= interval.min(self.began.elapsed() / 4)).then_some(Command::AdvanceUptime)
     }

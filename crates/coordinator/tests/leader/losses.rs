@@ -74,7 +74,7 @@ fn a_lease_whose_disks_are_all_gone_raises_an_alarm_until_it_is_trimmed_away() {
 }
 
 #[test]
-fn a_witness_that_came_back_on_an_old_image_is_heard_again_when_it_has_its_data() {
+fn a_replica_that_came_back_on_an_old_image_is_asked_again_when_it_has_its_data() {
     scripted(6, |cluster| async move {
         let (lease, replicas) = cluster.lease().await;
         let old = replicas[0].disk().image();
@@ -98,7 +98,7 @@ fn a_witness_that_came_back_on_an_old_image_is_heard_again_when_it_has_its_data(
 }
 
 #[test]
-fn a_spare_is_not_deleted_on_the_strength_of_a_holder_whose_replica_was_listed_short() {
+fn an_excess_replica_is_not_deleted_on_the_strength_of_a_holder_whose_replica_was_listed_short() {
     scripted(6, |cluster| async move {
         let (lease, replicas) = cluster.lease().await;
         let old = replicas[0].disk().image();

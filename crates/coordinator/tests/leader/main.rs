@@ -1,4 +1,4 @@
-//! What the leader does about each kind of trouble, as a script.
+//! What the leader does about each kind of fault, as scripted tests on a simulated cluster.
 
 mod ages;
 mod cluster;
@@ -44,7 +44,7 @@ fn a_paused_primary_is_sealed_without_being_waited_for() {
         primary.resume();
         cluster.append(20).await;
         runtime::sleep(5 * SECOND).await;
-        assert_eq!(cluster.status().await.failover_count, 1, "its accusations on waking were believed");
+        assert_eq!(cluster.status().await.failover_count, 1, "its failure reports on waking were believed");
         cluster.assert_nothing_is_lost().await;
     });
 }
@@ -79,7 +79,7 @@ fn a_new_leader_finishes_the_failover_that_the_old_one_began() {
 }
 
 #[test]
-fn appends_go_on_past_a_lease_with_no_witness_but_only_once_it_has_run_out() {
+fn appends_go_on_past_a_lease_with_no_live_replica_but_only_once_it_has_run_out() {
     scripted(6, |cluster| async move {
         let (lease, replicas) = cluster.lease().await;
         let cut = cluster.world.now();
@@ -92,7 +92,7 @@ fn appends_go_on_past_a_lease_with_no_witness_but_only_once_it_has_run_out() {
         assert!(cluster.lease().await.0.first >= lease.limit);
         assert!(cluster.status().await.alarms.iter().any(|alarm| alarm.contains("can't be sealed")));
 
-        // Two restarted witnesses can't speak for the third, however long it is silent.
+        // Two restarted replicas can't speak for the third, however long it is silent.
         replicas[..2].iter().for_each(|replica| cluster.restart(replica));
         runtime::sleep(30 * SECOND).await;
         assert_eq!(cluster.leases().await[0].stage, Stage::Skipped);
@@ -148,7 +148,7 @@ fn a_file_finds_the_one_primary_that_its_client_can_reach() {
 }
 
 #[test]
-fn a_file_finds_a_trio_without_the_server_that_accuses_everyone() {
+fn a_file_finds_three_servers_without_the_one_that_reports_everyone() {
     scripted(4, |cluster| async move {
         let (_, [deaf, ..]) = cluster.lease().await;
         cluster.servers.iter().for_each(|other| cluster.world.network().cut(other, &deaf));
@@ -218,7 +218,7 @@ fn a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone() {
             (Reason::Reported(Cause::Slow), Some(addr(&laggard)))
         );
 
-        // Every trio has a laggard now, so moving gains nothing.
+        // Any three servers include a slow one now, so moving gains nothing.
         let erratic = DiskLatency { sync: SECOND / 100..=2 * SECOND, ..DiskLatency::default() };
         cluster.servers[..4].iter().for_each(|server| server.disk().set_latency(erratic.clone()));
         let until = cluster.world.now() + 300 * SECOND;
@@ -232,7 +232,7 @@ fn a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone() {
 }
 
 #[test]
-fn the_census_counts_the_chunks_that_a_lease_in_two_racks_of_three_leaves_to_spread() {
+fn replication_stats_count_the_chunks_that_a_lease_in_two_racks_of_three_leaves_to_spread() {
     scripted(6, |cluster| async move {
         let rack = [&cluster.servers[0], &cluster.servers[3]];
         rack.iter().for_each(|server| server.crash());

@@ -46,7 +46,7 @@ fn losing_the_leader_along_with_the_primary_costs_little_more_than_an_election()
 }
 
 #[test]
-fn a_leader_that_only_one_server_can_reach_gives_way() {
+fn a_leader_that_only_one_server_can_reach_transfers_leadership() {
     scripted(6, |cluster| async move {
         cluster.world.network().partition(&[cluster.leader().await.0], &cluster.servers[1..]);
         for _ in 0..30 {
@@ -59,7 +59,7 @@ fn a_leader_that_only_one_server_can_reach_gives_way() {
 }
 
 #[test]
-fn a_leader_that_no_client_can_reach_gives_way() {
+fn a_client_that_cannot_reach_the_leader_carries_on_through_a_failover() {
     scripted(6, |cluster| async move {
         let ((leader, _), (_, [primary, ..])) = (cluster.leader().await, cluster.lease().await);
         cluster.world.network().partition(&[leader], std::slice::from_ref(&cluster.client_machine));
