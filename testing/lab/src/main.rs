@@ -83,7 +83,7 @@ struct RunArgs {
     /// Multiply every rate by this, and judge only safety
     #[arg(long)]
     scale: Option<f64>,
-    /// Leave the disks and tapes behind
+    /// Leave the disks and history files behind
     #[arg(long)]
     keep: bool,
     /// Make the servers' syncs do nothing, to show that `power_loss` notices

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use protocol::messages::admin::ClusterStatus;
 
-use crate::check::{Findings, Record, Surplus};
+use crate::check::{Findings, Overhead, Record};
 use crate::history::Time;
 use crate::scenario::{Expect, MB, MIB, Metric, Scenario};
 
@@ -85,7 +85,7 @@ impl Measures<'_> {
     pub fn value(&self, expect: &Expect) -> f64 {
         let window_s = expect.window_s(self.scenario);
         let per_second = |bytes: u64| bytes as f64 / MB / (window_s.end - window_s.start);
-        let (ledger, readings) = (&self.findings.ledger, &self.findings.readings);
+        let (appends, reads) = (&self.findings.appends, &self.findings.reads);
         let producers: Vec<_> =
             self.scenario.producers.iter().map(|group| expect.covers(&group.name)).collect();
         let producers = |group: u16| producers.get(usize::from(group)) == Some(&true);
@@ -99,24 +99,22 @@ impl Measures<'_> {
             Metric::BestStepMbS => self.best_step_mb_s(producers, &window_s),
             Metric::AckedMbS => {
                 let in_window =
-                    |record: &&Record| ledger.acked_at(record).is_some_and(|at| window_s.contains(&at));
-                let acked = ledger.records.iter().filter(|record| producers(record.group)).filter(in_window);
+                    |record: &&Record| appends.acked_at(record).is_some_and(|at| window_s.contains(&at));
+                let acked = appends.records.iter().filter(|record| producers(record.group)).filter(in_window);
                 per_second(acked.map(|record| u64::from(record.bytes)).sum())
             }
             Metric::TailLagP99Ms => {
-                let lags = readings
-                    .lags
-                    .iter()
-                    .filter(|lag| readers(lag.group) && window_s.contains(&lag.due.into()));
+                let lags =
+                    reads.lags.iter().filter(|lag| readers(lag.group) && window_s.contains(&lag.due.into()));
                 quantile(&mut lags.map(|lag| lag.lag_ms.into()).collect::<Vec<_>>(), 0.99)
             }
             Metric::ReadMbS => {
                 let counts =
                     |(group, ms): (u16, i64)| readers(group) && window_s.contains(&(ms as f64 / 1e3));
-                per_second(readings.bytes.iter().filter(|read| counts(*read.0)).map(|read| read.1).sum())
+                per_second(reads.bytes.iter().filter(|read| counts(*read.0)).map(|read| read.1).sum())
             }
-            Metric::DupPct => self.percent_of_payload(&readings.duplicates, producers, &window_s),
-            Metric::PadPct => self.percent_of_payload(&readings.pads, producers, &window_s),
+            Metric::DupPct => self.percent_of_payload(&reads.duplicates, producers, &window_s),
+            Metric::PadPct => self.percent_of_payload(&reads.pads, producers, &window_s),
             Metric::RepairMb if self.repairs.copies.is_empty() => f64::NAN,
             Metric::RepairS if self.repairs.lacking.is_empty() => f64::NAN,
             Metric::RepairMb => {
@@ -136,14 +134,14 @@ impl Measures<'_> {
     }
 
     fn latency_ms(&self, record: &Record) -> f64 {
-        self.findings.ledger.acked_at(record).map_or(f64::INFINITY, |at| (at - record.due) * 1e3)
+        self.findings.appends.acked_at(record).map_or(f64::INFINITY, |at| (at - record.due) * 1e3)
     }
 
     /// The group, intended send time and latency of every append that counts.
     pub fn appends(&self) -> impl Iterator<Item = (u16, Time, f64)> {
-        let ledger = &self.findings.ledger;
-        let sent = ledger.records.iter().filter(|record| !record.disturbed);
-        let shed = ledger.shed.iter().map(|&(group, due)| (group, due, f64::INFINITY));
+        let appends = &self.findings.appends;
+        let sent = appends.records.iter().filter(|record| !record.disturbed);
+        let shed = appends.shed.iter().map(|&(group, due)| (group, due, f64::INFINITY));
         sent.map(|record| (record.group, record.due, self.latency_ms(record))).chain(shed)
     }
 
@@ -155,11 +153,11 @@ impl Measures<'_> {
     }
 
     fn worst_file_p99_ms(&self, groups: impl Fn(u16) -> bool, window_s: &Range<f64>) -> f64 {
-        let ledger = &self.findings.ledger;
+        let appends = &self.findings.appends;
         let mut by_file = BTreeMap::<_, Vec<f64>>::new();
-        for record in &ledger.records {
+        for record in &appends.records {
             if !record.disturbed && groups(record.group) && window_s.contains(&record.due) {
-                let file = ledger.last_attempt(record).map(|attempt| attempt.file);
+                let file = appends.last_attempt(record).map(|attempt| attempt.file);
                 by_file.entry(file).or_default().push(self.latency_ms(record));
             }
         }
@@ -196,16 +194,16 @@ impl Measures<'_> {
 
     fn percent_of_payload(
         &self,
-        surplus: &[Surplus],
+        overhead: &[Overhead],
         groups: impl Fn(u16) -> bool,
         window_s: &Range<f64>,
     ) -> f64 {
-        let ledger = &self.findings.ledger;
+        let appends = &self.findings.appends;
         let counts = |record: &Record| groups(record.group) && window_s.contains(&record.due);
         let acked =
-            ledger.records.iter().filter(|record| counts(record) && ledger.acked_at(record).is_some());
-        let surplus = surplus.iter().filter(|surplus| counts(ledger.record_of(surplus.attempt)));
-        let surplus_bytes: u64 = surplus.map(|surplus| u64::from(surplus.bytes)).sum();
-        100.0 * surplus_bytes as f64 / acked.map(|record| u64::from(record.bytes)).sum::<u64>() as f64
+            appends.records.iter().filter(|record| counts(record) && appends.acked_at(record).is_some());
+        let overhead = overhead.iter().filter(|overhead| counts(appends.record_of(overhead.attempt)));
+        let overhead_bytes: u64 = overhead.map(|overhead| u64::from(overhead.bytes)).sum();
+        100.0 * overhead_bytes as f64 / acked.map(|record| u64::from(record.bytes)).sum::<u64>() as f64
     }
 }

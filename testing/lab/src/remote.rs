@@ -10,9 +10,9 @@ use protocol::Addr;
 use protocol::messages::admin::Status;
 use tokio::runtime::Runtime;
 
-use crate::check::{self, Breach, Evidence};
+use crate::check::{self, Breach, ReplicaScan};
 use crate::clients::{self, FileNames, Share, WorkerPool};
-use crate::history::{HistoryFile, Recorder, Tape};
+use crate::history::{HistoryBundle, HistoryFile, Recorder};
 use crate::observe::{Inspector, evidence};
 use crate::report::{Report, RunContext};
 use crate::retention::RetentionTask;
@@ -26,7 +26,7 @@ pub fn load(
     root: &str,
     share: Share,
     start_at: Option<SystemTime>,
-) -> Result<HistoryFile> {
+) -> Result<HistoryBundle> {
     if !scenario.faults.is_empty() {
         eprintln!(
             "`load` only plays the clients; the scenario's {} faults are for you to apply",
@@ -35,8 +35,9 @@ pub fn load(
     }
     let space = Workspace::create(&std::env::temp_dir(), false)?;
     let (tokio, client) = (Runtime::new()?, Inspector::new(cluster.clone()).client);
-    let (sets, own_tape) = (FileNames::of_every_set(scenario, root), space.dirs.scratch.join("lab.tape"));
-    let recorder = Recorder::create(&own_tape)?;
+    let (sets, own_history) =
+        (FileNames::of_every_set(scenario, root), space.dirs.scratch.join("lab.history"));
+    let recorder = Recorder::create(&own_history)?;
     tokio.block_on(clients::preload(scenario, &sets, share, &client, &recorder))?;
     let worker_pool = WorkerPool::new(scenario, share, root, &space.dirs.scratch)?;
     worker_pool.start_workers(cluster)?;
@@ -53,16 +54,17 @@ pub fn load(
     };
     tokio.block_on(retention.run(&sets, scenario.end_s()));
     clock.block_until(scenario.end_s());
-    let (mut tapes, exits) = worker_pool.finish(clock, scenario.end_s())?;
-    tapes.push(Tape::read(&own_tape, clock.origin)?);
-    Ok(HistoryFile { source: scenario.source.clone(), root: root.to_owned(), share, tapes, exits })
+    let (mut history_files, exits) = worker_pool.finish(clock, scenario.end_s())?;
+    history_files.push(HistoryFile::read(&own_history, clock.origin)?);
+    Ok(HistoryBundle { source: scenario.source.clone(), root: root.to_owned(), share, history_files, exits })
 }
 
 /// `skew` is the most by which the machines may have disagreed about when the load started.
 pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> Result<Report> {
-    let histories = paths.iter().map(|path| HistoryFile::read(path.as_ref())).collect::<Result<Vec<_>>>()?;
+    let histories =
+        paths.iter().map(|path| HistoryBundle::read(path.as_ref())).collect::<Result<Vec<_>>>()?;
     let first = histories.first().context("give at least one history")?;
-    let same_run = |other: &HistoryFile| (&other.source, &other.root) == (&first.source, &first.root);
+    let same_run = |other: &HistoryBundle| (&other.source, &other.root) == (&first.source, &first.root);
     ensure!(histories.iter().all(same_run), "these histories aren't of the same scenario and root");
     let (shares, count) =
         (histories.iter().map(|history| history.share).collect::<BTreeSet<_>>(), histories.len());
@@ -82,19 +84,19 @@ pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> 
     let sets = FileNames::of_every_set(&scenario, &first.root);
     let chunk_size = tokio.block_on(inspector.client.call(&Status))?.chunk_size;
     let (replicas, racks) = tokio.block_on(evidence::from_servers(&inspector, &sets, &payloads))?;
-    let evidence = Evidence { chunk_size, racks: racks.min(2), replicas, lacking_in_time: BTreeSet::new() };
+    let scan = ReplicaScan { chunk_size, racks: racks.min(2), replicas, lacking_in_time: BTreeSet::new() };
     let origin =
         runtime::Instant::BOOT + began.since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
-    let mut tapes =
+    let mut history_files =
         tokio.block_on(evidence::read_back(&inspector, &sets, &payloads, &space.dirs.scratch, origin))?;
-    tapes.extend(histories.iter().flat_map(|history| history.tapes.clone()));
+    history_files.extend(histories.iter().flat_map(|history| history.history_files.clone()));
 
-    let mut findings = check::check(&tapes, &evidence, if count == 1 { 0.0 } else { skew.as_secs_f64() });
+    let mut findings = check::check(&history_files, &scan, if count == 1 { 0.0 } else { skew.as_secs_f64() });
     histories
         .iter()
         .flat_map(|history| &history.exits)
         .for_each(|exit| findings.violations.add(Breach::Exit, exit));
-    let replicas = evidence.replicas.values().map(Vec::len).sum();
+    let replicas = scan.replicas.values().map(Vec::len).sum();
     let context = RunContext { replicas, checked_in: began.elapsed(), ..RunContext::default() };
-    Ok(Report::new(&scenario, &tapes, &findings, context))
+    Ok(Report::new(&scenario, &history_files, &findings, context))
 }

@@ -10,10 +10,10 @@ use load::Payloads;
 use protocol::{ChunkIndex, ChunkSize, FileId};
 use tokio::runtime::Runtime;
 
-use crate::check::{self, Breach, Evidence, Violations};
+use crate::check::{self, Breach, ReplicaScan, Violations};
 use crate::clients::{self, Clock, FileNames, Share, WorkerPool};
 use crate::faults::{FaultInjector, FaultScheduler, FaultSpan};
-use crate::history::{Recorder, Tape, Time};
+use crate::history::{HistoryFile, Recorder, Time};
 use crate::metrics::{LeaseEnds, Repairs, Samples};
 use crate::observe::{Inspector, RepairTraffic, ReplicationCheck, ResourceMonitor, evidence};
 use crate::report::{Report, RunContext};
@@ -112,8 +112,8 @@ struct NodeSamples {
 impl Run<'_> {
     fn execute(&self) -> Result<Report> {
         let (scenario, ReplicationCheck { rig, inspector, sets, .. }) = (self.scenario, &self.replication);
-        let own_tape = self.space.scratch.join("lab.tape");
-        let recorder = Recorder::create(&own_tape)?;
+        let own_history = self.space.scratch.join("lab.history");
+        let recorder = Recorder::create(&own_history)?;
         std::thread::scope(|scope| {
             let _over = SetOnDrop(&self.over);
             scope.spawn(|| self.stop_if_disk_fills());
@@ -139,7 +139,7 @@ impl Run<'_> {
             rig.worker_pool.start_workers(rig.addrs(rig.coordinators.clone()))?;
             let clock = rig.worker_pool.start_clock(Duration::ZERO);
             let observed = self.run_load_and_faults(clock, &recorder)?;
-            self.judge(clock, observed, synthetic.exits(), Tape::read(&own_tape, clock.origin)?)
+            self.judge(clock, observed, synthetic.exits(), HistoryFile::read(&own_history, clock.origin)?)
         })
     }
 
@@ -258,17 +258,17 @@ impl Run<'_> {
         clock: Clock,
         observed: Observations,
         exits: Vec<String>,
-        own_tape: Tape,
+        own_history: HistoryFile,
     ) -> Result<Report> {
         let (scenario, &ReplicationCheck { rig, injector, inspector, sets }) =
             (self.scenario, &self.replication);
-        let (mut tapes, mut failures) = rig.worker_pool.finish(clock, scenario.end_s())?;
+        let (mut history_files, mut failures) = rig.worker_pool.finish(clock, scenario.end_s())?;
         let began = runtime::now();
         let read_back =
             evidence::read_back(inspector, sets, &self.payloads, &self.space.scratch, clock.origin);
-        tapes.extend(self.tokio.block_on(read_back)?.into_iter().chain([own_tape]));
+        history_files.extend(self.tokio.block_on(read_back)?.into_iter().chain([own_history]));
         failures.extend(exits.into_iter().chain(rig.exits()).chain(panics_in(&rig.logs())));
-        let evidence = Evidence {
+        let scan = ReplicaScan {
             chunk_size: ChunkSize::try_from((scenario.cluster.chunk_mib * MIB) as u32)
                 .map_err(anyhow::Error::msg)?,
             racks: injector.racks_required(),
@@ -284,7 +284,7 @@ impl Run<'_> {
         let mut violations = Violations::default();
         failures.iter().for_each(|failure| violations.add(Breach::Exit, failure));
         observed.skipped.iter().for_each(|why| violations.add(Breach::FaultSkipped, why));
-        let mut findings = check::check(&tapes, &evidence, 0.0);
+        let mut findings = check::check(&history_files, &scan, 0.0);
         findings.violations.merge(violations);
         let context = RunContext {
             faults: observed.faults,
@@ -292,10 +292,10 @@ impl Run<'_> {
             samples: observed.samples,
             effects: disk_effects(rig),
             usage: Some([&rig.servers, &rig.coordinators].map(|nodes| observed.resources.usage(nodes))),
-            replicas: evidence.replicas.values().map(Vec::len).sum(),
+            replicas: scan.replicas.values().map(Vec::len).sum(),
             checked_in: began.elapsed(),
         };
-        Ok(Report::new(scenario, &tapes, &findings, context))
+        Ok(Report::new(scenario, &history_files, &findings, context))
     }
 }
 

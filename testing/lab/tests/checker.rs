@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use load::Label;
 use protocol::{ChunkIndex, ChunkSize, FileId, LeaseId, Offset, Version, WriterId};
-use tallyfs_lab::check::{self, Breach, Evidence, Presence, Replica, StoredFrame};
-use tallyfs_lab::history::{Event, Found, Manner, Seen, Tape};
+use tallyfs_lab::check::{self, Breach, Replica, ReplicaScan, ServerState, StoredFrame};
+use tallyfs_lab::history::{Event, Found, HistoryFile, ReadMode, Seen};
 
 const FILE: FileId = FileId(7);
 const WRITER: WriterId = WriterId(1);
@@ -28,7 +28,7 @@ fn replica(server: usize, lease: u32, frames: &[(u32, u64)]) -> Replica {
         handle: LeaseId { file: FILE, version: Version(lease) }.handle(ChunkIndex(0)),
         current: true,
         tampered: false,
-        presence: Presence::Here,
+        state: ServerState::Here,
         frames: frames.iter().map(frame).collect(),
     }
 }
@@ -70,38 +70,38 @@ impl Story {
         self.appends.extend(outcome.map(|outcome| (at + 0.5, outcome)));
     }
 
-    fn read(mut self, at: f64, manner: Manner, records: &[Seen]) -> Self {
-        self.reads.push((at, Event::Opened { pass: 0, group: 0, file: FILE, manner, took_us: 0 }));
-        self.reads.extend(records.iter().map(|&seen| (at, Event::Got { pass: 0, seen, duplicate: false })));
-        self.reads.extend((manner == Manner::Batch).then_some((at, Event::Ended { pass: 0 })));
+    fn read(mut self, at: f64, mode: ReadMode, records: &[Seen]) -> Self {
+        self.reads.push((at, Event::Opened { read: 0, group: 0, file: FILE, mode, took_us: 0 }));
+        self.reads.extend(records.iter().map(|&seen| (at, Event::Got { read: 0, seen, duplicate: false })));
+        self.reads.extend((mode == ReadMode::Batch).then_some((at, Event::Ended { read: 0 })));
         self
     }
 
     fn breaches(self) -> Vec<Breach> {
-        let opened = Event::Opened { pass: 0, group: 0, file: FILE, manner: Manner::ReadBack, took_us: 0 };
-        let frames = self.read_back.iter().map(|&(seen, duplicate)| Event::Got { pass: 0, seen, duplicate });
-        let read_back = [opened].into_iter().chain(frames).chain([Event::Ended { pass: 0 }]);
-        let mut tapes = [self.appends, self.reads, read_back.map(|event| (99.0, event)).collect()]
-            .map(|events| Tape::of(&events));
-        tapes[0].killed = self.killed;
-        let evidence = Evidence {
+        let opened = Event::Opened { read: 0, group: 0, file: FILE, mode: ReadMode::ReadBack, took_us: 0 };
+        let frames = self.read_back.iter().map(|&(seen, duplicate)| Event::Got { read: 0, seen, duplicate });
+        let read_back = [opened].into_iter().chain(frames).chain([Event::Ended { read: 0 }]);
+        let mut history_files = [self.appends, self.reads, read_back.map(|event| (99.0, event)).collect()]
+            .map(|events| HistoryFile::of(&events));
+        history_files[0].killed = self.killed;
+        let scan = ReplicaScan {
             chunk_size: ChunkSize::DEFAULT,
             racks: 2,
             replicas: BTreeMap::from([((FILE, ChunkIndex(0)), self.replicas)]),
             lacking_in_time: BTreeSet::new(),
         };
-        check::check(&tapes, &evidence, self.skew_s).violations.kinds()
+        check::check(&history_files, &scan, self.skew_s).violations.kinds()
     }
 }
 
 fn reading(records: &[Seen]) -> Vec<Breach> {
-    Story::new(&IN_ORDER).read(9.0, Manner::TailFromStart, records).breaches()
+    Story::new(&IN_ORDER).read(9.0, ReadMode::TailFromStart, records).breaches()
 }
 
 #[test]
 fn a_clean_history_passes() {
     let all = IN_ORDER.map(|(sequence, offset)| seen(sequence, offset));
-    assert_eq!(Story::new(&IN_ORDER).read(9.0, Manner::Batch, &all).breaches(), []);
+    assert_eq!(Story::new(&IN_ORDER).read(9.0, ReadMode::Batch, &all).breaches(), []);
 }
 
 #[test]
@@ -155,9 +155,9 @@ fn a_resent_record_may_be_read_from_its_first_copy_but_not_from_both() {
         story.read_back = vec![(seen(0, 0), false), (seen(0, 1000), true), (seen(1, 2000), false)];
         story
     };
-    assert_eq!(resent().read(9.0, Manner::Batch, &[seen(0, 0), seen(1, 2000)]).breaches(), []);
+    assert_eq!(resent().read(9.0, ReadMode::Batch, &[seen(0, 0), seen(1, 2000)]).breaches(), []);
     let both = [seen(0, 0), seen(0, 1000), seen(1, 2000)];
-    assert_eq!(resent().read(9.0, Manner::Batch, &both).breaches(), [Breach::Repeated]);
+    assert_eq!(resent().read(9.0, ReadMode::Batch, &both).breaches(), [Breach::Repeated]);
 }
 
 #[test]
@@ -185,7 +185,7 @@ fn catches_a_stale_read() {
 fn catches_a_false_end_of_file_but_not_one_that_raced_an_append() {
     let ending_at = |at, skew_s| {
         Story { skew_s, ..Story::new(&IN_ORDER) }
-            .read(at, Manner::Batch, &[seen(0, 0), seen(1, 1000)])
+            .read(at, ReadMode::Batch, &[seen(0, 0), seen(1, 1000)])
             .breaches()
     };
     assert_eq!(ending_at(2.6, 0.0), [Breach::FalseEnd]);
@@ -195,13 +195,13 @@ fn catches_a_false_end_of_file_but_not_one_that_raced_an_append() {
 
 #[test]
 fn catches_a_reader_passing_an_offset_that_is_acknowledged_later() {
-    let story = Story::new(&IN_ORDER).read(0.9, Manner::TailFromStart, &[seen(0, 0), seen(2, 2000)]);
+    let story = Story::new(&IN_ORDER).read(0.9, ReadMode::TailFromStart, &[seen(0, 0), seen(2, 2000)]);
     assert_eq!(story.breaches(), [Breach::Passed]);
 }
 
 #[test]
 fn a_tail_from_the_end_is_owed_only_what_was_sent_after_it_began() {
-    let from = |at| Story::new(&IN_ORDER).read(at, Manner::TailFromEnd, &[seen(2, 2000)]).breaches();
+    let from = |at| Story::new(&IN_ORDER).read(at, ReadMode::TailFromEnd, &[seen(2, 2000)]).breaches();
     assert_eq!(from(1.2), []);
     assert_eq!(from(0.9), [Breach::Passed]);
 }
@@ -226,13 +226,13 @@ fn catches_one_chunk_acknowledged_under_two_leases() {
 
 #[test]
 fn a_server_that_is_gone_has_no_replicas_and_one_without_power_is_taken_on_trust() {
-    for (presence, frames, breaches) in [
-        (Presence::Gone, &IN_ORDER[..], &[Breach::TooFewReplicas][..]),
-        (Presence::Here, &IN_ORDER[..1], &[Breach::TooFewReplicas]),
-        (Presence::PoweredOff, &IN_ORDER[..1], &[]),
+    for (state, frames, breaches) in [
+        (ServerState::Gone, &IN_ORDER[..], &[Breach::TooFewReplicas][..]),
+        (ServerState::Here, &IN_ORDER[..1], &[Breach::TooFewReplicas]),
+        (ServerState::PoweredOff, &IN_ORDER[..1], &[]),
     ] {
         let mut story = Story::new(&IN_ORDER);
-        story.replicas[0] = Replica { presence, tampered: true, ..replica(0, 1, frames) };
+        story.replicas[0] = Replica { state, tampered: true, ..replica(0, 1, frames) };
         assert_eq!(story.breaches(), breaches);
     }
 }

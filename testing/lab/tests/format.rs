@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use load::Label;
 use protocol::{ChunkSize, FileId, Offset, WriterId};
-use tallyfs_lab::check::{self, Evidence};
+use tallyfs_lab::check::{self, ReplicaScan};
 use tallyfs_lab::clients::{Assignment, FileNames, Share};
-use tallyfs_lab::history::{Event, Tape};
+use tallyfs_lab::history::{Event, HistoryFile};
 use tallyfs_lab::metrics::{Measures, Repairs, Samples};
 use tallyfs_lab::random_scenario;
 use tallyfs_lab::scenario::{Metric, Place, Scenario};
@@ -159,15 +159,15 @@ fn measure(
         let acked = Event::Acked { label, offset: Offset(u64::from(sequence) << 21) };
         events.extend(latency_ms(due).map(|ms| (due + ms / 1e3, acked)));
     }
-    let mut tape = Tape::of(&events);
-    tape.disturbed_at = disturbed_at;
-    let evidence = Evidence {
+    let mut history_file = HistoryFile::of(&events);
+    history_file.disturbed_at = disturbed_at;
+    let scan = ReplicaScan {
         chunk_size: ChunkSize::DEFAULT,
         racks: 2,
         replicas: BTreeMap::new(),
         lacking_in_time: BTreeSet::new(),
     };
-    let findings = check::check(&[tape], &evidence, 0.0);
+    let findings = check::check(&[history_file], &scan, 0.0);
     Measures { scenario: &scenario, findings: &findings, repairs, samples: &Samples::default() }
         .value(&scenario.expects[0])
         .round()

@@ -1,10 +1,10 @@
 //! What the acknowledgements show by themselves.
 
-use super::{Breach, Ledger, Violations};
+use super::{AppendTable, Breach, Violations};
 
-pub fn check(ledger: &Ledger, skew_s: f64, violations: &mut Violations) {
-    for file in ledger.files() {
-        for [ack, next] in ledger.acks_of(file).array_windows() {
+pub fn check(appends: &AppendTable, skew_s: f64, violations: &mut Violations) {
+    for file in appends.files() {
+        for [ack, next] in appends.acks_of(file).array_windows() {
             if ack.end > next.offset {
                 violations.add(Breach::Overlap, format_args!("in file {file}, {ack} runs into {next}"));
             }
@@ -19,9 +19,10 @@ pub fn check(ledger: &Ledger, skew_s: f64, violations: &mut Violations) {
             }
         }
     }
-    for record in ledger.records.iter().filter(|record| record.survived && ledger.acked_at(record).is_none())
+    for record in
+        appends.records.iter().filter(|record| record.survived && appends.acked_at(record).is_none())
     {
-        let fate = match ledger.last_attempt(record) {
+        let fate = match appends.last_attempt(record) {
             Some(attempt) => format!("last sent to file {} at {:.3} s", attempt.file, attempt.sent),
             None => "and its file never opened".to_owned(),
         };

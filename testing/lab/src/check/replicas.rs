@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use load::Label;
 use protocol::{ChunkIndex, ChunkSize, FileId, Handle};
 
-use super::ledger::Ack;
-use super::{Breach, Ledger, Violations};
+use super::append_table::Ack;
+use super::{AppendTable, Breach, Violations};
 
 /// The replicas, as found after the run.
-pub struct Evidence {
+pub struct ReplicaScan {
     pub chunk_size: ChunkSize,
     /// Over how many racks each chunk must be spread.
     pub racks: usize,
@@ -26,14 +26,14 @@ pub struct Replica {
     pub current: bool,
     /// A fault changed its bytes, so they may be missing, but never those of another record.
     pub tampered: bool,
-    pub presence: Presence,
+    pub state: ServerState,
     /// The records whose every byte is right, in order.
     pub frames: Vec<StoredFrame>,
 }
 
 /// Where a replica's server stands at the final check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Presence {
+pub enum ServerState {
     /// It is serving, or is rightly still being waited for. Its files are judged as they are.
     Here,
     /// It is being waited for, without power. Its newest records are in a log that only a start would replay, so a
@@ -56,20 +56,21 @@ impl Replica {
     }
 }
 
-pub fn check(evidence: &Evidence, ledger: &Ledger, violations: &mut Violations) {
-    let size = evidence.chunk_size;
-    for file in ledger.files().filter(|file| !ledger.retired.contains(file)) {
-        for acks in ledger.acks_of(file).chunk_by(|a, b| size.index_of(a.offset) == size.index_of(b.offset)) {
+pub fn check(scan: &ReplicaScan, appends: &AppendTable, violations: &mut Violations) {
+    let size = scan.chunk_size;
+    for file in appends.files().filter(|file| !appends.retired.contains(file)) {
+        for acks in appends.acks_of(file).chunk_by(|a, b| size.index_of(a.offset) == size.index_of(b.offset))
+        {
             let index = size.index_of(acks[0].offset);
-            let replicas = evidence.replicas.get(&(file, index)).map_or(&[][..], Vec::as_slice);
+            let replicas = scan.replicas.get(&(file, index)).map_or(&[][..], Vec::as_slice);
             let chunk = Chunk { name: format!("chunk {index} of file {file}"), size, acks, replicas };
             let whole = chunk.whole_replicas(violations);
             let servers = whole.iter().map(|replica| &replica.server).collect::<BTreeSet<_>>();
             let racks = whole.iter().map(|replica| &replica.rack).collect::<BTreeSet<_>>();
-            if servers.len() < 3 || racks.len() < evidence.racks {
+            if servers.len() < 3 || racks.len() < scan.racks {
                 let what = format_args!("{} is whole only on {servers:?}, in {racks:?}", chunk.name);
                 violations.add(Breach::TooFewReplicas, what);
-            } else if evidence.lacking_in_time.contains(&(file, index)) {
+            } else if scan.lacking_in_time.contains(&(file, index)) {
                 violations.add(Breach::TooFewReplicas, format_args!("{} was repaired too late", chunk.name));
             }
             chunk.check_one_primary(violations);
@@ -97,7 +98,7 @@ impl Chunk<'_> {
                 Some(ack)
                     if replica.tampered && replica.label_at(self.size.position_of(ack.offset)).is_none() =>
                 {
-                    whole.extend((replica.presence == Presence::PoweredOff).then_some(replica));
+                    whole.extend((replica.state == ServerState::PoweredOff).then_some(replica));
                 }
                 Some(ack) => {
                     let what = format_args!("the replica of {} on {} lacks {ack}", self.name, replica.server);
@@ -105,7 +106,7 @@ impl Chunk<'_> {
                 }
             }
         }
-        whole.retain(|replica| replica.presence != Presence::Gone);
+        whole.retain(|replica| replica.state != ServerState::Gone);
         whole
     }
 

@@ -1,4 +1,4 @@
-//! Producers: the shared load generator, steered by a scenario and written to a tape.
+//! Producers: the shared load generator, steered by a scenario and written to a history file.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};

@@ -15,7 +15,7 @@ use super::attackers::HOSTILE_PAYLOAD;
 use super::shared_state::LatestAck;
 use super::worker::WorkerContext;
 use super::{FileNames, RngStream};
-use crate::history::{Event, Found, Manner, PRELOAD, PassId, Recorder, Seen, Time};
+use crate::history::{Event, Found, PRELOAD, ReadId, ReadMode, Recorder, Seen, Time};
 use crate::scenario::{MB, ReaderGroup, ReaderKind};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -23,42 +23,42 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const LINGER_S: f64 = 2.0;
 const MAX_SPOT_READS: usize = 256;
 
-/// One reader's journey through one file, as it goes onto a tape.
-struct Pass<'a> {
-    id: PassId,
+/// One reader's pass through one file, which it records in a history file.
+struct RecordedRead<'a> {
+    id: ReadId,
     chunk_size: ChunkSize,
     reader: Reader,
     recorder: &'a Recorder,
     payloads: &'a Payloads,
 }
 
-impl<'a> Pass<'a> {
+impl<'a> RecordedRead<'a> {
     async fn open(
         client: &Client,
         path: &str,
-        (group, manner): (u16, Manner),
+        (group, mode): (u16, ReadMode),
         (recorder, payloads): (&'a Recorder, &'a Payloads),
     ) -> Result<Self, Error> {
         let asked = runtime::now();
         let options = ReadOptions {
-            from: if manner == Manner::TailFromEnd { Start::End } else { Start::Beginning },
-            follow: matches!(manner, Manner::TailFromStart | Manner::TailFromEnd),
-            frames: manner == Manner::ReadBack,
+            from: if mode == ReadMode::TailFromEnd { Start::End } else { Start::Beginning },
+            follow: matches!(mode, ReadMode::TailFromStart | ReadMode::TailFromEnd),
+            frames: mode == ReadMode::ReadBack,
             ..ReadOptions::default()
         };
         // A tail races the writers to create a new generation, rather than poll for it.
         let chunk_size = client.open(path, options.follow).await?.chunk_size;
         let reader = client.reader(path, options).await?;
-        let (id, took_us) = (recorder.new_pass(), asked.elapsed().as_micros() as u64);
-        recorder.record(&Event::Opened { pass: id, group, file: reader.cursor().file(), manner, took_us });
+        let (id, took_us) = (recorder.next_read_id(), asked.elapsed().as_micros() as u64);
+        recorder.record(&Event::Opened { read: id, group, file: reader.cursor().file(), mode, took_us });
         Ok(Self { id, chunk_size, reader, recorder, payloads })
     }
 
     /// Reads and records one frame, and gives its payload's size. `None` is the end. Safe to cancel.
     async fn next(&mut self) -> Result<Option<usize>, Error> {
-        let pass = self.id;
+        let read = self.id;
         let Some(record) = self.reader.next().await? else {
-            self.recorder.record(&Event::Ended { pass });
+            self.recorder.record(&Event::Ended { read });
             return Ok(None);
         };
         if record.data == HOSTILE_PAYLOAD {
@@ -66,10 +66,10 @@ impl<'a> Pass<'a> {
         }
         self.recorder.record(&if record.kind == RecordKind::Pad {
             let size = self.chunk_size;
-            Event::Padded { pass, gap_bytes: size.bytes() - size.position_of(record.offset) }
+            Event::Padded { read, gap_bytes: size.bytes() - size.position_of(record.offset) }
         } else {
             Event::Got {
-                pass,
+                read,
                 seen: see(&record, self.payloads),
                 duplicate: record.kind == RecordKind::Duplicate,
             }
@@ -83,16 +83,17 @@ fn see(record: &Record, payloads: &Payloads) -> Seen {
     Seen { offset: record.offset, writer: record.writer, label, bytes }
 }
 
-/// Reads every frame of a file onto a tape, waiting out trouble for as long as any reader would.
+/// Reads every frame of a file into a history file, waiting out trouble for as long as any reader would.
 pub async fn read_back(
     client: &Client,
     path: &str,
     recorder: &Recorder,
     payloads: &Payloads,
 ) -> Result<FileId, Error> {
-    let mut pass = Pass::open(client, path, (PRELOAD, Manner::ReadBack), (recorder, payloads)).await?;
-    while pass.next().await?.is_some() {}
-    Ok(pass.reader.cursor().file())
+    let mut read =
+        RecordedRead::open(client, path, (PRELOAD, ReadMode::ReadBack), (recorder, payloads)).await?;
+    while read.next().await?.is_some() {}
+    Ok(read.reader.cursor().file())
 }
 
 pub(super) async fn read(context: Arc<WorkerContext>, group: usize, reader: usize) {
@@ -123,9 +124,9 @@ impl ScenarioReader {
         &self.context.names[self.set]
     }
 
-    async fn open(&self, path: &str, manner: Manner) -> Result<Pass<'_>, Error> {
+    async fn open(&self, path: &str, mode: ReadMode) -> Result<RecordedRead<'_>, Error> {
         let tools = (&self.context.recorder, &self.context.payloads);
-        Pass::open(&self.client, path, (self.group as u16, manner), tools).await
+        RecordedRead::open(&self.client, path, (self.group as u16, mode), tools).await
     }
 
     async fn note(&self, error: &Error) {
@@ -147,9 +148,9 @@ impl ScenarioReader {
     }
 
     /// Reads on after failures, until the file ends or is gone.
-    async fn drain(&self, pass: &mut Pass<'_>) {
+    async fn drain(&self, read: &mut RecordedRead<'_>) {
         loop {
-            match pass.next().await {
+            match read.next().await {
                 Ok(Some(bytes)) => self.throttle(bytes).await,
                 Ok(None) | Err(Error::Removed) => return,
                 Err(error) => self.note(&error).await,
@@ -161,18 +162,18 @@ impl ScenarioReader {
     async fn batch(&self, ranks: &[usize]) {
         loop {
             for &rank in ranks {
-                let mut pass = loop {
+                let mut read = loop {
                     match self
-                        .open(&self.names().path_at(rank, self.context.clock.now()), Manner::Batch)
+                        .open(&self.names().path_at(rank, self.context.clock.now()), ReadMode::Batch)
                         .await
                     {
-                        Ok(pass) => break Some(pass),
+                        Ok(read) => break Some(read),
                         Err(Error::NotFound(_)) => break None,
                         Err(error) => self.note(&error).await,
                     }
                 };
-                if let Some(pass) = &mut pass {
-                    self.drain(pass).await;
+                if let Some(read) = &mut read {
+                    self.drain(read).await;
                 }
             }
             if !self.given.loops {
@@ -195,8 +196,8 @@ impl ScenarioReader {
             let mut changes = std::iter::successors(names.next_change(from_s), |&at| names.next_change(at));
             let until_s = changes.find(|&at| names.path_at(rank, at) != path);
             let rotates = until_s.is_some_and(|at| names.generation_at(at) != names.generation_at(from_s));
-            let manner = if is_new { Manner::TailFromStart } else { Manner::TailFromEnd };
-            follows.spawn(self.clone().follow(path, manner, until_s, rotates));
+            let mode = if is_new { ReadMode::TailFromStart } else { ReadMode::TailFromEnd };
+            follows.spawn(self.clone().follow(path, mode, until_s, rotates));
             let Some(until_s) = until_s else { break };
             clock.sleep_until(until_s).await;
             (from_s, is_new) = (until_s, rotates);
@@ -204,27 +205,27 @@ impl ScenarioReader {
         follows.join_all().await;
     }
 
-    async fn follow(self: Arc<Self>, path: Arc<str>, manner: Manner, until_s: Option<Time>, rotates: bool) {
+    async fn follow(self: Arc<Self>, path: Arc<str>, mode: ReadMode, until_s: Option<Time>, rotates: bool) {
         let (clock, end_s) = (self.context.clock, self.context.scenario.end_s());
         let mut leave =
             pin!(clock.sleep_until(until_s.map_or(end_s, |until_s| end_s.min(until_s + LINGER_S))));
-        let mut pass = loop {
+        let mut read = loop {
             tokio::select! {
                 biased;
                 () = &mut leave => return,
-                opened = self.open(&path, manner) => match opened {
-                    Ok(pass) => break pass,
+                opened = self.open(&path, mode) => match opened {
+                    Ok(read) => break read,
                     Err(error) => self.note(&error).await,
                 },
             }
         };
         tokio::select! {
             () = leave => {}
-            () = self.drain(&mut pass) => return,
+            () = self.drain(&mut read) => return,
         }
         // A slow tail finishes a generation that has closed.
         while rotates && clock.now() < end_s {
-            match runtime::timeout(Duration::from_secs(1), pass.next()).await {
+            match runtime::timeout(Duration::from_secs(1), read.next()).await {
                 Ok(Ok(Some(bytes))) => {
                     _ = runtime::timeout_at(clock.instant(end_s), self.throttle(bytes)).await
                 }
@@ -232,7 +233,7 @@ impl ScenarioReader {
                 _ => break,
             }
         }
-        self.context.recorder.record(&Event::Left { pass: pass.id });
+        self.context.recorder.record(&Event::Left { read: read.id });
     }
 
     /// Each turn reads the latest acknowledgement of some file that has had one since the last turn.

@@ -31,7 +31,7 @@ pub(super) struct WorkerOptions {
     pub cluster: Vec<Addr>,
     pub root: String,
     pub shared: PathBuf,
-    pub tape: PathBuf,
+    pub history_file: PathBuf,
 }
 
 /// What a worker's clients have in common. None of it is the product's.
@@ -63,7 +63,7 @@ pub fn work(options: &Path) -> Result<()> {
     let options: WorkerOptions = serde_json::from_slice(&std::fs::read(options)?)?;
     let scenario = Scenario::from_source(&options.source)?;
     let (shared, recorder) =
-        (SharedState::open(&options.shared, &scenario)?, Recorder::create(&options.tape)?);
+        (SharedState::open(&options.shared, &scenario)?, Recorder::create(&options.history_file)?);
     let (payloads, names) = (Payloads::new(scenario.seed), FileNames::of_every_set(&scenario, &options.root));
     let rates = producers::rates(&scenario);
     let tokio = tokio::runtime::Builder::new_multi_thread()
@@ -127,6 +127,6 @@ async fn sample_load(context: Arc<WorkerContext>) {
             / context.options.part.threads as f64;
         context
             .recorder
-            .record(&Event::Pulse { busy_pct: (busy * 100.0) as u8, late_us: late.as_micros() as u64 });
+            .record(&Event::LoadSample { busy_pct: (busy * 100.0) as u8, late_us: late.as_micros() as u64 });
     }
 }

@@ -14,7 +14,7 @@ use protocol::Addr;
 use super::shared_state::SharedState;
 use super::worker::WorkerOptions;
 use super::{Assignment, Clock, Share};
-use crate::history::{Tape, Time};
+use crate::history::{HistoryFile, Time};
 use crate::rig::exit_reason;
 use crate::scenario::{Scenario, Source};
 
@@ -107,9 +107,9 @@ impl WorkerPool {
             cluster: self.cluster.get().expect("the crew has assembled").clone(),
             root: self.root.clone(),
             shared: self.dir.join("board"),
-            tape: self.tape(index, worker.was_killed.len()),
+            history_file: self.history_file(index, worker.was_killed.len()),
         };
-        let path = options.tape.with_extension("orders");
+        let path = options.history_file.with_extension("orders");
         std::fs::write(&path, serde_json::to_vec(&options)?)?;
         let log = File::options().create(true).append(true).open(self.log(index))?;
         let mut command = Command::new("/proc/self/exe");
@@ -139,9 +139,9 @@ impl WorkerPool {
         }
     }
 
-    /// Waits for the workers to end. Gives their tapes, and a line for each that failed.
-    pub fn finish(&self, clock: Clock, end_s: Time) -> Result<(Vec<Tape>, Vec<String>)> {
-        let (mut tapes, mut exits) = (Vec::new(), Vec::new());
+    /// Waits for the workers to end. Gives their history files, and a line for each that failed.
+    pub fn finish(&self, clock: Clock, end_s: Time) -> Result<(Vec<HistoryFile>, Vec<String>)> {
+        let (mut history_files, mut exits) = (Vec::new(), Vec::new());
         for (index, worker) in self.workers.iter().enumerate() {
             let mut worker = worker.lock();
             if let Some(mut child) = worker.child.take() {
@@ -158,24 +158,24 @@ impl WorkerPool {
                     ));
                 }
             }
-            // A life can be too short to leave a tape.
+            // A life can be too short to leave a history file.
             for (restarts, &killed) in worker
                 .was_killed
                 .iter()
                 .enumerate()
-                .filter(|(restarts, _)| self.tape(index, *restarts).exists())
+                .filter(|(restarts, _)| self.history_file(index, *restarts).exists())
             {
-                let mut tape = Tape::read(&self.tape(index, restarts), clock.origin)?;
-                (tape.killed, tape.disturbed_at) = (killed, worker.disturbed_at);
-                std::fs::remove_file(self.tape(index, restarts))?;
-                tapes.push(tape);
+                let mut history_file = HistoryFile::read(&self.history_file(index, restarts), clock.origin)?;
+                (history_file.killed, history_file.disturbed_at) = (killed, worker.disturbed_at);
+                std::fs::remove_file(self.history_file(index, restarts))?;
+                history_files.push(history_file);
             }
         }
-        Ok((tapes, exits))
+        Ok((history_files, exits))
     }
 
-    fn tape(&self, worker: usize, restarts: usize) -> PathBuf {
-        self.dir.join(format!("{}-{restarts}.tape", Self::name(worker)))
+    fn history_file(&self, worker: usize, restarts: usize) -> PathBuf {
+        self.dir.join(format!("{}-{restarts}.history", Self::name(worker)))
     }
 
     pub fn log(&self, worker: usize) -> PathBuf {

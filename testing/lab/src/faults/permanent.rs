@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::injector::{FaultInjector, stops_serving};
-use crate::check::Presence;
+use crate::check::ServerState;
 use crate::rig::NodeId;
 use crate::scenario::{Fault, FaultKind};
 
@@ -21,7 +21,7 @@ impl FaultInjector<'_> {
 
     /// A server that is still out of reach has no replicas that count, unless the cluster couldn't yet have replaced
     /// them: its grace period is still running, or there aren't three fit servers. A hung disk has no grace period.
-    pub fn final_presence(&self, server: NodeId) -> Presence {
+    pub fn final_state(&self, server: NodeId) -> ServerState {
         let faults = self.faults_of(server);
         let default_delay_s = coordinator::Settings::default().repair_delay.as_secs_f64();
         let delay_s = self.scenario.cluster.repair_delay_s.unwrap_or(default_delay_s);
@@ -32,11 +32,11 @@ impl FaultInjector<'_> {
             None => has(FaultKind::HangDisk),
         };
         if is_overdue && self.copy_targets().nth(2).is_some() {
-            Presence::Gone
+            ServerState::Gone
         } else if has(FaultKind::PowerLoss) {
-            Presence::PoweredOff
+            ServerState::PoweredOff
         } else {
-            Presence::Here
+            ServerState::Here
         }
     }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 /// The group of the records that are written before the clock starts, and of the lab's own reads.
 pub const PRELOAD: u16 = u16::MAX;
 
-/// One reader's journey through one file. Unique within a tape.
-pub type PassId = u32;
+/// Names one reader's pass through one file. Unique within a history file.
+pub type ReadId = u32;
 
 /// A send is recorded before it happens, and a reply after it came, so that the recorded span covers the real one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,30 +44,30 @@ pub enum Event {
 
     /// A reader was asked for `took_us` ago, and is now ready.
     Opened {
-        pass: PassId,
+        read: ReadId,
         group: u16,
         file: FileId,
-        manner: Manner,
+        mode: ReadMode,
         took_us: u64,
     },
     /// Only a read-back is shown duplicates.
     Got {
-        pass: PassId,
+        read: ReadId,
         seen: Seen,
         duplicate: bool,
     },
     /// A read-back met a pad, with this much of its chunk left.
     Padded {
-        pass: PassId,
+        read: ReadId,
         gap_bytes: u32,
     },
     /// The reader was told that the file ends here.
     Ended {
-        pass: PassId,
+        read: ReadId,
     },
     /// A tailing reader stopped following its file.
     Left {
-        pass: PassId,
+        read: ReadId,
     },
     /// A read failed, which it may.
     Failed {
@@ -85,8 +85,8 @@ pub enum Event {
         file: FileId,
     },
 
-    /// Since the last pulse: how much of its threads' time the process used, and how late a timer was at worst.
-    Pulse {
+    /// Since the last sample: how much of its threads' time the process used, and how late a timer was at worst.
+    LoadSample {
         busy_pct: u8,
         late_us: u64,
     },
@@ -100,7 +100,7 @@ pub enum Event {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Manner {
+pub enum ReadMode {
     Batch,
     TailFromStart,
     TailFromEnd,

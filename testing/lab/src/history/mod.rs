@@ -1,15 +1,15 @@
-//! The record of all that clients sent and got back. Each process writes a tape, and a history is a set of tapes.
+//! The record of all that clients sent and got back. Each client process writes one history file.
 
 mod event;
-mod tape;
+mod file;
 
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use event::{Event, Found, Manner, PRELOAD, PassId, Seen};
-pub use tape::{Recorder, Tape};
+pub use event::{Event, Found, PRELOAD, ReadId, ReadMode, Seen};
+pub use file::{HistoryFile, Recorder};
 
 use crate::scenario::Source;
 
@@ -18,19 +18,19 @@ pub type Time = f64;
 
 const MAGIC: &[u8] = b"tallyfs history 1\n";
 
-/// What `load` writes on one machine, and `check` reads.
+/// The history files of one machine, which `load` writes and `check` reads.
 #[derive(Serialize, Deserialize)]
-pub struct HistoryFile {
+pub struct HistoryBundle {
     pub source: Source,
     /// The directory in Tallyfs that holds the scenario's files.
     pub root: String,
     pub share: crate::clients::Share,
-    pub tapes: Vec<Tape>,
+    pub history_files: Vec<HistoryFile>,
     /// Client processes that ended when they shouldn't have.
     pub exits: Vec<String>,
 }
 
-impl HistoryFile {
+impl HistoryBundle {
     pub fn write(&self, path: &Path) -> Result<()> {
         let bytes = postcard::to_extend(self, MAGIC.to_vec())?;
         std::fs::write(path, bytes).with_context(|| format!("can't write {}", path.display()))

@@ -18,10 +18,10 @@ use runtime::Instant;
 use tokio::task::JoinSet;
 
 use super::{Inspector, Placement, replica_files};
-use crate::check::{Presence, Replica};
+use crate::check::{Replica, ServerState};
 use crate::clients::{self, FileNames};
 use crate::faults::FaultInjector;
-use crate::history::{Recorder, Tape};
+use crate::history::{HistoryFile, Recorder};
 use crate::rig::Rig;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -29,18 +29,18 @@ const READ_BACK_TASKS: usize = 16;
 
 pub type Replicas = BTreeMap<(FileId, ChunkIndex), Vec<Replica>>;
 
-/// Reads every file back. What can't be read is simply missing from the tapes, and the checker says so.
+/// Reads every file back. What can't be read is simply missing from the history files, and the checker says so.
 pub async fn read_back(
     inspector: &Inspector,
     sets: &[FileNames],
     payloads: &Payloads,
     scratch: &Path,
     origin: Instant,
-) -> Result<Vec<Tape>> {
+) -> Result<Vec<HistoryFile>> {
     let files = Arc::new(Mutex::new(inspector.files(sets, TIMEOUT).await.unwrap_or_default().into_iter()));
     let mut tasks = JoinSet::new();
     for task in 0..READ_BACK_TASKS {
-        let path = scratch.join(format!("read-back{task}.tape"));
+        let path = scratch.join(format!("read-back{task}.history"));
         let (recorder, client) = (Recorder::create(&path)?, inspector.client.clone());
         let (files, payloads) = (files.clone(), payloads.clone());
         tasks.spawn(async move {
@@ -51,7 +51,7 @@ pub async fn read_back(
                     break;
                 }
             }
-            Tape::read(&path, origin)
+            HistoryFile::read(&path, origin)
         });
     }
     tasks.join_all().await.into_iter().collect()
@@ -68,8 +68,8 @@ pub async fn from_disks(
 ) -> Replicas {
     let servers = Vec::from_iter(rig.servers.clone());
     servers.iter().for_each(|&server| injector.throttle.set_share(server, 0.0));
-    let presences: BTreeMap<_, _> =
-        servers.iter().map(|&server| (server, injector.final_presence(server))).collect();
+    let states: BTreeMap<_, _> =
+        servers.iter().map(|&server| (server, injector.final_state(server))).collect();
     let placements = inspector.placements(sets, TIMEOUT).await.unwrap_or_default();
     rig.kill(&Vec::from_iter(0..rig.servers.end));
     let files = servers.iter().flat_map(|&server| {
@@ -97,7 +97,7 @@ pub async fn from_disks(
             handle: file.handle,
             current: in_place && placement.is_current(addr, file.handle, file.version),
             tampered: injector.was_tampered_with(server),
-            presence: presences[&server],
+            state: states[&server],
             frames: replica_files::intact_frames(&bytes, file.handle, payloads),
         }
     };
@@ -130,7 +130,7 @@ pub async fn from_servers(
             handle,
             current: true,
             tampered: false,
-            presence: Presence::Here,
+            state: ServerState::Here,
             frames: replica_files::intact_frames(&bytes, handle, payloads),
         })
     };

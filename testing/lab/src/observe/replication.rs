@@ -7,7 +7,7 @@ use anyhow::Result;
 use protocol::{Chunk, ChunkIndex, FileId};
 
 use super::Inspector;
-use crate::check::Presence;
+use crate::check::ServerState;
 use crate::clients::FileNames;
 use crate::faults::FaultInjector;
 use crate::rig::{NodeId, Rig};
@@ -26,15 +26,16 @@ impl ReplicationCheck<'_> {
     /// A replica counts if the table lists it, its server is within reach, and its file has the chunk's version,
     /// the chunk's length and no damage that the lab did.
     pub async fn lacking(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
-        self.count(|server| if self.injector.is_away(server) { Presence::Gone } else { Presence::Here }).await
+        self.count(|server| if self.injector.is_away(server) { ServerState::Gone } else { ServerState::Here })
+            .await
     }
 
     /// The same once the time to settle is up, when a server that is rightly still being waited for counts too.
     pub async fn lacking_at_end(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
-        self.count(|server| self.injector.final_presence(server)).await
+        self.count(|server| self.injector.final_state(server)).await
     }
 
-    async fn count(&self, presence: impl Fn(NodeId) -> Presence) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
+    async fn count(&self, state: impl Fn(NodeId) -> ServerState) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
         let deadline = runtime::now() + TIMEOUT;
         let placements = loop {
             match self.inspector.placements(self.sets, Duration::from_secs(1)).await {
@@ -42,14 +43,14 @@ impl ReplicationCheck<'_> {
                 outcome => break outcome?,
             }
         };
-        let by_addr = |server: NodeId| (self.rig.nodes[server].addr.as_ref(), (server, presence(server)));
+        let by_addr = |server: NodeId| (self.rig.nodes[server].addr.as_ref(), (server, state(server)));
         let by_addr: BTreeMap<_, _> = self.rig.servers.clone().map(by_addr).collect();
         let mut lacking = BTreeSet::new();
         for (&file, placement) in &placements {
             for (&index, chunk) in &placement.chunks {
                 let servers = chunk.holders.iter().filter_map(|holder| by_addr.get(&Some(&holder.addr)));
                 if servers
-                    .filter(|&&(server, presence)| self.holds(server, presence, chunk))
+                    .filter(|&&(server, state)| self.holds(server, state, chunk))
                     .map(|it| it.0)
                     .collect::<BTreeSet<_>>()
                     .len()
@@ -63,9 +64,9 @@ impl ReplicationCheck<'_> {
         Ok(lacking)
     }
 
-    fn holds(&self, server: NodeId, presence: Presence, chunk: &Chunk) -> bool {
-        if presence != Presence::Here {
-            return presence == Presence::PoweredOff;
+    fn holds(&self, server: NodeId, state: ServerState, chunk: &Chunk) -> bool {
+        if state != ServerState::Here {
+            return state == ServerState::PoweredOff;
         }
         let path = store::replica_path(&self.rig.nodes[server].dir, chunk.handle, chunk.version);
         let long_enough = path.metadata().is_ok_and(|file| file.len() >= chunk.digest.length.into());

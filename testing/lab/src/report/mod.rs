@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::check::Findings;
 use crate::faults::FaultSpan;
-use crate::history::{Event, PRELOAD, Tape};
+use crate::history::{Event, HistoryFile, PRELOAD};
 use crate::metrics::{Measures, Repairs, Samples, quantile};
 use crate::observe::Usage;
 use crate::scenario::{Expect, MIB, Metric, ReaderKind, Scenario};
@@ -56,10 +56,15 @@ pub struct Verdict {
 }
 
 impl Report {
-    pub fn new(scenario: &Scenario, tapes: &[Tape], findings: &Findings, context: RunContext) -> Self {
-        let (measures, ledger) = (
+    pub fn new(
+        scenario: &Scenario,
+        history_files: &[HistoryFile],
+        findings: &Findings,
+        context: RunContext,
+    ) -> Self {
+        let (measures, appends) = (
             Measures { scenario, findings, repairs: &context.repairs, samples: &context.samples },
-            &findings.ledger,
+            &findings.appends,
         );
         let verdict = |expect: &Expect| {
             let value = measures.value(expect);
@@ -71,10 +76,10 @@ impl Report {
         };
         let (violations, expects) =
             (findings.violations.lines(), Vec::from_iter(scenario.expects.iter().map(verdict)));
-        let acked = ledger
+        let acked = appends
             .records
             .iter()
-            .filter(|record| record.group != PRELOAD && ledger.acked_at(record).is_some());
+            .filter(|record| record.group != PRELOAD && appends.acked_at(record).is_some());
         let mut report = Self {
             name: scenario.name.clone(),
             passed: violations.is_empty() && expects.iter().all(|verdict| verdict.passed),
@@ -90,9 +95,9 @@ impl Report {
             producers(&measures),
             steps(&measures),
             readers(&measures),
-            attackers(scenario, tapes),
+            attackers(scenario, history_files),
             fault_table(&context.faults),
-            notes(tapes, findings, &context),
+            notes(history_files, findings, &context),
         ];
         report.text =
             sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n");
@@ -126,7 +131,7 @@ impl Report {
             text,
             "{} records acknowledged, {} read and {} replicas examined; the check took {:.1?}. {}",
             self.acked_records,
-            measures.findings.readings.records,
+            measures.findings.reads.records,
             context.replicas,
             context.checked_in,
             if self.violations.is_empty() { "No violation." } else { "Violations:\n" },
@@ -198,16 +203,16 @@ fn readers(measures: &Measures) -> String {
     table(&["readers", "MB/s", "p99 lag ms"], measures.scenario.readers.iter().map(row))
 }
 
-fn attackers(scenario: &Scenario, tapes: &[Tape]) -> String {
+fn attackers(scenario: &Scenario, history_files: &[HistoryFile]) -> String {
     let row = |(_, event)| {
         let Event::Attacked { group, connections, requests, refusals } = event else { return None };
         let counts = [connections, requests, refusals].map(|count| count.to_string());
         Some([scenario.attackers[usize::from(group)].attack.to_string()].into_iter().chain(counts).collect())
     };
-    let tapes = tapes.iter().filter(|_| !scenario.attackers.is_empty());
+    let history_files = history_files.iter().filter(|_| !scenario.attackers.is_empty());
     table(
         &["attack", "connections", "requests", "refusals read"],
-        tapes.flat_map(Tape::events).filter_map(row),
+        history_files.flat_map(HistoryFile::events).filter_map(row),
     )
 }
 
@@ -223,20 +228,20 @@ fn fault_table(faults: &[FaultSpan]) -> String {
     table(&["fault", "from s", "to s", "nodes"], faults.iter().map(row))
 }
 
-fn notes(tapes: &[Tape], findings: &Findings, context: &RunContext) -> String {
-    let mut text = format!("- {}\n", load_generator_note(tapes));
+fn notes(history_files: &[HistoryFile], findings: &Findings, context: &RunContext) -> String {
+    let mut text = format!("- {}\n", load_generator_note(history_files));
     for (who, usage) in ["Chunkservers", "Coordinators"].into_iter().zip(context.usage.iter().flatten()) {
         let (cpu_s, peak_mib) = (usage.cpu.as_secs_f64(), usage.peak_bytes as f64 / MIB);
         _ = writeln!(text, "- {who} used {cpu_s:.1} s of CPU in all, and at most {peak_mib:.0} MiB each.");
     }
     context.effects.iter().for_each(|effect| _ = writeln!(text, "- {effect}"));
-    if let shed @ 1.. = findings.ledger.shed.len() {
+    if let shed @ 1.. = findings.appends.shed.len() {
         _ = writeln!(
             text,
             "- {shed} records were never sent, since their producers' backlog outlasted the load."
         );
     }
-    let mut failures = Vec::from_iter(&findings.readings.failures);
+    let mut failures = Vec::from_iter(&findings.reads.failures);
     failures.sort_by_key(|failure| std::cmp::Reverse(failure.1));
     failures
         .iter()
@@ -246,28 +251,28 @@ fn notes(tapes: &[Tape], findings: &Findings, context: &RunContext) -> String {
 }
 
 /// Whether the figures are the product's, or the load generator's own.
-fn load_generator_note(tapes: &[Tape]) -> String {
-    let pulses = |tape: &Tape| {
-        let pulse = |(_, event)| match event {
-            Event::Pulse { busy_pct, late_us } => Some((busy_pct, late_us)),
+fn load_generator_note(history_files: &[HistoryFile]) -> String {
+    let samples = |history_file: &HistoryFile| {
+        let sample = |(_, event)| match event {
+            Event::LoadSample { busy_pct, late_us } => Some((busy_pct, late_us)),
             _ => None,
         };
         let undisturbed =
-            |(at, _): &(f64, Event)| tape.disturbed_at.is_none_or(|disturbed_at| *at < disturbed_at);
-        tape.events().take_while(undisturbed).filter_map(pulse).collect::<Vec<_>>()
+            |(at, _): &(f64, Event)| history_file.disturbed_at.is_none_or(|disturbed_at| *at < disturbed_at);
+        history_file.events().take_while(undisturbed).filter_map(sample).collect::<Vec<_>>()
     };
-    let workers: Vec<_> = tapes.iter().map(pulses).collect();
-    let in_the_way = |pulses: &Vec<(u8, u64)>| {
+    let workers: Vec<_> = history_files.iter().map(samples).collect();
+    let in_the_way = |samples: &Vec<(u8, u64)>| {
         let hindered =
-            pulses.iter().filter(|&&(busy_pct, late_us)| busy_pct >= SATURATED_PCT || late_us >= LATE_US);
-        hindered.count() * 100 / pulses.len().max(1)
+            samples.iter().filter(|&&(busy_pct, late_us)| busy_pct >= SATURATED_PCT || late_us >= LATE_US);
+        hindered.count() * 100 / samples.len().max(1)
     };
     let worst_pct = workers.iter().map(in_the_way).max().unwrap_or(0);
     let all = || workers.iter().flatten();
-    let late_ms = quantile(&mut all().map(|pulse| pulse.1 as f64 / 1e3).collect::<Vec<_>>(), 0.99);
+    let late_ms = quantile(&mut all().map(|sample| sample.1 as f64 / 1e3).collect::<Vec<_>>(), 0.99);
     let figures = format!(
         "its busiest process peaked at {}% of its threads, and its timers were up to {} ms late",
-        all().map(|pulse| pulse.0).max().unwrap_or(0),
+        all().map(|sample| sample.0).max().unwrap_or(0),
         figure(late_ms),
     );
     if worst_pct >= 10 {

@@ -71,10 +71,10 @@ impl Plot {
     }
 
     fn throughput(&self, measures: &Measures) -> Vec<Series> {
-        let (ledger, readings) = (&measures.findings.ledger, &measures.findings.readings);
-        let records = || ledger.records.iter().filter(|record| record.group != PRELOAD);
-        let acked = records().filter_map(|record| Some((ledger.acked_at(record)?, record.bytes.into())));
-        let read = readings.bytes.iter().filter(|read| read.0.0 != PRELOAD);
+        let (appends, reads) = (&measures.findings.appends, &measures.findings.reads);
+        let records = || appends.records.iter().filter(|record| record.group != PRELOAD);
+        let acked = records().filter_map(|record| Some((appends.acked_at(record)?, record.bytes.into())));
+        let read = reads.bytes.iter().filter(|read| read.0.0 != PRELOAD);
         let mut series = vec![
             ("due", GREY, self.rate(records().map(|record| (record.due, record.bytes.into())))),
             ("read", GREEN, self.rate(read.map(|(&(_, ms), &bytes)| (ms as f64 / 1e3, bytes)))),

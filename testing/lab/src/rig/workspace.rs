@@ -19,7 +19,7 @@ const MEMORY_NEEDED_BYTES: u64 = 8 << 30;
 pub struct Dirs {
     /// The nodes' disks and logs.
     pub data: PathBuf,
-    /// Tapes and knobs. In memory if there is room, so that recording never waits for the disk under test.
+    /// History files and knobs. In memory if there is room, so that recording never waits for the disk under test.
     pub scratch: PathBuf,
 }
 
@@ -35,7 +35,7 @@ impl Workspace {
         let roomy = free_bytes(Path::new(MEMORY)).is_ok_and(|free| free >= MEMORY_NEEDED_BYTES);
         let memory = if roomy { Path::new(MEMORY) } else { &under };
         let name = format!("{}{:08x}", if keep { "tallyfs-kept-" } else { PREFIX }, runtime::random() as u32);
-        let (data, scratch) = (under.join(&name), memory.join(format!("{name}-tapes")));
+        let (data, scratch) = (under.join(&name), memory.join(format!("{name}-histories")));
         let mut cleaner = Command::new(std::env::current_exe()?);
         cleaner.arg("sweep").args([&data, &scratch]).process_group(0);
         cleaner.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
@@ -62,7 +62,7 @@ fn claim(dir: &Path) -> Result<File> {
 /// Clears up after runs whose janitor was killed too.
 fn remove_abandoned(under: &Path) {
     let is_ours = |name: &str| {
-        let id = name.strip_prefix(PREFIX).map(|rest| rest.trim_end_matches("-tapes"));
+        let id = name.strip_prefix(PREFIX).map(|rest| rest.trim_end_matches("-histories"));
         id.is_some_and(|id| id.len() == 8 && u32::from_str_radix(id, 16).is_ok())
     };
     for entry in fs::read_dir(under).into_iter().flatten().flatten() {

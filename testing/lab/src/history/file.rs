@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use runtime::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::{Event, PassId, Time};
+use super::{Event, ReadId, Time};
 use crate::rig::sys;
 
 const SEGMENT_BYTES: usize = 1 << 20;
@@ -23,7 +23,7 @@ const MAX_REASON_BYTES: usize = 200;
 
 pub struct Recorder {
     head: Mutex<Head>,
-    file_tokens: AtomicU32,
+    read_count: AtomicU32,
 }
 
 struct Head {
@@ -39,12 +39,12 @@ impl Recorder {
         let segment = sys::map(&file, 0, SEGMENT_BYTES)?;
         Ok(Self {
             head: Mutex::new(Head { file, segments: 1, segment, used: 0 }),
-            file_tokens: AtomicU32::new(0),
+            read_count: AtomicU32::new(0),
         })
     }
 
-    pub fn new_pass(&self) -> PassId {
-        self.file_tokens.fetch_add(1, Ordering::Relaxed)
+    pub fn next_read_id(&self) -> ReadId {
+        self.read_count.fetch_add(1, Ordering::Relaxed)
     }
 
     pub fn record(&self, event: &Event) {
@@ -74,8 +74,8 @@ fn encode<'a>(at: Instant, event: &Event, buffer: &'a mut [u8; MAX_EVENT_BYTES])
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Tape {
-    /// The start of load, on the monotonic clock of the machine that wrote the tape.
+pub struct HistoryFile {
+    /// The start of load, on the monotonic clock of the machine that wrote the history file.
     origin_ns: u64,
     segments: Vec<Bytes>,
     /// When its producers were first killed or paused.
@@ -83,7 +83,7 @@ pub struct Tape {
     pub killed: bool,
 }
 
-impl Tape {
+impl HistoryFile {
     pub fn read(path: &Path, origin: Instant) -> Result<Self> {
         let bytes =
             Bytes::from(std::fs::read(path).with_context(|| format!("can't read {}", path.display()))?);
@@ -96,7 +96,7 @@ impl Tape {
         })
     }
 
-    /// A made-up tape, with no time before 0.
+    /// A made-up history file, for tests. No time may be before 0.
     pub fn of(events: &[(Time, Event)]) -> Self {
         let mut segment = Vec::new();
         for (at, event) in events {
@@ -115,7 +115,8 @@ impl Tape {
                 let (&length, after) = rest.split_first().filter(|(length, _)| **length != 0)?;
                 let bytes;
                 (bytes, rest) = after.split_at(length.into());
-                let (at_ns, event): (u64, Event) = postcard::from_bytes(bytes).expect("a tape holds events");
+                let (at_ns, event): (u64, Event) =
+                    postcard::from_bytes(bytes).expect("a history file holds events");
                 Some((at_ns.wrapping_sub(self.origin_ns) as i64 as f64 / 1e9, event))
             })
         })

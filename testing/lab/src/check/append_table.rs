@@ -8,12 +8,12 @@ use protocol::frame::HEADER_BYTES;
 use protocol::{FileId, Offset, WriterId};
 use rustc_hash::FxHashMap;
 
-use crate::history::{Event, Tape, Time};
+use crate::history::{Event, HistoryFile, Time};
 
 const NONE: u32 = u32::MAX;
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct AppendTable {
     pub records: Vec<Record>,
     /// A writer's attempts are in the order that it sent them.
     pub attempts: Vec<Attempt>,
@@ -72,13 +72,13 @@ impl fmt::Display for Ack {
     }
 }
 
-impl Ledger {
-    pub fn from_tapes(tapes: &[Tape]) -> Self {
-        let mut ledger = Self::default();
-        for tape in tapes {
-            tape.events().for_each(|(at, event)| ledger.enter(at, &event, tape));
+impl AppendTable {
+    pub fn from_history_files(history_files: &[HistoryFile]) -> Self {
+        let mut appends = Self::default();
+        for history_file in history_files {
+            history_file.events().for_each(|(at, event)| appends.enter(at, &event, history_file));
         }
-        for acks in ledger.acks.values_mut() {
+        for acks in appends.acks.values_mut() {
             acks.sort_unstable_by_key(|ack| ack.offset);
             let mut earliest = Time::INFINITY;
             for ack in acks.iter_mut().rev() {
@@ -86,18 +86,18 @@ impl Ledger {
                 ack.earliest_onwards = earliest;
             }
         }
-        ledger
+        appends
     }
 
-    fn enter(&mut self, at: Time, event: &Event, tape: &Tape) {
-        let undisturbed = |at| tape.disturbed_at.is_none_or(|disturbed_at| at < disturbed_at);
+    fn enter(&mut self, at: Time, event: &Event, history_file: &HistoryFile) {
+        let undisturbed = |at| history_file.disturbed_at.is_none_or(|disturbed_at| at < disturbed_at);
         match *event {
             Event::Due { group, label, bytes, late_us } => {
                 let records = self.by_label.entry(label.producer).or_default();
                 records.resize(records.len().max(label.sequence as usize + 1), NONE);
                 records[label.sequence as usize] = self.records.len() as u32;
-                let (due, disturbed) = (at - late_us as f64 / 1e6, tape.disturbed_at.is_some());
-                let survived = !tape.killed;
+                let (due, disturbed) = (at - late_us as f64 / 1e6, history_file.disturbed_at.is_some());
+                let survived = !history_file.killed;
                 self.records.push(Record {
                     label,
                     group,
