@@ -92,7 +92,7 @@ impl Row {
         }
     }
 
-    /// When it entered the table. Every record in it is older.
+    /// When the chunk entered the table. Every record in it is older.
     pub fn finished(&self) -> Uptime {
         Uptime(Duration::from_secs(self.finished_uptime_seconds.into()))
     }
@@ -118,7 +118,7 @@ pub struct ChunkTable {
     aggregates: Aggregates,
 }
 
-/// What is derived from the rows. Every row that comes or goes passes through [`Aggregates::count`].
+/// Counts that are derived from the rows. Every row that is added or removed passes through [`Aggregates::count`].
 #[derive(Clone, Debug, Default)]
 struct Aggregates {
     total: Usage,
@@ -188,7 +188,7 @@ impl ChunkTable {
         &self.aggregates.short_of_holders
     }
 
-    /// Gives the row that it replaces.
+    /// Inserts a row, and returns the row that it replaces.
     pub(super) fn put(&mut self, file: FileId, row: Row) -> Option<Row> {
         let page = Arc::make_mut(self.pages.entry(page_of(file, row.index)).or_default());
         let before = match page.binary_search_by_key(&row.index, |row| row.index) {

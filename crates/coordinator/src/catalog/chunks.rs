@@ -9,7 +9,7 @@ use super::{Catalog, DiskNumber, Holders, Row, Stage};
 /// A seal that three holders have yet to confirm, with what it would take to seal it again (S13).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provisional {
-    /// The lease's replicas. Each had every acknowledged record, whether or not it is a holder.
+    /// The disks of the lease's replicas. Each had every acknowledged record, whether or not it is a holder.
     pub disks: [DiskNumber; 3],
     /// The lease's chunks from this one on have the seal's version.
     pub first: ChunkIndex,
@@ -31,7 +31,8 @@ impl Catalog {
         self.chunk_with_holders(file, row, self.holders_up_first(row.holders, is_up))
     }
 
-    /// The same for many. Neighbours mostly share their holders, and looking those up is most of the work.
+    /// Like [`chunk`](Self::chunk), for many rows. Neighbours mostly share their holders, and looking those up is
+    /// most of the work.
     fn chunks<'a>(
         &self,
         file: FileId,

@@ -38,9 +38,9 @@ impl Proposal {
 /// Variants are stored by position, so new ones go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// A cluster's first.
+    /// A cluster's first command, which sets its settings and makes the root directory.
     Init(Settings),
-    /// A leader's first (S19).
+    /// A leader's first command (S19).
     BeginEpoch(LeaderEpoch),
     Register(Register),
 
@@ -54,7 +54,7 @@ pub enum Command {
         file: FileId,
         terms: LeaseTerms,
     },
-    /// Records finished chunks, and keeps each lease's limit `reach` chunks beyond them.
+    /// Records finished chunks, and keeps each lease's limit `chunk_allowance` chunks beyond them.
     Progress {
         reports: Vec<Progress>,
         chunk_allowance: u32,
@@ -72,7 +72,7 @@ pub enum Command {
         reason: Reason,
         suspect: Option<Incarnation>,
     },
-    /// The last step, with the next lease in the same entry (S11, S12).
+    /// The last step of a failover, with the next lease in the same entry (S11, S12).
     Seal {
         lease: LeaseId,
         decision: SealDecision,
@@ -83,7 +83,7 @@ pub enum Command {
 
     Housekeeping(Housekeeping),
 
-    /// Sets or replaces the key that signs passes.
+    /// Sets or replaces the key that signs file tokens.
     SetSigningKey(Secret),
     CreateToken(CreateToken),
     RevokeToken(TokenId),
@@ -128,18 +128,18 @@ pub struct Outcome {
 pub enum Answer {
     Done,
     File(FileId),
-    /// It is done once these leases are sealed or have run out (S3).
+    /// The change is complete once these leases are sealed or have expired (S3).
     AwaitLeaseEnds(Vec<LeaseId>),
-    /// Orders for the leader to send (S20).
+    /// Commands for the leader to send to chunkservers (S20).
     Discard(Vec<(Addr, Discard)>),
 }
 
 /// What the leader has to look at again.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// Its version rose, or one of its leases moved to another stage.
+    /// The file's version rose, or one of its leases moved to another stage.
     File(FileId),
-    /// It has provisional chunks, which their holders have yet to hear of (S11).
+    /// The sealed lease has provisional chunks, which their holders have yet to hear of (S11).
     Sealed(LeaseId),
     Server(ServerNumber),
     /// A lease is no longer open. The grant is `Ending` if it is to be fenced, and still open if it was released.

@@ -11,7 +11,7 @@ const ANSWERS_KEPT: u64 = 100_000;
 const FAILOVERS_KEPT: usize = 32;
 
 impl Catalog {
-    /// The newest, for a leader to cite.
+    /// The position of the last command, for a leader to cite in what it sends to chunkservers.
     pub fn log_position(&self) -> LogPosition {
         let epoch = self.head.epoch.expect("a leader begins its leader epoch before it decides anything");
         LogPosition { index: self.head.applied, epoch }
@@ -43,8 +43,8 @@ impl Catalog {
         Some(&self.answers[self.indices.nonces.get(&nonce)?].1)
     }
 
-    /// The last leader epoch ends at its last command. Raft's own entries follow that, at indices where a history
-    /// that was lost may have had more commands.
+    /// Records that the previous leader epoch ended at its last command. Raft's own entries follow that, at indices
+    /// where a history that was lost may have had more commands.
     pub(super) fn begin_epoch(&mut self, epoch: LeaderEpoch, last_command: LogIndex) {
         if let Some(last) = self.head.epoch.replace(epoch) {
             self.epochs.insert(last_command, last);
@@ -70,7 +70,8 @@ impl Catalog {
         answer
     }
 
-    /// Takes from whoever has most, so that one token's flood can't make another's retry take effect twice.
+    /// Evicts the oldest answers of the token that has most, so that one token's flood can't make another's retry
+    /// take effect twice.
     fn evict_old_answers(&mut self) {
         while self.ledgers.answers.total() > ANSWERS_KEPT
             && let Some(owner) = self.ledgers.answers.largest_owner()

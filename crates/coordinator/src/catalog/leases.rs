@@ -29,7 +29,7 @@ pub const MAX_LEASES_PER_SERVER: usize = 50_000;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub lease: Lease,
-    /// By replica.
+    /// The replicas' disks, by slot.
     pub disks: [DiskNumber; 3],
     pub stage: Stage,
     /// The highest commit mark that the primary has reported.
@@ -80,7 +80,7 @@ impl Catalog {
         self.leases.range(id(0)..=id(u32::MAX)).map(|(_, grant)| &**grant)
     }
 
-    /// The lease that stands in the way of another.
+    /// The file's newest lease, unless that was skipped. No other can be granted while it exists.
     pub fn current_lease(&self, file: FileId) -> Option<&Grant> {
         self.leases_of(file).next_back().filter(|grant| grant.stage != Stage::Skipped)
     }
@@ -181,7 +181,7 @@ impl Catalog {
         if progress.commit < grant.commit {
             return;
         }
-        // Witnesses count from `unrecorded`, so once the lease is ending only its commit mark moves.
+        // Replicas' fence replies count from `unrecorded`, so once the lease is ending only its commit mark moves.
         if grant.stage.is_open() {
             let finished = unrecorded.iter().take_while(|chunk| chunk.padded).count();
             self.record_finished(progress.lease, &unrecorded[..finished]);
@@ -219,7 +219,8 @@ impl Catalog {
         self.transition_lease(id, |stage| stage == Stage::Active, Stage::HandOver)
     }
 
-    /// Good at any stage: a primary that has stopped with everything committed knows better than any witness.
+    /// Seals a lease from its primary's release. That is valid at any stage: a primary that has stopped with
+    /// everything committed knows the end exactly.
     pub(super) fn release(&mut self, progress: &Progress, next: Option<LeaseTerms>) -> Result<(), Refusal> {
         let known = self.lease(progress.lease).ok_or(Refusal::NoLease)?.commit;
         let is_complete = |(grant, chunks): &(&Grant, &[ChunkDigest])| {
@@ -276,13 +277,13 @@ impl Catalog {
         }
         let commit = decision.commit.max(grant.commit);
         let sealed = self.raise_version(id.file);
-        for (index, kept) in (from.0..).map(ChunkIndex).zip(&decision.chunks) {
-            let version = if kept.finished { id.version } else { sealed };
-            let holders = disks.into_iter().zip(kept.held).filter(|(_, held)| *held).map(|(disk, _)| disk);
-            let row = Row::new(id.handle(index), version, kept.digest, holders.collect(), self.uptime());
+        for (index, chunk) in (from.0..).map(ChunkIndex).zip(&decision.chunks) {
+            let version = if chunk.finished { id.version } else { sealed };
+            let holders = disks.into_iter().zip(chunk.held).filter(|(_, held)| *held).map(|(disk, _)| disk);
+            let row = Row::new(id.handle(index), version, chunk.digest, holders.collect(), self.uptime());
             self.set_row(id.file, index, Some(row));
         }
-        if let Some(nth) = decision.chunks.iter().position(|kept| !kept.finished) {
+        if let Some(nth) = decision.chunks.iter().position(|chunk| !chunk.finished) {
             self.provisional
                 .insert(id, Provisional { disks, first: from + nth as u32, version: sealed, commit });
             self.changes.push(Change::Sealed(id));
@@ -315,7 +316,7 @@ impl Catalog {
         file.next = file.next.max(until);
         self.record_seal(id);
         if let Some(terms) = next {
-            // The seal stands without it, and the next client to ask has another placed.
+            // If the grant is refused the seal still holds, and the next client to ask gets a new placement.
             let _ = self.grant(id.file, terms, owner);
         }
     }
@@ -347,7 +348,7 @@ fn index_after(index: ChunkIndex, chunks: u32) -> ChunkIndex {
     ChunkIndex(index.0.saturating_add(chunks))
 }
 
-/// Commands would take billions of entries to get a file there.
+/// These tests set a file's version directly, since commands would take billions of entries to reach its limit.
 #[cfg(test)]
 mod tests {
     use protocol::messages::heartbeat::Register;

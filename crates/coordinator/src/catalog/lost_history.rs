@@ -1,4 +1,4 @@
-//! Going on from a catalog that lacks some of the cluster's history (S19).
+//! Recovery from a catalog that lacks some of the cluster's history, such as a restored backup (S19).
 //!
 //! Nobody knows what the lost entries did, but one entry can do only so much. So the log skips to an index that
 //! they never reached, and each counter rises by the most that the skipped entries could have raised it. That
@@ -12,20 +12,20 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Stage};
 
-/// A seal, and the next lease.
+/// One entry raises a file's version at most twice: for a seal, and for the next lease.
 const VERSIONS_PER_ENTRY: u64 = 2;
-/// A file, and all the directories above it.
+/// One entry creates at most a file and all the directories above it.
 const FILES_PER_ENTRY: u64 = 4096;
-/// For the entries after the last that any server acted on.
+/// A margin for lost entries after the last that any server acted on.
 const MARGIN_ENTRIES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LostHistory {
-    /// What the catalog's indices are ahead of Raft's.
+    /// How far the catalog's log indices are ahead of Raft's.
     pub skipped: u64,
-    /// Any decision up to here is either ours or given up.
+    /// Every log position before this is either in our history or in one that was given up.
     pub abandoned_through: LogIndex,
-    /// It came from a backup, and nobody has yet accepted what that lacks.
+    /// The catalog came from a backup, and nobody has yet accepted the loss of what it lacks.
     is_restored: bool,
     /// The first and last id of each run that a lost history may have used.
     files: Vec<(FileId, FileId)>,
@@ -37,7 +37,7 @@ impl Catalog {
         CatalogInfo { index: self.head.applied, as_of: self.now(), files, chunks }
     }
 
-    /// Readies it for a new Raft log, whose leader will change nothing until the loss is accepted.
+    /// Readies the catalog for a new Raft log, whose leader will change nothing until the loss is accepted.
     pub fn mark_restored(&mut self) {
         self.head.lost_history.skipped = self.head.applied.0;
         self.head.lost_history.is_restored = true;
@@ -88,7 +88,8 @@ impl Catalog {
         self.leases_of(id).map(|grant| grant.lease.limit).fold(next, ChunkIndex::max)
     }
 
-    /// No promise rests on the leap in offsets, a chunk for each entry. It keeps saved cursors behind new records.
+    /// Moves a file's version and next chunk past anything that the lost entries could have used. No promise rests on
+    /// the leap in offsets, a chunk for each entry, but it keeps saved cursors behind new records.
     fn skip_file_ahead(&mut self, id: FileId, entries: u32) {
         let next = self.first_unleased_chunk(id) + entries;
         let current = self.current_lease(id).map(|grant| grant.lease.id);
@@ -100,8 +101,8 @@ impl Catalog {
         (file.lost_through, file.next) = (file.version, next);
     }
 
-    /// Has a lease sealed from whatever its disks still hold. Its servers may have seen it sealed and forgotten
-    /// it, so none counts as a live witness (S10), and its chunks may have been trimmed, so no commit mark holds.
+    /// Has a lease sealed from whatever its disks still hold. Its servers may have seen it sealed and forgotten it,
+    /// so none counts as a live replica (S10), and its chunks may have been trimmed, so no commit mark holds.
     fn abandon_lease(&mut self, id: LeaseId, limit: Option<ChunkIndex>) {
         let chunk_size = self.chunk_size();
         let grant = Arc::make_mut(&mut self.leases[&id]);

@@ -1,6 +1,6 @@
 //! The replicated state, and every way in which it changes. No IO, no clock and no randomness.
 //!
-//! A clone shares all its pages with the original, so whatever has to scan does that on a clone, at leisure.
+//! A clone shares all its pages with the original, so a long scan runs on a clone, and holds no lock.
 
 mod chunk_table;
 mod chunks;
@@ -74,19 +74,19 @@ impl Default for Settings {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Catalog {
     head: Head,
-    /// Those that are over, by the index of each one's last command.
+    /// The leader epochs that have ended, by the index of each one's last command.
     epochs: OrdMap<LogIndex, LeaderEpoch>,
     servers: OrdMap<ServerNumber, Arc<Server>>,
     /// The servers that a leader has found silent, so that the next leader carries on their grace periods.
     down_since: OrdMap<ServerNumber, Uptime>,
     disks: OrdMap<DiskNumber, Disk>,
     nodes: OrdMap<FileId, Arc<Node>>,
-    /// What the latest changes to the namespace were told.
+    /// The answers to the latest changes to the namespace, so that a retry gets the same answer.
     answers: OrdMap<LogIndex, (Nonce, Result<Answer, Refusal>)>,
     /// Every lease that isn't sealed.
     leases: OrdMap<LeaseId, Arc<Grant>>,
     provisional: OrdMap<LeaseId, Provisional>,
-    /// The last decision that each disk could discard a replica of a chunk that is in the table (S20).
+    /// For each disk, the last entry that told it to discard a replica of a chunk that is in the table (S20).
     last_discards: OrdMap<DiskNumber, LogIndex>,
     retentions: OrdMap<FileId, Retention>,
     tokens: OrdMap<TokenId, Arc<tokens::IssuedToken>>,
@@ -98,13 +98,13 @@ pub struct Catalog {
     ledgers: quotas::Ledgers,
     table: ChunkTable,
     indices: Indices,
-    /// Whose request the command being applied is.
+    /// The token whose request is being applied.
     caller: quotas::Owner,
     /// What the command being applied has done so far.
     changes: Vec<Change>,
 }
 
-/// All that is small.
+/// The catalog's counters and small values, which are one part of a snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Head {
     settings: Settings,
@@ -117,7 +117,7 @@ struct Head {
     file_count: u64,
     last_server: ServerNumber,
     last_disk: DiskNumber,
-    /// Later disks have yet to be given their share.
+    /// Disks with later numbers have yet to be filled by rebalancing.
     rebalanced_through: Option<DiskNumber>,
     limits: Limits,
     failover_count: u64,
@@ -132,7 +132,7 @@ struct Head {
 struct Indices {
     children: OrdMap<(FileId, Arc<str>), FileId>,
     path_sizes: path_limits::PathSizes,
-    /// By when each expires.
+    /// The entries of the trash, by when each expires.
     trash: OrdSet<(Uptime, FileId)>,
     nonces: OrdMap<Nonce, LogIndex>,
     answers_by_owner: OrdSet<(quotas::Owner, LogIndex)>,
@@ -155,7 +155,7 @@ impl Catalog {
         &self.table
     }
 
-    /// At the last command.
+    /// The cluster's uptime at the last command.
     pub fn uptime(&self) -> Uptime {
         self.head.uptime
     }

@@ -59,7 +59,7 @@ pub struct File {
     pub trimmed_to: Offset,
     /// Where the next lease starts, once the present one is out of the way. It never goes down.
     pub next: ChunkIndex,
-    /// Of its chunks in the table.
+    /// The totals of the file's chunks in the table.
     pub totals: Totals,
     /// A lost history may have used the versions up to this one (S19).
     pub lost_through: Version,
@@ -91,7 +91,7 @@ impl Catalog {
         self.nodes.get(&id).map(Arc::as_ref)
     }
 
-    /// Even if it is in the trash.
+    /// The file with this id, even if it is in the trash.
     pub fn file(&self, id: FileId) -> Option<&File> {
         self.node(id)?.file.as_ref()
     }
@@ -101,7 +101,7 @@ impl Catalog {
         self.file(id).filter(|_| self.is_within(id, ROOT)).ok_or(Refusal::Removed)
     }
 
-    /// Including those in the trash.
+    /// How many files there are, including those in the trash.
     pub fn file_count(&self) -> u64 {
         self.head.file_count
     }
@@ -141,7 +141,7 @@ impl Catalog {
         self.ancestors(id).any(|above| above == ancestor)
     }
 
-    /// For people. What is in the trash goes by the path that it had.
+    /// A node's path, for messages. What is in the trash goes by the path that it had.
     pub fn path_of(&self, id: FileId) -> String {
         let name = |id| match &self.node(id)?.location {
             NodeLocation::Root => Some(""),
@@ -282,7 +282,8 @@ impl Catalog {
         self.move_to_trash(id, path)
     }
 
-    /// Looks through the open leases rather than the directory, which may hold a million files.
+    /// Moves a node to the trash, and ends the leases under it. It looks through the open leases rather than the
+    /// directory, which may hold a million files.
     fn move_to_trash(&mut self, id: FileId, path: &FilePath) -> Result<Answer, Refusal> {
         let expires = self.uptime() + self.settings().trash_retention;
         let location = NodeLocation::Trash { path: path.clone(), removed: self.now(), expires };
@@ -298,7 +299,7 @@ impl Catalog {
             self.leases.keys().copied().filter(|lease| self.is_within(lease.file, id)).collect()
         };
         for lease in &leases {
-            // One that is ending already is no less on its way out.
+            // This is refused only for a lease that is ending already.
             let _ = self.end(*lease, Reason::Removed, None);
         }
         self.move_node(id, location);

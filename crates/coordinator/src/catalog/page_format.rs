@@ -1,4 +1,4 @@
-//! A page of the chunk table as a snapshot has it. `docs/reference/coordinator-format.md` has the layout.
+//! The encoding of a page of the chunk table in a snapshot. `docs/reference/coordinator-format.md` has the layout.
 //!
 //! Pages are nearly all of a snapshot, and a cold start waits for every one to be decoded. So they are in
 //! fixed-width words, and what a lease's chunks have in common is written once.

@@ -75,7 +75,7 @@ impl<K: Ord + Clone> Ledger<K> {
         self.set_used(owner, self.used_by(owner) + units);
     }
 
-    /// Charges for a thing that a snapshot has brought, along with its owner.
+    /// Charges for a thing that was restored from a snapshot, to the owner that was restored with it.
     pub fn recharge(&mut self, key: &K, units: u64) {
         let owner = self.owner(key);
         self.set_used(owner, self.used_by(owner) + units);
@@ -146,7 +146,7 @@ impl Catalog {
         checked.map_err(Refusal::Invalid)
     }
 
-    /// The refusal is one that passes, since an idle file gives its lease back.
+    /// Refuses with a retryable error, since an idle file gives its lease back.
     pub fn check_lease_quota(&self, token: Option<TokenId>) -> Result<(), Refusal> {
         let remedy = "append to fewer files at once";
         let checked = self.ledgers.leases.check(self.quotas.leases, token, 1, "leases", remedy);

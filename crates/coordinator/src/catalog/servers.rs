@@ -15,11 +15,11 @@ use super::{Catalog, Change, Uptime};
 const MAX_DISKS_PER_SERVER: usize = 256;
 const MAX_NAME_BYTES: usize = 255;
 
-/// Stands for an address. Never reused.
+/// A compact id for a server's address. Never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerNumber(pub u32);
 
-/// Stands for a [`DiskId`] in half the room. Never reused.
+/// A compact id for a [`DiskId`], half its size. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskNumber(pub NonZeroU32);
 
@@ -41,10 +41,10 @@ pub struct Server {
     pub addr: Addr,
     pub rack: Arc<str>,
     pub incarnation: Incarnation,
-    /// Those that are present or absent.
+    /// The disks that are present or absent, and not destroyed.
     pub disks: Vec<DiskNumber>,
-    /// How many it had when none was last absent, and any that have moved here since. Those that it lacks were
-    /// replaced once it has as many again, and all its directories have opened.
+    /// How many disks the server had when none was last absent, plus any that have moved here since. Its missing
+    /// disks count as replaced once it has as many again, and all its directories have opened.
     pub expected_disk_count: usize,
     pub mode: Mode,
 }
@@ -52,7 +52,7 @@ pub struct Server {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
     pub id: DiskId,
-    /// Where it was last seen.
+    /// The server on which the disk was last seen.
     pub server: ServerNumber,
     pub state: DiskState,
 }
@@ -111,7 +111,7 @@ impl Catalog {
         self.indices.disk_ids.get(&id).copied()
     }
 
-    /// Where to ask for a disk, unless it is destroyed.
+    /// The address at which a disk can be reached, unless it is destroyed.
     pub fn holder(&self, number: DiskNumber) -> Option<Holder> {
         let disk = self.disk(number);
         let server = self.server(disk.server).filter(|_| disk.state != DiskState::Destroyed)?;
@@ -202,7 +202,7 @@ impl Catalog {
         number
     }
 
-    /// A disk has moved to another address. A server that is left with none is no more.
+    /// Takes a disk that has moved away from its old server, and removes that server if it has no others.
     fn detach_disk(&mut self, disk: DiskNumber, Disk { server: from, state, .. }: Disk) {
         let Some(mut server) = self.take_server(from) else { return };
         server.disks.retain(|other| *other != disk);

@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Catalog;
 
-/// With these, the list of all tokens fits in one message.
+/// These three limits let the list of all tokens fit in one message.
 const MAX_TOKENS: usize = 10_000;
 const MAX_NAME_BYTES: usize = 100;
 const MAX_SCOPE_BYTES: usize = 1024;
 const LIFETIME_MAX: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
-/// How long a token that is no longer good stays in the list.
+/// How long an expired or revoked token stays in the list.
 const EXPIRED_TOKEN_RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// How long chunkservers are told of a revocation. It outlasts any file token, with room for coordinators' clocks to differ.
 const REVOCATION_RETENTION: Duration = Duration::from_secs(15 * 60);
@@ -28,7 +28,7 @@ pub(super) struct IssuedToken {
     secret: Fingerprint,
 }
 
-/// What goes into every heartbeat reply.
+/// The signing key and the recent revocations, which go into every heartbeat reply.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct FileTokens {
     key: Option<Secret>,

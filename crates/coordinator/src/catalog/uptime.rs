@@ -1,4 +1,4 @@
-//! The clock that ages go by.
+//! The clock by which retention, the trash and grace periods are timed.
 
 use std::ops::Add;
 use std::time::Duration;

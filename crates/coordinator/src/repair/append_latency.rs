@@ -1,4 +1,4 @@
-//! Watching the latency of appends, which the [`budget`](super::budget) gives way to.
+//! Feeds the servers' append latency to the [`budget`](super::budget), which throttles repair when it rises.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::catalog::{Catalog, ServerNumber};
 use crate::service::Leader;
 
-/// Shows the budget how appends are faring, once in each heartbeat interval.
+/// Adjusts the budget once in each heartbeat interval.
 pub async fn throttle_loop(leader: Arc<Leader>) {
     loop {
         runtime::sleep(leader.config.heartbeat_interval).await;
@@ -19,7 +19,7 @@ pub async fn throttle_loop(leader: Arc<Leader>) {
     }
 }
 
-/// The worst of each server's disks, for the servers that are taking appends.
+/// The latency of each server's slowest disk, for the servers that are taking appends.
 fn latencies(leader: &Leader) -> BTreeMap<ServerNumber, Duration> {
     let registry = leader.registry.read();
     let up = registry.states().filter(|(_, state)| state.is_up());

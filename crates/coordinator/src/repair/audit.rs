@@ -1,7 +1,8 @@
-//! Comparing disks with the table by digests: after each election, start and absence, and now and then.
+//! Compares disks with the chunk table by hashes: after each election, restart and absence, and at a routine
+//! interval.
 //!
-//! One scan of a clone makes the digests for many disks. Each disk lists only the buckets in which it differs,
-//! and a second scan is needed only if something that the table counts on isn't in the list.
+//! One scan of a clone makes the hashes for many disks. Each disk lists only the buckets in which it differs, and a
+//! second scan is needed only if a replica that the table expects isn't in the list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use crate::service::Leader;
 const INTERVAL_PER_CHUNK: Duration = Duration::from_micros(100);
 /// One cycle notes this many missing replicas. The next finds the rest.
 const MISSING_PER_CYCLE_MAX: usize = 1 << 20;
-/// A page holds at least one bucket.
+/// A listing has 256 buckets, and each page of it holds at least one.
 const LISTING_PAGES_MAX: usize = 256;
 
 /// How far each disk that is up has been reconciled.
@@ -32,13 +33,13 @@ pub struct Audits(BTreeMap<DiskNumber, DiskAudit>);
 
 struct DiskAudit {
     incarnation: Incarnation,
-    /// The table counts on nothing that this process was seen to lack.
+    /// An audit of this process has shown that the disk has every replica that the table expects.
     is_verified: bool,
-    /// It has been gone through once since it came up, so it has no replica that the table could still use.
+    /// The disk has been audited once since it came up, so it has no excess replica that could still save a copy.
     is_first_pass_done: bool,
     is_running: bool,
     is_requested: bool,
-    /// How many audits in a row have left something to come back to.
+    /// How many audits in a row have left something unresolved.
     unclean_streak: u32,
     last: Instant,
 }
@@ -64,7 +65,7 @@ impl Audits {
             .count()
     }
 
-    /// Follows the disks that are up. One that leaves, or restarts, starts from nothing.
+    /// Tracks the disks that are up. One that leaves, or restarts, loses its audit state.
     pub fn sync_with_disks(&mut self, catalog: &Catalog, snapshot: &DiskSnapshot) {
         let is_up = |disk| snapshot.status(disk).liveness.is_up();
         let is_same = |disk, incarnation| is_up(disk) && catalog.incarnation_of(disk) == Some(incarnation);
@@ -88,7 +89,7 @@ impl Audits {
         }
     }
 
-    /// Marks as busy those that have waited longest.
+    /// Takes the disks that are due for an audit, longest waiting first, and marks them as running.
     fn take_due(&mut self, routine_interval: Duration, config: &Config, now: Instant) -> Vec<DiskNumber> {
         let is_due = |it: &DiskAudit| {
             let backoff = runtime::Backoff::new(config.tick_interval, config.retry_interval * 2)
@@ -128,7 +129,7 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
     // The clone is older than the listings, so whatever it counts on had been written before they were made.
     let (catalog, began) = (Arc::new(leader.read(Catalog::clone)), runtime::now());
     let (scanned, chosen) = (catalog.clone(), disks.clone());
-    let expected = runtime::on_disk_thread(async move { hashes(&scanned, &chosen) }).await;
+    let expected = runtime::on_disk_thread(async move { expected_hashes(&scanned, &chosen) }).await;
     let mut scan_time = began.elapsed();
 
     let asking =
@@ -166,7 +167,8 @@ async fn apply_result(
         && let Ok(lacked_nothing) = reconcile::remove_missing_holders(&leader, disk, &missing).await
     {
         is_complete = !is_partial;
-        // Other disks' spares go on the strength of this one, so what it holds in doubt is looked into first.
+        // Other disks' excess replicas are discarded on the strength of this disk, so its mismatched replicas are
+        // resolved before it counts as verified.
         let is_verified = reconcile::resolve_replicas(&leader, disk, &mismatched).await && is_complete;
         leader.repair.audits.lock().running(disk).is_verified |= is_verified;
         let has_no_orphans = reconcile::resolve_replicas(&leader, disk, &orphans).await;
@@ -175,7 +177,7 @@ async fn apply_result(
     let mut audits = leader.repair.audits.lock();
     let audit = audits.running(disk);
     audit.unclean_streak = if is_clean { 0 } else { audit.unclean_streak.saturating_add(1) };
-    // One that never answers mustn't hold up the work that waits for all disks to be known.
+    // A disk that never replies mustn't hold up rebalancing, which waits for every disk's first audit.
     audit.is_first_pass_done |= is_complete || audit.unclean_streak > 3;
     audit.is_running = false;
 }
@@ -187,12 +189,12 @@ async fn fetch_listing(
     expected: BucketHashes,
 ) -> Option<AuditResult> {
     let holder = catalog.holder(disk)?;
-    // Surplus replicas wait for their holders to be audited in full, so two disks that each had more than a page
-    // of them would otherwise wait for each other.
+    // All pages are fetched at once. Excess replicas wait for their holders to be audited in full, so two disks that
+    // each had more than a page of them would otherwise wait for each other.
     let mut listing = Listing { more: true, ..Listing::default() };
     for _ in 0..LISTING_PAGES_MAX {
-        let order = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
-        let asking = commands::call(leader, &holder.addr, disk, &order, Duration::ZERO);
+        let command = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
+        let asking = commands::call(leader, &holder.addr, disk, &command, Duration::ZERO);
         // The whole cycle waits for this, and listing takes no disk access.
         listing.extend(runtime::timeout(leader.config.heartbeat_timeout, asking).await.ok()?.ok()?);
         if !listing.more {
@@ -203,6 +205,7 @@ async fn fetch_listing(
     Some(runtime::on_disk_thread(async move { AuditResult::new(&catalog, disk, &expected, listing) }).await)
 }
 
+/// What one disk's listing showed.
 struct AuditResult {
     disk: DiskNumber,
     differences: Differences,
@@ -234,20 +237,20 @@ fn item(file: FileId, row: &Row) -> Item {
     Item { handle: row.handle(file), version: row.version, length: row.digest().length }
 }
 
-/// Shows `visit` each replica that the table counts on one of `disks` for, and which of them that is.
+/// Calls `visit` for each replica that the table expects on one of `disks`, with that disk's position in the slice.
 fn for_each_replica(catalog: &Catalog, disks: &[DiskNumber], mut visit: impl FnMut(usize, Item)) {
-    let mut places = vec![None; disks.iter().map(|disk| disk.index() + 1).max().unwrap_or(0)];
-    disks.iter().enumerate().for_each(|(nth, disk)| places[disk.index()] = Some(nth));
+    let mut positions = vec![None; disks.iter().map(|disk| disk.index() + 1).max().unwrap_or(0)];
+    disks.iter().enumerate().for_each(|(nth, disk)| positions[disk.index()] = Some(nth));
     for (file, rows) in catalog.table().pages() {
         for row in rows {
-            for nth in row.holders.iter().filter_map(|disk| *places.get(disk.index())?) {
+            for nth in row.holders.iter().filter_map(|disk| *positions.get(disk.index())?) {
                 visit(nth, item(file, row));
             }
         }
     }
 }
 
-fn hashes(catalog: &Catalog, disks: &[DiskNumber]) -> Vec<BucketHashes> {
+fn expected_hashes(catalog: &Catalog, disks: &[DiskNumber]) -> Vec<BucketHashes> {
     let mut hashes = vec![BucketHashes::default(); disks.len()];
     for_each_replica(catalog, disks, |nth, item| hashes[nth].add(&item));
     hashes

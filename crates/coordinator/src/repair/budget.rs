@@ -16,12 +16,13 @@ use crate::catalog::ServerNumber;
 
 /// How much unused budget is carried forward.
 const BURST: Duration = Duration::from_millis(200);
-/// Latency counts as raised at this multiple of the usual. Half again leaves room under "twice as slow".
+/// Appends count as slowed at this multiple of their baseline latency. Half again leaves a margin under twice as
+/// slow.
 const SLOWDOWN_RATIO: f64 = 1.5;
 /// The cluster yields when one in this many of the servers that are taking appends has slowed.
 const SLOWED_ONE_IN: usize = 5;
 const RATE_GROWTH_FACTOR: f64 = 1.25;
-/// Saving a last copy is worth some latency, so it yields this much less.
+/// Saving a last copy is worth some latency, so it gets this many times the throttled rate.
 const URGENT_RATE_FACTOR: f64 = 4.0;
 /// Work that ended this recently may still be what a latency report reflects.
 const LATENCY_REPORT_DELAY: Duration = Duration::from_secs(3);
@@ -35,12 +36,12 @@ enum Scope {
     Cluster,
 }
 
-/// Where bytes go. A scrub reads, and sends them nowhere.
+/// The source and the target of bytes that are charged to the budgets. A scrub only reads, so it has no target.
 #[derive(Clone, Copy, Debug)]
 pub struct Transfer {
     pub from: NetworkLocation,
     pub to: Option<NetworkLocation>,
-    /// It saves a chunk's last copy, so it trickles on even when a limit is zero.
+    /// The transfer saves a chunk's last copy, so it goes on at the minimum rate even when a limit is zero.
     pub urgent: bool,
 }
 
@@ -58,7 +59,7 @@ struct Bucket {
     as_of: Instant,
 }
 
-/// How far one server, or the cluster, has yielded.
+/// The rate to which one server's budget, or the cluster's, is cut for the sake of appends.
 #[derive(Default)]
 struct Throttle {
     /// `None` while there are no appends to yield to.
@@ -66,7 +67,7 @@ struct Throttle {
     spent_bytes: u64,
 }
 
-/// What appends did since the last adjustment.
+/// How appends have fared since the last adjustment.
 #[derive(Clone, Copy)]
 enum AppendLatency {
     Absent,
@@ -74,13 +75,15 @@ enum AppendLatency {
     Slowed,
 }
 
+/// The time between two adjustments of the throttles.
 struct Interval {
     length: Duration,
     had_copies: bool,
 }
 
 impl Throttle {
-    /// Repair opens gently, since nothing is known yet of what a disk can spare, and grows only into what it uses.
+    /// Halves the rate if appends slowed, and raises it if it was used. It starts low, since nothing is known yet of
+    /// what a disk can spare.
     fn adjust(&mut self, appends: AppendLatency, rate_min: f64, interval: &Interval) {
         let spent_rate =
             std::mem::take(&mut self.spent_bytes) as f64 / interval.length.as_secs_f64().max(0.001);
@@ -96,7 +99,7 @@ impl Throttle {
     }
 }
 
-/// What is known of one server's appends.
+/// One server's throttle, and the baseline that its append latency is compared with.
 struct ServerThrottle {
     baseline_latency: Duration,
     throttle: Throttle,
@@ -167,18 +170,20 @@ impl Budget {
         self.cluster.rate.map(|rate| rate as u64).filter(|rate| self.limits.yield_to_appends && *rate < limit)
     }
 
-    /// Takes in the append latency of each server that is taking appends: halves the budgets where it is
-    /// raised, and lets them grow where it isn't.
+    /// Takes the append latency of each server that is taking appends: halves the budgets where appends have slowed,
+    /// and lets them grow elsewhere.
     pub fn adjust(&mut self, latencies: &BTreeMap<ServerNumber, Duration>, now: Instant) {
         let (rate_min, length) = (self.rate_min, now - std::mem::replace(&mut self.last_adjusted, now));
         let had_copies = self.last_copy.is_some_and(|last| now - last < LATENCY_REPORT_DELAY);
         let interval = Interval { length, had_copies };
-        // In proportion if the servers' disks are their own, and fixed if they share one. This is between the two.
+        // The cluster's minimum should grow with the servers if each has its own disk, and not if they share one. The
+        // square root is between the two.
         let cluster_rate_min = rate_min * (latencies.len() as f64).sqrt();
-        // If appends stay slow with the budget at its least, the cause is elsewhere, and that is the new usual.
+        // If appends stay slow with the budget at its minimum, the cause is elsewhere, and that latency is the new
+        // baseline.
         let is_unrelated_to_repair =
             !had_copies || self.cluster.rate.is_some_and(|rate| rate <= cluster_rate_min);
-        // A server that starts taking appends in the middle of a repair can't show what is usual for it.
+        // A server that starts taking appends in the middle of a repair has no baseline, so it gets the others' mean.
         let mean_baseline =
             self.server_throttles.values().map(|state| state.baseline_latency).sum::<Duration>();
         let mean_baseline =

@@ -1,4 +1,4 @@
-//! Sending orders to disks, and committing what comes of them.
+//! Sending commands to chunkservers, and committing their results to the catalog.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,8 @@ use crate::catalog::{AdoptReceipt, Answer, Catalog, DiskNumber, HolderChange, Ho
 use crate::service::Leader;
 
 const CONCURRENT_DISCARDS_MAX: usize = 64;
-/// A copy that is made, but overtaken by a discard on its disk, is vouched for again this many times.
+/// How many times a finished copy is confirmed and proposed. A discard on the same disk makes its receipt stale
+/// (S20).
 const COMMIT_ATTEMPTS: usize = 3;
 
 pub const NO_TARGET: &str = "no other server is up, in service and has room; add one, or free some space";
@@ -31,7 +32,7 @@ pub enum CopyError {
     NotCommitted(Refusal),
 }
 
-/// A request that a disk hold a chunk, and what its success would prove.
+/// A request that a disk adopt a chunk, with the receipt that a positive reply makes valid.
 pub struct AdoptRequest {
     addr: Addr,
     adopt: Adopt,
@@ -39,7 +40,7 @@ pub struct AdoptRequest {
 }
 
 impl AdoptRequest {
-    /// All of it comes from one state of the catalog.
+    /// Builds the request and the receipt from one state of the catalog, so that they cite the same log position.
     pub fn new(catalog: &Catalog, handle: Handle, version: Version, disk: DiskNumber) -> Option<Self> {
         let digest = catalog.row_of(handle).filter(|row| row.version == version)?.digest();
         let (holder, log_position) = (catalog.holder(disk)?, catalog.log_position());
@@ -65,12 +66,13 @@ impl AdoptRequest {
     }
 }
 
-/// Gives up early if the disk goes missing meanwhile. Nothing is sent by a leader that has lost history (S19).
+/// Sends a command, and gives up early if the disk goes missing meanwhile. A leader that has lost history sends
+/// nothing (S19).
 pub async fn call<R: Request>(
     leader: &Leader,
     addr: &Addr,
     disk: DiskNumber,
-    order: &R,
+    command: &R,
     extra_timeout: Duration,
 ) -> Result<R::Reply, CallError> {
     leader.check_history()?;
@@ -85,7 +87,7 @@ pub async fn call<R: Request>(
     };
     tokio::select! {
         biased;
-        reply = leader.repair.orders.call(addr, order, config.order_timeout + extra_timeout) => reply,
+        reply = leader.repair.connections.call(addr, command, config.command_timeout + extra_timeout) => reply,
         error = missing => Err(error),
     }
 }
@@ -106,8 +108,8 @@ pub async fn copy(
             (AdoptRequest::new(catalog, handle, version, to.target), sources)
         });
         let request = request.ok_or(CopyError::Gone)?;
-        let order = MakeCopy { adopt: request.adopt.clone(), sources, pace };
-        if let Err(error) = call(leader, &request.addr, to.target, &order, pace.delay()).await {
+        let command = MakeCopy { adopt: request.adopt.clone(), sources, pace };
+        if let Err(error) = call(leader, &request.addr, to.target, &command, pace.delay()).await {
             runtime::cover("a copy failed");
             tracing::debug!(%handle, to = %request.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;
@@ -119,7 +121,7 @@ pub async fn copy(
         if attempt == 0 {
             let mut totals = leader.repair.totals.lock();
             totals.copies += 1;
-            totals.copied_bytes += u64::from(order.adopt.digest.length);
+            totals.copied_bytes += u64::from(command.adopt.digest.length);
         }
         outcome = propose(leader, Housekeeping::ChangeHolders(vec![request.to_add_holder(to.replaces)]))
             .await
@@ -127,28 +129,29 @@ pub async fn copy(
         if outcome.is_ok() {
             return Ok(());
         }
-        runtime::cover("a copy was overtaken before it was committed");
+        runtime::cover("a copy went stale before it was committed");
     }
     leader.repair.audits.lock().request_audit(to.target);
     outcome.map_err(CopyError::NotCommitted)
 }
 
-/// Commits a command that lets replicas go, and sends the orders that the catalog makes for it (S20).
-pub async fn discard(leader: &Arc<Leader>, command: Housekeeping) -> Result<(), Refusal> {
-    let Answer::Discard(orders) = propose(leader, command).await? else {
-        unreachable!("every such command is answered with orders")
+/// Commits a log entry that invalidates replicas, and sends the `Discard` commands that the catalog makes for it
+/// (S20).
+pub async fn discard(leader: &Arc<Leader>, entry: Housekeeping) -> Result<(), Refusal> {
+    let Answer::Discard(discards) = propose(leader, entry).await? else {
+        unreachable!("every such entry is answered with discard commands")
     };
-    stream::iter(orders)
-        .for_each_concurrent(CONCURRENT_DISCARDS_MAX, |(addr, order)| send_discard(leader, addr, order))
+    stream::iter(discards)
+        .for_each_concurrent(CONCURRENT_DISCARDS_MAX, |(addr, command)| send_discard(leader, addr, command))
         .await;
     Ok(())
 }
 
-async fn send_discard(leader: &Leader, addr: Addr, order: Discard) {
-    let disk = leader.read(|catalog| catalog.disk_number(order.disk)).expect("a disk is never forgotten");
+async fn send_discard(leader: &Leader, addr: Addr, command: Discard) {
+    let disk = leader.read(|catalog| catalog.disk_number(command.disk)).expect("a disk is never forgotten");
     let is_responsive = leader.registry.read().is_responsive(disk);
-    if is_responsive && call(leader, &addr, disk, &order, Duration::ZERO).await.is_ok() {
-        leader.repair.totals.lock().discarded += order.replicas.len() as u64;
+    if is_responsive && call(leader, &addr, disk, &command, Duration::ZERO).await.is_ok() {
+        leader.repair.totals.lock().discarded += command.replicas.len() as u64;
     } else {
         leader.repair.audits.lock().request_audit(disk);
     }

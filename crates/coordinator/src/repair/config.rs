@@ -1,33 +1,34 @@
-//! Repair's limits and times. Its budgets are the operator's, and are in the catalog.
+//! Repair's limits, timeouts and intervals. Its byte budgets are set by the operator, and are in the catalog.
 
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How often the servers are looked over for anything to do.
+    /// How often repair's tasks look for work.
     pub tick_interval: Duration,
-    /// How long a server has to carry out an order, beyond any time that it is told to take.
-    pub order_timeout: Duration,
-    /// How long a failed lease's writers have the disks to themselves, before its chunks are mended.
+    /// How long a server has to carry out a command, beyond any time that it is told to take.
+    pub command_timeout: Duration,
+    /// How long a failed lease's writers have the disks to themselves, before finalizing its seal begins.
     pub finalize_delay: Duration,
     /// How long the other disks are waited for once one has adopted a sealed chunk, before it is copied instead.
     pub adopt_timeout: Duration,
-    /// What keeps failing is tried again sooner than this at first, and later on no more often.
+    /// The scale of the back-off after a failure. The first retries come sooner than this.
     pub retry_interval: Duration,
-    /// A server that a new leader hasn't heard from may just be finding it, for this long.
+    /// How long a new leader waits to hear from a server, which may just be looking for it, before it counts as
+    /// missing.
     pub rediscovery_timeout: Duration,
 
-    /// Into and out of one disk, together.
+    /// Concurrent copies into and out of one disk, together.
     pub copies_per_disk_max: u32,
     pub concurrent_copies_max: usize,
-    /// A survey lists this many chunks for each kind of need. The next one finds the rest.
+    /// A replication scan queues this many chunks at each priority. The next scan finds the rest.
     pub queued_chunks_max: usize,
     /// Yielding to appends never takes a budget below this.
     pub bytes_per_second_min: u64,
     /// Appends that sync this quickly don't count as slowed, however much quicker they were.
     pub throttle_latency_min: Duration,
 
-    /// How often each disk is compared with the table for no reason, or less often if the table is large.
+    /// How often each disk gets a routine audit. The interval is longer if the chunk table is large.
     pub audit_interval: Duration,
     pub concurrent_audits_max: usize,
     /// The most chunks that one entry of the log drops or changes.
@@ -35,7 +36,7 @@ pub struct Config {
 
     /// Every replica is verified at least this often, if the budgets allow.
     pub scrub_interval: Duration,
-    /// A cluster scrubs this fast even if its period doesn't call for it, so a small one gets round in seconds.
+    /// A cluster scrubs at least this fast, so a small one finishes a pass in seconds.
     pub scrub_bytes_per_second: u64,
 }
 
@@ -43,7 +44,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             tick_interval: Duration::from_millis(250),
-            order_timeout: Duration::from_secs(20),
+            command_timeout: Duration::from_secs(20),
             finalize_delay: Duration::from_millis(100),
             adopt_timeout: Duration::from_millis(200),
             retry_interval: Duration::from_secs(2),

@@ -1,7 +1,7 @@
-//! Starting copies, most needed first, as fast as the budgets allow.
+//! Starts copies, highest priority first, as fast as the budgets allow.
 //!
-//! A survey's list is only a hint. Each chunk is judged again when its turn comes, so a server's return cancels
-//! whatever hadn't begun, and nothing is lost with a leader but the copies that were under way.
+//! A scan's queues are only a hint. Each chunk is checked again when it is dequeued, so a server's return cancels
+//! whatever hadn't begun, and a change of leader loses only the copies that were under way.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,22 +24,24 @@ use crate::service::Leader;
 /// A cycle looks at this many chunks, so that it is short even when every disk is busy.
 const CHUNKS_PER_CYCLE: usize = 512;
 const CYCLES_PER_TICK: u32 = 12;
-/// However tight the budget, a copy isn't drawn out for longer, so that a new limit soon takes effect.
+/// However tight the budget, a copy isn't paced over longer than this, so that a new limit soon takes effect.
 const COPY_PACING_MAX: Duration = Duration::from_secs(4);
 const RETRIES_KEPT_MAX: usize = 1 << 14;
-/// A chunk whose copies keep failing waits up to this many times the usual time between tries.
+/// A chunk whose copies keep failing backs off to this many times the retry interval.
 const BACKOFF_FACTOR_MAX: u32 = 8;
 
+/// The chunks that are waiting for a copy, and the copies under way.
 #[derive(Default)]
 pub struct CopyScheduler {
     queues: Queues,
     copying: FxHashSet<Handle>,
     copies_by_disk: FxHashMap<DiskNumber, u32>,
     retries: FxHashMap<Handle, Retry>,
-    /// Why chunks were passed over, since the last survey and before it.
+    /// Why chunks couldn't be copied, with counts: since the last scan, and in the period before it.
     stuck: [BTreeMap<String, u64>; 2],
 }
 
+/// The back-off of a chunk whose last copy failed.
 struct Retry {
     failures: u32,
     retry_at: Instant,
@@ -55,16 +57,17 @@ struct CopyJob {
     pace: Pace,
 }
 
+/// What to do with a chunk at the front of its queue.
 enum NextAction {
     Start(CopyJob),
     /// Its disks or its budgets are busy.
     Wait,
     Reclassify(Priority),
     Stuck(String),
-    Forget,
+    Dequeue,
 }
 
-/// All that one cycle goes by.
+/// The inputs of one scheduling cycle.
 struct CycleContext<'a> {
     leader: &'a Leader,
     catalog: &'a Catalog,
@@ -100,7 +103,8 @@ impl CopyScheduler {
         self.stuck[usize::from(self.stuck[0].is_empty())].clone().into_iter()
     }
 
-    /// Nothing starts while a chunk in greater need is waiting for a disk or for budget.
+    /// Chooses the copies to start now. None starts while a chunk of higher priority is waiting for a disk or for
+    /// budget.
     fn choose_jobs(&mut self, cycle: &mut CycleContext, may_rebalance: bool) -> Vec<CopyJob> {
         let mut jobs = Vec::new();
         for priority in
@@ -113,7 +117,7 @@ impl CopyScheduler {
                     return jobs;
                 }
                 let handle = self.queues[priority as usize].pop_front().expect("they were counted");
-                match self.consider(cycle, handle, priority) {
+                match self.next_action(cycle, handle, priority) {
                     NextAction::Start(job) => {
                         self.copying.insert(handle);
                         job.disks().for_each(|disk| *self.copies_by_disk.entry(disk).or_default() += 1);
@@ -122,7 +126,7 @@ impl CopyScheduler {
                     NextAction::Wait => self.queues[priority as usize].push_back(handle),
                     NextAction::Reclassify(priority) => self.queues[priority as usize].push_back(handle),
                     NextAction::Stuck(reason) => *self.stuck[0].entry(reason).or_default() += 1,
-                    NextAction::Forget => {}
+                    NextAction::Dequeue => {}
                 }
             }
             if !self.queues[priority as usize].is_empty() {
@@ -132,15 +136,15 @@ impl CopyScheduler {
         jobs
     }
 
-    fn consider(&self, cycle: &mut CycleContext, handle: Handle, queued_as: Priority) -> NextAction {
+    fn next_action(&self, cycle: &mut CycleContext, handle: Handle, queued_as: Priority) -> NextAction {
         let CycleContext { leader, catalog, snapshot, now, .. } = *cycle;
         let Some(row) = catalog.row_of(handle).filter(|_| !self.is_copying(handle)) else {
-            return NextAction::Forget;
+            return NextAction::Dequeue;
         };
         let health = ChunkHealth { snapshot, handle, holders: row.holders };
         let priority = match health.priority() {
             Some(priority) if priority != queued_as => return NextAction::Reclassify(priority),
-            None if queued_as != Priority::Rebalance => return NextAction::Forget,
+            None if queued_as != Priority::Rebalance => return NextAction::Dequeue,
             _ => queued_as,
         };
         let retry = self.retries.get(&handle);
@@ -149,25 +153,31 @@ impl CopyScheduler {
         }
 
         let copies = |disk| self.copies_by_disk.get(&disk).copied().unwrap_or(0);
-        let has_slot = |disk| copies(disk) < leader.config.repair.copies_per_disk_max;
+        let has_capacity = |disk| copies(disk) < leader.config.repair.copies_per_disk_max;
         let to = if priority == Priority::Rebalance {
-            // One at a time, or a taker would be overfilled before the table showed it.
-            match plan::find_move(catalog, &health, row, |target| copies(target) == 0) {
-                None if plan::find_move(catalog, &health, row, |_| true).is_some() => {
+            // One copy at a time to each target, or it would be overfilled before the table showed it.
+            match plan::find_rebalance_move(catalog, &health, row, |target| copies(target) == 0) {
+                None if plan::find_rebalance_move(catalog, &health, row, |_| true).is_some() => {
                     return NextAction::Wait;
                 }
-                None => return NextAction::Forget,
+                None => return NextAction::Dequeue,
                 found => found,
             }
         } else {
-            plan::choose_move(catalog, &leader.registry.read(), &health, priority, retry.map(|it| it.target))
+            plan::choose_repair_move(
+                catalog,
+                &leader.registry.read(),
+                &health,
+                priority,
+                retry.map(|it| it.target),
+            )
         };
         let Some(to) = to else { return NextAction::Stuck(commands::NO_TARGET.to_owned()) };
 
         let sources = plan::sources(&health);
         let (from, into) = (snapshot.status(sources[0]).location, snapshot.status(to.target).location);
         let transfer = Transfer { from, to: Some(into), urgent: priority == Priority::LastCopy };
-        if !has_slot(sources[0]) || !has_slot(to.target) || !cycle.budget.allows(&transfer, now) {
+        if !has_capacity(sources[0]) || !has_capacity(to.target) || !cycle.budget.allows(&transfer, now) {
             return NextAction::Wait;
         }
         let bytes = row.digest().length.into();
@@ -181,7 +191,7 @@ impl CopyScheduler {
         job.disks().for_each(|disk| *self.copies_by_disk.entry(disk).or_default() -= 1);
         let failures = self.retries.remove(&job.handle).map_or(0, |retry| retry.failures);
         let Err(reason) = outcome else {
-            // It may need another.
+            // The chunk may need another copy.
             return self.queues[Priority::UnderReplicated as usize].push_back(job.handle);
         };
         if self.retries.len() >= RETRIES_KEPT_MAX {

@@ -1,4 +1,5 @@
-//! Every disk as repair sees it at one moment, laid out so that a scan of the table can look each one up.
+//! The status of every disk at one moment, in an array so that a scan of the chunk table can look each one up
+//! quickly.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -11,12 +12,12 @@ use rustc_hash::FxBuildHasher;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, ServerNumber};
 use crate::servers::ServerRegistry;
 
-/// A newcomer is filled to this part of the mean.
+/// Rebalancing fills a new disk to this fraction of the mean utilisation.
 const NEW_DISK_FILL_RATIO: f64 = 0.9;
-/// Any disk is filled if the mean is fuller by this much of its size.
+/// Rebalancing fills any disk whose utilisation is this far below the mean.
 const IMBALANCE_THRESHOLD: f64 = 0.15;
 
-/// From best to worst.
+/// How far a disk can be relied on as a holder, from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Liveness {
     Up,
@@ -49,7 +50,7 @@ pub struct NetworkLocation {
 pub struct DiskStatus {
     pub liveness: Liveness,
     pub location: NetworkLocation,
-    /// It is in service, has reported itself healthy, and has room.
+    /// The disk is in service, has reported itself healthy, and has space.
     pub accepts_copies: bool,
     /// Its server may leave at any moment, so nothing is moved off it just for balance.
     pub in_maintenance: bool,
@@ -63,21 +64,21 @@ pub struct DiskSnapshot {
     /// By [`DiskNumber::index`].
     pub statuses: Vec<DiskStatus>,
     pub damaged: BTreeSet<(Handle, DiskNumber)>,
-    /// How many racks a chunk could be in: those with a disk that accepts, up to three.
+    /// How many racks a chunk could be in: those with a disk that accepts copies, up to three.
     pub racks: usize,
     /// The disks that should be filled from the others.
     pub underfilled: Vec<DiskNumber>,
 }
 
-/// The times that decide how a missing server stands.
-pub struct Clocks {
+/// The times that decide the [`Liveness`] of a missing server's disks.
+pub struct LivenessClocks {
     pub now: runtime::Instant,
     pub wall: SystemTime,
     pub rediscovery_timeout: Duration,
 }
 
 impl DiskSnapshot {
-    pub fn new(catalog: &Catalog, registry: &ServerRegistry, clocks: &Clocks) -> Self {
+    pub fn new(catalog: &Catalog, registry: &ServerRegistry, clocks: &LivenessClocks) -> Self {
         let slots = catalog.disks().last().map_or(0, |(disk, _)| disk.index() + 1);
         let mut snapshot = Self { statuses: vec![DiskStatus::default(); slots], ..Self::default() };
         let mut racks = BTreeSet::new();
@@ -135,7 +136,12 @@ impl DiskSnapshot {
     }
 }
 
-fn liveness(catalog: &Catalog, registry: &ServerRegistry, disk: DiskNumber, clocks: &Clocks) -> Liveness {
+fn liveness(
+    catalog: &Catalog,
+    registry: &ServerRegistry,
+    disk: DiskNumber,
+    clocks: &LivenessClocks,
+) -> Liveness {
     let Some(state) = registry.state_of(catalog.disk(disk).server) else { return Liveness::Unknown };
     let mode = state.server.mode;
     if registry.is_up(disk) {

@@ -1,4 +1,4 @@
-//! What runs out with time: chunks past their retention, the trash, and spells of maintenance.
+//! Acts on what expires: chunks past their retention, entries of the trash, and servers' maintenance windows.
 
 use std::sync::Arc;
 
@@ -10,16 +10,16 @@ use crate::catalog::{Catalog, Housekeeping, Uptime};
 use crate::service::Leader;
 
 const TICKS_PER_CYCLE: u32 = 4;
-/// So that one huge file doesn't keep all the others waiting.
+/// Limits the log entries spent on one batch in a cycle, so that one huge file doesn't keep all the others waiting.
 const ENTRIES_PER_CYCLE: usize = 32;
 
 pub async fn expiry_loop(leader: Arc<Leader>) {
     loop {
         let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
         let is_over = |mode| matches!(mode, Mode::Maintenance { until } if until <= runtime::wall_time());
-        let back: Vec<_> =
+        let resumed: Vec<_> =
             catalog.servers().filter(|(_, it)| is_over(it.mode)).map(|(_, it)| it.addr.clone()).collect();
-        let (overgrown, expired) = runtime::on_disk_thread(async move {
+        let (past_retention, expired) = runtime::on_disk_thread(async move {
             let entries = catalog.recoverable().map(|(entry, _)| entry);
             (catalog.files_past_retention(now), entries.take_while(|(expires, _)| *expires <= now).collect())
         })
@@ -27,18 +27,18 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
         let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
 
         // Whatever is refused now is found again in the next cycle.
-        for addr in back {
+        for addr in resumed {
             let _ = propose(&leader, Housekeeping::SetMode { addr, mode: Mode::InService }).await;
         }
-        let _ = tokio::join!(trim(&leader, overgrown), purge(&leader, expired));
+        let _ = tokio::join!(trim(&leader, past_retention), purge(&leader, expired));
         runtime::sleep(pause.max(leader.config.repair.tick_interval * TICKS_PER_CYCLE)).await;
     }
 }
 
-async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusal> {
+async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), Refusal> {
     let chunks_max = leader.config.repair.chunks_per_entry;
     let now = leader.clock.uptime();
-    for batch in overgrown.chunks(chunks_max as usize) {
+    for batch in past_retention.chunks(chunks_max as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_CYCLE {
             commands::discard(leader, Housekeeping::Expire { files: files.clone(), chunks_max }).await?;
@@ -51,7 +51,7 @@ async fn trim(leader: &Arc<Leader>, overgrown: Vec<FileId>) -> Result<(), Refusa
     Ok(())
 }
 
-/// Dooms these entries of the trash, and frees some of what is doomed. The next cycle goes on with it.
+/// Marks these entries of the trash for purging, and frees some of what is marked. The next cycle goes on with it.
 pub async fn purge(leader: &Arc<Leader>, trash: Vec<(Uptime, FileId)>) -> Result<(), Refusal> {
     let chunks_max = leader.config.repair.chunks_per_entry;
     for batch in trash.chunks(chunks_max as usize) {

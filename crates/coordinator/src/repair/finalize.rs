@@ -1,4 +1,4 @@
-//! Bringing a sealed lease's chunks to three holders at the seal's version (S11, S13).
+//! Finalizing a provisional seal: bringing the lease's last chunks to three holders at the seal's version (S11, S13).
 //!
 //! Nobody can read such a chunk until a holder has adopted it, and readers can't trust it against duplicates
 //! until three have. So this waits for no grace period or budget, but only lets the next lease's appends go first.
@@ -21,7 +21,7 @@ use super::propose;
 use crate::catalog::{Catalog, DiskNumber, HolderChange, Housekeeping, Reseal, Row};
 use crate::service::Leader;
 
-const COPIES_PER_LEASE: usize = 4;
+const CONCURRENT_COPIES_PER_LEASE: usize = 4;
 
 pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| {
@@ -39,7 +39,7 @@ pub async fn finalize_loop(leader: Arc<Leader>) {
     }
 }
 
-/// The leases that are being mended, and what last held each up.
+/// The leases whose seals are being finalized, each with the reason that its last attempt failed.
 #[derive(Default)]
 pub struct PendingSeals(BTreeMap<LeaseId, Option<String>>);
 
@@ -59,10 +59,10 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
     let config = &leader.config.repair;
     runtime::sleep(config.finalize_delay).await;
     let mut chunks = BTreeMap::<ChunkIndex, ChunkRecovery>::new();
-    let timeouts = runtime::Backoff::new(config.adopt_timeout, config.order_timeout);
+    let timeouts = runtime::Backoff::new(config.adopt_timeout, config.command_timeout);
     let backoff = runtime::Backoff::new(config.tick_interval / 8, config.retry_interval / 2);
     let mut failures = 0;
-    while let Some((originals, rows)) =
+    while let Some((lease_disks, rows)) =
         leader.read(|catalog| Some((catalog.provisional(lease)?.disks, catalog.provisional_rows(lease))))
     {
         chunks.retain(|index, chunk| {
@@ -71,12 +71,13 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
         for row in &rows {
             chunks
                 .entry(row.index)
-                .or_insert_with(|| ChunkRecovery::new(lease.handle(row.index), row.version, originals));
+                .or_insert_with(|| ChunkRecovery::new(lease.handle(row.index), row.version, lease_disks));
         }
         join_all(chunks.values_mut().map(|chunk| chunk.request_adoption(&leader, timeouts.delay(failures))))
             .await;
         let copying: Vec<_> = chunks.values_mut().map(|chunk| chunk.re_replicate(&leader)).collect();
-        let outcomes: Vec<_> = stream::iter(copying).buffer_unordered(COPIES_PER_LEASE).collect().await;
+        let outcomes: Vec<_> =
+            stream::iter(copying).buffer_unordered(CONCURRENT_COPIES_PER_LEASE).collect().await;
         let stuck_reason = match outcomes.into_iter().collect() {
             Ok(rows) => propose(&leader, Housekeeping::FinalizeSeal { lease, rows })
                 .await
@@ -85,8 +86,8 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
             Err(stuck_reason) => Some(stuck_reason),
         };
         if stuck_reason.is_none() {
-            // They may have stale replicas, which are no longer needed.
-            originals.into_iter().for_each(|disk| leader.repair.audits.lock().request_audit(disk));
+            // The lease's disks may have stale replicas, which are no longer needed.
+            lease_disks.into_iter().for_each(|disk| leader.repair.audits.lock().request_audit(disk));
             break;
         }
         leader.repair.pending_seals.lock().0.insert(lease, stuck_reason);
@@ -96,31 +97,40 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
     leader.repair.pending_seals.lock().0.remove(&lease);
 }
 
-/// What has been found out about one provisional chunk, at one version. A new leader just asks again.
+/// The recovery of one provisional chunk, at one version. It is only in memory: a new leader asks the disks again.
 struct ChunkRecovery {
     handle: Handle,
     version: Version,
-    /// The lease's replicas.
-    originals: [DiskNumber; 3],
+    /// The disks of the lease's three replicas.
+    lease_disks: [DiskNumber; 3],
     /// Holders that have the chunk at this version.
     confirmed: Vec<DiskNumber>,
-    /// The processes that have said that their disk doesn't.
+    /// The disks that have replied that they lack the chunk, and the process that replied.
     lacking: BTreeMap<DiskNumber, Incarnation>,
-    /// Something has been learned since its pieces were last tried for a whole.
+    /// Whether to try a copy that merges the partial replicas. Set when something has been learned since the last
+    /// try.
     should_try_merge: bool,
     failed_target: Option<DiskNumber>,
 }
 
 impl ChunkRecovery {
-    fn new(handle: Handle, version: Version, originals: [DiskNumber; 3]) -> Self {
+    fn new(handle: Handle, version: Version, lease_disks: [DiskNumber; 3]) -> Self {
         let (confirmed, lacking) = Default::default();
-        Self { handle, version, originals, confirmed, lacking, should_try_merge: false, failed_target: None }
+        Self {
+            handle,
+            version,
+            lease_disks,
+            confirmed,
+            lacking,
+            should_try_merge: false,
+            failed_target: None,
+        }
     }
 
     fn row(&mut self, leader: &Leader) -> Result<Row, String> {
         leader.read(|catalog| {
             let row = catalog.row_of(self.handle).filter(|row| row.version == self.version);
-            let row = *row.ok_or("a chunk changed while it was being mended")?;
+            let row = *row.ok_or("a chunk changed while its seal was being finalized")?;
             self.confirmed.retain(|disk| catalog.surviving_holders(&row).any(|holder| holder == *disk));
             Ok(row)
         })
@@ -129,7 +139,7 @@ impl ChunkRecovery {
     /// The disks that may have some of the chunk, likeliest first.
     fn candidates(&self, row: &Row) -> Vec<DiskNumber> {
         let mut disks = self.confirmed.clone();
-        for disk in row.holders.iter().chain(self.originals).chain(self.lacking.keys().copied()) {
+        for disk in row.holders.iter().chain(self.lease_disks).chain(self.lacking.keys().copied()) {
             if !disks.contains(&disk) {
                 disks.push(disk);
             }
@@ -137,23 +147,24 @@ impl ChunkRecovery {
         disks
     }
 
-    fn requests(&self, catalog: &Catalog, row: &Row) -> Vec<AdoptRequest> {
+    fn adopt_requests(&self, catalog: &Catalog, row: &Row) -> Vec<AdoptRequest> {
         let unconfirmed = self.candidates(row).into_iter().skip(self.confirmed.len());
         let requests =
             unconfirmed.filter_map(|disk| AdoptRequest::new(catalog, self.handle, self.version, disk));
-        let is_open = |AdoptRequest { receipt, .. }: &AdoptRequest| {
+        let is_worth_asking = |AdoptRequest { receipt, .. }: &AdoptRequest| {
             row.holders.contains(receipt.disk)
                 || self.lacking.get(&receipt.disk) != Some(&receipt.incarnation)
         };
-        requests.filter(is_open).collect()
+        requests.filter(is_worth_asking).collect()
     }
 
-    /// Asks every disk that may have the chunk to adopt it. A late one that matches becomes a holder, and a holder
-    /// that doesn't match stops being one.
+    /// Asks every disk that may have the chunk to adopt it. A replica that missed the seal but matches it becomes a
+    /// holder, and a holder that doesn't match is removed.
     async fn request_adoption(&mut self, leader: &Arc<Leader>, timeout: Duration) {
         let Ok(row) = self.row(leader) else { return };
         if !self.confirmed.is_empty() {
-            // Nothing else repairs a provisional chunk, however long it stays one.
+            // Nothing else repairs a provisional chunk, so a holder that has been lost since it confirmed is dropped
+            // here.
             let (_, snapshot) = leader.repair.cached_snapshot(leader);
             let health = ChunkHealth { snapshot: &snapshot, handle: self.handle, holders: row.holders };
             self.confirmed.retain(|disk| health.liveness(*disk) < Liveness::Lost);
@@ -161,19 +172,19 @@ impl ChunkRecovery {
         if self.confirmed.len() == 3 {
             return;
         }
-        let requests = leader.read(|catalog| self.requests(catalog, &row));
-        let mut answers = gather_adopt_replies(leader, &requests, !self.confirmed.is_empty(), timeout).await;
+        let requests = leader.read(|catalog| self.adopt_requests(catalog, &row));
+        let mut replies = gather_adopt_replies(leader, &requests, !self.confirmed.is_empty(), timeout).await;
         // A holder with a bad sector says neither yes nor no, but its other frames can be copied.
         let is_damaged = |disk| {
             leader.registry.read().disk_report(disk).is_some_and(|it| it.damaged.contains(&self.handle))
         };
         self.should_try_merge |= row.holders.iter().any(is_damaged);
-        // Holders first, so that a late disk never displaces one that has answered.
-        answers.sort_by_key(|(request, _)| !row.holders.contains(request.receipt.disk));
-        for (request, has_it) in answers {
+        // Holders first, so that a new holder never replaces one that has replied.
+        replies.sort_by_key(|(request, _)| !row.holders.contains(request.receipt.disk));
+        for (request, has_chunk) in replies {
             let (disk, handle, version) = (request.receipt.disk, self.handle, self.version);
             let Ok(row) = self.row(leader) else { return };
-            let change = match (has_it, row.holders.contains(disk)) {
+            let change = match (has_chunk, row.holders.contains(disk)) {
                 (true, true) => None,
                 (true, false) => {
                     runtime::cover("a late replica matched its seal");
@@ -190,7 +201,7 @@ impl ChunkRecovery {
             {
                 continue;
             }
-            if has_it {
+            if has_chunk {
                 self.confirmed.push(disk);
             } else {
                 self.lacking.insert(disk, request.receipt.incarnation);
@@ -233,13 +244,15 @@ impl ChunkRecovery {
         let target = target.ok_or(commands::NO_TARGET)?;
         let to = Move { target, replaces: self.holder_replaced_by(leader, target, row) };
         self.failed_target = Some(target);
-        // A dead server leaves an open chunk in each of its leases, just when their writers have a backlog.
+        // A third copy yields to appends: a dead server leaves an open chunk in each of its leases, just when their
+        // writers have a backlog.
         let can_wait = self.confirmed.len() == 2;
         let pace =
-            if can_wait { Pace::YieldFor(leader.config.repair.order_timeout) } else { Pace::UNTHROTTLED };
+            if can_wait { Pace::YieldFor(leader.config.repair.command_timeout) } else { Pace::UNTHROTTLED };
         let copied = commands::copy(leader, self.handle, self.version, to, &sources, pace).await;
         if matches!(copied, Err(CopyError::NoSource)) {
-            // Those that confirmed it may have lost it since, and it can't be sealed again while they count.
+            // The holders that confirmed the chunk may have lost it since, and it can't be sealed again while they
+            // count.
             self.confirmed.clear();
         }
         copied.map_err(|error| error.to_string())?;
@@ -248,16 +261,16 @@ impl ChunkRecovery {
         Ok(())
     }
 
-    /// Seals the chunk again from its stale replicas, if all its holders are destroyed. Either way the mending
-    /// has to start over, and this says why.
+    /// Seals the chunk again from its stale replicas, if all its holders are destroyed. Either way finalizing has to
+    /// start over, and the reason is returned.
     async fn reseal(&mut self, leader: &Arc<Leader>, row: &Row) -> String {
         if leader.read(|catalog| catalog.surviving_holders(row).next().is_some()) {
             return "no holder of a sealed chunk answers; bring one back, or `server forget` them".to_owned();
         }
-        let [a, b, c] = self.originals.map(|disk| self.examine(leader, disk, row));
+        let [a, b, c] = self.lease_disks.map(|disk| self.examine(leader, disk, row));
         let verified: [_; 3] = tokio::join!(a, b, c).into();
         let disks: Vec<_> =
-            (0..3).filter_map(|replica| verified[replica].map(|_| self.originals[replica])).collect();
+            (0..3).filter_map(|slot| verified[slot].map(|_| self.lease_disks[slot])).collect();
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
         let Some(merged) = leader.merge_replicas(self.handle, &disks, longest, row.digest().length).await
         else {
@@ -265,7 +278,7 @@ impl ChunkRecovery {
         };
         if merged != longest && merged == row.digest() {
             self.should_try_merge = true;
-            return "a sealed chunk has yet to be copied from its pieces".to_owned();
+            return "a sealed chunk has yet to be merged from its partial replicas".to_owned();
         }
         let reseal = Reseal { handle: self.handle, version: self.version, verified, merged };
         if let Err(refusal) = leader.read(|catalog| catalog.choose_new_end(&reseal)) {
@@ -281,13 +294,14 @@ impl ChunkRecovery {
     async fn examine(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<ChunkDigest> {
         let (holder, log_position) =
             leader.read(|catalog| Some((catalog.holder(disk)?, catalog.log_position())))?;
-        let order =
+        let command =
             Examine { log_position, disk: holder.disk, handle: self.handle, at_most: row.digest().length };
-        commands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await.ok()
+        commands::call(leader, &holder.addr, disk, &command, Duration::ZERO).await.ok()
     }
 }
 
-/// Waits for every answer, but once there is a replica to copy from, not for much longer than that one took.
+/// Sends the requests, and gathers the replies. Once there is a replica to copy from, the others get only as long
+/// again as that one took, plus `timeout`.
 async fn gather_adopt_replies<'a>(
     leader: &Leader,
     requests: &'a [AdoptRequest],
@@ -300,15 +314,15 @@ async fn gather_adopt_replies<'a>(
     for request in requests {
         asking.push(async move { (request, request.send(leader).await) });
     }
-    let mut answers = Vec::new();
-    let longest = began + leader.config.repair.order_timeout;
-    while let Ok(Some((request, answer))) =
-        runtime::timeout_at(deadline.unwrap_or(longest), asking.next()).await
+    let mut replies = Vec::new();
+    let latest = began + leader.config.repair.command_timeout;
+    while let Ok(Some((request, reply))) =
+        runtime::timeout_at(deadline.unwrap_or(latest), asking.next()).await
     {
-        answers.extend(answer.map(|has_it| (request, has_it)));
-        if answer == Some(true) {
+        replies.extend(reply.map(|has_chunk| (request, has_chunk)));
+        if reply == Some(true) {
             deadline.get_or_insert(runtime::now() + began.elapsed() + timeout);
         }
     }
-    answers
+    replies
 }

@@ -16,7 +16,8 @@ pub const DISCARD_BATCH_BYTES: u32 = 256 << 20;
 /// Deleting this many bytes takes as much of the budget as copying one.
 const DELETIONS_PER_COPY: u64 = 3;
 
-/// Freeing blocks holds up a disk's syncs, and a server that returns after a repair has all of its own to free.
+/// Charges deletions to the budget while it is throttled. Freeing blocks holds up a disk's syncs, and a server that
+/// returns after its chunks were re-replicated has all its replicas to delete.
 pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Handle]) {
     let (catalog, snapshot) = leader.repair.cached_snapshot(leader);
     let excess_bytes = |handle: &Handle| match catalog.classify_replica(disk, *handle) {
@@ -27,7 +28,7 @@ pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Ha
     };
     let bytes: u64 = unwanted.iter().map(excess_bytes).sum();
     drop(catalog);
-    // A full cluster has no appends, so this never keeps it full.
+    // A full cluster has no appends and so no throttle, and this never keeps it full.
     if bytes > 0 && leader.repair.budget.lock().yielded_to().is_some() {
         let transfer = Transfer { from: snapshot.status(disk).location, to: None, urgent: false };
         leader.repair.wait_for_budget(leader, &transfer, bytes / DELETIONS_PER_COPY).await;
@@ -54,8 +55,9 @@ pub async fn discard_replicas(leader: &Arc<Leader>, disk: DiskNumber, unwanted: 
     is_all && is_done
 }
 
-/// The catalog asks for three holders. This asks more: that they are up, aren't known to be damaged, and have been
-/// audited since they last started, and so aren't old images.
+/// Whether a replica can be discarded. For an excess one the catalog requires three holders. This also requires that
+/// they are up, aren't known to be damaged, and have been audited since they last started, and so aren't old disk
+/// images.
 fn can_discard(
     leader: &Leader,
     catalog: &Catalog,

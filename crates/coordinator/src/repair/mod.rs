@@ -2,16 +2,18 @@
 //!
 //! | Task | Does |
 //! |---|---|
-//! | [`mend`] | Brings a chunk that was just sealed to three holders, at once |
-//! | [`scan`], [`copy_scheduler`] | Find the chunks in [`priority`], and copy them within the [`budget`] |
+//! | [`finalize`] | Brings a chunk that was just sealed to three holders, at once |
+//! | [`scan`], [`copy_scheduler`] | Find the chunks that need a copy, and copy them by [`priority`] within the [`budget`] |
 //! | [`append_latency`] | Cuts that budget while appends are slowed |
-//! | [`audit`], [`reconcile`] | Compare each disk with the table, and adopt, strike off or collect what differs |
+//! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
+//! | [`gc`] | Discards orphan and excess replicas |
 //! | [`scrub`] | Has every replica read now and then |
 //! | [`expiry`] | Applies retention, and empties the trash |
 //!
-//! None of this is trusted with a promise. It only proposes, and the catalog's `housekeeping` checks the rules.
+//! No promise depends on these tasks. They only propose log entries, and the catalog's `housekeeping` checks each
+//! against the safety rules.
 //!
-//! Locks are taken in this order: the catalog, `work`, `budget`, the registry, then any other.
+//! Locks are taken in this order: the catalog, `scheduler`, `budget`, the registry, then any other.
 
 mod append_latency;
 mod audit;
@@ -45,19 +47,19 @@ use self::audit::Audits;
 use self::budget::{Budget, Transfer};
 pub use self::config::Config;
 use self::copy_scheduler::CopyScheduler;
-use self::disk_snapshot::{Clocks, DiskSnapshot};
+use self::disk_snapshot::{DiskSnapshot, LivenessClocks};
 use self::finalize::PendingSeals;
 pub use self::scan::ReplicationScan;
-pub(crate) use self::scan::replication;
+pub(crate) use self::scan::replication_stats;
 use crate::catalog::{Answer, Catalog, Command, Housekeeping};
 use crate::service::Leader;
 
-/// A task that scans the table rests this many times as long afterwards.
+/// After scanning the chunk table, a task pauses for this many times as long as the scan took.
 const SCAN_PAUSE_FACTOR: u32 = 4;
 
 /// What repair keeps in memory for one leader epoch.
 pub(crate) struct Repair {
-    pub orders: Pool,
+    pub connections: Pool,
     snapshot: Mutex<Option<(Instant, Arc<DiskSnapshot>)>>,
     pending_seals: Mutex<PendingSeals>,
     scheduler: Mutex<CopyScheduler>,
@@ -65,17 +67,18 @@ pub(crate) struct Repair {
     budget: Mutex<Budget>,
     audits: Mutex<Audits>,
     totals: Mutex<RepairTotals>,
-    /// For walks of the catalog that clients ask for. Each takes a thread, and a dry run copies part of the chunk table.
+    /// Lets clients' queries of the catalog run one at a time. Each takes a thread, and a dry run copies part of the
+    /// chunk table.
     query_turns: FairMutex<Option<TokenId>>,
     scan_requests: watch::Sender<u64>,
-    /// The latest, and how many had been asked for when it began.
+    /// The latest scan's counts, with the value that `scan_requests` had when the scan began.
     replication: watch::Sender<Option<(u64, ReplicationStats)>>,
 }
 
 impl Repair {
     pub fn new(identity: Identity, limits: Limits, config: &Config) -> Self {
         Self {
-            orders: Pool::new(identity),
+            connections: Pool::new(identity),
             snapshot: Mutex::default(),
             pending_seals: Mutex::default(),
             scheduler: Mutex::default(),
@@ -89,18 +92,18 @@ impl Repair {
         }
     }
 
-    /// The catalog and the fleet as they are now.
+    /// The catalog and the disks' status as they are now.
     fn fresh_snapshot(&self, leader: &Leader) -> (Catalog, Arc<DiskSnapshot>) {
         let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
         let rediscovery_timeout = leader.config.repair.rediscovery_timeout;
-        let clocks = Clocks { now, wall: runtime::wall_time(), rediscovery_timeout };
+        let clocks = LivenessClocks { now, wall: runtime::wall_time(), rediscovery_timeout };
         let snapshot = Arc::new(DiskSnapshot::new(&catalog, &leader.registry.read(), &clocks));
         *self.snapshot.lock() = Some((now, snapshot.clone()));
         self.audits.lock().sync_with_disks(&catalog, &snapshot);
         (catalog, snapshot)
     }
 
-    /// Like [`fresh_snapshot`](Self::fresh_snapshot), but the fleet may be a tick old.
+    /// Like [`fresh_snapshot`](Self::fresh_snapshot), but the disks' status may be a tick old.
     fn cached_snapshot(&self, leader: &Leader) -> (Catalog, Arc<DiskSnapshot>) {
         let recent = self
             .snapshot
@@ -122,10 +125,10 @@ impl Repair {
         is_allowed
     }
 
-    /// `false` if the budget doesn't allow it for a long while.
+    /// Spends `bytes` once the budget allows it. Returns `false` if it hasn't within the command timeout.
     async fn wait_for_budget(&self, leader: &Leader, transfer: &Transfer, bytes: u64) -> bool {
         let config = &leader.config.repair;
-        let deadline = runtime::now() + config.order_timeout;
+        let deadline = runtime::now() + config.command_timeout;
         while !self.try_spend(transfer, bytes) {
             if runtime::now() >= deadline {
                 return false;
@@ -136,7 +139,7 @@ impl Repair {
     }
 }
 
-/// Starts the tasks, which end with the leader's leader epoch.
+/// Starts repair's tasks, which end with the leader epoch.
 pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(finalize::finalize_loop(leader.clone()));
     leader.spawn(scan::scan_loop(leader.clone()));

@@ -1,4 +1,4 @@
-//! Answering an operator's requests about servers, repair, retention and the trash.
+//! Handlers for an operator's requests about servers, repair, retention and the trash.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use protocol::messages::housekeeping::{
 };
 use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
-use super::{commands, expiry, propose, replication};
+use super::{commands, expiry, propose, replication_stats};
 use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping};
 use crate::service::Leader;
 
@@ -93,7 +93,7 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
     if disks.is_empty() {
         return Err(Refusal::Invalid(format!("{addr} has no such disk; see `server list --json`")));
     }
-    // One that was stopped a moment ago has yet to be missed.
+    // A server that was stopped a moment ago counts as up until its heartbeats time out.
     let is_working = || disks.iter().any(|disk| leader.registry.read().is_up(*disk));
     let (asked, config) = (runtime::now(), &leader.config);
     while is_working() {
@@ -113,7 +113,7 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
 
 pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<RepairInfo, Refusal> {
     leader.confirm().await?;
-    let (repair, replication) = (&leader.repair, replication(&leader).await);
+    let (repair, replication) = (&leader.repair, replication_stats(&leader).await);
     let (catalog, snapshot) = repair.cached_snapshot(&leader);
     let limits = catalog.limits();
 

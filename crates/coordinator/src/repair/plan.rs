@@ -5,17 +5,19 @@ use super::priority::{ChunkHealth, Priority};
 use crate::catalog::{Catalog, DiskNumber, Row};
 use crate::servers::ServerRegistry;
 
-/// How many of the disks that want filling are tried for one chunk.
+/// How many underfilled disks are tried as the target for one chunk.
 const TARGETS_TRIED_MAX: usize = 8;
 
+/// Where a copy goes, and the holder that it replaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
     pub target: DiskNumber,
     pub replaces: Option<DiskNumber>,
 }
 
-/// `shunned` is where the last try failed. It is chosen again only if nothing else will do.
-pub fn choose_move(
+/// Chooses the target of a repair. `excluded` is where the last copy failed, and is chosen again only if no other
+/// disk is eligible.
+pub fn choose_repair_move(
     catalog: &Catalog,
     registry: &ServerRegistry,
     health: &ChunkHealth,
@@ -24,21 +26,22 @@ pub fn choose_move(
 ) -> Option<Move> {
     let ChunkHealth { snapshot, handle, holders } = *health;
     let choose = |excluded| {
-        let will_do = |disk| snapshot.status(disk).accepts_copies && Some(disk) != excluded;
-        // Mending a damaged replica where it is keeps the chunk's copyset, and works with only three servers.
-        if let Some(target) = holders.iter().find(|disk| snapshot.is_damaged(handle, *disk) && will_do(*disk))
+        let is_eligible = |disk| snapshot.status(disk).accepts_copies && Some(disk) != excluded;
+        // Replacing a damaged replica in place keeps the chunk's copyset, and works with only three servers.
+        if let Some(target) =
+            holders.iter().find(|disk| snapshot.is_damaged(handle, *disk) && is_eligible(*disk))
         {
             return Some(Move { target, replaces: None });
         }
         let replaces = health.holder_to_replace();
-        let mut staying: Vec<_> = health.without(replaces).collect();
+        let mut staying: Vec<_> = health.remaining_holders(replaces).collect();
         if !staying.is_empty() {
-            // Targets are sought near the first, so each gets its turn at that.
+            // Placement looks for targets near the first holder, so a random one goes first to spread the copies.
             let first = runtime::random_below(staying.len() as u64) as usize;
             staying.swap(0, first);
         }
         let target =
-            registry.place_copy(catalog, &staying, |disk| will_do(disk) && !holders.contains(disk))?;
+            registry.place_copy(catalog, &staying, |disk| is_eligible(disk) && !holders.contains(disk))?;
         (priority != Priority::RackSpread || health.gains_rack(replaces, target))
             .then_some(Move { target, replaces })
     };
@@ -46,7 +49,7 @@ pub fn choose_move(
 }
 
 /// A move that brings the disks closer to holding equal shares.
-pub fn find_move(
+pub fn find_rebalance_move(
     catalog: &Catalog,
     health: &ChunkHealth,
     row: &Row,

@@ -1,21 +1,21 @@
-//! What a chunk needs, and which of its holders should make way. Values in, values out.
+//! How urgently a chunk needs a copy, and which of its holders the copy should replace. These are pure functions.
 
 use protocol::Handle;
 
 use super::disk_snapshot::{DiskSnapshot, Liveness};
 use crate::catalog::{DiskNumber, Holders};
 
-/// A move for balance must leave the giver fuller than the taker by this factor, so that none is ever undone.
+/// A rebalancing move must leave the source fuller than the target by this factor, so that no move is ever undone.
 const REBALANCE_HYSTERESIS: f64 = 1.05;
 
-/// In order of priority.
+/// Why a chunk needs a copy, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
-    /// One more failure could lose it, so it gets no grace period.
+    /// One more failure could lose the chunk, so it gets no grace period.
     LastCopy,
     UnderReplicated,
     Drain,
-    /// It is in fewer racks than it could be.
+    /// The chunk is in fewer racks than it could be.
     RackSpread,
     Rebalance,
 }
@@ -25,7 +25,7 @@ impl Priority {
         [Self::LastCopy, Self::UnderReplicated, Self::Drain, Self::RackSpread, Self::Rebalance];
 }
 
-/// A chunk's holders, in the light of the fleet.
+/// A chunk's holders, together with the status of their disks.
 #[derive(Clone, Copy)]
 pub struct ChunkHealth<'a> {
     pub snapshot: &'a DiskSnapshot,
@@ -34,13 +34,13 @@ pub struct ChunkHealth<'a> {
 }
 
 impl ChunkHealth<'_> {
-    /// How a holder stands for this chunk. A damaged replica is as good as lost.
+    /// A holder's liveness for this chunk. A damaged replica counts as lost.
     pub fn liveness(&self, disk: DiskNumber) -> Liveness {
         let liveness = self.snapshot.status(disk).liveness;
         if self.snapshot.is_damaged(self.handle, disk) { liveness.max(Liveness::Lost) } else { liveness }
     }
 
-    /// Best first. A vacancy counts as a destroyed holder.
+    /// The three holders' liveness, best first. A missing holder counts as a destroyed one.
     pub fn holder_liveness(&self) -> [Liveness; 3] {
         let mut holder_liveness = [Liveness::Destroyed; 3];
         holder_liveness.iter_mut().zip(self.holders.iter()).for_each(|(it, disk)| *it = self.liveness(disk));
@@ -51,7 +51,7 @@ impl ChunkHealth<'_> {
     pub fn priority(&self) -> Option<Priority> {
         use Liveness::{Draining, InGrace, Lost, Unknown, Up};
         match self.holder_liveness() {
-            [Up, Up, Up] => (racks(self.snapshot, self.holders.iter()) < self.snapshot.racks)
+            [Up, Up, Up] => (count_racks(self.snapshot, self.holders.iter()) < self.snapshot.racks)
                 .then_some(Priority::RackSpread),
             [Up | Draining, second, third] if second >= InGrace && third >= InGrace => {
                 Some(Priority::LastCopy)
@@ -70,22 +70,27 @@ impl ChunkHealth<'_> {
         }
     }
 
-    /// The holder that a new one should replace, or `None` if there is a vacancy.
+    /// The holder that a new one should replace, or `None` if fewer than three survive.
     pub fn holder_to_replace(&self) -> Option<DiskNumber> {
         if self.holder_liveness()[2] == Liveness::Destroyed {
             return None;
         }
-        // One that is away may be back in a moment, but one that is draining has to go.
+        // A holder in its grace period may be back in a moment, but one that is draining has to go.
         let rank = |disk: &DiskNumber| {
             let liveness = self.liveness(*disk);
             let must_go = liveness == Liveness::Draining && self.holder_liveness()[1].is_up();
-            (liveness >= Liveness::Lost, must_go, liveness, racks(self.snapshot, self.without(Some(*disk))))
+            (
+                liveness >= Liveness::Lost,
+                must_go,
+                liveness,
+                count_racks(self.snapshot, self.remaining_holders(Some(*disk))),
+            )
         };
         self.holders.iter().max_by_key(rank)
     }
 
-    /// The holders that stay if `outgoing` goes.
-    pub fn without(
+    /// The surviving holders, apart from `replaced`.
+    pub fn remaining_holders(
         &self,
         replaced: Option<DiskNumber>,
     ) -> impl Iterator<Item = DiskNumber> + Clone + use<'_> {
@@ -98,15 +103,15 @@ impl ChunkHealth<'_> {
     /// The racks that the chunk would be in after a swap, or `None` if two holders would share a server.
     fn racks_after(&self, replaced: Option<DiskNumber>, incoming: DiskNumber) -> Option<usize> {
         let server = |disk| self.snapshot.status(disk).location.server;
-        let is_apart = self.without(replaced).all(|disk| server(disk) != server(incoming));
-        is_apart.then(|| racks(self.snapshot, self.without(replaced).chain([incoming])))
+        let is_apart = self.remaining_holders(replaced).all(|disk| server(disk) != server(incoming));
+        is_apart.then(|| count_racks(self.snapshot, self.remaining_holders(replaced).chain([incoming])))
     }
 
     pub fn gains_rack(&self, replaced: Option<DiskNumber>, incoming: DiskNumber) -> bool {
-        self.racks_after(replaced, incoming) > Some(racks(self.snapshot, self.holders.iter()))
+        self.racks_after(replaced, incoming) > Some(count_racks(self.snapshot, self.holders.iter()))
     }
 
-    /// Whether a replica that has turned up on `disk` would leave the chunk better off, in place of `outgoing`.
+    /// Whether a replica found on `disk` would leave the chunk better off, in place of `replaced`.
     pub fn is_improved_by(&self, disk: DiskNumber, replaced: Option<DiskNumber>) -> bool {
         let replaced_liveness = replaced.map_or(Liveness::Destroyed, |replaced| self.liveness(replaced));
         let liveness = self.liveness(disk);
@@ -115,7 +120,7 @@ impl ChunkHealth<'_> {
         is_better || (liveness == Liveness::Up && self.gains_rack(replaced, disk))
     }
 
-    /// The fullest holder that could give its replica to `taker`, without costing the chunk a rack.
+    /// The fullest holder whose replica could move to `target` without costing the chunk a rack.
     pub fn rebalance_source(
         &self,
         target: DiskNumber,
@@ -129,7 +134,8 @@ impl ChunkHealth<'_> {
                 && !self.snapshot.status(*source).in_maintenance
                 && fullness(*source, -f64::from(bytes))
                     >= fullness(target, bytes.into()) * REBALANCE_HYSTERESIS
-                && self.racks_after(Some(*source), target) >= Some(racks(self.snapshot, self.holders.iter()))
+                && self.racks_after(Some(*source), target)
+                    >= Some(count_racks(self.snapshot, self.holders.iter()))
         };
         let is_movable = self.holder_liveness() == [Liveness::Up; 3] && !self.holders.contains(target);
         let sources = self.holders.iter().filter(|source| is_movable && can_move_from(source));
@@ -137,7 +143,7 @@ impl ChunkHealth<'_> {
     }
 }
 
-fn racks(snapshot: &DiskSnapshot, disks: impl Iterator<Item = DiskNumber> + Clone) -> usize {
+fn count_racks(snapshot: &DiskSnapshot, disks: impl Iterator<Item = DiskNumber> + Clone) -> usize {
     let racks = disks.map(|disk| snapshot.status(disk).location.rack);
     racks.clone().enumerate().filter(|(nth, rack)| !racks.clone().take(*nth).any(|it| it == *rack)).count()
 }

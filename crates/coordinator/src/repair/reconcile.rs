@@ -1,8 +1,8 @@
-//! Putting right the differences that an audit finds between a disk and the table.
+//! Resolves the differences that an audit finds between a disk and the chunk table.
 //!
-//! A listing is out of date as soon as it is made, so it deletes nothing by itself: the catalog decides that
-//! (S20). It can get a holder struck off wrongly, but every strike is followed by another audit, which would
-//! find the replica and enlist it again.
+//! A listing is out of date as soon as it is made, so it deletes nothing by itself: the catalog decides that (S20).
+//! It can get a holder removed wrongly, but every removal is followed by another audit, which would find the replica
+//! and add the holder again.
 
 use std::sync::Arc;
 
@@ -18,15 +18,15 @@ use crate::service::Leader;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Differences {
-    /// As the table has them. The disk has nothing under these handles.
+    /// Replicas that the table expects and the disk lacks, as the table describes them.
     pub missing: Vec<Item>,
-    /// As the disk has them. The table counts on these, but at another version or length.
+    /// Replicas that the table expects at another version or length, as the disk describes them.
     pub mismatched: Vec<Item>,
-    /// As the disk has them. The table doesn't count on these.
+    /// Replicas that the table doesn't expect on this disk, orphan or excess, as the disk describes them.
     pub orphans: Vec<Item>,
 }
 
-/// Stops counting on what the disk lacks. Returns whether there was nothing to do.
+/// Removes the disk as a holder of the replicas that it lacks. Returns whether there was nothing to do.
 pub async fn remove_missing_holders(
     leader: &Arc<Leader>,
     disk: DiskNumber,
@@ -51,20 +51,21 @@ pub async fn remove_missing_holders(
     Ok(is_clean)
 }
 
-/// Puts each to use, or has it struck off or collected. Returns whether none is left to come back to.
-pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, orphans: &[Item]) -> bool {
+/// Reuses or discards each mismatched, orphan or excess replica, or removes its holder. Returns whether all were
+/// resolved.
+pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[Item]) -> bool {
     let incarnation = || leader.read(|catalog| catalog.incarnation_of(disk));
     let (audited, mut is_clean) = (incarnation(), true);
-    for batch in orphans.chunks(leader.config.repair.chunks_per_entry as usize) {
+    for batch in items.chunks(leader.config.repair.chunks_per_entry as usize) {
         let mut unwanted = Vec::new();
-        for orphan in batch {
+        for item in batch {
             if incarnation() != audited || !leader.registry.read().is_up(disk) {
                 return false;
             }
-            match resolve_replica(leader, disk, orphan).await {
+            match resolve_replica(leader, disk, item).await {
                 Resolution::Done => {}
                 Resolution::RetryLater => is_clean = false,
-                Resolution::Discard => unwanted.push(orphan.handle),
+                Resolution::Discard => unwanted.push(item.handle),
             }
         }
         let per_step = gc::DISCARD_BATCH_BYTES / leader.read(Catalog::chunk_size).bytes();
@@ -76,14 +77,15 @@ pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, orphans: &
     is_clean
 }
 
+/// What is left to do about a replica that differs from the table.
 enum Resolution {
     Done,
     RetryLater,
     Discard,
 }
 
-async fn resolve_replica(leader: &Arc<Leader>, disk: DiskNumber, orphan: &Item) -> Resolution {
-    let handle = orphan.handle;
+async fn resolve_replica(leader: &Arc<Leader>, disk: DiskNumber, item: &Item) -> Resolution {
+    let handle = item.handle;
     let (replica, is_provisional) =
         leader.read(|it| (it.classify_replica(disk, handle), it.is_provisional(handle)));
     match replica {
@@ -91,19 +93,18 @@ async fn resolve_replica(leader: &Arc<Leader>, disk: DiskNumber, orphan: &Item) 
         _ if is_provisional => Resolution::Done,
         ReplicaState::Undecided => Resolution::Done,
         ReplicaState::Deleted | ReplicaState::Unknown => Resolution::Discard,
-        ReplicaState::Counted(row)
-            if (row.version, row.digest().length) == (orphan.version, orphan.length) =>
-        {
+        ReplicaState::Counted(row) if (row.version, row.digest().length) == (item.version, item.length) => {
             Resolution::Done
         }
         _ if leader.repair.scheduler.lock().is_copying(handle) => Resolution::RetryLater,
         ReplicaState::Counted(row) => verify_holder(leader, disk, handle, &row).await,
-        ReplicaState::Excess(row) if orphan.length < row.digest().length => Resolution::Discard,
+        ReplicaState::Excess(row) if item.length < row.digest().length => Resolution::Discard,
         ReplicaState::Excess(row) => try_reuse_excess(leader, disk, handle, &row).await,
     }
 }
 
-/// The listing may be older than the table's row, so only the disk's own answer counts.
+/// Asks a holder whose listed replica doesn't match the table. The listing may be older than the row, so only the
+/// disk's own reply counts.
 async fn verify_holder(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, row: &Row) -> Resolution {
     let version = row.version;
     let Some(request) = leader.read(|catalog| AdoptRequest::new(catalog, handle, version, disk)) else {
@@ -124,19 +125,20 @@ async fn verify_holder(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, r
     Resolution::RetryLater
 }
 
-/// Verifying a spare costs one read, where a copy would cost a read, a transfer and a write.
+/// Makes the disk a holder if its excess replica improves the chunk. Verifying it costs one read, where a copy would
+/// cost a read, a transfer and a write.
 async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, row: &Row) -> Resolution {
     let (_, snapshot) = leader.repair.cached_snapshot(leader);
     let health = ChunkHealth { snapshot: &snapshot, handle, holders: row.holders };
     let same_server = health
-        .without(None)
+        .remaining_holders(None)
         .find(|it| snapshot.status(*it).location.server == snapshot.status(disk).location.server);
     let replaces = same_server.or(health.holder_to_replace());
     if !health.is_improved_by(disk, replaces) {
         return Resolution::Discard;
     }
     if health.holder_liveness()[1].is_up() {
-        // It stands in for a copy, so it may grow into the slack as one would.
+        // The read takes the place of a copy, so it is charged as one, which lets a throttled budget grow.
         let transfer = Transfer {
             from: snapshot.status(disk).location,
             to: Some(snapshot.status(disk).location),
@@ -154,7 +156,7 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle
                 .await
                 .is_ok() =>
         {
-            runtime::cover("a spare replica was put to use");
+            runtime::cover("an excess replica was reused");
             leader.repair.totals.lock().adopted += 1;
             replaces.inspect(|replaced| leader.repair.audits.lock().request_audit(*replaced));
             Resolution::Done

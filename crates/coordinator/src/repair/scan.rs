@@ -1,4 +1,5 @@
-//! Going through the whole table for chunks that need work: on a clone, and off the threads that serve leases.
+//! The replication scan: a pass over the whole chunk table for chunks that need a copy. It runs on a clone of the
+//! catalog, and off the threads that serve leases.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,12 +17,12 @@ use crate::service::Leader;
 /// With nothing known to be wrong, the table is scanned only once in this many cycles.
 const IDLE_CYCLES_PER_SCAN: u32 = 60;
 const TICKS_PER_CYCLE: u32 = 2;
-/// About this many chunks are considered for a move to a newcomer, however many there are.
+/// About this many chunks are considered for rebalancing in a scan, however many there are.
 const REBALANCE_SAMPLE_CHUNKS: u64 = 1 << 14;
-/// An operator gets the last census if a new one takes longer than this.
+/// An operator gets the previous scan's counts if a new scan takes longer than this.
 const REPLICATION_SCAN_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// By [`Priority`].
+/// The chunks that need a copy, indexed by [`Priority`].
 pub type Queues = [VecDeque<Handle>; Priority::ALL.len()];
 
 #[derive(Default)]
@@ -31,7 +32,7 @@ pub struct ReplicationScan {
 }
 
 impl ReplicationScan {
-    pub fn of(catalog: &Catalog, snapshot: &DiskSnapshot, queued_max: usize) -> Self {
+    pub fn run(catalog: &Catalog, snapshot: &DiskSnapshot, queued_max: usize) -> Self {
         let mut scan = Self::default();
         let mut offered = [0; Priority::ALL.len()];
         let stride = catalog.table().total().chunks.div_ceil(REBALANCE_SAMPLE_CHUNKS).max(1);
@@ -52,7 +53,8 @@ impl ReplicationScan {
                 let mut priority = health.priority();
                 scan.count(&health, priority);
                 if priority.is_none() && is_sampled {
-                    priority = plan::find_move(catalog, &health, row, |_| true).map(|_| Priority::Rebalance);
+                    priority = plan::find_rebalance_move(catalog, &health, row, |_| true)
+                        .map(|_| Priority::Rebalance);
                 }
                 if let Some(priority) = priority.filter(|_| !catalog.is_provisional(health.handle)) {
                     offered[priority as usize] += 1;
@@ -80,21 +82,23 @@ impl ReplicationScan {
     }
 }
 
-/// Three sound disks in three racks. That is nearly every chunk, and far quicker to see than its [`ChunkHealth`].
+/// Whether the chunk is on three healthy disks in three racks. Nearly every chunk is, and this is far quicker than
+/// working out its [`ChunkHealth`].
 fn is_healthy_fast_path(healthy_racks: &[Option<u64>], row: &Row) -> bool {
     let mut racks = row.holders.iter().filter_map(|disk| *healthy_racks.get(disk.index())?);
     matches!([racks.next(), racks.next(), racks.next()], [Some(a), Some(b), Some(c)] if a != b && b != c && a != c)
 }
 
-/// Keeps a random sample, in random order. In the table's order, long runs of chunks share their three disks.
+/// Keeps a random sample of the chunks offered, in random order. In the table's order, long runs of chunks share
+/// their three disks, which would serialise the copies.
 fn reservoir_sample(queue: &mut VecDeque<Handle>, handle: Handle, offered: u64, queued_max: usize) {
     let nth = runtime::random_below(offered) as usize;
     if queue.len() < queued_max {
         queue.push_back(handle);
         let last = queue.len() - 1;
         queue.swap(nth, last);
-    } else if let Some(place) = queue.get_mut(nth) {
-        *place = handle;
+    } else if let Some(entry) = queue.get_mut(nth) {
+        *entry = handle;
     }
 }
 
@@ -115,7 +119,8 @@ pub async fn scan_loop(leader: Arc<Leader>) {
             ReplicationScan { replication, ..ReplicationScan::default() }
         } else {
             if is_fully_replicated {
-                // That is all that most who ask want to know, and they needn't wait for a scan to hear it.
+                // Most callers only want to know that nothing is under-replicated, so they needn't wait for the first
+                // scan.
                 let replication = ReplicationStats {
                     chunks: catalog.table().total().chunks,
                     ..ReplicationStats::default()
@@ -126,7 +131,8 @@ pub async fn scan_loop(leader: Arc<Leader>) {
             }
             let (catalog, snapshot, queued_max) =
                 (catalog.clone(), snapshot.clone(), config.queued_chunks_max);
-            runtime::on_disk_thread(async move { ReplicationScan::of(&catalog, &snapshot, queued_max) }).await
+            runtime::on_disk_thread(async move { ReplicationScan::run(&catalog, &snapshot, queued_max) })
+                .await
         };
         let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
         idle_with_racks = (is_fully_replicated && scan.replication.to_spread == 0).then_some(snapshot.racks);
@@ -171,8 +177,8 @@ async fn finish_rebalance(leader: &Arc<Leader>, catalog: &Catalog, snapshot: &Di
     }
 }
 
-/// A census begun after this call, or the last one if the table is so large that a new one takes long.
-pub async fn replication(leader: &Leader) -> ReplicationStats {
+/// The counts of a scan begun after this call, or of the last one if the table is so large that a new one times out.
+pub async fn replication_stats(leader: &Leader) -> ReplicationStats {
     let mut ours = 0;
     leader.repair.scan_requests.send_modify(|asked| {
         *asked += 1;

@@ -1,7 +1,8 @@
-//! Having every replica read now and then, so that rot is found while there are good copies to mend it from.
+//! Schedules scrubbing: every replica is read now and then, so that rot is found while there are good copies to
+//! repair it from.
 //!
-//! Damage comes in bursts, so the rest between a disk's passes starts short, grows for as long as nothing is
-//! found anywhere, and is short again as soon as something is.
+//! Damage comes in bursts, so the pause between a disk's passes starts short, grows for as long as nothing is found
+//! anywhere, and is short again as soon as something is.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,9 +18,10 @@ use super::{Config, commands};
 use crate::catalog::{Catalog, DiskNumber, Usage};
 use crate::service::Leader;
 
-/// A disk rests for this part of the time since damage was last found.
+/// A disk pauses between passes for the time since damage was last found, divided by this.
 const PAUSE_DIVISOR: u32 = 16;
-/// And for at least this long for each disk that there is, or a large cluster with little data would never be idle.
+/// The pause is at least this long for each disk that there is, or a large cluster with little data would never be
+/// idle.
 const PAUSE_PER_DISK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
@@ -104,14 +106,15 @@ fn open_chunks(catalog: &Catalog) -> BTreeMap<DiskNumber, Usage> {
     open
 }
 
-/// `bytes` have been paid for. The server reads whole replicas, so it may well read more.
+/// Has a disk scrub `bytes`, which are already charged to the budget. The server reads whole replicas, so it may read
+/// more.
 async fn scrub(leader: &Leader, disk: DiskNumber, transfer: Transfer, bytes: u64, rate: f64) -> ScrubState {
     let began = runtime::now();
     let Some(holder) = leader.read(|catalog| catalog.holder(disk)) else {
         return ScrubState::PausedSince(began);
     };
-    let order = Scrub { disk: holder.disk, bytes };
-    let Ok(scrubbed) = commands::call(leader, &holder.addr, disk, &order, Duration::ZERO).await else {
+    let command = Scrub { disk: holder.disk, bytes };
+    let Ok(scrubbed) = commands::call(leader, &holder.addr, disk, &command, Duration::ZERO).await else {
         return ScrubState::DueAt(runtime::now() + leader.config.repair.retry_interval);
     };
     leader.repair.budget.lock().spend(&transfer, scrubbed.bytes.saturating_sub(bytes), runtime::now());

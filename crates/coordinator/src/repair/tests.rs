@@ -24,7 +24,7 @@ fn location(server: u32) -> NetworkLocation {
     NetworkLocation { server: ServerNumber(server), rack: (server % 3).into() }
 }
 
-/// Disks 1 to 3 stand as given, and 4 to 6 are up. Disks `n` and `n + 3` share a rack.
+/// Disks 1 to 3 have the given liveness, and 4 to 6 are up. Disks `n` and `n + 3` share a rack.
 fn snapshot(holder_liveness: [Liveness; 3]) -> DiskSnapshot {
     let holder_liveness = [Destroyed].into_iter().chain(holder_liveness).chain([Up; 3]);
     let status = |(number, liveness)| DiskStatus {
@@ -76,7 +76,7 @@ fn a_chunk_that_is_damaged_everywhere_is_still_worth_a_try() {
 }
 
 #[test]
-fn the_worst_holder_makes_way() {
+fn the_worst_holder_is_replaced() {
     for (holder_liveness, replaced) in [
         ([InGrace, Lost, Up], Some(2)),
         ([Draining, InGrace, Up], Some(1)),
@@ -104,7 +104,7 @@ fn a_returning_rack_takes_its_replica_back_from_the_rack_that_has_two() {
 }
 
 #[test]
-fn balancing_costs_no_rack_and_is_never_undone() {
+fn rebalancing_costs_no_rack_and_is_never_undone() {
     let snapshot = snapshot([Up; 3]);
     let source = |held: [u64; 5]| {
         held_by(&snapshot, [1, 2, 3]).rebalance_source(disk(4), 10, |disk| held[disk.index()])
@@ -183,7 +183,7 @@ fn repair_takes_the_slack_and_gives_it_back_when_appends_slow_down() {
 }
 
 #[test]
-fn slowness_that_repair_did_not_cause_becomes_the_new_usual() {
+fn slowness_that_repair_did_not_cause_becomes_the_new_baseline() {
     let (mut harness, transfers) = (BudgetHarness::new(Limits::default()), [transfer(1, 2)]);
     harness.run_for(&[], Some(5), 5);
     assert!(harness.run_for(&transfers, Some(100), 40) >= 99);

@@ -52,7 +52,7 @@ impl Leader {
     /// A power cut closes no connection, and TCP backs off during a partition. A call that is waiting on an old
     /// connection could use up its whole timeout, and a fence's is as long as a lease.
     pub(super) fn reconnect(&self, server: &Addr) {
-        for pool in [&self.fences, &self.notifications, &self.repair.orders] {
+        for pool in [&self.fences, &self.notifications, &self.repair.connections] {
             pool.disconnect(server, "the server has been away");
         }
     }

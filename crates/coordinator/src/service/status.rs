@@ -35,7 +35,7 @@ impl Leader {
     pub async fn status(self: Arc<Self>, Status: Status) -> Result<ClusterStatus, Refusal> {
         self.leadership.confirm().await?;
         let (replication, members) =
-            tokio::join!(biased; repair::replication(&self), self.consensus.list_members());
+            tokio::join!(biased; repair::replication_stats(&self), self.consensus.list_members());
         let (members, stuck_reasons) = (members?, repair::operator::stuck_reasons(&self, &replication));
         let catalog = self.read(Catalog::clone);
         let registry = self.registry.read();

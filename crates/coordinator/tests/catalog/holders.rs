@@ -22,8 +22,8 @@ impl Log {
         self.row_of(handle).unwrap().holders.iter().map(|disk| self.disk(disk).id.0).collect()
     }
 
-    /// What a disk's answer would prove, if it were asked now.
-    fn ask(&self, disk: u64) -> AdoptReceipt {
+    /// The receipt that a disk would give, if it were asked to adopt a chunk now.
+    fn adopt_receipt(&self, disk: u64) -> AdoptReceipt {
         let disk = self.number(disk);
         AdoptReceipt {
             disk,
@@ -62,8 +62,8 @@ impl Log {
             disk: self.number(disk),
             handles: vec![handle],
         });
-        let Ok(Answer::Discard(mut orders)) = answer else { panic!("{answer:?}") };
-        orders.pop().map(|(_, order)| order)
+        let Ok(Answer::Discard(mut commands)) = answer else { panic!("{answer:?}") };
+        commands.pop().map(|(_, command)| command)
     }
 
     fn forget(&mut self, disk: u64) {
@@ -101,7 +101,7 @@ fn provisional_chunks() -> (Log, [Handle; 2]) {
     log.end(lease).unwrap();
     log.apply(seal(lease, 0, 300, 1500, None)).unwrap();
     let chunks = [0, 1].map(|index| lease.handle(ChunkIndex(index)));
-    chunks.into_iter().for_each(|chunk| _ = log.add_holder(chunk, log.ask(0), 1).unwrap());
+    chunks.into_iter().for_each(|chunk| _ = log.add_holder(chunk, log.adopt_receipt(0), 1).unwrap());
     (log, chunks)
 }
 
@@ -109,37 +109,40 @@ fn provisional_chunks() -> (Log, [Handle; 2]) {
 fn a_replica_goes_only_after_its_replacement_is_committed() {
     let (mut log, chunk) = finished_chunk();
     assert_eq!(log.invalidate_replicas(chunk, 0), None);
-    log.add_holder(chunk, log.ask(3), 0).unwrap();
+    log.add_holder(chunk, log.adopt_receipt(3), 0).unwrap();
     assert_eq!(log.holders(chunk), [1, 2, 3]);
-    let order = log.invalidate_replicas(chunk, 0).unwrap();
-    assert_eq!((order.log_position, order.incarnation), (log.log_position(), Incarnation(0)));
-    assert_eq!(order.replicas, [(chunk, DiscardMode::Delete)]);
+    let command = log.invalidate_replicas(chunk, 0).unwrap();
+    assert_eq!((command.log_position, command.incarnation), (log.log_position(), Incarnation(0)));
+    assert_eq!(command.replicas, [(chunk, DiscardMode::Delete)]);
 }
 
 #[test]
-fn a_spare_stays_while_its_chunk_lacks_a_holder() {
+fn an_excess_replica_stays_while_its_chunk_lacks_a_holder() {
     let (mut log, chunk) = finished_chunk();
-    log.add_holder(chunk, log.ask(3), 0).unwrap();
-    let (mut struck, mut destroyed) = (log.clone(), log);
-    struck.remove_holder(chunk, 1);
+    log.add_holder(chunk, log.adopt_receipt(3), 0).unwrap();
+    let (mut removed, mut destroyed) = (log.clone(), log);
+    removed.remove_holder(chunk, 1);
     destroyed.forget(1);
-    assert_eq!((struck.invalidate_replicas(chunk, 0), destroyed.invalidate_replicas(chunk, 0)), (None, None));
+    assert_eq!(
+        (removed.invalidate_replicas(chunk, 0), destroyed.invalidate_replicas(chunk, 0)),
+        (None, None)
+    );
 }
 
 #[test]
 fn a_copy_that_a_discard_may_have_hit_is_not_counted() {
     let (mut log, chunk) = finished_chunk();
-    let before = log.ask(3);
+    let before = log.adopt_receipt(3);
     assert!(log.invalidate_replicas(chunk, 3).is_some());
     assert!(log.add_holder(chunk, before, 0).is_err());
     assert_eq!(log.holders(chunk), [0, 1, 2]);
-    log.add_holder(chunk, log.ask(3), 0).unwrap();
+    log.add_holder(chunk, log.adopt_receipt(3), 0).unwrap();
 }
 
 #[test]
 fn a_copy_is_not_counted_once_its_server_has_restarted() {
     let (mut log, chunk) = finished_chunk();
-    let before = log.ask(3);
+    let before = log.adopt_receipt(3);
     log.apply(Command::Register(registration(3, 33, &[3]))).unwrap();
     assert!(log.add_holder(chunk, before, 0).is_err());
 }
@@ -148,8 +151,8 @@ fn a_copy_is_not_counted_once_its_server_has_restarted() {
 fn two_holders_never_share_a_server() {
     let (mut log, chunk) = finished_chunk();
     log.apply(Command::Register(registration(1, 11, &[1, 9]))).unwrap();
-    assert!(log.add_holder(chunk, log.ask(9), 0).is_err());
-    log.add_holder(chunk, log.ask(9), 1).unwrap();
+    assert!(log.add_holder(chunk, log.adopt_receipt(9), 0).is_err());
+    log.add_holder(chunk, log.adopt_receipt(9), 1).unwrap();
     assert_eq!(log.holders(chunk), [0, 2, 9]);
 }
 
@@ -171,7 +174,7 @@ fn an_open_chunk_is_left_alone_and_an_unknown_one_is_quarantined() {
 fn stale_replicas_are_kept_until_three_holders_confirm_the_seal() {
     let (mut log, [chunk, _]) = provisional_chunks();
     let (lease, confirmed_before) = (chunk.lease, log.provisional_rows(chunk.lease));
-    log.add_holder(chunk, log.ask(3), 0).unwrap();
+    log.add_holder(chunk, log.adopt_receipt(3), 0).unwrap();
     assert_eq!(log.classify_replica(log.number(0), chunk), ReplicaState::Undecided);
     assert_eq!(log.invalidate_replicas(chunk, 0), None);
 
@@ -194,7 +197,7 @@ fn a_seal_with_two_holders_stays_provisional() {
 }
 
 #[test]
-fn a_chunk_is_sealed_again_only_when_no_holder_and_no_witness_is_merely_silent() {
+fn a_chunk_is_sealed_again_only_when_no_holder_and_no_disk_of_its_lease_is_merely_silent() {
     let (mut log, [chunk, _]) = provisional_chunks();
     log.remove_holder(chunk, 1);
     log.remove_holder(chunk, 2);

@@ -90,7 +90,7 @@ fn a_failover_from_end_to_next_lease() {
     log.report(progress(lease, 0, 1200));
     assert_eq!(log.apply(seal(lease, 1, 2100, 3400, None)), Err(Refusal::NoLease), "sealed with no fence");
 
-    // Ending changes no version, and from then on witnesses count from a fixed chunk.
+    // Ending changes no version, and from then on fence replies count from a fixed chunk.
     log.end(lease).unwrap();
     log.report(progress(lease, 0, 2100));
     assert_eq!(log.assignments(Incarnation(1))[0].phase, Phase::Ending);

@@ -52,7 +52,7 @@ fn a_refused_rename_changes_nothing() {
 }
 
 #[test]
-fn a_replaced_file_goes_to_the_trash_and_its_lease_must_be_outlasted() {
+fn a_replaced_file_goes_to_the_trash_and_the_rename_waits_for_its_lease_to_end() {
     let mut log = Log::new(3, 3);
     let (old, new) = (log.create("/live"), log.create("/staged"));
     let lease = log.grant(old);

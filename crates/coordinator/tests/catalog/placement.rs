@@ -11,29 +11,29 @@ use super::*;
 const TERABYTE: u64 = 1 << 40;
 
 /// A leader's registry, with a clock of its own.
-struct Fleet {
+struct Harness {
     log: Log,
     registry: ServerRegistry,
     now: Instant,
 }
 
 /// Placement draws at random, so each test runs on a few fixed seeds.
-fn with_fleet(servers: u64, racks: u64, test: impl Fn(&mut Fleet) + Copy + 'static) {
+fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + 'static) {
     for seed in 0..5 {
         sim_runtime::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
             let registry = ServerRegistry::new(&log, Config::default(), Instant::BOOT);
-            test(&mut Fleet { log, registry, now: Instant::BOOT });
+            test(&mut Harness { log, registry, now: Instant::BOOT });
         });
     }
 }
 
-impl Fleet {
+impl Harness {
     fn number(&self, server: u64) -> ServerNumber {
         self.log.server_run_by(Incarnation(server)).unwrap()
     }
 
-    fn beat(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>) {
+    fn heartbeat(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>) {
         let report = DiskReport {
             disk: DiskId(server),
             health: DiskHealth::Healthy,
@@ -57,12 +57,12 @@ impl Fleet {
         assert!(self.registry.handle_heartbeat(self.number(server), &heartbeat, self.now));
     }
 
-    /// Lets time pass while only `beating` send heartbeats. Gives those that went missing.
-    fn pass(&mut self, seconds: u64, beating: &[u64]) -> Vec<ServerNumber> {
+    /// Lets time pass while only `live_servers` send heartbeats. Gives those that went missing.
+    fn advance(&mut self, seconds: u64, live_servers: &[u64]) -> Vec<ServerNumber> {
         let (until, mut missing) = (self.now + Duration::from_secs(seconds), Vec::new());
         while self.now < until {
             self.now = self.now + self.registry.tick_interval();
-            beating.iter().for_each(|server| self.beat(*server, TERABYTE, Vec::new()));
+            live_servers.iter().for_each(|server| self.heartbeat(*server, TERABYTE, Vec::new()));
             missing.extend(self.registry.tick(self.now));
         }
         missing
@@ -72,9 +72,9 @@ impl Fleet {
         self.registry.place(FileId(file), &[], self.now).unwrap().map(|replica| replica.incarnation.0)
     }
 
-    fn fail(&mut self, trio: [u64; 3], suspect: u64) {
+    fn fail(&mut self, copyset: [u64; 3], suspect: u64) {
         self.registry.penalize(
-            &trio.map(|server| (self.number(server), server == suspect)),
+            &copyset.map(|server| (self.number(server), server == suspect)),
             self.now,
             self.now,
         );
@@ -90,10 +90,10 @@ fn tally(servers: impl IntoIterator<Item = u64>) -> BTreeMap<u64, usize> {
 #[test]
 fn a_lease_is_on_three_servers_in_as_many_racks_as_there_are() {
     for racks in [1, 2, 3, 7] {
-        with_fleet(20, racks, move |fleet| {
-            for trio in (0..100).map(|file| fleet.place(file)) {
-                assert_eq!(BTreeSet::from(trio).len(), 3);
-                assert_eq!(BTreeSet::from(trio.map(|server| server % racks)).len() as u64, racks.min(3));
+        with_servers(20, racks, move |harness| {
+            for copyset in (0..100).map(|file| harness.place(file)) {
+                assert_eq!(BTreeSet::from(copyset).len(), 3);
+                assert_eq!(BTreeSet::from(copyset.map(|server| server % racks)).len() as u64, racks.min(3));
             }
         });
     }
@@ -102,35 +102,35 @@ fn a_lease_is_on_three_servers_in_as_many_racks_as_there_are() {
 #[test]
 fn a_burst_of_grants_spreads_replicas_and_primaries_evenly() {
     for servers in [6, 12, 30] {
-        with_fleet(servers, 3, move |fleet| {
-            let trios: Vec<_> = (0..300).map(|file| fleet.place(file)).collect();
+        with_servers(servers, 3, move |harness| {
+            let copysets: Vec<_> = (0..300).map(|file| harness.place(file)).collect();
             let busiest =
                 |replicas: BTreeMap<u64, usize>| *replicas.values().max().unwrap() as f64 * servers as f64;
-            assert!(busiest(tally(trios.iter().flatten().copied())) <= 900.0 * 1.2);
-            assert!(busiest(tally(trios.iter().map(|trio| trio[0]))) <= 300.0 * 1.3);
+            assert!(busiest(tally(copysets.iter().flatten().copied())) <= 900.0 * 1.2);
+            assert!(busiest(tally(copysets.iter().map(|copyset| copyset[0]))) <= 300.0 * 1.3);
         });
     }
 }
 
 #[test]
 fn other_files_keep_away_from_a_hot_one() {
-    with_fleet(9, 3, |fleet| {
+    with_servers(9, 3, |harness| {
         let lease = |file| LeaseId { file: FileId(file), version: Default::default() };
-        let trios: Vec<_> = (0..10).map(|file| fleet.place(file)).collect();
+        let copysets: Vec<_> = (0..10).map(|file| harness.place(file)).collect();
         for second in 0..5 {
             let commit = |file| Offset(if file == 0 { second << 28 } else { second << 20 });
             let report = |file| Progress { commit: commit(file), ..progress(lease(file), 0, 0) };
-            fleet.beat(0, TERABYTE, (0..10).map(report).collect());
-            fleet.now = fleet.now + Duration::from_secs(1);
+            harness.heartbeat(0, TERABYTE, (0..10).map(report).collect());
+            harness.now = harness.now + Duration::from_secs(1);
         }
-        assert!((1..10).flat_map(|file| fleet.place(file)).all(|server| !trios[0].contains(&server)));
+        assert!((1..10).flat_map(|file| harness.place(file)).all(|server| !copysets[0].contains(&server)));
     });
 }
 
 #[test]
 fn the_copysets_are_a_few_for_each_server() {
-    with_fleet(200, 5, |fleet| {
-        let copysets: BTreeSet<_> = (0..3000).map(|file| BTreeSet::from(fleet.place(file))).collect();
+    with_servers(200, 5, |harness| {
+        let copysets: BTreeSet<_> = (0..3000).map(|file| BTreeSet::from(harness.place(file))).collect();
         assert!(copysets.len() <= 4 * 200);
         assert_eq!(copysets.iter().flatten().collect::<BTreeSet<_>>().len(), 200);
     });
@@ -138,102 +138,110 @@ fn the_copysets_are_a_few_for_each_server() {
 
 #[test]
 fn an_empty_server_gets_more_than_a_full_one_but_not_everything() {
-    with_fleet(12, 3, |fleet| {
+    with_servers(12, 3, |harness| {
         (0..12).for_each(|server| {
-            fleet.beat(server, if server == 0 { TERABYTE } else { TERABYTE / 4 }, Vec::new())
+            harness.heartbeat(server, if server == 0 { TERABYTE } else { TERABYTE / 4 }, Vec::new())
         });
-        let replicas = tally((0..300).flat_map(|file| fleet.place(file)));
+        let replicas = tally((0..300).flat_map(|file| harness.place(file)));
         assert!((replicas[&3] * 3 / 2..replicas[&3] * 4).contains(&replicas[&0]), "{replicas:?}");
     });
 }
 
 #[test]
 fn a_refusal_says_whether_servers_or_room_are_lacking() {
-    with_fleet(3, 3, |fleet| {
-        fleet.beat(2, 1 << 20, Vec::new());
-        assert_eq!(fleet.registry.can_place(), Err(Refusal::Full));
-        fleet.pass(5, &[0, 1, 2]);
-        assert_eq!(fleet.registry.can_place(), Ok(()));
-        fleet.pass(5, &[0, 1]);
-        assert!(fleet.registry.can_place().unwrap_err().to_string().contains("has 2 (of 3 in all)"));
+    with_servers(3, 3, |harness| {
+        harness.heartbeat(2, 1 << 20, Vec::new());
+        assert_eq!(harness.registry.can_place(), Err(Refusal::Full));
+        harness.advance(5, &[0, 1, 2]);
+        assert_eq!(harness.registry.can_place(), Ok(()));
+        harness.advance(5, &[0, 1]);
+        assert!(harness.registry.can_place().unwrap_err().to_string().contains("has 2 (of 3 in all)"));
     });
 }
 
 #[test]
-fn a_server_is_not_missing_for_being_unheard_since_the_election() {
-    with_fleet(4, 3, |fleet| {
-        assert_eq!(fleet.pass(5, &[0, 1, 2]), []);
-        assert_eq!(fleet.pass(2, &[0, 1, 2]), [fleet.number(3)]);
+fn a_server_is_not_missing_for_being_silent_since_the_election() {
+    with_servers(4, 3, |harness| {
+        assert_eq!(harness.advance(5, &[0, 1, 2]), []);
+        assert_eq!(harness.advance(2, &[0, 1, 2]), [harness.number(3)]);
     });
 }
 
 #[test]
-fn a_leader_that_was_paused_blames_nobody_for_the_silence() {
-    with_fleet(4, 3, |fleet| {
-        fleet.pass(10, &[0, 1, 2, 3]);
-        fleet.now = fleet.now + Duration::from_secs(60);
-        assert_eq!(fleet.pass(2, &[]), []);
-        assert_eq!(fleet.pass(2, &[0, 1, 2]), [fleet.number(3)]);
+fn a_leader_that_was_paused_penalizes_nobody_for_the_silence() {
+    with_servers(4, 3, |harness| {
+        harness.advance(10, &[0, 1, 2, 3]);
+        harness.now = harness.now + Duration::from_secs(60);
+        assert_eq!(harness.advance(2, &[]), []);
+        assert_eq!(harness.advance(2, &[0, 1, 2]), [harness.number(3)]);
     });
 }
 
 #[test]
-fn a_server_that_keeps_accusing_others_is_benched_itself() {
-    with_fleet(9, 3, |fleet| {
+fn a_server_that_keeps_reporting_others_is_excluded_itself() {
+    with_servers(9, 3, |harness| {
         let everyone: Vec<_> = (0..9).collect();
-        for trio in [[0, 1, 2], [0, 4, 5], [0, 7, 8], [0, 2, 4]] {
-            fleet.pass(1, &everyone);
-            fleet.fail(trio, trio[1]);
+        for copyset in [[0, 1, 2], [0, 4, 5], [0, 7, 8], [0, 2, 4]] {
+            harness.advance(1, &everyone);
+            harness.fail(copyset, copyset[1]);
         }
-        assert!((0..100).all(|file| !fleet.place(file).contains(&0)));
-        fleet.pass(3, &everyone);
-        assert!((0..100).any(|file| fleet.place(file).contains(&0)));
+        assert!((0..100).all(|file| !harness.place(file).contains(&0)));
+        harness.advance(3, &everyone);
+        assert!((0..100).any(|file| harness.place(file).contains(&0)));
     });
 }
 
 #[test]
-fn many_leases_failing_with_one_server_do_not_bench_the_rest() {
-    with_fleet(4, 4, |fleet| {
-        let granted = fleet.now;
-        fleet.pass(1, &[0, 1, 2, 3]);
-        let replicas = [0, 1, 2].map(|server| (fleet.number(server), server == 0));
-        (0..100).for_each(|_| fleet.registry.penalize(&replicas, granted, fleet.now));
-        fleet.pass(2, &[0, 1, 2, 3]);
-        assert_eq!(tally((0..100).flat_map(|file| fleet.place(file))).len(), 4);
+fn many_leases_failing_with_one_server_do_not_exclude_the_rest() {
+    with_servers(4, 4, |harness| {
+        let granted = harness.now;
+        harness.advance(1, &[0, 1, 2, 3]);
+        let replicas = [0, 1, 2].map(|server| (harness.number(server), server == 0));
+        (0..100).for_each(|_| harness.registry.penalize(&replicas, granted, harness.now));
+        harness.advance(2, &[0, 1, 2, 3]);
+        assert_eq!(tally((0..100).flat_map(|file| harness.place(file))).len(), 4);
     });
 }
 
 #[test]
-fn a_server_is_not_benched_for_having_been_near_one_failure_after_another() {
-    with_fleet(6, 3, |fleet| {
+fn a_server_is_not_excluded_for_having_been_near_one_failure_after_another() {
+    with_servers(6, 3, |harness| {
         let everyone: Vec<_> = (0..6).collect();
         for round in 1..20 {
-            let trios: Vec<_> = (0..30).map(|file| fleet.place(file)).collect();
+            let copysets: Vec<_> = (0..30).map(|file| harness.place(file)).collect();
             for commit in [100, 200] {
-                fleet.pass(1, &everyone);
+                harness.advance(1, &everyone);
                 let lease = |file| LeaseId { file: FileId(file), version: protocol::Version(round) };
-                fleet.beat(1, TERABYTE, (0..30).map(|file| progress(lease(file), 0, commit)).collect());
+                harness.heartbeat(
+                    1,
+                    TERABYTE,
+                    (0..30).map(|file| progress(lease(file), 0, commit)).collect(),
+                );
             }
-            let granted = fleet.now;
-            fleet.pass(1, &everyone);
-            for trio in trios.iter().filter(|trio| trio.contains(&0)) {
-                fleet.registry.penalize(&trio.map(|it| (fleet.number(it), it == 0)), granted, fleet.now);
+            let granted = harness.now;
+            harness.advance(1, &everyone);
+            for copyset in copysets.iter().filter(|copyset| copyset.contains(&0)) {
+                harness.registry.penalize(
+                    &copyset.map(|it| (harness.number(it), it == 0)),
+                    granted,
+                    harness.now,
+                );
             }
-            assert_eq!(tally((0..30).flat_map(|file| fleet.place(file))).len(), 5);
-            fleet.pass(61, &everyone);
+            assert_eq!(tally((0..30).flat_map(|file| harness.place(file))).len(), 5);
+            harness.advance(61, &everyone);
         }
     });
 }
 
 #[test]
-fn the_one_trio_that_works_is_found_even_if_it_shares_a_rack() {
-    with_fleet(7, 3, |fleet| {
+fn the_one_copyset_that_works_is_found_even_if_it_shares_a_rack() {
+    with_servers(7, 3, |harness| {
         let everyone: Vec<_> = (0..7).collect();
         let found = (0..300).any(|_| {
-            fleet.pass(1, &everyone);
-            let trio = fleet.place(1);
-            fleet.fail(trio, trio[1]);
-            BTreeSet::from(trio) == BTreeSet::from([0, 3, 6])
+            harness.advance(1, &everyone);
+            let copyset = harness.place(1);
+            harness.fail(copyset, copyset[1]);
+            BTreeSet::from(copyset) == BTreeSet::from([0, 3, 6])
         });
         assert!(found);
     });
@@ -241,10 +249,10 @@ fn the_one_trio_that_works_is_found_even_if_it_shares_a_rack() {
 
 #[test]
 fn a_file_avoids_the_primaries_that_its_clients_cannot_reach() {
-    with_fleet(6, 3, |fleet| {
+    with_servers(6, 3, |harness| {
         let mut primary = |shunned: &[u64]| {
-            let shunned: Vec<_> = shunned.iter().map(|server| fleet.number(*server)).collect();
-            fleet.registry.place(FileId(1), &shunned, fleet.now).unwrap()[0].incarnation.0
+            let shunned: Vec<_> = shunned.iter().map(|server| harness.number(*server)).collect();
+            harness.registry.place(FileId(1), &shunned, harness.now).unwrap()[0].incarnation.0
         };
         assert_eq!(primary(&[0, 1, 2, 3, 5]), 4);
         assert_eq!(primary(&[2, 0, 1, 3, 5, 4]), 2, "the oldest complaint is the likeliest to be stale");
@@ -253,11 +261,11 @@ fn a_file_avoids_the_primaries_that_its_clients_cannot_reach() {
 
 #[test]
 fn a_further_copy_goes_to_another_rack_or_failing_that_another_server() {
-    with_fleet(12, 3, |fleet| {
-        let holders = [0, 1].map(|id| fleet.log.disk_number(DiskId(id)).unwrap());
+    with_servers(12, 3, |harness| {
+        let holders = [0, 1].map(|id| harness.log.disk_number(DiskId(id)).unwrap());
         let target = |will_do: &dyn Fn(u64) -> bool| {
-            let id = |disk| fleet.log.disk(disk).id.0;
-            fleet.registry.place_copy(&fleet.log, &holders, |disk| will_do(id(disk))).map(id)
+            let id = |disk| harness.log.disk(disk).id.0;
+            harness.registry.place_copy(&harness.log, &holders, |disk| will_do(id(disk))).map(id)
         };
         assert!((0..50).all(|_| target(&|_| true).unwrap() % 3 == 2));
         assert_eq!(target(&|server| server <= 1 || server == 3), Some(3));
@@ -266,25 +274,25 @@ fn a_further_copy_goes_to_another_rack_or_failing_that_another_server() {
 }
 
 #[test]
-fn a_rack_with_two_accused_gets_no_leases_until_its_servers_are_heard_from() {
-    with_fleet(50, 5, |fleet| {
+fn a_rack_with_two_suspects_gets_no_leases_until_its_servers_are_heard_from() {
+    with_servers(50, 5, |harness| {
         let everyone: Vec<_> = (0..50).collect();
-        fleet.pass(1, &everyone);
-        fleet.fail([0, 1, 2], 0);
-        fleet.fail([5, 6, 7], 5);
-        assert!((0..100).flat_map(|file| fleet.place(file)).all(|server| server % 5 != 0));
-        fleet.beat(10, TERABYTE, Vec::new());
-        assert!((100..200).any(|file| fleet.place(file).contains(&10)));
+        harness.advance(1, &everyone);
+        harness.fail([0, 1, 2], 0);
+        harness.fail([5, 6, 7], 5);
+        assert!((0..100).flat_map(|file| harness.place(file)).all(|server| server % 5 != 0));
+        harness.heartbeat(10, TERABYTE, Vec::new());
+        assert!((100..200).any(|file| harness.place(file).contains(&10)));
     });
 }
 
 #[test]
 fn a_server_that_has_just_registered_has_the_usual_time_to_be_heard() {
-    with_fleet(3, 3, |fleet| {
-        assert_eq!(fleet.pass(10, &[0, 1, 2]), []);
-        fleet.log.apply(Command::Register(registration(3, 3, &[3]))).unwrap();
-        fleet.registry.refresh_server(&fleet.log, fleet.number(3), fleet.now);
-        assert_eq!(fleet.pass(2, &[0, 1, 2]), []);
-        assert_eq!(fleet.pass(2, &[0, 1, 2]), [fleet.number(3)]);
+    with_servers(3, 3, |harness| {
+        assert_eq!(harness.advance(10, &[0, 1, 2]), []);
+        harness.log.apply(Command::Register(registration(3, 3, &[3]))).unwrap();
+        harness.registry.refresh_server(&harness.log, harness.number(3), harness.now);
+        assert_eq!(harness.advance(2, &[0, 1, 2]), []);
+        assert_eq!(harness.advance(2, &[0, 1, 2]), [harness.number(3)]);
     });
 }

@@ -21,8 +21,10 @@ impl Log {
 
     /// How many replicas the command has discarded.
     fn discards(&mut self, command: Housekeeping) -> usize {
-        let Ok(Answer::Discard(orders)) = self.apply_housekeeping(command) else { panic!("it was refused") };
-        orders.iter().map(|(_, order)| order.replicas.len()).sum()
+        let Ok(Answer::Discard(commands)) = self.apply_housekeeping(command) else {
+            panic!("it was refused")
+        };
+        commands.iter().map(|(_, command)| command.replicas.len()).sum()
     }
 
     fn retain(&mut self, name: &str, retention: Retention) {
@@ -46,7 +48,7 @@ impl Log {
 }
 
 #[test]
-fn a_trim_drops_whole_chunks_and_orders_their_replicas_gone() {
+fn a_trim_drops_whole_chunks_and_discards_their_replicas() {
     let mut log = Log::new(3, 3);
     let file = log.fill("/file", 5);
     let first = log.table().row(file, ChunkIndex(0)).unwrap().handle(file);

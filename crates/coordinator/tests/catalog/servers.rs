@@ -97,7 +97,7 @@ fn a_catalog_restored_from_a_backup_does_not_own_the_log_positions_that_it_lost(
     log.create("/lost");
     let lost = log.log_position();
 
-    // An election takes an entry of Raft's own, at the very index of the lost decision.
+    // An election takes an entry of Raft's own, at the very index of the lost command.
     restored.entries += 1;
     restored.apply(Command::BeginEpoch(LeaderEpoch(2))).unwrap();
     restored.create("/new");

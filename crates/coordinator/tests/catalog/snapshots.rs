@@ -39,7 +39,7 @@ impl Snapshot {
 }
 
 /// Most of these are refused at any one time, and that is part of the test.
-fn stumble(log: &mut Log, (action, a, b): (u8, u64, u64)) {
+fn apply_random_command(log: &mut Log, (action, a, b): (u8, u64, u64)) {
     let name = |n: u64| format!("/{}/{}", n % 3, n % 100);
     let file = log.resolve(&path(&name(a))).unwrap_or(FileId(a));
     let grant = log.leases().nth(a as usize % 4).map(|grant| (grant.lease.id, grant.lease.unrecorded.0));
@@ -105,7 +105,7 @@ proptest! {
     ) {
         let (mut log, mut snapshot) = (Log::new(3, 3), Snapshot::default());
         for spell in spells {
-            spell.into_iter().for_each(|step| stumble(&mut log, step));
+            spell.into_iter().for_each(|step| apply_random_command(&mut log, step));
             snapshot.update(&log);
             let restored = snapshot.restore();
             prop_assert!(restored == log.catalog);

@@ -7,16 +7,16 @@ use serde::{Deserialize, Serialize};
 use super::heartbeat::DiskHealth;
 use crate::{Addr, DiskId, FilePath, Nonce, Offset, Rights};
 
-const WAIT_FOR_HEARTBEATS: Duration = Duration::from_secs(5);
+const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(5);
 
 requests! {
     720: ListServers => Vec<ServerInfo>, |_| Observer, reads super::REPORT_BYTES;
     721: SetMode => (), |_| Admin;
-    722: Forget => (), |_| Admin, held WAIT_FOR_HEARTBEATS;
+    722: Forget => (), |_| Admin, held HEARTBEAT_WAIT_MAX;
     723: AskRepair => RepairInfo, |_| Observer, reads super::REPORT_BYTES;
     724: SetLimits => (), |_| Admin;
     725: Rebalance => (), |_| Admin;
-    726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), held WAIT_FOR_HEARTBEATS;
+    726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), held HEARTBEAT_WAIT_MAX;
     727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
     728: AskRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
     729: ListTrash => Vec<TrashEntry>, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
@@ -26,7 +26,7 @@ requests! {
         PreviewDrop::Trim(Trim { path, .. }) => Path(Rights::ADMIN, path),
         PreviewDrop::SetRetention(SetRetention { path, .. }) => Path(Rights::ADMIN, path),
         PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
-    }, held WAIT_FOR_HEARTBEATS, reads 0;
+    }, held HEARTBEAT_WAIT_MAX, reads 0;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub struct ServerInfo {
     pub addr: Addr,
     pub rack: String,
     pub mode: Mode,
-    /// `None` while it is up.
+    /// How long the server has been missing, or `None` while it is up.
     pub silent_for: Option<Duration>,
     /// The unsealed leases in which it has a replica.
     pub leases: u64,
@@ -51,7 +51,7 @@ pub struct DiskInfo {
     pub health: Option<DiskHealth>,
     pub total_bytes: u64,
     pub free_bytes: u64,
-    /// What the table counts on it for.
+    /// How many replicas the chunk table has on this disk.
     pub replicas: u64,
     pub replica_bytes: u64,
 }
@@ -63,7 +63,7 @@ pub enum Mode {
     InService,
     /// Its replicas move elsewhere.
     Draining,
-    /// It may be away until then without its replicas being copied.
+    /// The server may be away until then without its replicas being copied.
     Maintenance { until: SystemTime },
 }
 
@@ -90,7 +90,7 @@ pub struct RepairInfo {
     /// Seals that three holders have yet to confirm (S13).
     pub provisional_seals: u64,
     pub copies_under_way: u64,
-    /// Disks that have yet to be compared with the table, or that hold replicas to be collected.
+    /// Disks that have yet to be audited, or that hold replicas to be discarded.
     pub disks_to_reconcile: u64,
     pub rebalancing: bool,
     pub limits: Limits,
@@ -123,7 +123,7 @@ pub struct RepairTotals {
     pub copies: u64,
     pub copied_bytes: u64,
     pub failed_copies: u64,
-    /// Replicas found on a disk that wasn't counted on, and put to use.
+    /// Excess replicas that were verified and reused, in place of a copy.
     pub adopted: u64,
     pub discarded: u64,
     pub scrubbed_bytes: u64,

@@ -28,7 +28,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Rows go on naming the disk, and count for nothing until they are repaired or it turns up again.
+    /// Marks a disk as destroyed. Rows go on naming it, but it doesn't count as a holder unless it turns up again.
     pub(super) fn forget(&mut self, id: DiskId) {
         let known = self.disk_number(id).filter(|disk| self.disk(*disk).state != DiskState::Destroyed);
         let Some(disk) = known else { return };
@@ -37,7 +37,7 @@ impl Catalog {
         let Some(mut server) = self.take_server(number) else { return };
         let on_disk = self.leases_on(server.incarnation).filter(|grant| grant.disks.contains(&disk));
         for lease in on_disk.map(|grant| grant.lease.id).collect::<Vec<_>>() {
-            // One that is ending already needs no more than the news.
+            // This is refused only for a lease that is ending already.
             let _ = self.end(lease, Reason::Forgotten, Some(server.incarnation));
         }
         server.disks.retain(|other| *other != disk);

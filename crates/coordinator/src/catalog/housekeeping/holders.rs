@@ -1,8 +1,8 @@
 //! Which disks hold a chunk, and when a disk may let go of a replica (S20, S21).
 //!
-//! A disk is asked to hold a replica and told to discard it by messages that can cross. Both cite a decision, and
-//! the later one wins: the server spares a replica that was asked for since, and the catalog turns down a
-//! [`AdoptReceipt`] that was asked for before.
+//! The commands to adopt a replica and to discard it can cross on their way to a disk. Both cite a log position, and
+//! the later one wins: the server keeps a replica that it was asked to adopt since, and the catalog refuses an
+//! [`AdoptReceipt`] that was requested before.
 
 use std::collections::BTreeMap;
 
@@ -13,20 +13,21 @@ use serde::{Deserialize, Serialize};
 use super::stale_command;
 use crate::catalog::{Answer, Catalog, DiskNumber, DiskState, Row};
 
-/// A disk has verified and synced its replica, and said so.
+/// Evidence that a disk has verified and synced its replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdoptReceipt {
     pub disk: DiskNumber,
-    /// Who ran the disk when it was asked. A later process may have it from an old image.
+    /// The process that ran the disk when it was asked. A later process may have the disk from an old image.
     pub incarnation: Incarnation,
     pub requested_at: LogIndex,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HolderChange {
-    /// `instead_of` makes way only if there is no other room. Its replica stays until it is condemned.
+    /// Adds a holder. `replaces` is removed only if there would otherwise be four holders, or two on one server. Its
+    /// replica stays on the disk until it is invalidated.
     Add { handle: Handle, version: Version, receipt: AdoptReceipt, replaces: Option<DiskNumber> },
-    /// The disk has shown that it lacks the chunk.
+    /// Removes a holder that has shown that it lacks the chunk.
     Remove { handle: Handle, version: Version, disk: DiskNumber },
 }
 
@@ -35,6 +36,7 @@ pub enum HolderChange {
 pub enum ReplicaState {
     /// Its lease isn't sealed, or the seal may have to be made again from it (S13).
     Undecided,
+    /// The disk is one of the chunk's holders.
     Counted(Row),
     /// The chunk is in the table, with other holders.
     Excess(Row),
@@ -121,7 +123,7 @@ impl Catalog {
             holders.retain(|disk| Some(*disk) != replaces);
         }
         if holders.len() == 3 || holders.iter().any(is_on_same_server) {
-            return Err(stale_command("the chunk has no room for that holder"));
+            return Err(stale_command("the chunk has three holders already, or one on the same server"));
         }
         row.holders = holders.into_iter().chain([receipt.disk]).collect();
         self.set_row(handle.lease.file, handle.index, Some(row));
@@ -156,11 +158,11 @@ impl Catalog {
             };
             discards.push((disk, handle, mode));
         }
-        self.order_discards(discards)
+        self.discard_commands(discards)
     }
 
-    /// The only place where such orders are made. A disk that misses one is put right by its next audit.
-    pub(super) fn order_discards(
+    /// Makes the `Discard` commands, as nothing else does. A disk that misses one is put right by its next audit.
+    pub(super) fn discard_commands(
         &self,
         replicas: impl IntoIterator<Item = (DiskNumber, Handle, DiscardMode)>,
     ) -> Answer {
@@ -168,13 +170,13 @@ impl Catalog {
         for (disk, handle, mode) in replicas {
             by_disk.entry(disk).or_default().push((handle, mode));
         }
-        let order = |(disk, replicas)| {
+        let command = |(disk, replicas)| {
             let (holder, incarnation) = (self.holder(disk)?, self.incarnation_of(disk)?);
             Some((
                 holder.addr,
                 Discard { log_position: self.log_position(), incarnation, disk: holder.disk, replicas },
             ))
         };
-        Answer::Discard(by_disk.into_iter().filter_map(order).collect())
+        Answer::Discard(by_disk.into_iter().filter_map(command).collect())
     }
 }

@@ -19,21 +19,23 @@ use super::{Answer, Catalog, DiskNumber, Row, Uptime};
 /// Variants are stored by position, so new ones go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Housekeeping {
-    /// Changes who holds chunks. Each revision stands or falls by itself, and the first refusal is the answer.
+    /// Changes who holds chunks. Each change succeeds or fails by itself, and the first refusal is the answer.
     ChangeHolders(Vec<HolderChange>),
-    /// Decides that a disk can do without these replicas, as far as the rules allow (S20).
+    /// Has a disk discard those of these replicas that the rules allow (S20).
     InvalidateReplicas {
         disk: DiskNumber,
         handles: Vec<Handle>,
     },
-    /// Three holders have confirmed each of these, which are all of the lease's provisional chunks (S13).
+    /// Finalizes a seal. Three holders have confirmed each of `rows`, which are all of the lease's provisional chunks
+    /// (S13).
     FinalizeSeal {
         lease: LeaseId,
         rows: Vec<Row>,
     },
     Reseal(Reseal),
 
-    /// Like the next two, it drops `at_most` chunks or files, so that no entry holds up a lease.
+    /// Drops a file's oldest chunks. Like the next two, it drops at most `chunks_max` chunks or files, so that no
+    /// entry holds up a lease.
     Trim {
         file: FileId,
         keep: Keep,
@@ -44,7 +46,7 @@ pub enum Housekeeping {
         files: Vec<FileId>,
         chunks_max: u32,
     },
-    /// Dooms these entries of the trash, and goes on freeing all that is doomed.
+    /// Marks these entries of the trash for purging, and goes on freeing all that is marked.
     Purge {
         trash: Vec<(Uptime, FileId)>,
         chunks_max: u32,
@@ -105,7 +107,7 @@ impl Catalog {
     }
 }
 
-/// The catalog has moved on since the command was decided.
+/// The refusal of a command that was decided on an older state of the catalog.
 fn stale_command(what: &str) -> Refusal {
     Refusal::Unavailable(what.to_owned())
 }

@@ -1,4 +1,5 @@
-//! The two ways out of a provisional seal: three holders confirm it, or it is made again (S13).
+//! The two ways out of a provisional seal: it is finalized once three holders confirm it, or the chunk is sealed
+//! again (S13).
 
 use protocol::{ChunkDigest, Handle, LeaseId, Refusal, Version};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ pub struct Reseal {
     pub version: Version,
     /// What each of the lease's three disks has verified. `None` only for one that is destroyed.
     pub verified: [Option<ChunkDigest>; 3],
-    /// What they hold between them, frame by frame.
+    /// What the three disks hold between them, merged frame by frame.
     pub merged: ChunkDigest,
 }
 
@@ -28,7 +29,7 @@ impl Catalog {
             .collect()
     }
 
-    /// What the chunk would be cut to, by the rule for a seal with no live witness (S10).
+    /// What the chunk would be cut to, by the rule for a seal with no live replica (S10).
     pub fn choose_new_end(&self, reseal: &Reseal) -> Result<ChunkDigest, Refusal> {
         let Reseal { handle, version, verified, merged } = reseal;
         let row = self.row_at_version(*handle, *version)?;

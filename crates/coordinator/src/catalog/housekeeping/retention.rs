@@ -14,7 +14,7 @@ const ROW_TIME_RESOLUTION: Duration = Duration::from_secs(1);
 
 /// Chunks that one command has taken out of the table.
 pub(super) struct DroppedChunks {
-    /// How many more it may take.
+    /// How many more chunks the command may drop.
     pub chunks_left: u32,
     pub replicas: Vec<(DiskNumber, Handle, DiscardMode)>,
 }
@@ -103,7 +103,7 @@ impl Catalog {
         self.live_file(file)?;
         let mut dropped = DroppedChunks::with_limit(chunks_max);
         self.drop_oldest(file, keep, &mut dropped);
-        Ok(self.order_discards(dropped.replicas))
+        Ok(self.discard_commands(dropped.replicas))
     }
 
     pub(super) fn expire(&mut self, files: &[FileId], chunks_max: u32) -> Answer {
@@ -113,7 +113,7 @@ impl Catalog {
                 self.drop_oldest(file, Keep::Within(retention), &mut dropped);
             }
         }
-        self.order_discards(dropped.replicas)
+        self.discard_commands(dropped.replicas)
     }
 
     pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut DroppedChunks) {

@@ -1,4 +1,4 @@
-//! What has been removed: bringing it back, or giving it up for good (S20).
+//! The trash: restoring what was removed, or purging it for good (S20).
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -9,7 +9,7 @@ use protocol::{ChunkIndex, FileId, FilePath, Offset, Refusal};
 use super::retention::DroppedChunks;
 use crate::catalog::{Answer, Catalog, Change, NodeLocation, Uptime};
 
-/// The expiry of what can no longer be brought back, and is being freed a little at a time.
+/// The expiry that marks an entry as being purged. It can no longer be restored, and is freed a little at a time.
 const PURGING: Uptime = Uptime::ZERO;
 
 impl Catalog {
@@ -21,7 +21,7 @@ impl Catalog {
         })
     }
 
-    /// An entry of the trash for people, given the present by both clocks.
+    /// Describes an entry of the trash for an operator, given the present uptime and time of day.
     pub fn trash_entry(&self, id: FileId, now: Uptime, time_of_day: SystemTime) -> Option<TrashEntry> {
         let node = self.node(id)?;
         let NodeLocation::Trash { path, removed, expires } = &node.location else { return None };
@@ -80,7 +80,7 @@ impl Catalog {
             let Some(id) = self.marked_for_purge().find(|id| self.is_ready_for_purge(*id)) else { break };
             self.purge_some_of(id, &mut dropped);
         }
-        self.order_discards(dropped.replicas)
+        self.discard_commands(dropped.replicas)
     }
 
     fn mark_for_purge(&mut self, id: FileId) {
