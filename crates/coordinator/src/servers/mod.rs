@@ -43,13 +43,15 @@ pub struct ServerRegistry {
 /// One chunkserver, as this leader has found it.
 pub struct ServerState {
     pub server: Arc<Server>,
-    /// `None` if not since the election, which isn't the same as missing.
+    /// `None` if it hasn't been heard from since the election, which isn't the same as missing.
     pub last_heard: Option<Instant>,
     /// When this leader learned of the process.
     known_since: Instant,
     /// How long earlier leaders had not heard from it.
     inherited_silence: Duration,
+    /// It has been silent for the heartbeat timeout.
     pub missing: bool,
+    /// Its process has said that it is stopping.
     pub leaving: bool,
     pub failed_disks: Vec<FailedDisk>,
     /// Named as the suspect of a failed lease, and not heard from since.

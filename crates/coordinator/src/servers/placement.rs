@@ -29,8 +29,8 @@ impl ServerRegistry {
         }
     }
 
-    /// Picks the replicas of a file's next lease, and counts its load. `unreachable_primaries` are servers that the file's
-    /// clients couldn't reach, oldest report first. One of them is the primary only if nobody else can be.
+    /// Picks the replicas of a file's next lease, and counts its load. `unreachable_primaries` are servers that the
+    /// file's clients couldn't reach, oldest report first. One of them is the primary only if nobody else can be.
     pub fn place(
         &mut self,
         file: FileId,
@@ -58,7 +58,7 @@ impl ServerRegistry {
         } else {
             runtime::cover("a lease is placed on an excluded server");
             let mut disks = arrange(self.pick_among_excluded(now));
-            // A one-way fault can spare a lease or break it by which server is primary, so that is random too.
+            // Whether a one-way fault breaks a lease can depend on which server is the primary, so that is random too.
             disks.rotate_left(runtime::random_below(3) as usize);
             disks.sort_by_key(unreachable_rank);
             disks
@@ -110,7 +110,7 @@ impl ServerRegistry {
     /// together, so all get a chance, but those with fewer failures, and in other racks, get a better one.
     fn pick_among_excluded(&self, now: Instant) -> [ServerNumber; 3] {
         let eligible = self.copysets.walk(0, 0).map(|(server, _)| server);
-        // A burst of failovers can exclude thousands, and every heartbeat waits while they are compared, so take a sample.
+        // Only a sample: a burst of failovers can exclude thousands, and every heartbeat waits while they are compared.
         let stride = (self.excluded.len() / SAMPLE_COUNT).max(1);
         let sample = self.excluded.iter().skip(runtime::random_below(stride as u64) as usize).step_by(stride);
         let mut usable: Vec<_> = eligible.chain(sample.copied()).collect();

@@ -1,6 +1,6 @@
 //! Fencing a lease whose end is committed, collecting its replicas' reports, and sealing it (S10 to S12).
 //!
-//! Nothing here waits for a tick: the seal is proposed as soon as the answers allow.
+//! Nothing here waits for a tick: the seal is proposed as soon as the replies allow.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ struct Recovery {
     replies: [Option<FenceReply>; 3],
     /// The process that ran each disk when its reply came.
     replied_by: [Option<Incarnation>; 3],
-    /// The replicas that are worth a brief wait: not the suspect, not known to be down, and with their first fence still out.
+    /// The replicas worth a brief wait: not the suspect, not known to be down, and with their first fence still out.
     expected: [bool; 3],
     /// When that wait ends. Set by the first reply.
     wait_deadline: Option<Instant>,

@@ -81,7 +81,7 @@ impl Leader {
         alarm.as_ref().map_or(Ok(()), |alarm| Err(alarm.refusal()))
     }
 
-    pub async fn ask_loss(self: Arc<Self>, GetLoss: GetLoss) -> Result<Option<Loss>, Refusal> {
+    pub async fn get_loss(self: Arc<Self>, GetLoss: GetLoss) -> Result<Option<Loss>, Refusal> {
         self.leadership.confirm().await?;
         Ok(self.loss())
     }

@@ -12,7 +12,7 @@ use super::Leader;
 
 impl Leader {
     /// Asks a primary for its commit mark on a reader's behalf. The primary shows that it is fresh, as for anyone (S15).
-    pub async fn tail(
+    pub async fn tail_via_leader(
         self: Arc<Self>,
         TailViaLeader { lease, from, wait }: TailViaLeader,
         principal: Principal,
@@ -36,7 +36,7 @@ impl Leader {
         let locate = Locate { limit: locate.limit.min(self.config.chunks_per_layout), ..locate };
         let mut layout = self.layout(&locate)?;
         drop(permit);
-        // A reader would find that the primary hasn't heard of the lease. The wait lasts only until its notification ends.
+        // Wait for an open lease to be announced, or the reader would go to a primary that hasn't heard of it.
         while let LayoutTail::Open(lease) = &layout.tail
             && !self.is_announced(lease.id)
         {

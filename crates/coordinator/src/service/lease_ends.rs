@@ -13,8 +13,9 @@ pub(super) enum HandOverCause {
     Vacating,
     OneRack,
     Overloaded,
-    /// The primary's own decision, as is the next.
+    /// The primary released the lease unasked, because the file is idle.
     Idle,
+    /// The primary released the lease unasked, because it has no room for more writers or chunks.
     Exhausted,
 }
 
@@ -52,7 +53,7 @@ impl Leader {
         self.lease_states.lock().get(&progress.lease)?.hand_over_cause
     }
 
-    /// `hand_over_cause` is what was noted for the lease, if it was released.
+    /// `hand_over_cause` is what was recorded for the lease, if it was released.
     pub(super) fn log_lease_end(&self, grant: &Grant, hand_over_cause: Option<HandOverCause>) {
         let lease = grant.lease.id;
         let file = self.read(|catalog| catalog.path_of(lease.file));

@@ -1,4 +1,4 @@
-//! The task that drives one lease: it is announced to its servers, handed over at its rotation, and if need be failed over.
+//! The task that drives one lease: announcing it to its servers, handing it over when due, and failing it over.
 
 use std::sync::Arc;
 use std::time::Duration;

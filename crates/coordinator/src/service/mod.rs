@@ -57,7 +57,7 @@ use crate::servers::ServerRegistry;
 use crate::traffic::TrafficHistory;
 
 /// A listener that falls this far behind looks through the catalog's provisional seals instead.
-const SEALS_QUEUED: usize = 4096;
+const SEALS_QUEUED_MAX: usize = 4096;
 
 pub(crate) struct Leader {
     pub config: Config,
@@ -128,7 +128,7 @@ impl Leader {
         let leader = Arc::new(Self {
             config: config.clone(),
             registry: RwLock::new(ServerRegistry::new(&catalog, config.clone(), began)),
-            seals: broadcast::Sender::new(SEALS_QUEUED),
+            seals: broadcast::Sender::new(SEALS_QUEUED_MAX),
             identity: identity.clone(),
             repair: Repair::new(identity.clone(), catalog.limits(), &config.repair),
             began,
@@ -156,7 +156,7 @@ impl Leader {
             tail_relay: Relay::new(identity.clone()),
         });
         for grant in catalog.leases() {
-            // One that has committed nothing may have been granted in the last moment of the last leader epoch.
+            // A lease that has committed nothing may have been granted just before the election, so announce it again.
             let is_announced = grant.commit > catalog.chunk_size().start_of(grant.lease.first);
             leader.spawn_lease_task(grant.lease.id, is_announced);
         }
@@ -178,7 +178,7 @@ impl Leader {
         self.identity.cluster().expect("only a member of a cluster leads")
     }
 
-    pub async fn who_leads(self: Arc<Self>, FindLeader: FindLeader) -> Result<Addr, Refusal> {
+    pub async fn find_leader(self: Arc<Self>, FindLeader: FindLeader) -> Result<Addr, Refusal> {
         self.leadership.confirm().await.map(|()| self.addr.clone())
     }
 
@@ -206,6 +206,7 @@ impl Leader {
         self.consensus.read(read)
     }
 
+    /// Confirms leadership with a quorum, as in Raft's ReadIndex.
     /// After this, the catalog has everything that was committed before the call.
     pub async fn confirm(&self) -> Result<(), Refusal> {
         self.leadership.confirm().await?;

@@ -37,7 +37,7 @@ impl CoordinatorService {
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.call(self, |service, CountServerCalls| async move { Ok(service.server_call_count()) });
-        self.route(router, Leader::who_leads);
+        self.route(router, Leader::find_leader);
 
         self.route_with_token(router, Leader::open);
         self.route(router, Leader::stat);
@@ -50,7 +50,7 @@ impl CoordinatorService {
         self.route(router, Leader::locate);
         self.route(router, Leader::watch);
         self.route_with_principal(router, Leader::cannot_reach);
-        self.route_with_principal(router, Leader::tail);
+        self.route_with_principal(router, Leader::tail_via_leader);
 
         self.route(router, Leader::register);
         self.route(router, Leader::register_partial);
@@ -63,7 +63,7 @@ impl CoordinatorService {
         self.route(router, Leader::traffic);
         self.route(router, Leader::begin_backup);
         self.route(router, Leader::read_backup);
-        self.route(router, Leader::ask_loss);
+        self.route(router, Leader::get_loss);
         self.route(router, Leader::accept_loss);
 
         self.route(router, Leader::create_token);
