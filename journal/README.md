@@ -10,15 +10,15 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence before it is loss.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.
 - [Suspicion time](suspicion-time.md): 250 ms of silence, or half that under load, with keepalives that outrun TCP's timer.
-- [Blame and patience](blame-and-patience.md): a failure counts against all three servers, and lateness is heeded less each time.
+- [Failure reports](failure-reports.md): a failure counts against all three servers, and repeated timeouts back off.
 - [Waiting on silence](waiting-on-silence.md): four waits in a partition, each sized for something else.
 - [A fence on a dead connection](fence-on-a-dead-connection.md): why a lease stayed unsealed for 10 s after a power cut.
 - [A client's word](a-clients-word.md) ends no leader's term, and a reader's ends no lease: their calls are relayed instead.
 - [Timers and elections](timers-and-elections.md): what a new leader carries on, and what it starts again.
 - [What healthy means](what-healthy-means.md): nothing known to be wrong, and nothing left to hear.
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
-- [Tenure](tenure.md): a lease stays put for a minute.
-- [Placement](placement.md): hashed rings for few copysets, and bookings for even load.
+- [Rotation interval](rotation-interval.md): a lease stays put for a minute.
+- [Placement](placement.md): hashed rings for few copysets, and a count of each lease's rate for even load.
 
 ## Appending and reading
 

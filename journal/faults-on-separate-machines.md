@@ -37,7 +37,7 @@ The scrubber now takes open replicas too. `testing/lab/scenarios/rot-in-open-chu
 
 **The second soak failed two mixes of 321.** In seeds 4010 and 9013, faults had left the healthy servers all in one rack for a moment, and
 leases were rightly placed there. But 12 s after the last fault, some chunks still had all three replicas in that rack. Nothing moved such a
-lease before its tenure was up, and with every server healthy the survey that spreads chunks ran only every 30 s. We read that from the
+lease before its rotation interval was up, and with every server healthy the survey that spreads chunks ran only every 30 s. We read that from the
 faults and the code, and didn't replay the runs. Now a lease in one rack is handed over as soon as there is another, and the survey keeps
 looking while there is one. `a_lease_leaves_its_only_rack_once_there_are_others` covers the hand-over.
 

@@ -54,10 +54,10 @@ after up to 7 s and not 0.7, and one that takes a few seconds for each sync may 
 
 **That still wasn't all.** One run of `flood-slow-disks.toml` stored 0.28% twice. Late in the flood only the hottest files were left, no primary's queue was full, and the one disk
 that several of them shared was called slow. `speed/swamped-disk.toml` brings that about on purpose. We could have excused any lease that is pushing back, but a hot file on a sick disk does that too,
-and would have waited four times as long. Moving the lease is right; fencing it is what made the duplicates. So if the accused's throughput times its latency comes to 20 MiB,
+and would have waited four times as long. Moving the lease is right; fencing it is what made the duplicates. So if the suspect's throughput times its latency comes to 20 MiB,
 the lease is handed over. With three and four files, the old rule stored 8.4% and 1.1% twice, and the new one nothing, in one run each.
 The price is that a sick disk under a heavy load can be left by a hand-over too, which waits for its last syncs, or for 5 s. And the server's first second on the bench may be over
-before the next lease is placed. An independent reading pointed that out, and two faults that are mended: a further accusation could fence a lease that was draining, and the file's back-off didn't grow.
+before the next lease is placed. An independent reading pointed that out, and two faults that are mended: a further failure report could fence a lease that was draining, and the file's back-off didn't grow.
 Our first mend ignored slowness in every hand-over, which a second reading showed would let a sick disk hold up a routine one for 5 s.
 
 The flood's own writers wait as long as their backlog takes, which in an open loop at twice the ceiling is as long as the flood lasted.

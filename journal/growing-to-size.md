@@ -40,12 +40,12 @@ round woke them all, and every step of a grant queued behind the lot. Now 256 ar
 while a look-up took 37. That run also had 100 hand-overs a second where the earlier ones had 500, so not all of the gain is the limit's.
 The price is a ceiling of 256 look-ups for each quorum round, which is 50,000 a second if members are 5 ms apart.
 
-## A fleet that is all benched
+## A fleet that is all excluded
 
 Leases slowed from 3 ms to 56 and stayed there, with cores to spare. We first blamed the machine, and then repair. `perf` showed `getrandom`. The
-measurement timed seals by accusing 100 servers a second, so in a few minutes all 4,000 were benched. Placement then weighed every one of them three
+measurement timed seals by reporting the failure of 100 servers a second, so in a few minutes all 4,000 were excluded. Placement then weighed every one of them three
 times, with a system call each, under the lock that heartbeats need. A storm in the network could bench a real fleet too, so placement now weighs
-a sample of 32 to 63. The measurement was also wrong to do that, and now moves leases as a client does, which benches nobody.
+a sample of 32 to 63. The measurement was also wrong to do that, and now moves leases as a client does, which excludes nobody.
 
 ## Misses that were the machine's
 
@@ -60,7 +60,7 @@ Three goals were missed on the busy VM, and we expected to find a lock or a scan
 
 So nothing was changed for them. A profile during a rack's loss has a fifth of the leader's time in the survey, on its own thread, and nothing else above
 5% but the network and that survey's random numbers. The longest piece of work that we found on the serving threads is repair's look over the fleet, about 6 ms four times a
-second, of which 4 hold the roster. It fits a p99 of 10 ms at rest, and is the first thing to move if that must come down. A profiler is load too: with `perf`
+second, of which 4 hold the server registry. It fits a p99 of 10 ms at rest, and is the first thing to move if that must come down. A profiler is load too: with `perf`
 copying stacks on an 8-core VM, the rack's p99s were 30 and 36 ms.
 
 ## An idle server's memory is mostly the program

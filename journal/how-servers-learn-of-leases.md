@@ -5,7 +5,7 @@
 Three rules pull against each other.
 
 - A replica must be fenced "even if it had never heard of the lease", or a late grant revives a lease that has been sealed.
-- A live witness must remember how far it synced until the seal, or it reports too little (S10).
+- A live replica must remember how far it synced until the seal, or it reports too little (S10).
 - Everything must be bounded, so at some point a server has to forget both its fences and its reports.
 
 And a primary must count its lease from when it *asked* (S3), though for a new lease it is a client that does the asking.

@@ -1,4 +1,4 @@
-# Placing leases: rings for copysets, bookings for load
+# Placing leases: rings for copysets, lease rates for load
 
 ## The problem
 
@@ -14,7 +14,7 @@ paper, were not built: they have to be replicated, and redone as servers come an
 and each repair adds a few trios, and only repair's habit of picking ring neighbours keeps those few.
 
 **Load is the leader's own account, not the disks' reports.** A report is a heartbeat old, so a burst would see every
-disk as idle. A lease is booked as it is placed, at the rate that its file's commit mark was last seen to move, or at the
+disk as idle. A lease is counted as it is placed, at the rate that its file's commit mark was last seen to move, or at the
 average if the file is new. A disk's load is divided by its room, so that an empty disk takes up to five times the share
 of a full one. A new file that turns out to be hot is balanced only at the next hand-overs, about a minute later.
 

@@ -42,7 +42,7 @@ that it forgot by restarting from one that it forgot at the seal. The story has 
 
 A later full run missed two plants, though every anchor still found its place and every story passed.
 
-- **The second seal.** Piecing a chunk together (b8ba7c7) uses the connection that fences use. The first fence was still queued on it, waiting to connect,
+- **The second seal.** Merging a chunk's replicas (b8ba7c7) uses the connection that fences use. The first fence was still queued on it, waiting to connect,
   and so arrived after all. The story now waits 6 s, until that attempt has been given up.
 - **The restarted coordinator.** A leader that is out of reach now gives way (7fa30d1), so the planted member took over, and S19's alarm went off before
   the story could ask its question. That only stalled the calm, since stories never judged the alarm. The traps now do, so `one_history` catches it.

@@ -1,6 +1,6 @@
 # Sealing from slow disks and bad sectors
 
-**Chosen.** A restarted witness reads each replica once, and remembers what it found for the fence's retries and for adoption. A sector
+**Chosen.** A restarted replica reads each replica once, and remembers what it found for the fence's retries and for adoption. A sector
 that can't be read is silence for 10 minutes, and a loss after that. It matters only if it is in the first frame that no other replica has.
 
 ## One scan
@@ -21,11 +21,11 @@ between the two are read: a summary's checksum can be run on from the seal's, an
 The price is that rot in the minutes between scan and adoption is left for the scrubber, as rot just after adoption always was.
 
 The other retried orders: an adoption is remembered for 30 s, a disk runs one scrub at a time, and a copy that is still queued when the leader
-gives up on it is dropped. Audits read no disk. Piecing reads only beyond what others have.
+gives up on it is dropped. Audits read no disk. Merging reads only beyond what others have.
 
 ## Bad sectors
 
-One unreadable sector made its witness fail for good, so a lease with no live witness was never sealed. Piecing had the opposite fault: it took
+One unreadable sector made its witness fail for good, so a lease with no live replica was never sealed. Merging had the opposite fault: it took
 a read error for the end of the replica, which could have cut off acknowledged records.
 
 The hard case is a frame that one replica can't read and neither other has. Either it was never acknowledged, or both others are old images.

@@ -46,7 +46,7 @@ We planted each shortcut by hand, and ran seeds from 0 until four had failed, or
 | Take a seal's version without checking the bytes | 13 of 39 | recovery |
 | An expired primary reports nothing | 9 of 67 | recovery |
 | A restarted coordinator counts at once | 5 of 57 | `one_history` |
-| Trust a restarted witness as live | 5 of 62 | `saved_on_three` |
+| Trust a restarted replica as live | 5 of 62 | `saved_on_three` |
 | Take the shortest of the restarted | 5 of 76 | `saved_on_three` |
 | Seal without the silent, once the lease has run out | 4 of 273 | `same_bytes` |
 | Answer a read after the lease has run out | 4 of 424 | `same_bytes` |
@@ -72,7 +72,7 @@ No seed lost, tore or falsely acknowledged a record through the append, fence an
 | The same, again | A server's two new disks then registered one after the other, and one new disk for two missing ones proves nothing, twice | The catalog remembers how many disks a server had |
 | A reader at offset *x* was told that a trim to *x* had passed it | A short chunk ended before *x*, so it was dropped, and the file then started at the next chunk, after *x* | A trim drops a chunk only if its whole range is below *x* |
 | Appends were refused by lease after lease, for ever | One request needed more chunks than a new lease covers, and is taken whole or not at all. It needs a reach smaller than the shipped one | A request carries at most a chunk's worth |
-| An idle file moved from lease to lease for ever | Each hand-over granted a successor, whose idle time started afresh. It needs a tenure shorter than the shipped one | A lease that took nothing has no successor |
+| An idle file moved from lease to lease for ever | Each hand-over granted a successor, whose idle time started afresh. It needs a rotation interval shorter than the shipped one | A lease that took nothing has no successor |
 
 We nearly missed the first. The run passed every checker; what gave it away was the probe "a server shows a decision that
 the leader never made", counted once in 4,000 runs, where it should have been never. It is now a checker.

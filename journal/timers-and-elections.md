@@ -15,7 +15,7 @@ rows each failed there before.
 | Rotating a lease | An inherited lease is as old as its first chunk, and moves by twice the usual time |
 | Waiting for a lease to run out, before skipping it or finishing a removal | **Still starts again.** S3 has a new leader treat every lease as just renewed. It needs one term of 11 s, and matters only when none of the three servers answers |
 | The 5 s for a hand-over, and demoting an absent coordinator | Still start again. A primary that is dead is fenced for that, and a member that isn't demoted only lowers the margin |
-| Back-offs and benching | Forgotten, which errs towards trying again |
+| Back-offs and exclusions | Forgotten, which errs towards trying again |
 | Scrubbing, audits, maintenance | Never affected: the server keeps the scrubber's place, each election begins an audit, and maintenance ends at a time of day |
 
 ## No mass repair

@@ -15,7 +15,7 @@ is merely slow, and add to its load. So an overdue call asks the *other* members
 confirmed by its quorum, says that it does.
 
 At first that began after 400 ms for everyone, and a seed still took 1.5 s: the new leader gives a server 300 ms to take up a lease,
-and accused two whose heartbeats were still waiting on the old one. Servers now ask after 100 ms.
+and suspected two whose heartbeats were still waiting on the old one. Servers now ask after 100 ms.
 
 With both changes, the longest stall in `testing/lab/scenarios/partitions.toml` went from about 2 s to 1.1 s.
 
@@ -33,7 +33,7 @@ Counting clients was a mistake, since any of them could then depose a leader. [F
 
 ## Leases placed on a dead rack
 
-Nobody accuses a dead server that holds no lease, and being idle it is the first choice for the next. Now two accused in one rack
+Nobody reports a dead server that holds no lease, and being idle it is the first choice for the next. Now two suspects in one rack
 bench the rest until their next heartbeats, as long as two other racks are left. On killing 40 of 200 servers, 35 of 147 failovers had
 been of new leases. In two runs afterwards, 0 of 120 and 1 of 124 were.
 

@@ -74,7 +74,7 @@ pub enum StartError {
 /// Exiting resets connections, so a primary gives its last acknowledgements this long to be read.
 const EXIT_DELAY: Duration = Duration::from_secs(1);
 
-pub type Watcher = fn(&mut Router, StatsSource<ChunkserverStats>);
+pub type MonitorHook = fn(&mut Router, StatsSource<ChunkserverStats>);
 
 /// A running chunkserver.
 pub struct Chunkserver {
@@ -86,21 +86,21 @@ pub struct Chunkserver {
 impl Chunkserver {
     /// Returns once the disks are open and the port is bound. It joins the cluster in the background.
     pub async fn start(options: StartOptions) -> Result<Self, StartError> {
-        Self::start_watched(options, |_, _| {}).await
+        Self::start_monitored(options, |_, _| {}).await
     }
 
     /// Lets `watch` add to what the server answers on its port.
     ///
     /// The box has this crate's code compiled together, and not scattered through its caller's, so that a server
     /// touches fewer of the program's pages.
-    pub fn start_watched(
+    pub fn start_monitored(
         options: StartOptions,
-        watch: Watcher,
+        watch: MonitorHook,
     ) -> BoxFuture<'static, Result<Self, StartError>> {
         Box::pin(Self::launch(options, watch))
     }
 
-    async fn launch(options: StartOptions, watch: Watcher) -> Result<Self, StartError> {
+    async fn launch(options: StartOptions, watch: MonitorHook) -> Result<Self, StartError> {
         if options.disks.is_empty() || options.coordinators.is_empty() {
             return Err(StartError::Incomplete);
         }

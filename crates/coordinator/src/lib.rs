@@ -54,7 +54,8 @@ pub enum StartError {
     Consensus(#[from] consensus::StartError),
 }
 
-pub type Watcher = Box<dyn FnOnce(&mut Router, Addr, Identity, StatsSource<CoordinatorStats>) + Send>;
+/// Called once at start, to add the routes of the status page and the metrics, which this crate knows nothing of.
+pub type MonitorHook = Box<dyn FnOnce(&mut Router, Addr, Identity, StatsSource<CoordinatorStats>) + Send>;
 
 /// A running member of the coordinator.
 pub struct Coordinator {
@@ -67,23 +68,23 @@ pub struct Coordinator {
 impl Coordinator {
     /// Returns once the log is open and the port is bound. A blank member then waits for [`init`], or rejoins.
     pub async fn start(options: StartOptions) -> Result<Self, StartError> {
-        Self::start_watched(options, Box::new(|_, _, _, _| {})).await
+        Self::start_monitored(options, Box::new(|_, _, _, _| {})).await
     }
 
-    /// Like [`start`](Self::start), but lets `watch` add routes to the member's port, and call the other members under its
+    /// Like [`start`](Self::start), but lets `hook` add routes to the member's port, and call the other members under its
     /// identity.
     ///
     /// Boxed, so that openraft's generic code is compiled once in this crate, and not in each crate that uses it.
-    pub fn start_watched(
+    pub fn start_monitored(
         options: StartOptions,
-        watch: Watcher,
+        hook: MonitorHook,
     ) -> BoxFuture<'static, Result<Self, StartError>> {
-        Box::pin(Self::launch(options, watch))
+        Box::pin(Self::launch(options, hook))
     }
 
     async fn launch(
         StartOptions { listen, advertise, dir, peers, credentials, config }: StartOptions,
-        watch: Watcher,
+        hook: MonitorHook,
     ) -> Result<Self, StartError> {
         let listening = runtime::net::listen(&listen).await;
         let listener = listening.map_err(|error| StartError::Listen { addr: listen, error })?;
@@ -103,7 +104,7 @@ impl Coordinator {
         service.add_routes(&mut router);
         router.authorizer(service.clone()).limits(config.connections);
         let stats_source = service.clone();
-        watch(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || stats_source.stats()));
+        hook(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || stats_source.stats()));
         let background = [
             Task::spawn(service.clone().lead_when_elected(addr.clone(), identity.clone(), config)),
             Task::spawn(rpc::serve(listener, identity, router)),

@@ -52,7 +52,7 @@ impl Chunkserver {
 }
 
 async fn serve(options: chunkserver::StartOptions) -> Result<()> {
-    let server = chunkserver::Chunkserver::start_watched(options, monitor::watch_chunkserver).await?;
+    let server = chunkserver::Chunkserver::start_monitored(options, monitor::watch_chunkserver).await?;
     let stop = signals::stop_requested()?;
     tracing::info!(addr = %server.addr(), "the chunkserver is listening");
     tokio::select! {

@@ -56,10 +56,10 @@ impl Coordinator {
 }
 
 async fn serve(options: coordinator::StartOptions, hosts: Option<AllowedHosts>) -> Result<()> {
-    let watch: coordinator::Watcher = Box::new(|router, addr, identity, stats| {
+    let hook: coordinator::MonitorHook = Box::new(|router, addr, identity, stats| {
         monitor::watch_coordinator(router, addr, identity, stats, hosts)
     });
-    let member = coordinator::Coordinator::start_watched(options, watch).await?;
+    let member = coordinator::Coordinator::start_monitored(options, hook).await?;
     let stop = signals::stop_requested()?;
     tracing::info!(addr = %member.addr(), "the coordinator is listening");
     tokio::select! {

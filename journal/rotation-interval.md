@@ -3,7 +3,7 @@
 ## The problem
 
 All the chunks of a lease are on the same three servers. Short leases spread a file over the cluster, for its readers and for repair.
-But at a hand-over the primary drains, an entry goes through Raft, three servers take up the new lease, and the writers must find it. The
+But at a hand-over the primary drains, an entry goes through Raft, three servers acknowledge the new lease, and the writers must find it. The
 open chunk is also closed short.
 
 ## What was measured
@@ -11,7 +11,7 @@ open chunk is also closed short.
 `rotation_interval` in the coordinator's `Config` was varied, under orchard on 30 files with 4 MiB chunks. A lease that has finished no chunk stays ten
 times as long. One run of five seconds each, on a quiet 32-core VM:
 
-| Tenure | p99 on tmpfs at 250 MB/s | The servers' CPU there | p99 on slow disks at 100 MB/s | Longest there |
+| Rotation interval | p99 on tmpfs at 250 MB/s | The servers' CPU there | p99 on slow disks at 100 MB/s | Longest there |
 |---|---|---|---|---|
 | 0.25 s | 3.9 ms | 24 s/GB | 93 ms | 128 ms |
 | 2 s | 3.0 ms | 20 s/GB | 76 ms | 115 ms |
@@ -22,6 +22,6 @@ times as long. One run of five seconds each, on a quiet 32-core VM:
 
 ## The choice
 
-A minute. An append meets a hand-over about as often as the pause is a fraction of the tenure, so pauses of some tens of milliseconds
+A minute. An append meets a hand-over about as often as the pause is a fraction of the rotation interval, so pauses of some tens of milliseconds
 reach the p99 when leases last a few seconds or less. A minute keeps them out of it on a loaded cluster too, and costs 300 files only five
 hand-overs a second. The price is that a file taking 300 MB/s leaves 18 GB on each trio, and one at the mean rate, 7 MB/s, about six chunks.
