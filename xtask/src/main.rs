@@ -54,3 +54,8 @@ fn main() -> Result<()> {
         Task::Bench(benchmark) => benchmark.run(&workspace),
     }
 }
+
+#[test]
+fn every_command_line_is_well_formed() {
+    <Task as clap::CommandFactory>::command().debug_assert();
+}

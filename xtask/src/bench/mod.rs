@@ -21,7 +21,7 @@ pub enum Benchmark {
     /// A workload with every node on a modelled disk of its own. Six such disks take 6 x 120 / 3 = 240 MB/s of appends
     SlowDisk {
         #[command(flatten)]
-        disk: SlowDisk,
+        disk: DiskModel,
         /// A workload of `scripts/bench`, and its options
         #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
         workload: Vec<String>,
@@ -80,7 +80,7 @@ fn workload<'a>(workspace: &'a Workspace, words: &[impl AsRef<str>]) -> Result<C
 }
 
 #[derive(clap::Args)]
-pub struct SlowDisk {
+pub struct DiskModel {
     /// How long each sync takes
     #[arg(long, default_value_t = Self::DEFAULT.sync_ms)]
     sync_ms: f64,
@@ -89,7 +89,7 @@ pub struct SlowDisk {
     disk_mb_s: f64,
 }
 
-impl SlowDisk {
+impl DiskModel {
     const DEFAULT: Self = Self { sync_ms: 5.0, disk_mb_s: 120.0 };
 
     /// Has `command`, and all that it starts, run under the lab's model of a disk.
@@ -98,11 +98,11 @@ impl SlowDisk {
         cmd!(workspace.sh, "cc -O2 -shared -fPIC -o {dir}/shim.so testing/lab/shim.c -ldl -lpthread")
             .quiet()
             .run()?;
-        // The layout is `struct knobs` in shim.c, padded to the page that it maps.
+        // The layout is `struct knobs` in shim.c, with zeros for the rest of it.
         let knobs = [0, 0, (self.sync_ms * 1e6) as i64, (self.disk_mb_s * 1e6) as i64];
-        let mut page = knobs.map(i64::to_ne_bytes).concat();
-        page.resize(4096, 0);
-        std::fs::write(dir.join("knobs"), page)?;
+        let mut contents = knobs.map(i64::to_ne_bytes).concat();
+        contents.resize(2 << 20, 0);
+        std::fs::write(dir.join("knobs"), contents)?;
         Ok(command.env("TALLYFS_LAB_KNOBS", dir.join("knobs")).env("LD_PRELOAD", dir.join("shim.so")))
     }
 }

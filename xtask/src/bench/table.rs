@@ -7,7 +7,7 @@ use serde_json::Value;
 use toml::Table;
 use xshell::{Cmd, cmd};
 
-use super::{Ceiling, SlowDisk, last_line, workload};
+use super::{Ceiling, DiskModel, last_line, workload};
 use crate::workspace::Workspace;
 
 const SMALL_CHUNKS: &str = "--chunk-size 4MiB";
@@ -67,7 +67,7 @@ pub fn run(workspace: &Workspace, options: &Options) -> Result<()> {
         round.load(name, "-tmpfs", "--dir /dev/shm --warmup 1 --seconds 2")?;
     }
     for name in ["orchard", "hot"] {
-        let command = SlowDisk::DEFAULT.slow(workspace, round.command(name, "--warmup 2 --seconds 4")?)?;
+        let command = DiskModel::DEFAULT.slow(workspace, round.command(name, "--warmup 2 --seconds 4")?)?;
         round.measure(&format!("{name}-slow"), REST, command, describe_load)?;
     }
     round.scenarios(best_mb_s, flat_out_mb_s)
