@@ -1,4 +1,4 @@
-//! Compiles the shim, which the lab carries inside itself.
+//! Compiles the shim, a library that is preloaded into nodes, and that the lab embeds in its own binary.
 
 use std::process::Command;
 

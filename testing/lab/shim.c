@@ -31,7 +31,7 @@
 #define SECOND 1000000000LL
 #define REAL(name) static __typeof__(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name)
 
-// As in src/rig/shim.rs.
+// The layout of the shared file. It must match `Knob` in src/rig/shim.rs.
 #define SECTOR_BYTES 512
 #define MAX_BAD_SECTORS 65536
 static struct knobs {
@@ -57,7 +57,7 @@ __attribute__((constructor)) static void attach(void) {
     knobs->loaded = 1;
 }
 
-// Network: every packet then says which node sent it.
+// Network: outgoing connections are bound to the node's own address, so that packet rules can tell senders apart.
 
 int connect(int fd, __CONST_SOCKADDR_ARG to, socklen_t length) {
     REAL(connect);
@@ -142,7 +142,7 @@ HANGS(int, posix_fallocate64, fd, "", (int fd, off64_t at, off64_t n), (fd, at, 
 HANGS(int, posix_fadvise64, fd, "", (int fd, off64_t at, off64_t n, int how), (fd, at, n, how))
 HANGS(int, sync_file_range, fd, "", (int fd, off64_t at, off64_t n, unsigned how), (fd, at, n, how))
 
-// Bad sectors: a read that takes one in fails, and a write to one mends it.
+// Bad sectors: a read that touches one fails, and a write to one clears it.
 
 // Whether the bytes just transferred touch a bad sector. `at` is negative if they end at the file's own offset.
 static int touches_bad_sector(int fd, off64_t at, ssize_t bytes, int mend) {
@@ -247,7 +247,7 @@ static void occupy_device(int64_t bytes, int64_t extra_ns) {
         int64_t asked = now();
         done = (before > asked ? before : asked) + cost;
     } while (!atomic_compare_exchange_weak(&busy_until, &before, done));
-    // In short naps, so that undoing the fault frees those who are waiting.
+    // Sleeps in short steps, so that undoing the fault releases the calls that are waiting.
     while (is_slow() && (left = done - now()) > 0) {
         nanosleep(&(struct timespec){0, left < SECOND / 50 ? left : SECOND / 50}, NULL);
     }

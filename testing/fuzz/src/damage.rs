@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sim_runtime::Machine;
 
-/// A place in some bytes, however many there are.
+/// A position that is valid in a buffer of any length.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Position([u8; 2]);
 

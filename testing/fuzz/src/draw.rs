@@ -45,7 +45,7 @@ impl<'a> Input<'a> {
         self.0
     }
 
-    /// `None` if the type turns down what was drawn.
+    /// Draws a value. `None` if the type's `Deserialize` rejects what was drawn.
     pub fn draw<T: DeserializeOwned>(&mut self, known: &KnownValues) -> Option<T> {
         let mut source = Source { bytes: Unstructured::new(self.0), known };
         let value = source.value(std::marker::PhantomData);
@@ -53,7 +53,7 @@ impl<'a> Input<'a> {
         value.ok()
     }
 
-    /// For a type that takes whatever is drawn, and has no use for known values.
+    /// Draws a value of a type that takes whatever is drawn, and has no use for known values.
     pub fn any<T: DeserializeOwned>(&mut self) -> T {
         self.draw(&KnownValues::default()).expect("the type takes any value")
     }
@@ -70,12 +70,12 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    /// Zero once the input has run out.
+    /// The next byte, or zero once the input has run out.
     fn byte(&mut self) -> u8 {
         self.bytes.arbitrary().unwrap_or_default()
     }
 
-    /// Mostly small, and otherwise near a power of two, near the type's limit, or anything.
+    /// A number that is mostly small, and otherwise near a power of two, near the type's limit, or anything.
     fn number(&mut self, bits: u32) -> u64 {
         match self.byte() {
             byte @ ..128 => u64::from(byte % 8),
@@ -229,7 +229,8 @@ impl<'a> de::EnumAccess<'a> for Items<'_, 'a> {
     type Variant = Self;
 
     fn variant_seed<S: DeserializeSeed<'a>>(self, seed: S) -> Result<(S::Value, Self), Error> {
-        // Two steps, so that a variant added at the end leaves most of a corpus meaning what it did.
+        // The modulus is taken in two steps, so that a variant added at the end leaves most of a corpus meaning what it
+        // did.
         let variant = usize::from(self.1.byte()) % self.0.next_power_of_two() % self.0;
         Ok((seed.deserialize(IntoDeserializer::<Error>::into_deserializer(variant as u32))?, self))
     }

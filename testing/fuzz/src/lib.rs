@@ -8,7 +8,8 @@ mod targets;
 pub use targets::TARGETS;
 pub use targets::messages::methods;
 
-/// No input is over a few hundred bytes, so anything that needs this much has trusted a length that it was given.
+/// The most that a target may allocate at once. No input is over a few hundred bytes, so anything that needs this much
+/// has trusted a length that it was given.
 const MEMORY_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Clone, Copy)]

@@ -1,7 +1,8 @@
 //! Runs scenarios of load and faults on real processes, and checks every promise. See `docs/internals/lab.md`.
 //!
-//! A [`scenario`] is played by [`clients`] against a [`rig`], while [`faults`] strike it. The clients write a
-//! [`history`], [`observe`] adds what is on the disks, and [`check`] and [`metrics`] judge the two for the [`report`].
+//! A [`scenario`]'s [`clients`] run against the processes of a [`rig`], while its [`faults`] are injected. The clients
+//! write a [`history`], [`observe`] adds what is on the disks, and [`check`] and [`metrics`] judge the two for the
+//! [`report`].
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -22,7 +22,7 @@ use tallyfs_lab::{random_scenario, remote, run, scale, supervise};
 #[derive(Parser)]
 #[command(name = "tallyfs-lab")]
 enum Cli {
-    /// Starts a cluster on this machine, plays a scenario against it, judges it, and cleans up
+    /// Starts a cluster on this machine, runs a scenario against it, judges it, and cleans up
     Run(RunArgs),
     /// Runs scenarios drawn from one seed after another, until the time is up or one fails
     Soak(SoakArgs),
@@ -32,7 +32,7 @@ enum Cli {
         #[arg(long, default_value_t = 20.0)]
         duration_s: f64,
     },
-    /// Plays a share of a scenario's clients against a running cluster, and writes their history
+    /// Runs a share of a scenario's clients against a running cluster, and writes their history
     Load(LoadArgs),
     /// Merges the histories that `load` wrote, reads the cluster back, and judges both
     Check(CheckArgs),
@@ -208,7 +208,8 @@ impl Output {
 }
 
 impl Machine {
-    /// Testing a stale binary would prove nothing, so one in a cargo target directory is brought up to date.
+    /// The binary under test. One in a cargo target directory is rebuilt first, since testing a stale one would prove
+    /// nothing.
     fn binary(&self) -> Result<PathBuf> {
         if let Some(given) = &self.tallyfs {
             return given.canonicalize().with_context(|| format!("can't find {}", given.display()));

@@ -17,12 +17,12 @@ const BUSY_FILE_APPENDS: usize = 200;
 pub struct Repairs {
     /// When the disks were looked at, and the bytes of the copies that had appeared.
     pub copies: Vec<(Time, u64)>,
-    /// When each census was taken, and how many chunks lacked a replica.
+    /// When each check of replication was made, and how many chunks lacked a replica.
     pub lacking: Vec<(Time, usize)>,
 }
 
 impl Repairs {
-    /// Until the end of the last shortage that began before the window's end.
+    /// The time from the window's start until the end of the last under-replication that was seen in it.
     fn seconds(&self, window_s: &Range<f64>) -> f64 {
         let last_short = self.lacking.iter().rposition(|(at, lacking)| window_s.contains(at) && *lacking > 0);
         let since =
@@ -51,7 +51,7 @@ impl LeaseEnds {
 /// What was read from the nodes during a run.
 #[derive(Clone, Debug, Default)]
 pub struct Samples {
-    /// At the edges of the windows that ask for them.
+    /// The counts of ended leases, at the edges of the windows that ask for them.
     pub lease_ends: Vec<(Time, LeaseEnds)>,
     /// The resident bytes of the largest node.
     pub memory: Vec<(Time, u64)>,
@@ -118,7 +118,7 @@ impl Measures<'_> {
             Metric::RepairMb if self.repairs.copies.is_empty() => f64::NAN,
             Metric::RepairS if self.repairs.lacking.is_empty() => f64::NAN,
             Metric::RepairMb => {
-                // Repair goes on while the cluster settles, so by default that counts too.
+                // Repair goes on during `settle_s`, so by default that counts too.
                 let window_s = window_s.start..expect.window.map_or(f64::INFINITY, |window| window.1);
                 let copies = self.repairs.copies.iter().filter(|copy| window_s.contains(&copy.0));
                 copies.map(|copy| copy.1).sum::<u64>() as f64 / MB
@@ -165,7 +165,7 @@ impl Measures<'_> {
         busy.map(|latencies| quantile(latencies, 0.99)).fold(f64::NAN, f64::max)
     }
 
-    /// Each stretch of the window over which the offered rate holds still: that rate, and the worst group's p99.
+    /// Each part of the window over which the offered rate holds still: that rate, and the worst group's p99.
     pub fn steps(&self, groups: impl Fn(u16) -> bool, window_s: &Range<f64>) -> Vec<(f64, f64)> {
         let scenario = self.scenario;
         let chosen: Vec<_> = (0..).zip(&scenario.producers).filter(|(index, _)| groups(*index)).collect();

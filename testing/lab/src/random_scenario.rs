@@ -160,8 +160,8 @@ sizes = [{{ w = 0.9, dist = "lognormal", median_kib = 4, sigma = 1 }}, {{ w = 0.
         self.add(at_s, kind, target, &(lasts + &settings));
     }
 
-    /// Any two of a chunk's three replicas may be lost, so at most two servers' disks are, and one member's. Gives
-    /// a target that may still lose its disk, and whether it is a member.
+    /// Takes one disk out of the budget of losses: two servers' disks, since a chunk may lose two replicas, and one
+    /// coordinator's. Gives a target that may still lose its disk, and whether it is a member.
     fn spend_loss(&mut self) -> Option<(&'static str, bool)> {
         let of_member = self.rng.random_bool(0.3);
         let target = if of_member { self.pick(&["leader", "follower"]) } else { self.pick(ONE_SERVER) };

@@ -19,7 +19,7 @@ use crate::retention::RetentionTask;
 use crate::rig::workspace::Workspace;
 use crate::scenario::Scenario;
 
-/// Plays one share of the clients. The wall clock is read once, to start together; after that it may do anything.
+/// Runs one share of the clients. The wall clock is read once, to start together; after that it may do anything.
 pub fn load(
     scenario: &Scenario,
     cluster: Vec<Addr>,
@@ -29,7 +29,7 @@ pub fn load(
 ) -> Result<HistoryBundle> {
     if !scenario.faults.is_empty() {
         eprintln!(
-            "`load` only plays the clients; the scenario's {} faults are for you to apply",
+            "`load` only runs the clients; the scenario's {} faults are for you to apply",
             scenario.faults.len()
         );
     }
@@ -59,7 +59,8 @@ pub fn load(
     Ok(HistoryBundle { source: scenario.source.clone(), root: root.to_owned(), share, history_files, exits })
 }
 
-/// `skew` is the most by which the machines may have disagreed about when the load started.
+/// Merges the histories, reads the cluster back, and judges both. `skew` is the most by which the machines may have
+/// disagreed about when the load started.
 pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> Result<Report> {
     let histories =
         paths.iter().map(|path| HistoryBundle::read(path.as_ref())).collect::<Result<Vec<_>>>()?;

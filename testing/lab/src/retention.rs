@@ -9,7 +9,7 @@ use load::Payloads;
 use crate::clients::{self, Clock, FileNames, Share};
 use crate::history::{Event, Recorder};
 
-/// Lets the appends that were under way at a rotation finish first.
+/// The delay after a rotation, which lets the appends that were under way finish first.
 const REMOVAL_DELAY_S: f64 = 1.0;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -22,7 +22,7 @@ pub struct RetentionTask<'a> {
 }
 
 impl RetentionTask<'_> {
-    /// What it hasn't got to by `end_s` is left for the final check.
+    /// Removes old generations as they expire. What it hasn't got to by `end_s` is left for the final check.
     pub async fn run(&self, sets: &[FileNames], end_s: f64) {
         let all = futures::future::join_all(sets.iter().map(|names| self.retire_set(names)));
         _ = runtime::timeout_at(self.clock.instant(end_s), all).await;

@@ -41,7 +41,7 @@ pub struct Options {
     pub logs_to: Option<PathBuf>,
 }
 
-/// Must be called before the process has any other thread.
+/// Runs a scenario and judges it. It must be called before the process has any other thread.
 pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
     let space = &options.dirs;
     let free_gb = free_bytes(&space.data)? as f64 / 1e9;
@@ -92,7 +92,7 @@ struct Run<'a> {
     over: AtomicBool,
 }
 
-/// What was seen between the start of load and the end of settling.
+/// What was seen between the start of load and the end of `settle_s`.
 struct Observations {
     faults: Vec<FaultSpan>,
     skipped: Vec<String>,
@@ -143,7 +143,7 @@ impl Run<'_> {
         })
     }
 
-    /// Ends the whole process if need be, since everything that it started ends with it.
+    /// Exits if the machine's disk is about to fill. Everything that this process started ends with it.
     fn stop_if_disk_fills(&self) {
         let Ok(resources) = ResourceMonitor::new(&self.space.data) else { return };
         while !self.over.load(Ordering::SeqCst) {
@@ -168,7 +168,8 @@ impl Run<'_> {
         std::thread::scope(|scope| {
             let faults = scope.spawn(|| {
                 let outcome = scheduler.run();
-                // As late as can be, but before they end by themselves and pass for survivors.
+                // Stranded clients are killed as late as can be, but before they end by themselves and pass for
+                // survivors.
                 clock.block_until(scenario.duration_s.max(scenario.end_s() - STRANDED_LEAD_S));
                 replication.injector.kill_stranded_clients();
                 outcome
@@ -203,7 +204,8 @@ impl Run<'_> {
         self.scenario.expects.iter().any(|expect| expect.metric == metric)
     }
 
-    /// Asks only at the edges of the windows, since the question costs the leader a census.
+    /// Reads the counts of ended leases, only at the edges of the windows, since each `Status` has the leader count
+    /// replicas.
     async fn count_lease_ends(&self, clock: Clock) -> Vec<(Time, LeaseEnds)> {
         let expects = self.scenario.expects.iter().filter(|expect| expect.metric.counts_lease_ends());
         let windows = expects.map(|expect| expect.window_s(self.scenario));
@@ -220,7 +222,7 @@ impl Run<'_> {
         counts
     }
 
-    /// Returns when the time to settle is up.
+    /// Samples the nodes' memory and repair's traffic, until the end of `settle_s`.
     fn sample_nodes(&self, clock: Clock) -> Result<NodeSamples> {
         let mut memory = Vec::new();
         let (mut resources, mut copied, rig) =
@@ -238,7 +240,8 @@ impl Run<'_> {
         Ok(NodeSamples { resources, copies: copied, memory })
     }
 
-    /// Takes censuses only if a metric needs them, and never so often as to be a load of its own.
+    /// Counts under-replicated chunks over time, only if a metric needs that, and never so often as to be a load of its
+    /// own.
     fn follow_repair(&self, clock: Clock) -> Vec<(f64, usize)> {
         let mut lacking = Vec::new();
         while self.expects(Metric::RepairS) && clock.now() < self.scenario.end_s() {
@@ -307,7 +310,7 @@ impl Drop for SetOnDrop<'_> {
     }
 }
 
-/// What the shim did to the nodes' calls, which shows that those faults bit.
+/// What the shim did to the nodes' calls, which shows that those faults took effect.
 fn disk_effects(rig: &Rig) -> Vec<String> {
     let kinds =
         [(Knob::CallsHung, "calls hang on its disk"), (Knob::ReadsFailed, "reads fail on a bad sector")];
@@ -320,7 +323,7 @@ fn disk_effects(rig: &Rig) -> Vec<String> {
     effects
 }
 
-/// A process that panicked may have been killed by a fault before anyone saw it end.
+/// The panics in the nodes' logs. A process that panicked may have been killed by a fault before anyone saw it end.
 fn panics_in(logs: &Path) -> Vec<String> {
     let logs = std::fs::read_dir(logs).into_iter().flatten().flatten().map(|entry| entry.path());
     let panicked =

@@ -22,7 +22,7 @@ pub fn in_workspace(under: &Path, keep: bool) -> Result<ExitStatus> {
     let _entered = tokio.enter();
     let [interrupt, terminate] = [SignalKind::interrupt(), SignalKind::terminate()].map(signal);
     let (mut interrupt, mut terminate) = (interrupt?, terminate?);
-    // The run's own children then fall to this process, which can see them out.
+    // The run's orphaned children then become this process's, so that it can wait for them.
     rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
 
     let space = Workspace::create(under, keep)?;

@@ -35,7 +35,7 @@ fn lab() -> Command {
     command
 }
 
-/// A share of the machine, so that clusters don't starve each other.
+/// A permit to run a cluster. They are limited, so that clusters don't starve each other.
 struct Turn;
 
 static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
@@ -76,7 +76,7 @@ fn verdict(command: &mut Command) -> Value {
     output_of(command).0
 }
 
-/// The last line and the whole report, having shown them.
+/// Runs the lab and prints its output. Gives its last line as JSON, and the whole report.
 fn output_of(command: &mut Command) -> (Value, String) {
     let output = command.arg("--json").output().unwrap();
     let text = String::from_utf8(output.stdout).unwrap();

@@ -19,7 +19,7 @@ struct Disk {
 }
 
 impl Disk {
-    /// It has one file of 16 KiB, and another lies beside it.
+    /// A data directory with one file of 16 KiB. Another file lies outside it.
     fn new() -> Self {
         let root = tempfile::tempdir().unwrap();
         let path = |name| root.path().canonicalize().unwrap().join(name);

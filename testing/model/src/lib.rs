@@ -1,7 +1,7 @@
 //! An exhaustive model of fence, seal and read. `docs/internals/model.md` says what it covers, and what it found.
 //!
 //! One writer's records go to one lease of several chunks. Its three replicas sync, crash, and lose data in every
-//! order, while the coordinator fences them, seals, and mends. The writer then resends under a second lease,
+//! order, while the coordinator fences them, seals, and repairs. The writer then resends under a second lease,
 //! which never fails. The seal is the real [`coordinator::lease::seal::choose_end`], and readers are the real
 //! [`client::duplicates`].
 
@@ -16,7 +16,7 @@ pub use crate::log::Log;
 use crate::state::State;
 use crate::steps::Step;
 
-/// What is explored. Freshness and mending don't affect each other, so each has a scope of its own.
+/// What is explored. Freshness and repair don't affect each other, so each has a scope of its own.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
     pub log: Log,
@@ -32,7 +32,7 @@ pub enum Focus {
     Freshness,
     /// Replicas adopt the seal, are copied and are sealed again, and a reader looks back meanwhile.
     Repair,
-    /// Restarted witnesses fail to read a frame that they have. That may pass, so it isn't one of the losses.
+    /// Restarted replicas fail to read a frame that they have. The error may be transient, so it isn't one of the losses.
     BadSectors,
 }
 

@@ -1,4 +1,4 @@
-//! What must hold in every state, and what must be seen in some for that to mean anything.
+//! The properties that must hold in every state, and those that some state must reach for that to mean anything.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -47,7 +47,7 @@ pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
             Property::sometimes("a look-back finds an earlier copy", |_, state: &State| state.dropped != 0),
         ],
         Focus::BadSectors => [
-            Property::sometimes("no witness can read all that it has", |_, state: &State| {
+            Property::sometimes("no replica can read all that it has", |_, state: &State| {
                 state.heard.iter().all(|heard| matches!(heard, Heard::Unreadable { .. }))
             }),
             Property::sometimes(
@@ -90,11 +90,11 @@ fn leases_do_not_overlap(scope: &Scope, state: &State) -> bool {
 }
 
 thread_local! {
-    /// Millions of states share a few dozen files.
+    /// Cached results, since millions of states share a few dozen files.
     static JUDGED: RefCell<BTreeMap<(Log, Lengths, u8), bool>> = RefCell::default();
 }
 
-/// Whichever answers reached the writer, and wherever the file is split.
+/// Checks the splits, whichever answers reached the writer, and wherever the file is split.
 fn splits_give_each_record_once(scope: &Scope, state: &State) -> bool {
     let check = |oldest_outstanding| {
         let file = file(scope, state, oldest_outstanding);

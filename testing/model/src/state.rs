@@ -1,4 +1,4 @@
-//! Everything that can differ between two moments of the model.
+//! The model's state: the replicas, the coordinator's knowledge of them, and a reader.
 
 use crate::log::{CHUNKS_MAX, Lengths};
 
@@ -34,7 +34,7 @@ pub struct Replica {
     pub fenced: bool,
     /// How many frames it has taken.
     pub taken: u8,
-    /// Whose syncs have returned, as the process remembers. Chunks sync independently.
+    /// The frames whose syncs have returned, as the process remembers. Chunks sync independently.
     pub synced: Lengths,
     /// What would verify on the disk.
     pub disk: Lengths,

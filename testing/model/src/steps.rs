@@ -1,4 +1,4 @@
-//! What can happen. Each step returns `None` where it can't.
+//! The model's transitions. Each returns `None` in a state where it can't happen.
 
 use coordinator::lease::seal::{Continuation, ReplicaReport, SealInput, choose_end, extend};
 use protocol::messages::commands::FenceReply;
@@ -126,7 +126,7 @@ impl Scope {
         Some(())
     }
 
-    /// S5.
+    /// The frames that all three replicas have synced (S5).
     fn commit_mark(&self, state: &State) -> u8 {
         let answered = |replica: Replica| {
             if self.takes(AcknowledgeBeforeSync) { replica.taken } else { self.log.unbroken(replica.synced) }
@@ -136,7 +136,7 @@ impl Scope {
         answers[usize::from(self.takes(AcknowledgeOnTwo))]
     }
 
-    /// S3 and S4. A batch that the primary sent can arrive at any later time.
+    /// A replica takes its next frame (S3 and S4). A batch that the primary sent can arrive at any later time.
     fn take_frame(&self, state: &mut State, replica: usize) -> Option<()> {
         let sent = if replica == PRIMARY && !state.expired {
             self.log.frames()
@@ -176,7 +176,8 @@ impl Scope {
         Some(())
     }
 
-    /// A loss makes no difference until something reads the disk, so it is put off until something could.
+    /// Counts a replica's loss of data against the limit. A loss makes no difference until something reads the disk, so
+    /// it is put off until something could.
     fn spend_a_loss(&self, state: &mut State, replica: usize) -> Option<()> {
         only_if(match state.stage {
             Stage::Active => false,
@@ -241,7 +242,7 @@ impl Scope {
         Some(())
     }
 
-    /// Whether the witnesses, asked for the frame after the seal's last, all say that they have none.
+    /// Whether the replicas, asked for the frame after the seal's last, all say that they have none.
     fn is_end_certain(&self, state: &State) -> bool {
         let sealed = state.sealed_lengths();
         let Some(last) = sealed.iter().position(|frames| *frames < self.log.whole()) else { return true };
@@ -275,7 +276,7 @@ impl Scope {
         }
     }
 
-    /// S10 to S12.
+    /// The coordinator seals the lease from the reports that it has (S10 to S12).
     fn seal(&self, state: &mut State) -> Option<()> {
         only_if(state.stage == Stage::Ending)?;
         let verdict = choose_end(&SealInput {
@@ -309,7 +310,7 @@ impl Scope {
         Some(())
     }
 
-    /// S12.
+    /// The coordinator starts the next lease past one that it can't seal (S12).
     fn skip(&self, state: &mut State) -> Option<()> {
         only_if(state.stage == Stage::Ending && state.next_lease.is_none())?;
         let after_restarted = state.heard.iter().find_map(|heard| match heard {
@@ -323,7 +324,7 @@ impl Scope {
         Some(())
     }
 
-    /// S15.
+    /// A replica confirms to the primary that the lease still stands (S15).
     fn confirm(&self, state: &mut State, replica: usize) -> Option<()> {
         let Read::Waiting { confirmed } = &mut state.read else { return None };
         let Replica { process, fenced, .. } = state.replicas[replica];
@@ -344,7 +345,8 @@ impl Scope {
         Some(())
     }
 
-    /// S11. A replica that matches is cut to length and becomes a holder. One that doesn't stops being one.
+    /// A replica is asked to adopt the seal (S11). One that matches is cut to length and becomes a holder. One that
+    /// doesn't stops being one.
     fn adopt(&self, state: &mut State, replica: usize, chunk: usize) -> Option<()> {
         let row = &mut state.table[chunk];
         only_if(
@@ -364,7 +366,7 @@ impl Scope {
         Some(())
     }
 
-    /// S21, twice over.
+    /// A chunk is copied twice (S21), which finalizes it.
     fn copy(&self, state: &mut State, chunk: usize) -> Option<()> {
         only_if(state.replicas.iter().any(|replica| replica.current[chunk]))?;
         state.table[chunk] = Row { frames: state.table[chunk].frames, finalized: true, ..Row::default() };
@@ -372,7 +374,7 @@ impl Scope {
         Some(())
     }
 
-    /// S13.
+    /// A chunk that no replica holds as it was sealed is sealed again (S13).
     fn reseal(&self, state: &mut State, chunk: usize) -> Option<()> {
         let Row { frames: before, holders, finalized, .. } = state.table[chunk];
         only_if(before > 0 && chunk >= state.finished.into() && holders == [false; 3] && !finalized)?;

@@ -1,4 +1,4 @@
-//! A machine's own idea of the time.
+//! A machine's monotonic and wall clocks, which drift and step against the simulation's true time.
 
 use std::pin::Pin;
 use std::sync::Arc;

@@ -31,12 +31,12 @@ pub struct CpuQuota {
     pub period: Duration,
 }
 
-/// What outlasts a process.
+/// The parts of a machine that outlast its processes.
 pub(crate) struct Hardware {
     pub id: MachineId,
     pub name: Arc<str>,
     pub clock: Arc<Clock>,
-    /// By mount point, the root first.
+    /// The disks, by mount point, the root first.
     volumes: RefCell<Vec<(PathBuf, Volume)>>,
     powered: Cell<bool>,
     pub cpu_quota: Cell<Option<CpuQuota>>,

@@ -1,4 +1,4 @@
-//! One life of a program on a machine: the [`Host`] that its tasks see.
+//! A simulated process: the [`Host`] that its tasks see, from its start until it crashes.
 
 use std::cell::{Cell, RefCell};
 use std::io;

@@ -1,4 +1,4 @@
-//! The one source of chance.
+//! The seeded random numbers from which every choice in a run is made.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -14,7 +14,8 @@ use rustc_hash::FxHashMap;
 use crate::process::Process;
 use crate::timeline::{Event, Timeline};
 
-/// Work takes time, so timers and packets land among the tasks, and a loop that never waits can't stop the clock.
+/// The time that each poll of a task takes, so that timers and packets land among the tasks, and a loop that never
+/// waits can't stop the clock.
 const STEP_DURATION: Duration = Duration::from_micros(1);
 
 pub(crate) struct Scheduler {
@@ -35,7 +36,7 @@ struct Task {
 
 #[derive(Default)]
 struct Ready {
-    /// The driver's tasks go first, so that it can strike between any two steps of another process.
+    /// The driver's tasks go first, so that it can inject a fault between any two steps of another process.
     urgent: Vec<u64>,
     others: Vec<u64>,
 }

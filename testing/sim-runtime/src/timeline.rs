@@ -1,4 +1,4 @@
-//! True time, and what is due to happen in it. There is no tick: time jumps from one event to the next.
+//! The simulation's true time, and its queue of future events. There is no tick: time jumps from one event to the next.
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -1,4 +1,4 @@
-//! A whole run.
+//! The [`World`] of one run: its machines, network, random numbers and coverage marks.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -51,6 +51,7 @@ pub fn run<T: 'static, F: Future<Output = T> + 'static>(
     })
 }
 
+/// A handle to the whole simulation, which the driver uses to make machines and inject faults.
 #[derive(Clone)]
 pub struct World(Rc<WorldState>);
 
@@ -146,7 +147,7 @@ impl World {
         self.0.coverage.borrow().clone()
     }
 
-    /// Waits for a probe to be reached. The driver goes on before that machine's next step.
+    /// Waits for a coverage mark to be reached. The driver goes on before that machine's next step.
     pub async fn next_coverage_mark(&self) -> (&'static str, Machine) {
         let (watcher, reached) = oneshot::channel();
         self.0.coverage_watchers.borrow_mut().push(watcher);

@@ -41,7 +41,7 @@ pub struct Cluster {
     pub(crate) is_liveness_phase: Cell<bool>,
     /// Has every writer append at once, so that a fault finds work under way.
     pub(crate) append_now: Notify,
-    /// The workload's, in a secured cluster.
+    /// The workload's token, in a secured cluster.
     token: Cell<Option<TokenKey>>,
     exchange_waiters: RefCell<Vec<(u16, oneshot::Sender<Exchange>)>>,
 }
@@ -146,7 +146,7 @@ impl Cluster {
         Box::new(move |node| run(options.clone(), node).boxed_local())
     }
 
-    /// Puts every coordinator on an image of its disk, which no storm does, since no promise survives it.
+    /// Puts every coordinator on an image of its disk, which the nemesis never does, since no promise survives it.
     pub fn restore_coordinators(&self, images: &[Vec<Image>]) {
         self.ledger.borrow_mut().epochs.clear();
         for (node, images) in self.coordinators.iter().zip(images) {
@@ -171,7 +171,7 @@ impl Cluster {
     pub(crate) async fn next_exchange(&self, method: u16) -> Exchange {
         let (waiter, exchange) = oneshot::channel();
         self.exchange_waiters.borrow_mut().push((method, waiter));
-        exchange.await.expect("eavesdroppers are kept until they are told")
+        exchange.await.expect("waiters are kept until they are told")
     }
 
     pub fn random(&self) -> &Random {
@@ -190,7 +190,7 @@ impl Cluster {
         self.coordinators.iter().chain(&self.servers).chain(&self.clients)
     }
 
-    /// By its name, or by an address on it.
+    /// Finds a node by its name, or by an address on it.
     pub fn node(&self, name: &str) -> Option<&Rc<Node>> {
         self.nodes().find(|node| Some(node.name()) == name.split(':').next())
     }
@@ -200,7 +200,7 @@ impl Cluster {
         self.node(&self.ledger.borrow().leader).unwrap_or(&self.coordinators[0])
     }
 
-    /// The newest that any server has been told of.
+    /// The file's newest lease that any server has been told of.
     pub fn lease(&self, file: FileId) -> Option<Lease> {
         self.ledger.borrow().leases_of(file).next_back().cloned()
     }
@@ -224,6 +224,7 @@ impl Cluster {
         Client::with_credentials(addrs, self.settings.client.clone(), credentials)
     }
 
+    /// A client with an operator's rights and the shipped settings, whose timeouts are never shrunk.
     pub fn operator_client(&self) -> Client {
         let credentials = self.credentials(protocol::Role::Operator);
         Client::with_credentials(self.coordinator_addrs(), client::Config::default(), credentials)

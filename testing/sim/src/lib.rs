@@ -1,10 +1,10 @@
 //! The whole cluster in one thread, under faults drawn from a seed. `docs/internals/simulator.md` is the guide.
 //!
-//! A run starts the real coordinators, chunkservers and clients in a simulated `world`. In the *storm*, a
-//! [`workload`] appends and reads while a [`nemesis`] does its worst. In the [`liveness`] phase that follows, everything
-//! must finish and mend. Some runs then go through a second calm, under a fault that never ends or after a
-//! [`hostile`] client's attacks. The [`promises`] are judged throughout, from what clients were told, from what a
-//! [`wiretap`] overhears, and from the disks.
+//! A run starts the real coordinators, chunkservers and clients on the machines of `sim_runtime`. In the *safety
+//! phase*, a [`workload`] appends and reads while a [`nemesis`] injects faults. In the [`liveness`] phase that follows,
+//! every operation must finish and every chunk be repaired. Some runs then go through a second liveness phase, under a
+//! permanent fault or after a [`hostile`] client's attacks. The [`promises`] are judged throughout, from what clients
+//! were told, from what a [`wiretap`] decodes from the network, and from the disks.
 
 mod cluster;
 mod durable_state;
@@ -35,7 +35,7 @@ pub use crate::settings::Settings;
 /// What a run that kept every promise did.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// Differs if any task ran at another time, or sent or wrote another byte.
+    /// A hash of the run, which differs if any task ran at another time, or sent or wrote another byte.
     pub trace: u64,
     pub time: Duration,
     pub steps: u64,

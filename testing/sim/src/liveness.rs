@@ -1,4 +1,5 @@
-//! After the storm: everything must finish and mend by itself, and then the whole history is judged.
+//! The liveness phase. Faults have ended, every operation must finish and every chunk be repaired with no help, and
+//! then the whole history is checked.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -22,14 +23,15 @@ use crate::{Cluster, Fault, QueueFile};
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Cluster {
-    /// Fails if the coordinators have said that they lost history, which would stall the calm and name no promise.
+    /// Fails if the coordinators have said that they lost history, which would stall the liveness phase and name no
+    /// promise.
     pub fn expect_no_alarm(&self) {
         one_history::no_alarm(self);
     }
 
     /// Ends the workload, waits for the cluster to be whole again, and checks every promise.
     pub async fn run_liveness_phase(self: &Rc<Self>) {
-        tracing::info!("the calm begins");
+        tracing::info!("the liveness phase begins");
         self.is_liveness_phase.set(true);
         self.append_now.notify_waiters();
         let cluster = self.clone();
@@ -47,7 +49,7 @@ struct LivenessPhase<'a> {
 impl LivenessPhase<'_> {
     async fn run(&self) {
         if self.cluster.permanent_faults.borrow().is_empty() {
-            eventually("the operator's last chores", async || self.finish_operator_work().await).await;
+            eventually("the operator's last commands", async || self.finish_operator_work().await).await;
         }
         let is_kept = |file: &QueueFile| {
             self.cluster.ledger.borrow_mut().file(file.id).released_below != FileLedger::ALL
@@ -63,7 +65,7 @@ impl LivenessPhase<'_> {
             self.read_disks(&files).await
         })
         .await;
-        eventually("a clean bill of health", async || self.is_healthy().await).await;
+        eventually("a healthy status", async || self.is_healthy().await).await;
 
         for (file, contents) in files.iter().zip(&contents) {
             saved_on_three::at_the_end(self.cluster, file.id, contents);
@@ -74,8 +76,8 @@ impl LivenessPhase<'_> {
         }
     }
 
-    /// The one thing that needs a person is to say that a server is never coming back (S10). The rest is to
-    /// finish what the operator began.
+    /// Forgets the destroyed servers, which is the one thing that needs a person (S10), and finishes the removals and
+    /// mode changes that the operator began.
     async fn finish_operator_work(&self) -> Result<(), Error> {
         for file in self.cluster.files() {
             if self.cluster.ledger.borrow_mut().file(file.id).released_below == FileLedger::ALL {
@@ -157,7 +159,8 @@ impl LivenessPhase<'_> {
         }
     }
 
-    /// Under a standing fault the cluster may raise alarms, and must for a hung disk, but has nothing left to repair.
+    /// Checks the cluster's status. Under a permanent fault the cluster may raise alarms, and must for a hung disk, but
+    /// has nothing left to repair.
     async fn is_healthy(&self) -> Result<(), String> {
         let status = self.client.call(&Status).await.map_err(|error| error.to_string())?;
         let permanent_faults = self.cluster.permanent_faults.borrow();
@@ -206,5 +209,5 @@ async fn eventually<T, E: Display>(what: &str, mut attempt: impl AsyncFnMut() ->
         tracing::debug!("waiting for {what}: {message}");
         runtime::sleep(Duration::from_millis(200) + began.elapsed() / 8).await;
     }
-    panic!("recovery: waited {RECOVERY_TIMEOUT:?} in the calm for {what}: {message}")
+    panic!("recovery: waited {RECOVERY_TIMEOUT:?} in the liveness phase for {what}: {message}")
 }

@@ -15,10 +15,10 @@ const TOLERATED: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct LossBudget {
-    /// Those that were wiped, put back to an old image, or destroyed. Any replica on them may have been lost.
+    /// The servers that were wiped, put back to an old image, or destroyed. Any replica on them may have been lost.
     servers: BTreeSet<Addr>,
     rotten: BTreeMap<Handle, BTreeSet<Addr>>,
-    /// With whether it may not have been able to tell.
+    /// The coordinators that have lost data, each with whether it may be unable to tell that it has.
     coordinators: BTreeMap<Addr, bool>,
     /// Servers that are never coming back.
     pub destroyed: BTreeSet<Addr>,
@@ -67,7 +67,7 @@ impl LossBudget {
     }
 }
 
-/// Destruction for scripted stories, which is held to the same bounds as a storm's.
+/// Destruction for scripted stories, which is held to the same bounds as the nemesis's.
 impl Cluster {
     /// Restarts a server with empty disks.
     pub fn wipe(&self, server: &Rc<Node>) {
@@ -86,7 +86,7 @@ impl Cluster {
         server.restart();
     }
 
-    /// Spoils one byte of a replica, which `position` picks from the replica's length.
+    /// Corrupts one byte of a replica, which `position` picks from the replica's length.
     pub fn rot(&self, server: &Node, handle: Handle, position: impl Fn(usize) -> usize) {
         assert!(
             self.loss_budget.borrow_mut().try_lose_replica(&server.addr, handle),

@@ -55,7 +55,7 @@ fn main() -> ExitCode {
 }
 
 fn print(totals: &Totals) {
-    println!("{:>8}  probe", "runs");
+    println!("{:>8}  coverage mark", "runs");
     for (mark, runs) in &totals.coverage {
         println!("{runs:>8}  {mark}");
     }

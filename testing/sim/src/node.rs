@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 const PORT: u16 = 7000;
 const RESTART_DELAY: Duration = Duration::from_millis(300);
 
-/// Runs for as long as the process does.
+/// A node's main function, which runs for as long as its process does.
 pub(crate) type Program = Box<dyn Fn(Rc<Node>) -> LocalBoxFuture<'static, ()>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,9 +34,9 @@ pub struct Node {
     pub machine: Machine,
     pub addr: Addr,
     pub(crate) role: Role,
-    /// Each with the directory that it is mounted at.
+    /// Its disks, each with the directory that it is mounted at.
     pub disks: Vec<(PathBuf, Volume)>,
-    /// `SIGTERM`.
+    /// Asks the program to stop, as `SIGTERM` does.
     pub terminate: Notify,
     program: RefCell<Option<Program>>,
     /// How many faults are keeping it down.

@@ -1,4 +1,4 @@
-//! Roles, tokens and passes, without the cryptography of TLS, whose randomness no seed controls.
+//! Roles, tokens and file tokens, without the cryptography of TLS, whose randomness no seed controls.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ pub const FIRST_SECURED_SEED: u64 = 1_000_000_000;
 pub(crate) const PREAMBLE_BYTES: usize = 4;
 pub(crate) const PREAMBLE_FIRST_BYTE: u8 = 22;
 
-/// Each end says what it is, and is believed.
+/// Takes the place of TLS: each end of a connection states its role, and is believed.
 struct PlaintextSecurity(Option<Role>);
 
 pub fn credentials(role: Option<Role>, token: Option<TokenKey>) -> Credentials {

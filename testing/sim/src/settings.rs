@@ -1,4 +1,5 @@
-//! The shape of a run. Limits shrink at random, so that a few kilobytes reach what terabytes would.
+//! A run's settings, drawn from its seed. Limits shrink at random, so that a few kilobytes reach the code that
+//! terabytes would.
 
 use std::time::Duration;
 
@@ -25,10 +26,10 @@ pub struct Settings {
 
     pub writers_per_client: usize,
     pub readers_per_client: usize,
-    /// The most in a record, and in a burst.
+    /// The most bytes in a record, and the most records in a burst.
     pub record_bytes: usize,
     pub burst_records: usize,
-    /// Between a writer's bursts, on average.
+    /// The mean time between a writer's bursts.
     pub burst_interval: Duration,
 
     pub safety_phase_duration: Duration,
@@ -228,7 +229,7 @@ impl ConfigRandomizer<'_> {
         self.vary(&mut config.remembered_writers, 1, 16);
     }
 
-    /// Half the time, a limit stays as it is shipped.
+    /// Draws a limit from `least..=most`, or half the time leaves it as it is shipped.
     fn vary<T: TryFrom<usize, Error: std::fmt::Debug>>(&self, limit: &mut T, least: usize, most: usize) {
         if self.0.one_in(2) {
             *limit = self.0.spread(least..=most).try_into().expect("it is small");

@@ -1,4 +1,4 @@
-//! Many seeds, on many cores.
+//! Runs many seeds on many cores, and totals their results and coverage marks.
 
 #![allow(clippy::disallowed_methods)]
 
@@ -19,7 +19,7 @@ pub struct Totals {
     pub time: Duration,
     pub steps: u64,
     pub acknowledged: u64,
-    /// How many runs reached each probe.
+    /// How many runs reached each coverage mark.
     pub coverage: BTreeMap<&'static str, u64>,
 }
 
@@ -102,7 +102,7 @@ impl Totals {
         report.coverage.into_keys().for_each(|mark| *self.coverage.entry(mark).or_default() += 1);
     }
 
-    /// The probes that no run reached, out of all those in the source that this was built from.
+    /// The coverage marks that no run reached, out of all those in the source that this was built from.
     pub fn unreached_marks(&self) -> BTreeSet<String> {
         let mut marks = BTreeSet::new();
         for part in

@@ -1,6 +1,6 @@
 //! Turns the bytes on the simulated network back into requests and their replies.
 //!
-//! So a check can run at the very moment that a node gives its word, with no hook in the node.
+//! So a check can run at the very moment that a node sends a reply, with no hook in the node.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -24,7 +24,8 @@ fn story_with(settings: Settings, tell: impl AsyncFn(Rc<Cluster>) + Copy + 'stat
     });
 }
 
-/// For 30 s, keeps giving the files leases as `owner`, and complaining of each as `complainer`. Gives the failovers.
+/// For 30 s, keeps giving the files leases as `owner`, and reporting each primary as unreachable as `reporter`. Gives
+/// the number of failovers.
 async fn report_unreachable(owner: &Client, reporter: &Client, file_count: usize) -> u64 {
     let mut files = Vec::<FileId>::new();
     for nth in 0..file_count {

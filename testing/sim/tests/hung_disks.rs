@@ -15,7 +15,7 @@ use tallyfs_sim::{Cluster, Settings, Stop};
 const SECOND: Duration = Duration::from_secs(1);
 const HANGS: [Hang; 2] = [Hang::Syncs, Hang::AllCalls];
 
-/// Three servers, so that no lease can do without the one whose disk hangs, with two disks each.
+/// Runs a story on three servers with two disks each, so that no lease can do without the server whose disk hangs.
 fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
     for seed in 0..2 {
         sim_runtime::run(seed, move |world| async move {

@@ -23,7 +23,7 @@ fn a_burst_that_needs_more_chunks_than_a_lease_covers_is_still_appended() {
 fn a_hand_over_does_not_start_the_idle_time_afresh() {
     for seed in 0..8 {
         sim_runtime::run(seed, move |world| async move {
-            // As shipped, a tenure is as likely to end just before the idle time as just after it.
+            // As shipped, a rotation interval is as likely to end just before the idle time as just after it.
             let settings = Settings::plain(1000);
             let idle_timeout = settings.chunkserver.idle_timeout;
             let cluster = Cluster::start(&world, settings).await;

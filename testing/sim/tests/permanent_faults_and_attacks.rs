@@ -1,11 +1,11 @@
-//! Each fault that never ends, and each attack, by itself on a cluster as it is shipped and under load.
+//! Each permanent fault, and each attack, by itself on a cluster as it is shipped and under load.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use tallyfs_sim::{Attack, Cluster, Fault, Settings, Victim};
 
-/// Runs `trial` on a few seeds, and checks that each reached the probe.
+/// Runs `trial` on a few seeds, and checks that each reached the coverage mark.
 fn under_load(secured: bool, mark: &'static str, trial: impl AsyncFn(&Rc<Cluster>) + Copy + 'static) {
     for seed in 0..3 {
         let mut settings = Settings {
@@ -19,7 +19,7 @@ fn under_load(secured: bool, mark: &'static str, trial: impl AsyncFn(&Rc<Cluster
             secured,
             ..Settings::plain(16 << 10)
         };
-        // These only shorten the waiting, and lessen the crowd that an attack needs.
+        // These only shorten the waiting, and lower the number of connections that an attack needs.
         settings.chunkserver.connections.unauthenticated = 64;
         settings.coordinator.connections.unauthenticated = 64;
         settings.cluster.repair_delay = Duration::from_secs(10);
@@ -37,7 +37,7 @@ fn under_load(secured: bool, mark: &'static str, trial: impl AsyncFn(&Rc<Cluster
 fn survives_permanent(fault: Fault, victims: &[Victim]) {
     for &victim in victims {
         println!("{fault:?} for the {victim:?}");
-        under_load(false, "a fault stands through the calm", async move |cluster| {
+        under_load(false, "a permanent fault is injected", async move |cluster| {
             cluster.run_with_permanent_faults(vec![(fault, victim)]).await;
         });
     }

@@ -259,7 +259,7 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
 
 #[test]
 fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on() {
-    // If it stays up, the primary is a live witness, and becomes the only holder.
+    // If it stays up, the primary is a live replica, and becomes the only holder.
     for first_down in [0, 1] {
         tell_on(with_short_timeout, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
@@ -403,7 +403,7 @@ fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
             replicas[1..].iter().for_each(|slot| disk(slot).wipe());
         });
         assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
-        // The doubt outlasts a restart.
+        // The disk still knows after a restart that it may have lost frames.
         while_down(&replicas[..1], || {});
         assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
     };

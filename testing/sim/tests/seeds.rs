@@ -5,7 +5,7 @@ use std::num::NonZero;
 use tallyfs_sim::FIRST_SECURED_SEED;
 use tallyfs_sim::sweep::{Totals, sweep};
 
-/// So the time that this takes is the same on any machine.
+/// Seeds are counted by the core, so that the test takes the same time on any machine.
 const SEEDS_PER_CORE: u64 = 100;
 
 fn cores() -> usize {

@@ -1,4 +1,4 @@
-//! Tokens and passes over time: renewal, renames, revocation, and clocks.
+//! Tokens and file tokens over time: renewal, renames, revocation, and clocks.
 
 use std::rc::Rc;
 use std::time::Duration;

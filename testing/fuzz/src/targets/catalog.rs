@@ -71,8 +71,8 @@ pub fn run(input: &[u8]) {
 }
 
 impl Log {
-    /// A lease at each stage, chunks both finished and provisional, a retention and some trash. From an empty
-    /// catalog, most commands would be many lucky steps away from doing anything.
+    /// A catalog with a lease at each stage, chunks both finished and provisional, a retention and some trash. From an
+    /// empty catalog, most commands would be many lucky steps away from doing anything.
     fn populated() -> Self {
         let mut log = Self::default();
         let chunk_size = CHUNK_BYTES.try_into().unwrap();

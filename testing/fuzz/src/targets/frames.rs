@@ -90,7 +90,7 @@ fn fix_checksums(bytes: &mut [u8], handle: Handle) {
     }
 }
 
-/// How much verifies. That much is exactly what its frames encode to, and verifies in no other chunk.
+/// How many bytes verify. Checks that this much is exactly what its frames encode to, and verifies in no other chunk.
 fn verified_length(bytes: &[u8], handle: Handle) -> usize {
     let mut digest = ChunkDigest::default();
     let verdict = frame::verify_all(bytes, handle, &mut digest);

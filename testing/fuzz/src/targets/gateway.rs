@@ -121,7 +121,7 @@ pub fn run(input: &[u8]) {
     }
 }
 
-/// The file gets exactly the body's records, at the offsets in the reply.
+/// Posts a body, and checks that the file gets exactly the body's records, at the offsets in the reply.
 fn append(running: &Running, framing: Framing, body: &[u8], gzip: Option<Vec<Edit>>) {
     let kind = ["text/plain", "application/json", "application/octet-stream"][framing as usize];
     let mut head = format!("POST /v1/files/queue HTTP/1.1\r\nContent-Type: {kind}\r\n");
@@ -169,7 +169,7 @@ fn append(running: &Running, framing: Framing, body: &[u8], gzip: Option<Vec<Edi
     }
 }
 
-/// Gives the status and the body. A read that follows the file is cut off.
+/// Sends a request, and gives the status and the body. A read that follows the file is cut off.
 fn send(gateway: SocketAddr, head: &str, body: &[u8]) -> (Option<u16>, String) {
     let mut stream = TcpStream::connect(gateway).unwrap();
     let may_hang = head.starts_with("GET") || !head.contains("/queue HTTP");

@@ -156,7 +156,7 @@ impl Message<'_> {
     }
 }
 
-/// Whatever decodes does so in bounded memory, and can be passed on unchanged.
+/// Decodes a `T`, and checks that this takes bounded memory, and that the value round-trips.
 fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let bytes_max = EXPANSION_MAX * (bytes.len() as u64 + 8);
     let value: T = within_memory(bytes_max, || wire::decode_message(bytes)).ok()?;

@@ -1,4 +1,4 @@
-//! A module a target. `cargo xtask fuzz` takes their names from the files here.
+//! One module for each fuzz target. `cargo xtask fuzz` takes their names from the files here.
 
 use crate::Target;
 

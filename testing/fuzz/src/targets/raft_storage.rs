@@ -154,7 +154,7 @@ fn forge(path: &Path, member: u64, mut bytes: &[u8], forgery: Option<(Position, 
     file
 }
 
-/// A machine that only notes what it is given. A catalog may rightly panic at a log that no leader wrote.
+/// A state machine that only records what it is given. A catalog may rightly panic at a log that no leader wrote.
 #[derive(Clone, Default)]
 struct Transcript {
     parts: Vec<(PartId, Vec<u8>)>,

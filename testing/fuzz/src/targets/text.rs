@@ -1,4 +1,4 @@
-//! What people type, paste and save: paths, tokens, passes, certificates, cursors, splits, units and lines.
+//! What people type, paste and save: paths, tokens, file tokens, certificates, cursors, splits, units and lines.
 
 use std::fmt::Debug;
 use std::sync::LazyLock;
@@ -95,7 +95,7 @@ pub fn run(input: &[u8]) {
     }
 }
 
-/// The lines don't depend on how the text arrives, and no more than a line is ever held.
+/// Checks that the lines don't depend on how the text arrives, and that no more than a line is ever held.
 fn split_lines(text: &[u8], line_bytes_max: usize, piece_bytes: usize) {
     let (mut splitter, mut held, mut lines) =
         (LineSplitter::new(line_bytes_max), BytesMut::new(), Vec::new());

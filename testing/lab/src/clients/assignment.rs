@@ -1,4 +1,4 @@
-//! Which worker process plays which producers and readers.
+//! Assigns a scenario's producers, readers and attackers to worker processes.
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
@@ -47,12 +47,13 @@ pub struct ProducerSet {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerAssignment {
     pub teams: Vec<ProducerSet>,
-    /// Each reader's group, and its place in that.
+    /// Each reader's group, and its index in that group.
     pub readers: Vec<(usize, usize)>,
     /// A group of attackers has a process, and so an address, to itself.
     pub attackers: Option<usize>,
     pub threads: usize,
-    /// The `producers:GROUP:N` that mean this worker: a firing, and 0 for its target or 1 for its peer.
+    /// The faults whose `producers:GROUP:N` selects this worker. Each is a firing's index, and 0 for its target or 1
+    /// for its peer.
     pub targeted_by: Vec<(usize, usize)>,
 }
 
@@ -62,7 +63,7 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    /// Producers that a fault will strike get processes of their own. Readers do too, so that checking bytes
+    /// Producers that a fault targets get processes of their own. Readers do too, so that checking bytes
     /// never holds up a send.
     pub fn new(scenario: &Scenario, share: Share, cores: usize, file_limit: usize) -> Self {
         let budget = Budget { threads: cores.div_ceil(2).clamp(1, 32), sockets: file_limit / 2 };
@@ -114,12 +115,12 @@ impl Assignment {
 #[derive(Clone, Copy)]
 struct Budget {
     threads: usize,
-    /// For each process.
+    /// The most sockets that one process may have.
     sockets: usize,
 }
 
 impl Budget {
-    /// Deals clients to as many processes as their sockets need, or as keep the threads busy.
+    /// Spreads clients over as many processes as their sockets need, or as keep the threads busy.
     fn distribute<T: Clone>(self, clients: Vec<T>, sockets: usize) -> Vec<(Vec<T>, usize)> {
         let processes = sockets.div_ceil(self.sockets).max(self.threads.div_ceil(2)).min(clients.len());
         let hand = |process| clients.iter().skip(process).step_by(processes).cloned().collect();
@@ -127,7 +128,8 @@ impl Budget {
     }
 }
 
-/// A generous guess: a client may keep connections to the primaries that it has had before.
+/// A generous estimate of one client's sockets, since a client may keep connections to the primaries that it has had
+/// before.
 fn sockets_of(team: &ProducerSet, scenario: &Scenario) -> usize {
     let group = &scenario.producers[team.group];
     let files = scenario.files[scenario.set(&group.files)].count;
@@ -135,8 +137,8 @@ fn sockets_of(team: &ProducerSet, scenario: &Scenario) -> usize {
     scenario.cluster.coordinators + 2 * scenario.cluster.servers.min(files + 4)
 }
 
-/// For each producer that any fault strikes, the firings that do. A group is used up before anyone in it is
-/// struck twice.
+/// For each producer that any fault targets, the firings that do. No producer is targeted twice until all of its group
+/// have been.
 fn victims(scenario: &Scenario) -> BTreeMap<(usize, usize), Vec<(usize, usize)>> {
     let mut victims = BTreeMap::<_, Vec<_>>::new();
     for (group, given) in scenario.producers.iter().enumerate() {

@@ -8,7 +8,7 @@ use super::RngStream;
 use crate::history::Time;
 use crate::scenario::{FileSet, Scenario};
 
-/// For one set of files.
+/// The paths of one set of files.
 pub struct FileNames {
     pub set: FileSet,
     pub dir: String,
@@ -70,7 +70,8 @@ impl FileNames {
         file.parse().ok().zip(generation.parse().ok())
     }
 
-    /// The next moment at which a rank may have another path. It is a hair late, so that it surely has by then.
+    /// The next moment at which a rank may have another path. It is a microsecond late, so that rounding can't put it
+    /// before the change.
     pub fn next_change(&self, after: Time) -> Option<Time> {
         let rotation =
             self.set.rotate_every_s.map(|every_s| (self.generation_at(after) + 1) as f64 * every_s);

@@ -20,7 +20,8 @@ pub use worker_pool::WorkerPool;
 
 use crate::history::Time;
 
-/// Counts from the start of load. Every process on a machine shares it, and no step of the wall clock moves it.
+/// The scenario's clock, which counts from the start of load. Every process on a machine shares it, and no step of the
+/// wall clock moves it.
 #[derive(Clone, Copy)]
 pub struct Clock {
     pub origin: Instant,
@@ -44,7 +45,7 @@ impl Clock {
     }
 }
 
-/// The independent streams of a scenario's seed.
+/// The independent streams of random numbers that are derived from a scenario's seed.
 #[derive(Clone, Copy)]
 pub enum RngStream {
     Ranks = 1,

@@ -1,4 +1,4 @@
-//! Producers: the shared load generator, steered by a scenario and written to a history file.
+//! Producers: the shared load generator, configured by a scenario, with every attempt recorded in the history.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -17,7 +17,7 @@ use super::{FileNames, RngStream, Share};
 use crate::history::{Event, PRELOAD, Recorder};
 use crate::scenario::{MB, Mode, Pick, ReaderKind, Scenario};
 
-/// A producer's id is its place among all producers, under the number of times that it has been restarted.
+/// A producer's id has its index among all producers in the low bits, and the number of its restarts above this bit.
 const RESTARTS_SHIFT: u32 = 22;
 const PRELOAD_RECORD_BYTES: usize = 64 << 10;
 
@@ -105,7 +105,7 @@ struct ScenarioObserver<'a> {
     next_sequence: NextSequence,
 }
 
-/// Tells a new record from one that is being tried again.
+/// A producer's first unused sequence number, which tells a new record from a retry.
 #[derive(Default)]
 struct NextSequence(AtomicU32);
 
@@ -116,7 +116,7 @@ impl NextSequence {
 }
 
 impl ScenarioObserver<'_> {
-    /// What becomes of a new record, unless it is to be sent.
+    /// Whether a new record is skipped, or stops the producer. `None` if it is to be sent.
     fn stop_or_skip(&self, record: &Record, now_s: f64) -> Option<Route> {
         let WorkerContext { scenario, recorder, shared, options, .. } = self.context;
         let given = &scenario.producers[self.group];
@@ -125,7 +125,7 @@ impl ScenarioObserver<'_> {
         if (given.mode == Mode::Closed && now_s >= self.stop_s) || given.max_mb.is_some_and(spent) {
             return Some(Route::Stop);
         }
-        // A backlog may use half the time to settle. What is left then counts as never acknowledged.
+        // A backlog may use half of `settle_s`. What is left then counts as never acknowledged.
         (now_s > self.stop_s + scenario.settle_s / 2.0).then(|| {
             recorder.record(&Event::Shed { group: self.group as u16, late_us: late_us(record) });
             Route::Skip
@@ -190,7 +190,8 @@ fn record_sending(recorder: &Recorder, record: &Record, attempt: &Attempt) {
     recorder.record(&Event::Sent { label: record.label, writer: attempt.writer, file: attempt.file });
 }
 
-/// Like any producer that must not lose a record, these try again until they have an acknowledgement.
+/// Records an attempt's outcome. Like any producer that must not lose a record, these retry until they have an
+/// acknowledgement.
 fn record_outcome(
     recorder: &Recorder,
     record: &Record,
@@ -233,7 +234,7 @@ pub async fn preload(
             Producer::new((first_id + index) as u32, client.clone(), payloads.clone(), sizes, rng);
         let records = if share.has(index) { records } else { 0 };
         let observer = PreloadObserver { recorder, path, records, next_sequence: NextSequence::default() };
-        // Enough for a megabyte a second.
+        // The timeout allows for a preload as slow as a megabyte a second.
         let limit = Duration::from_secs(60 + records as u64 / 16);
         runtime::timeout(limit, producer.run(Pace::Closed, 32, &observer))
             .await

@@ -23,7 +23,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const LINGER_S: f64 = 2.0;
 const MAX_SPOT_READS: usize = 256;
 
-/// One reader's pass through one file, which it records in a history file.
+/// One reader's pass through one file, which records what it reads in the history.
 struct RecordedRead<'a> {
     id: ReadId,
     chunk_size: ChunkSize,
@@ -83,7 +83,7 @@ fn see(record: &Record, payloads: &Payloads) -> Seen {
     Seen { offset: record.offset, writer: record.writer, label, bytes }
 }
 
-/// Reads every frame of a file into a history file, waiting out trouble for as long as any reader would.
+/// Reads every frame of a file into the history, retrying for as long as any reader would.
 pub async fn read_back(
     client: &Client,
     path: &str,
@@ -184,7 +184,8 @@ impl ScenarioReader {
         }
     }
 
-    /// Follows a rank from file to file. A new file is read from its start, and one with a past from its end.
+    /// Follows a rank from file to file. A new file is read from its start, and one that already has records from its
+    /// end.
     async fn tail(self: Arc<Self>, rank: usize) {
         let (names, clock) = (self.names(), self.context.clock);
         let mut follows = JoinSet::new();
@@ -236,7 +237,8 @@ impl ScenarioReader {
         self.context.recorder.record(&Event::Left { read: read.id });
     }
 
-    /// Each turn reads the latest acknowledgement of some file that has had one since the last turn.
+    /// Reads single records at a steady rate. Each is the latest acknowledged record of a file, preferably one that has
+    /// had a new acknowledgement since the last read.
     async fn spot(self: Arc<Self>, ranks: &[usize], reader: usize) {
         let context = &self.context;
         let gap =

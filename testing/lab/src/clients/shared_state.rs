@@ -1,4 +1,5 @@
-//! What the workers on one machine share.
+//! State that the worker processes on one machine share through a mapped file: the start time, byte and rate limits,
+//! and each file's latest acknowledgement.
 
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
@@ -17,7 +18,7 @@ const ORIGIN: usize = 0;
 const READY: usize = 1;
 const OFFSET_BITS: u32 = 48;
 
-/// A capped group that fell behind may catch up by this much at once.
+/// How much of its unused time a rate-limited group of readers may spend at once, to catch up.
 const BURST: Duration = Duration::from_millis(50);
 
 pub struct SharedState {
@@ -57,7 +58,7 @@ impl SharedState {
         self.words[READY + 1 + group].fetch_add(bytes as u64, SeqCst)
     }
 
-    /// Books time against a capped group of readers, and tells when it has been paid for.
+    /// Charges `cost` to a rate-limited group of readers, and gives the time until which the reader must wait.
     pub fn reserve_read_time(&self, group: usize, cost: Duration) -> Instant {
         let earliest = (runtime::now().since_boot - BURST).as_nanos() as u64;
         let after = |booked: u64| booked.max(earliest) + cost.as_nanos() as u64;
@@ -74,7 +75,7 @@ impl SharedState {
         }
     }
 
-    /// `None` if there has been none, or if one is being posted just now.
+    /// A file's latest acknowledgement. `None` if it has had none, or if one is being written just now.
     pub fn latest_ack(&self, set: usize, place: usize) -> Option<LatestAck> {
         let slot = self.sets_from[set] + 2 * place;
         let position = self.words[slot].load(SeqCst);
@@ -96,7 +97,7 @@ pub struct LatestAck {
     pub offset: Offset,
 }
 
-/// The top half of a slot's second word ties it to the first.
+/// A hash of a slot's first word, kept in the top half of its second, so that a half-written slot can be recognised.
 fn tag(position: u64) -> u64 {
     position.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32 << 32
 }

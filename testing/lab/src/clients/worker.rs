@@ -1,4 +1,4 @@
-//! A process that plays some of a scenario's clients.
+//! A worker process, which runs some of a scenario's clients.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub(super) struct WorkerOptions {
     pub history_file: PathBuf,
 }
 
-/// What a worker's clients have in common. None of it is the product's.
+/// What a worker's clients have in common. It holds no Tallyfs client, so that they share no cache or connection.
 pub(super) struct WorkerContext {
     pub scenario: Scenario,
     pub options: WorkerOptions,
@@ -111,7 +111,8 @@ async fn run_clients(context: Arc<WorkerContext>, rates: &[Vec<f64>]) {
     clients.join_all().await;
 }
 
-/// Shows afterwards whether this process kept up. The probe waits in the same queues as the producers do.
+/// Records this process's CPU use and how late its timers run, which shows whether it kept up. This task waits in the
+/// same queues as the producers do.
 async fn sample_load(context: Arc<WorkerContext>) {
     let cpu = || local::process::usage(std::process::id()).unwrap_or_default().cpu;
     context.clock.sleep_until(0.0).await;

@@ -1,4 +1,4 @@
-//! Starting, killing and collecting the worker processes.
+//! The worker processes that run the clients: starting them, killing them, and collecting their histories.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -36,7 +36,7 @@ pub struct WorkerPool {
 struct Worker {
     child: Option<Child>,
     env: Vec<(String, String)>,
-    /// For each process that it has had, whether a fault killed that.
+    /// For each process that this worker has had, whether a fault killed it.
     was_killed: Vec<bool>,
     disturbed_at: Option<Time>,
 }
@@ -90,7 +90,7 @@ impl WorkerPool {
         Ok(())
     }
 
-    /// The load starts after `wait`, and no sooner than every worker can notice.
+    /// Sets the time at which the load starts: after `wait`, and late enough for every worker to see it first.
     pub fn start_clock(&self, wait: Duration) -> Clock {
         let clock = Clock { origin: runtime::now() + wait.max(Duration::from_millis(100)) };
         self.shared.start(clock);
@@ -104,7 +104,7 @@ impl WorkerPool {
             part: self.assignment.parts[index].clone(),
             share: self.assignment.share,
             restarts: worker.was_killed.len() as u32,
-            cluster: self.cluster.get().expect("the crew has assembled").clone(),
+            cluster: self.cluster.get().expect("the workers have been started").clone(),
             root: self.root.clone(),
             shared: self.dir.join("board"),
             history_file: self.history_file(index, worker.was_killed.len()),
@@ -129,7 +129,7 @@ impl WorkerPool {
         self.workers[worker].lock().disturbed_at.get_or_insert(at);
     }
 
-    /// One that has already failed by itself is left for [`finish`](Self::finish) to report.
+    /// Kills a worker. One that has already failed by itself is left for [`finish`](Self::finish) to report.
     pub fn kill(&self, worker: usize) {
         let worker = &mut *self.workers[worker].lock();
         if let Some(mut child) = worker.child.take_if(|child| matches!(child.try_wait(), Ok(None))) {
@@ -139,7 +139,7 @@ impl WorkerPool {
         }
     }
 
-    /// Waits for the workers to end. Gives their history files, and a line for each that failed.
+    /// Waits for the workers to end. Gives their histories, and a line for each that failed.
     pub fn finish(&self, clock: Clock, end_s: Time) -> Result<(Vec<HistoryFile>, Vec<String>)> {
         let (mut history_files, mut exits) = (Vec::new(), Vec::new());
         for (index, worker) in self.workers.iter().enumerate() {
@@ -158,7 +158,7 @@ impl WorkerPool {
                     ));
                 }
             }
-            // A life can be too short to leave a history file.
+            // A process may have been killed before it made its history file.
             for (restarts, &killed) in worker
                 .was_killed
                 .iter()

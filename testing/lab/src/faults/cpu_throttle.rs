@@ -1,4 +1,5 @@
-//! The one owner of SIGSTOP and SIGCONT, so that starving a process never wakes one that is paused.
+//! Pauses and starves processes. It is the one owner of SIGSTOP and SIGCONT, so that starving a process never wakes one
+//! that is paused.
 
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ impl<'a> CpuThrottle<'a> {
         Self { rig, shares: rig.nodes.iter().map(|_| Mutex::new(1.0)).collect() }
     }
 
-    /// Call it again when the node has a new process.
+    /// Sets the part of each period for which a node may run. Call it again when the node has a new process.
     pub fn set_share(&self, node: NodeId, share: f64) {
         let mut current = self.shares[node].lock();
         if share == 0.0 {

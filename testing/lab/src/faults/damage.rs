@@ -24,9 +24,9 @@ pub struct Damage {
 struct BadSector {
     firing: usize,
     node: NodeId,
-    /// Its place in the shim's table.
+    /// Its index in the shim's table.
     slot: usize,
-    /// `None` on a coordinator.
+    /// The replica that it is in, or `None` on a coordinator.
     handle: Option<Handle>,
 }
 
@@ -59,7 +59,7 @@ impl Damage {
         replicas
     }
 
-    /// Gives the number of replicas hit. A server with too few has them all hit.
+    /// Flips a bit in some replicas, and gives how many. A server with too few has them all hit.
     pub fn flip_bits(&mut self, mut request: DamageRequest) -> usize {
         let replicas = self.candidates(&mut request);
         let made = replicas
@@ -72,8 +72,8 @@ impl Damage {
         made.len()
     }
 
-    /// Gives the number of files hit. Open replicas go first, and among them those of the leases `aimed_at`. A
-    /// coordinator has no replicas, so there it is the files that were written last.
+    /// Makes a sector unreadable in some files, and gives how many. Open replicas go first, and among them those of the
+    /// leases `targeted`. A coordinator has no replicas, so there it is the files that were written last.
     pub fn make_bad_sectors(&mut self, mut request: DamageRequest, targeted: &[LeaseId]) -> Result<usize> {
         let mut replicas = self.candidates(&mut request);
         replicas.sort_by_cached_key(|it| Reverse((it.is_open(), targeted.contains(&it.handle.lease))));
@@ -96,11 +96,11 @@ impl Damage {
             self.sectors.push(BadSector { firing: request.firing, node: request.id, slot, handle });
         }
         let made = self.sectors.len() - before;
-        eprintln!("           spoiled a sector in {made} files on {}", request.node.name);
+        eprintln!("           made a bad sector in {made} files on {}", request.node.name);
         Ok(made)
     }
 
-    /// Mends a node's bad sectors: those of one firing, or else all.
+    /// Clears a node's bad sectors: those of one firing, or else all.
     pub fn clear_bad_sectors(&mut self, id: NodeId, node: &Node, firing: Option<usize>) {
         let is_meant = |it: &mut BadSector| it.node == id && firing.is_none_or(|firing| firing == it.firing);
         self.sectors.extract_if(.., is_meant).for_each(|sector| node.knobs().clear_bad_sector(sector.slot));
@@ -114,7 +114,7 @@ fn sector_in_record(replica: &ReplicaFile, rng: &mut load::Rng) -> Option<u64> {
     Some(rng.random_range(if inner.is_empty() { payload } else { inner }))
 }
 
-/// A file may have zeros that it was only allocated, and that nobody will read.
+/// The position of a random byte that isn't zero, since zeros may be preallocated space that nobody will read.
 fn written_byte(path: &Path, rng: &mut load::Rng) -> Option<u64> {
     let bytes = std::fs::read(path).ok()?;
     (0..).zip(bytes).filter(|(_, byte)| *byte != 0).map(|(position, _)| position).choose(rng)

@@ -18,7 +18,7 @@ pub fn empty(dir: &Path) -> Result<()> {
         .with_context(|| format!("can't empty {}", dir.display()))
 }
 
-/// Kept off the node's own volume, so that nothing that happens there touches it.
+/// Where a node's `snapshot` is kept. It is off the node's own volume, so that nothing that happens there touches it.
 pub fn snapshot_of(node: &Node) -> PathBuf {
     node.volume.as_ref().map_or(&node.dir, |volume| &volume.root).with_extension("snapshot")
 }
@@ -28,7 +28,7 @@ pub fn replace(to: &Path, from: &Path) -> Result<()> {
     tool::run("cp", &[&"--archive", &"--reflink=auto", &from, &to])
 }
 
-/// What a fault puts on a disk is on the medium, and not just in a cache that a power cut would empty.
+/// Syncs what a fault has put on a disk, so that a later power cut doesn't undo it.
 pub fn make_durable(node: &Node) -> Result<()> {
     node.directory_log.iter().try_for_each(|log| fs::write(log, ""))?;
     match &node.volume {
@@ -69,7 +69,7 @@ pub struct Flip {
 }
 
 impl Flip {
-    /// `None` if the replica has no record yet, or has just gone.
+    /// Flips one bit of a payload. `None` if the replica has no record yet, or has just gone.
     pub fn make(replica: &ReplicaFile, rng: &mut load::Rng) -> Option<Self> {
         let payload = replica.payloads().choose(rng)?.clone();
         let (file, position) =

@@ -1,4 +1,4 @@
-//! Doing and undoing each kind of fault.
+//! Injects and undoes each kind of fault.
 //!
 //! Faults overlap, so a node's state is worked out afresh from all those that it is under: it restarts when the
 //! last one that holds it down is undone, and so on.
@@ -23,13 +23,13 @@ use crate::rig::shim::Knob;
 use crate::rig::{self, NodeId, Rig};
 use crate::scenario::{Direction, Fault, FaultKind, Scenario, Target};
 
-/// One firing of a fault, aimed.
+/// One firing of a fault, with its targets resolved to nodes.
 pub struct Injection<'a> {
     pub index: usize,
     pub fault: &'a Fault,
     pub target: &'a [NodeId],
     pub peer: &'a [NodeId],
-    /// Those of the files that the target names.
+    /// The leases of the files that the target names.
     pub leases: &'a [LeaseId],
 }
 
@@ -43,8 +43,8 @@ pub struct FaultInjector<'a> {
 
 #[derive(Default)]
 struct NodeFaults {
-    /// The faults that it is under, by firing, each with the time at which it really struck. Held for as long as one
-    /// is being done or undone.
+    /// The node's active faults, by firing, each with the time at which it was really injected. The lock is held for as
+    /// long as one is being done or undone.
     active: Mutex<BTreeMap<usize, Fault>>,
     away: AtomicBool,
     tampered: AtomicBool,
@@ -116,7 +116,7 @@ impl<'a> FaultInjector<'a> {
             || !self.rig.nodes[server].bad_sectors_of(path).is_empty()
     }
 
-    /// Targets are in order, so two faults can't each wait for the other.
+    /// Locks the nodes' active faults. Targets are sorted, so two faults can't deadlock.
     fn lock(&self, target: &[NodeId]) -> Vec<MutexGuard<'_, BTreeMap<usize, Fault>>> {
         target.iter().map(|&node| self.nodes[node].active.lock()).collect()
     }
@@ -194,7 +194,7 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// Sets what follows from all the faults that a node is under.
+    /// Sets a node's CPU share, clock and disk from all of its active faults.
     fn apply_active_faults(&self, id: NodeId, active: &BTreeMap<usize, Fault>) {
         let away = active.values().any(|fault| stops_serving(fault) || fault.kind == FaultKind::HangDisk);
         self.nodes[id].away.store(away, Ordering::SeqCst);
@@ -234,7 +234,8 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    /// A machine that loses power says nothing more, not even that its connections have closed.
+    /// Cuts the targets' power. Their packets are dropped too, since a machine without power doesn't even close its
+    /// connections.
     fn cut_power(&self, injection: &Injection) -> Result<()> {
         let rig = self.rig;
         injection.target.iter().for_each(|&node| self.throttle.set_share(node, 0.0));

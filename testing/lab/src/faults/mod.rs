@@ -1,4 +1,5 @@
-//! Fires a scenario's faults: each on a thread of its own, since one may have to wait for its target.
+//! Injects a scenario's faults on schedule. Each firing has a thread of its own, since it may have to wait for its
+//! target.
 
 mod cpu_throttle;
 mod damage;
@@ -27,7 +28,7 @@ use crate::scenario::{Direction, FaultKind, Firing, Scenario, Target};
 const TARGETING_TIMEOUT_S: f64 = 0.05;
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A fault as it really happened.
+/// A fault as it really happened: its nodes, and when it began and ended.
 #[derive(Clone, Debug)]
 pub struct FaultSpan {
     pub kind: FaultKind,
@@ -47,7 +48,7 @@ pub struct FaultScheduler<'a> {
     firings: Vec<Firing>,
     /// Each firing's target, once it is known. `None` if it was skipped.
     targets_by_firing: Vec<OnceLock<Option<Vec<NodeId>>>>,
-    /// Set once each firing has done its harm.
+    /// Set once each firing has been injected.
     injected: Vec<OnceLock<()>>,
     /// The firings that each node is under, or about to be.
     faulted: Mutex<Vec<Vec<usize>>>,
@@ -99,7 +100,8 @@ impl<'a> FaultScheduler<'a> {
         (faults, skipped)
     }
 
-    /// So that a primary can still be found when the coordinators have been struck first.
+    /// Keeps looking up the targeted files' leases, so that a primary can still be found after the coordinators have
+    /// been taken down.
     fn refresh_leases(&self) {
         let targets = self.scenario.faults.iter().flat_map(|fault| fault.target().iter().chain(fault.peer()));
         let files: std::collections::BTreeSet<_> = targets.filter_map(|target| target.file()).collect();
@@ -141,8 +143,8 @@ impl<'a> FaultScheduler<'a> {
         Ok(FaultSpan { kind: fault.kind, nodes, from, to: self.clock.now() })
     }
 
-    /// Faults that are due together are all aimed before any strikes, unless one has to wait for its target.
-    /// On any one node, they strike in the file's order.
+    /// Waits until the faults that are due together have all picked their targets, unless one has to wait for its
+    /// target. On any one node, they are injected in the file's order.
     fn await_turn(&self, index: usize, target: &[NodeId]) {
         let at_s = self.firings[index].at_s;
         let is_resolving =

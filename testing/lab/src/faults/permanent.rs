@@ -1,4 +1,4 @@
-//! What the final check may still demand while `forever` faults stand.
+//! What the final check may still demand while permanent faults (`forever` in a scenario) are active.
 
 use std::collections::BTreeSet;
 
@@ -19,8 +19,9 @@ impl FaultInjector<'_> {
         racks.len().clamp(1, 2)
     }
 
-    /// A server that is still out of reach has no replicas that count, unless the cluster couldn't yet have replaced
-    /// them: its grace period is still running, or there aren't three fit servers. A hung disk has no grace period.
+    /// Whether a server's replicas count in the final check. One that is still out of reach has none that count, unless
+    /// the cluster couldn't yet have replaced them: its grace period is still running, or there aren't three servers
+    /// that could take a copy. A hung disk has no grace period.
     pub fn final_state(&self, server: NodeId) -> ServerState {
         let faults = self.faults_of(server);
         let default_delay_s = coordinator::Settings::default().repair_delay.as_secs_f64();

@@ -14,7 +14,7 @@ use crate::scenario::Target;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// What one of the listed targets could mean just now.
+/// The nodes that one of a fault's targets could select just now.
 struct Candidates {
     candidates: Vec<NodeId>,
     /// How many to pick, or `None` to take them all.
@@ -32,7 +32,8 @@ impl Candidates {
 }
 
 impl FaultScheduler<'_> {
-    /// The target and the peer. The target counts as faulted from here on.
+    /// Picks the nodes of a firing's target and peer, waiting until there are some. The target counts as faulted from
+    /// here on.
     pub(super) fn resolve_targets(&self, index: usize) -> Result<(Vec<NodeId>, Vec<NodeId>)> {
         let fault = &self.scenario.faults[self.firings[index].fault];
         loop {
@@ -108,7 +109,7 @@ impl FaultScheduler<'_> {
         })
     }
 
-    /// `None` if some target has to be waited for.
+    /// Picks the target and the peer from the candidates. `None` if some target has to be waited for.
     fn pick(&self, index: usize, sides: [Vec<Candidates>; 2]) -> Option<(Vec<NodeId>, Vec<NodeId>)> {
         let fault = &self.scenario.faults[self.firings[index].fault];
         let mut rng = RngStream::Targets.rng(self.scenario.seed, index, 0);
@@ -144,7 +145,7 @@ impl FaultScheduler<'_> {
         if let Some(side) =
             [fault.target(), fault.peer()].iter().position(|side| side.contains(&Target::Rest))
         {
-            // Stand-ins can be cut off, but have nothing else to break.
+            // Fake chunkservers can be cut off, but have nothing else to break.
             let reach = if fault.kind.is_on_network() { faulted.len() } else { self.rig.fake_servers.start };
             let rest: Vec<_> =
                 (0..reach).filter(|node| !picked.iter().any(|side| side.contains(node))).collect();

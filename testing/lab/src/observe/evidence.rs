@@ -29,7 +29,7 @@ const READ_BACK_TASKS: usize = 16;
 
 pub type Replicas = BTreeMap<(FileId, ChunkIndex), Vec<Replica>>;
 
-/// Reads every file back. What can't be read is simply missing from the history files, and the checker says so.
+/// Reads every file back. What can't be read is simply missing from the history, and the checker says so.
 pub async fn read_back(
     inspector: &Inspector,
     sets: &[FileNames],
@@ -46,7 +46,7 @@ pub async fn read_back(
         tasks.spawn(async move {
             while let Some((file, _)) = { files.lock().next() } {
                 if let Err(error) = clients::read_back(&client, &file, &recorder, &payloads).await {
-                    // Each failure takes a reader's whole patience, so a lane stops at its first.
+                    // Each failure takes a reader's whole timeout, so a task stops at its first.
                     recorder.record_failure(format_args!("reading {file} back: {error}"));
                     break;
                 }

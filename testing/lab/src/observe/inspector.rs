@@ -1,4 +1,4 @@
-//! Asking the coordinators where things are, for aiming faults and for finding replicas.
+//! Asks the coordinators where things are, to resolve faults' targets and to find replicas.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,10 +16,10 @@ use protocol::{Addr, Chunk, ChunkIndex, FileId, FilePath, Handle, Lease, Request
 use crate::clients::FileNames;
 use crate::metrics::LeaseEnds;
 
-/// A leader that takes longer than this is no use for aiming.
+/// The timeout of a look-up for a fault's target. A later answer would make the fault late.
 const TARGETING_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// It asks every member at once, so that it never waits on one that a fault has stopped.
+/// A client that asks every coordinator at once, so that it never waits on one that a fault has stopped.
 pub struct Inspector {
     pub client: Client,
     members: Vec<Addr>,

@@ -1,4 +1,4 @@
-//! Counts what repair copies, by seeing each draft take its real name on a disk.
+//! Counts what repair copies, by seeing each temporary file take its real name on a disk.
 
 use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
@@ -13,7 +13,7 @@ use crate::rig::Rig;
 pub struct RepairTraffic {
     events: OwnedFd,
     dirs: BTreeMap<i32, PathBuf>,
-    /// The renames that began from a draft, and have yet to be seen to end.
+    /// The renames that began from a temporary file, and have yet to be seen to end.
     pending_renames: Vec<u32>,
 }
 

@@ -15,12 +15,12 @@ pub struct ReplicaFile {
     pub path: PathBuf,
 }
 
-/// Everything in place on a disk. One that is being wiped or has lost power has nothing.
+/// The replicas on a disk, apart from those in quarantine. One that is being wiped or has lost power has nothing.
 pub fn list(disk: &Path) -> Vec<ReplicaFile> {
     list_dir(&disk.join(store::CHUNKS))
 }
 
-/// What the server has set aside, which may still show who wrote what.
+/// The replicas that the server has quarantined, which may still show who wrote what.
 pub fn list_quarantined(disk: &Path) -> Vec<ReplicaFile> {
     list_dir(&disk.join(store::QUARANTINE))
 }
@@ -49,7 +49,7 @@ pub fn intact_frames(bytes: &[u8], handle: Handle, payloads: &Payloads) -> Vec<S
 }
 
 impl ReplicaFile {
-    /// No seal has given it a new version, and no pad has finished it.
+    /// Whether the replica is still open: no seal has given it a new version, and no pad has finished it.
     pub fn is_open(&self) -> bool {
         let last_frame = || {
             let (file, mut bytes) = (std::fs::File::open(&self.path).ok()?, [0; HEADER_BYTES]);

@@ -1,4 +1,4 @@
-//! Which chunks lack a replica, going by the files that are really on the disks.
+//! Finds the under-replicated chunks, going by the files that are really on the disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::clients::FileNames;
 use crate::faults::FaultInjector;
 use crate::rig::{NodeId, Rig};
 
-/// Long enough for an election.
+/// How long to wait for the table, which is long enough for an election.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct ReplicationCheck<'a> {
@@ -23,14 +23,14 @@ pub struct ReplicationCheck<'a> {
 }
 
 impl ReplicationCheck<'_> {
-    /// A replica counts if the table lists it, its server is within reach, and its file has the chunk's version,
-    /// the chunk's length and no damage that the lab did.
+    /// The chunks with fewer than three replicas. A replica counts if the table lists it, its server is within reach,
+    /// and its file has the chunk's version, the chunk's length and no damage that the lab did.
     pub async fn lacking(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
         self.count(|server| if self.injector.is_away(server) { ServerState::Gone } else { ServerState::Here })
             .await
     }
 
-    /// The same once the time to settle is up, when a server that is rightly still being waited for counts too.
+    /// The same at the end of `settle_s`, when a server that is rightly still being waited for counts too.
     pub async fn lacking_at_end(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
         self.count(|server| self.injector.final_state(server)).await
     }

@@ -10,14 +10,14 @@ use anyhow::{Result, ensure};
 use crate::rig::workspace::free_bytes;
 use crate::rig::{NodeId, Rig};
 
-/// A second or two of writing flat out.
+/// The free space at which a run stops: a second or two of writing flat out.
 const RESERVE_BYTES: u64 = 3 << 30;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
-    /// Of all the processes together, since the first sample.
+    /// The CPU time of all the processes together, since the first sample.
     pub cpu: Duration,
-    /// The most that any one of them held.
+    /// The most memory that any one of them held.
     pub peak_bytes: u64,
 }
 

@@ -1,4 +1,4 @@
-//! What a run came to: for a person, and as one line of JSON.
+//! A run's report: as Markdown for a person, and as one line of JSON.
 
 mod plot;
 
@@ -28,7 +28,7 @@ pub struct RunContext {
     pub samples: Samples,
     /// What the faults were seen to do, a sentence each.
     pub effects: Vec<String>,
-    /// Of the servers, and of the coordinators.
+    /// The CPU and memory used by the servers, and by the coordinators.
     pub usage: Option<[Usage; 2]>,
     pub replicas: usize,
     pub checked_in: Duration,
@@ -47,7 +47,7 @@ pub struct Report {
     plot: String,
 }
 
-/// JSON has no infinity, so that is `null`, as is a figure with nothing to measure.
+/// One expectation's result. JSON has no infinity, so an infinite value is `null`, as is one with nothing to measure.
 #[derive(Serialize)]
 pub struct Verdict {
     pub metric: Metric,
@@ -250,7 +250,7 @@ fn notes(history_files: &[HistoryFile], findings: &Findings, context: &RunContex
     text
 }
 
-/// Whether the figures are the product's, or the load generator's own.
+/// A sentence on whether the load generator kept up, since otherwise the figures measure it and not the cluster.
 fn load_generator_note(history_files: &[HistoryFile]) -> String {
     let samples = |history_file: &HistoryFile| {
         let sample = |(_, event)| match event {

@@ -1,4 +1,4 @@
-//! The machine's side of a run: every process, with its address, its disk and its shim.
+//! The processes of a run on one machine, each with its address, its disk and its shim.
 
 pub mod network;
 pub mod shim;
@@ -71,7 +71,7 @@ pub enum SkippedSyncs {
     OfDirectory(PathBuf),
 }
 
-/// A scenario gets only the machinery that its faults call for, so that the rest costs it nothing.
+/// The machinery that a scenario's faults call for. It gets no more, so that the rest costs it nothing.
 #[derive(Clone)]
 pub struct Requirements {
     pub namespaces: bool,
@@ -114,7 +114,8 @@ impl Requirements {
 }
 
 pub struct Rig {
-    /// The coordinators, then the chunkservers, then the processes that hold clients, and stand-ins.
+    /// The coordinators, then the chunkservers, then the processes that run clients, and those that run fake
+    /// chunkservers.
     pub nodes: Vec<Node>,
     pub coordinators: Range<NodeId>,
     pub servers: Range<NodeId>,
@@ -127,7 +128,7 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// Starts the cluster. The crew waits to be started.
+    /// Starts the cluster. The workers are started later.
     pub fn start(
         scenario: &Scenario,
         requirements: Requirements,
@@ -198,7 +199,7 @@ impl Rig {
             requirements,
         };
         rig.check_shim()?;
-        // Only now, so that what is at stake is records, and not the formatting of the disks.
+        // Syncs are skipped only from now on, so that a power cut loses records, and not the formatting of the disks.
         for server in rig.nodes[rig.servers.clone()].iter().filter(|_| rig.requirements.skip_syncs.is_some())
         {
             server.knobs().set(Knob::SkipSyncs, 1);
@@ -206,7 +207,8 @@ impl Rig {
         Ok(rig)
     }
 
-    /// A fault that silently did nothing would make a run look better than it was.
+    /// Checks that the shim sees the nodes' calls. A fault that silently did nothing would make a run look better than
+    /// it was.
     fn check_shim(&self) -> Result<()> {
         for node in self.nodes[..self.servers.end].iter().filter(|_| self.requirements.shim) {
             ensure!(
@@ -240,7 +242,7 @@ impl Rig {
         self.servers.clone().find(|&id| self.nodes[id].addr.as_ref() == Some(addr))
     }
 
-    /// Which of the crew a node is.
+    /// A node's index in the worker pool, if it is a worker.
     pub fn worker(&self, id: NodeId) -> Option<usize> {
         self.workers.contains(&id).then(|| id - self.workers.start)
     }

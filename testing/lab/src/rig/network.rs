@@ -31,7 +31,7 @@ pub struct Impairment {
 type Impairments = BTreeMap<usize, Vec<Impairment>>;
 
 pub struct Network {
-    /// Held while the kernel's rules are being changed to match.
+    /// The impairments of each active fault. The lock is held while the kernel's rules are being changed to match.
     rules: Mutex<Impairments>,
     delays: Arc<Mutex<Vec<Impairment>>>,
 }
@@ -40,7 +40,7 @@ pub fn address_of(node: usize) -> Ipv4Addr {
     Ipv4Addr::new(127, 1, (node / 250) as u8, (node % 250 + 1) as u8)
 }
 
-/// Must be called before any other thread starts.
+/// Moves this process into network and mount namespaces of its own. It must be called before any other thread starts.
 pub fn isolate() -> Result<()> {
     sys::unshare_network_and_mounts()
         .context("this scenario's faults need root, for namespaces of their own")?;
@@ -93,7 +93,8 @@ fn script<'a>(impairments: impl Iterator<Item = &'a Impairment>) -> String {
     script
 }
 
-/// Not every kernel has netem. So packets to be delayed are diverted into a tunnel, held here, and put back.
+/// Starts the threads that delay packets, which are diverted into a tunnel, held here, and put back. Not every kernel
+/// has netem.
 fn start_delay_line(delays: Arc<Mutex<Vec<Impairment>>>) -> Result<()> {
     let tunnel = Arc::new(sys::open_tunnel(TUNNEL).context("can't make the tunnel that `delay_ms` needs")?);
     tool::run("ip", &[&"link", &"set", &TUNNEL, &"up", &"mtu", &"65535", &"txqueuelen", &"20000"])?;

@@ -1,4 +1,5 @@
-//! The lab's side of `shim.c`.
+//! The lab's side of `shim.c`: the settings and counters that it shares with the library that is preloaded into each
+//! node.
 
 use std::fs::Metadata;
 use std::ops::Range;
@@ -13,7 +14,7 @@ use super::sys::SharedWords;
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 pub const SECTOR_BYTES: u64 = 512;
 const MAX_BAD_SECTORS: usize = 65536;
-/// The table of bad sectors follows the knobs. Each slot has an inode, or 0 once it is mended, and a position.
+/// The table of bad sectors follows the knobs. Each slot has an inode, or 0 once it is cleared, and a position.
 const KNOB_COUNT: usize = Knob::DirectoryChanges as usize + 1;
 
 #[derive(Clone, Copy)]
@@ -54,7 +55,7 @@ impl Knobs {
         Ok(knobs)
     }
 
-    /// Faults of the disk are for the files under `dir`.
+    /// Makes disk faults apply to the files under `dir`.
     pub fn set_disk(&mut self, dir: &Path) {
         self.export("TALLYFS_LAB_DISK", dir);
     }

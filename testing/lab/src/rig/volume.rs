@@ -31,12 +31,12 @@ impl Volume {
         Ok(volume)
     }
 
-    /// The loop device frees itself when the mount goes.
+    /// Mounts the image. Its loop device is freed when it is unmounted.
     fn mount(&self) -> Result<()> {
         tool::run("mount", &[&"-t", &"ext4", &"-o", &"loop,noinit_itable", &self.image, &self.root])
     }
 
-    /// From this moment nothing more reaches the image.
+    /// Shuts the file system down without a flush, so that nothing more reaches the image.
     pub fn cut_power(&self) -> Result<()> {
         let dir = File::open(&self.root)?;
         // The call would stop any file system at all, the machine's own included.
@@ -73,7 +73,7 @@ impl Volume {
         Ok(())
     }
 
-    /// A power cut may already have taken the filler.
+    /// Undoes [`fill`](Self::fill). A power cut may already have lost the filler file.
     pub fn make_room(&self) {
         _ = fs::remove_file(self.filler());
     }

@@ -1,7 +1,7 @@
 //! The run's directories, which go away however the lab ends.
 //!
 //! The kernel clears up the rest: nodes die with their launcher, and mounts, loop devices and packet rules with
-//! the lab's namespaces. Files need a janitor: a process that waits for the lab's end of a pipe to close.
+//! the lab's namespaces. Files need a cleaner: a process that waits for the lab's end of a pipe to close.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -19,7 +19,8 @@ const MEMORY_NEEDED_BYTES: u64 = 8 << 30;
 pub struct Dirs {
     /// The nodes' disks and logs.
     pub data: PathBuf,
-    /// History files and knobs. In memory if there is room, so that recording never waits for the disk under test.
+    /// History files and the shim's settings. In memory if there is room, so that recording never waits for the disk
+    /// under test.
     pub scratch: PathBuf,
 }
 
@@ -59,7 +60,7 @@ fn claim(dir: &Path) -> Result<File> {
     Ok(lock)
 }
 
-/// Clears up after runs whose janitor was killed too.
+/// Clears up after runs whose cleaner was killed too.
 fn remove_abandoned(under: &Path) {
     let is_ours = |name: &str| {
         let id = name.strip_prefix(PREFIX).map(|rest| rest.trim_end_matches("-histories"));
@@ -76,7 +77,7 @@ fn remove_abandoned(under: &Path) {
     }
 }
 
-/// The janitor. Dying nodes may still be making files, so it tries for a while.
+/// The cleaner process. Dying nodes may still be making files, so it tries for a while.
 pub fn sweep(dirs: &[PathBuf]) {
     _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
     // Freeing a thousand disks' blocks one file at a time takes most of a minute.

@@ -19,7 +19,7 @@ use crate::synthetic::{self, Manifest};
 
 const CHUNKS_PER_LOOK_UP: u32 = 16;
 
-/// Workers that each take a turn on a schedule, and catch up if they fall behind.
+/// Tasks that each repeat an operation on a schedule, and catch up if they fall behind.
 #[derive(Default)]
 pub struct BackgroundLoad {
     workers: Vec<JoinHandle<Result<()>>>,
@@ -43,13 +43,13 @@ impl BackgroundLoad {
         }));
     }
 
-    /// Waits for the turns that are under way, so that the slowest are counted too.
+    /// Stops the tasks, and waits for the operations that are under way, so that the slowest are counted too.
     pub async fn stop(self) -> Result<()> {
         self.over.store(true, Ordering::Relaxed);
         try_join_all(self.workers).await?.into_iter().collect()
     }
 
-    /// Small records to real servers, 50 a second to each file.
+    /// Appends small records to real servers, 50 a second to each file.
     pub async fn append(&mut self, client: &Client, paths: &[String]) -> Result<LatencyRecorder> {
         let recorder = LatencyRecorder::default();
         for path in paths {
@@ -65,8 +65,8 @@ impl BackgroundLoad {
         Ok(recorder)
     }
 
-    /// Has a new file given a lease on stand-ins, and then has it failed over, 100 times a second.
-    /// Unlike an accusation, that benches nobody.
+    /// Has a new file given a lease on fake chunkservers, and then has it failed over, 100 times a second.
+    /// Unlike a failure report, that gets no server excluded.
     ///
     /// Gives how long a client waits for the first lease, and for the one that follows the fence and the seal.
     pub fn lease_and_seal(&mut self, client: &Client, manifest: &Arc<Manifest>) -> [LatencyRecorder; 2] {

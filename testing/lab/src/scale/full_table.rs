@@ -49,7 +49,7 @@ enum Trial {
     Load,
     /// So many finished chunks that snapshots are taken
     Snapshot,
-    /// A rack of stand-ins falls silent, and its replicas are copied
+    /// A rack of fake chunkservers falls silent, and its replicas are copied
     Rack,
     /// One directory gets very many files, and is listed
     Namespace,
@@ -109,7 +109,8 @@ impl Options {
 }
 
 impl FullTable<'_> {
-    /// A lease can't mix the two kinds, since stand-ins take no appends and real servers hold no ballast.
+    /// Has new leases go only to real servers, or only to fake ones. A lease can't mix the two, since fake chunkservers
+    /// take no appends and real ones hold no synthetic chunks.
     async fn send_leases_to_real_servers(&self, to_real: bool) -> Result<()> {
         let Bench { rig, client, .. } = self.bench;
         let (real, fake_servers) = (&rig.addrs(rig.servers.clone()), &self.synthetic.addrs);

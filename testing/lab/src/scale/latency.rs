@@ -1,4 +1,4 @@
-//! Timing things that are done over and over, and summing up any span of time afterwards.
+//! Records the latency of repeated operations, and gives percentiles for any span of time afterwards.
 
 use std::fmt;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use runtime::Instant;
 
-/// When each began, and how long it took.
+/// When each operation began, and how long it took.
 #[derive(Clone, Default)]
 pub struct LatencyRecorder(Arc<Mutex<Vec<(Instant, Duration)>>>);
 
@@ -25,7 +25,7 @@ impl LatencyRecorder {
         self.those(|_| true)
     }
 
-    /// Those that were under way at some moment of one of the spans.
+    /// The latencies of the operations that were under way at some moment of one of the spans.
     pub fn during(&self, spans: &[Range<Instant>]) -> Latencies {
         self.those(|&(began, took)| spans.iter().any(|span| began < span.end && span.start <= began + took))
     }

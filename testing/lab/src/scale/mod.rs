@@ -97,13 +97,13 @@ impl Bench {
     }
 }
 
-/// One with nothing cached, that outwaits any outage.
+/// A client with nothing cached, and a timeout longer than any outage.
 fn new_client(rig: &Rig) -> Client {
     let config = client::Config { timeout: TIMEOUT, ..Default::default() };
     Client::new(rig.addrs(rig.coordinators.clone()), config)
 }
 
-/// A figure means little without knowing what else the machine was doing.
+/// Prints a figure with the load average, since it means little without knowing what else the machine was doing.
 fn show(what: &str, figure: impl Display) {
     let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
     println!("{what:<24} {figure}  [load {}]", load.split(' ').next().unwrap_or_default());
@@ -118,7 +118,7 @@ async fn until(since: Instant, what: &str, holds: impl AsyncFn() -> Result<bool>
     Ok(since.elapsed())
 }
 
-/// Returns once it is acknowledged.
+/// Appends one record, and returns once it is acknowledged.
 async fn append_one(client: &Client, path: &str, bytes: usize) -> Result<protocol::Offset> {
     Ok(client.appender(path).await?.append(vec![7; bytes]).await?.await?)
 }

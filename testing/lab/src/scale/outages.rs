@@ -15,7 +15,7 @@ use super::latency::LatencyRecorder;
 use super::{Bench, append_one, new_client, show, until};
 use crate::faults::disks;
 
-/// Longer than the roll call and the repair delay, so that needless repair would have begun.
+/// Longer than a new leader's wait for servers plus the repair delay, so that needless repair would have begun.
 const REPAIR_WATCH_DURATION: Duration = Duration::from_secs(20);
 
 fn new_path() -> String {

@@ -71,7 +71,7 @@ impl Restart {
         })
     }
 
-    /// Every server gets a replica of every chunk. A chunk is one record, cut short by a server that stops.
+    /// Makes the chunks, with a replica of each on every server. A chunk is one record, cut short by a server that stops.
     async fn fill(&self, bench: &Bench) -> Result<()> {
         let (client, first) = (&bench.client, bench.rig.servers.start);
         while let left @ 1.. = self.replicas.saturating_sub(client.call(&Status).await?.chunks) {

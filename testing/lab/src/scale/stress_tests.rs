@@ -1,4 +1,4 @@
-//! How long leases and seals take while a leader with a full table is busy with something else.
+//! Stress tests: how long leases and seals take while a leader with a full table is busy with something else.
 
 use std::ops::Range;
 use std::path::Path;

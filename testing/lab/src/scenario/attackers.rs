@@ -1,4 +1,4 @@
-//! Hostile clients, as a file describes them.
+//! Hostile clients, as a scenario file describes them.
 
 use std::fmt;
 use std::ops::Range;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ReaderKind, Scenario, one_or_many, only_with};
 
-/// Connections and leases are still being made before this.
+/// Where a window starts by default. Connections and leases are still being made before this.
 const WARM_UP_S: f64 = 3.0;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -49,7 +49,7 @@ impl Metric {
         matches!(self, Self::Failovers | Self::LeaseMoves)
     }
 
-    /// It comes from watching the nodes during a run, and not from the clients' history.
+    /// Whether the metric comes from watching the nodes during a run, and not from the clients' history.
     pub fn is_of_cluster(self) -> bool {
         self.counts_lease_ends() || matches!(self, Self::RepairMb | Self::RepairS | Self::PeakMemoryMib)
     }
@@ -77,7 +77,7 @@ impl Expect {
         self.of.is_empty() || self.of.iter().any(|name| name == group)
     }
 
-    /// A metric with nothing to measure is not a number, and meets no bound.
+    /// Whether `value` is within the bounds. A metric with nothing to measure is not a number, and meets no bound.
     pub fn is_met_by(&self, value: f64) -> bool {
         self.min.is_none_or(|min| value >= min) && self.max.is_none_or(|max| value <= max)
     }

@@ -1,4 +1,4 @@
-//! Faults, as a file describes them.
+//! Faults, as a scenario file describes them.
 
 use std::fmt;
 
@@ -62,17 +62,17 @@ impl FaultKind {
         matches!(self, Self::Partition | Self::Lossy)
     }
 
-    /// It is over as soon as it is done, unless `for_s` holds it.
+    /// Whether the fault is over as soon as it is injected, unless `for_s` holds it.
     pub fn is_instant(self) -> bool {
         matches!(self, Self::Snapshot | Self::Corrupt | Self::DropCache)
     }
 
-    /// The shim makes it, so it bites only if the shim sees the node's calls to its disk.
+    /// Whether the shim makes the fault, which then works only if the shim sees the node's calls to its disk.
     pub fn is_in_disk_calls(self) -> bool {
         matches!(self, Self::SlowDisk | Self::HangDisk | Self::BadSector)
     }
 
-    /// The node goes on serving, if badly.
+    /// Whether the node goes on serving under the fault, if badly.
     pub fn is_mild(self) -> bool {
         use FaultKind::{BadSector, ClockStep, Corrupt, DropCache, Lossy, SlowDisk, Starve};
         matches!(self, Lossy | SlowDisk | ClockStep | BadSector | Starve | Corrupt | DropCache)
@@ -118,7 +118,7 @@ pub enum Direction {
     In,
 }
 
-/// One of the `times` at which a fault strikes.
+/// One of the `times` at which a fault fires.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Firing {
     pub fault: usize,
@@ -225,7 +225,7 @@ impl Fault {
 }
 
 impl Scenario {
-    /// Every strike of every fault, in order of time, and then of the file.
+    /// Every firing of every fault, in order of time, and then of the file.
     pub fn firings(&self) -> Vec<Firing> {
         let of_fault = |(fault, given): (usize, &Fault)| {
             given.times_s().map(|at_s| Firing { fault, at_s }).collect::<Vec<_>>()

@@ -94,7 +94,7 @@ impl ProducerGroup {
         self.clients.unwrap_or(self.count).min(self.count)
     }
 
-    /// An open loop that names no cap gets one that it won't notice.
+    /// The most unanswered records for each producer. An open loop's default is too high to hold it back.
     pub fn in_flight(&self) -> usize {
         self.in_flight.unwrap_or(if self.mode == Mode::Open { 4096 } else { 1 })
     }

@@ -1,4 +1,4 @@
-//! Whom a fault is aimed at.
+//! A fault's targets, as a scenario file names them.
 
 use std::str::FromStr;
 
@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::Scenario;
 
-/// Ranks count from 0 here, and from 1 in a file.
+/// The nodes that a fault selects. Ranks count from 0 here, and from 1 in a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Target {
     Primary { set: String, rank: usize },

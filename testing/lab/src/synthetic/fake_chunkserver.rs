@@ -1,4 +1,5 @@
-//! A chunkserver as the coordinator sees one, with its own address and connections, but no bytes.
+//! A fake chunkserver. It has its own address and connections, and answers the coordinator as a real one does, but
+//! stores no bytes.
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
@@ -39,7 +40,7 @@ pub(super) fn number_of(disk: DiskId) -> u64 {
     disk.0.wrapping_sub(FIRST_DISK)
 }
 
-/// Prints each stand-in's address, and runs until killed.
+/// Starts the fake chunkservers that `options` describes in JSON, prints each one's address, and runs until killed.
 pub fn serve(options: &str) -> Result<()> {
     local::process::die_with_launcher();
     let options: FakeOptions = serde_json::from_str(options)?;
@@ -81,7 +82,7 @@ struct FakeChunkserver {
     manifest: Arc<Manifest>,
     chunk_size: OnceLock<ChunkSize>,
     log_position: Mutex<Option<LogPosition>>,
-    /// What it has copied or discarded, which overrides the manifest.
+    /// The replicas that it has copied or discarded, which override the manifest.
     changes: Mutex<BTreeMap<Handle, Option<Item>>>,
 }
 

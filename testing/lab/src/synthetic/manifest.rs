@@ -1,4 +1,4 @@
-//! What the stand-ins have in place of disks: one shared list of the leases that they were given.
+//! The list of synthetic chunks, in a file that all the fake chunkservers share. It is what they have in place of disks.
 
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
@@ -10,12 +10,12 @@ use protocol::{ChunkIndex, FileId, LeaseId, Version};
 use crate::rig::sys::SharedWords;
 
 const COUNT: usize = 0;
-/// One more than the number of the rack that plays dead, or 0.
+/// The index of the word that says which rack is down: one more than the rack's number, or 0 for none.
 const DEAD_RACK: usize = 1;
 const FIRST_RANGE: usize = 2;
 const WORDS_PER_RANGE: usize = 7;
 
-/// Consecutive chunks of one lease, and the numbers of the stand-ins that hold them.
+/// Consecutive chunks of one lease, and the numbers of the fake chunkservers that hold them.
 #[derive(Clone, Copy)]
 pub struct ChunkRange {
     pub lease: LeaseId,
@@ -24,14 +24,14 @@ pub struct ChunkRange {
     pub holders: [u64; 3],
 }
 
-/// One process writes it.
+/// The mapped file. Only one process writes it.
 pub struct Manifest {
     words: SharedWords,
     adding: Mutex<()>,
 }
 
 impl Manifest {
-    /// The file is sparse, so room to spare costs nothing.
+    /// Creates the file with ample spare room, which costs nothing because the file is sparse.
     pub fn create(path: &Path, chunks: u64) -> Result<Self> {
         Self::of(path, FIRST_RANGE + WORDS_PER_RANGE * (chunks as usize / 8 + 1_000_000))
     }
@@ -56,7 +56,7 @@ impl Manifest {
         let _adding = self.adding.lock();
         let from = FIRST_RANGE + WORDS_PER_RANGE * self.words[COUNT].load(SeqCst) as usize;
         let words =
-            self.words.get(from..from + WORDS_PER_RANGE).context("the ballast took too many leases")?;
+            self.words.get(from..from + WORDS_PER_RANGE).context("the synthetic chunks took too many leases")?;
         let values = [lease.file.0, lease.version.0.into(), first.0.into(), count.into(), a, b, c];
         words.iter().zip(values).for_each(|(word, value)| word.store(value, SeqCst));
         self.words[COUNT].fetch_add(1, SeqCst);

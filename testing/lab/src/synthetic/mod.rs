@@ -1,8 +1,9 @@
-//! `ballast_chunks`: fills the coordinators' table with chunks that exist only there.
+//! Synthetic chunks (`ballast_chunks` in a scenario): chunks that exist only in the coordinators' table, to give it the
+//! size that a large cluster's has.
 //!
-//! They get there as any chunk does. While the real servers are down, stand-ins take the leases of some files, and
-//! each lease is released with as many finished chunks as it covers. Then the stand-ins are put in maintenance, so
-//! that they get nothing new, and go on answering for what they hold.
+//! They enter the table as any chunk does. While the real servers are down, fake chunkservers take the leases of some
+//! files, and each lease is released with as many finished chunks as it covers. Then the fake chunkservers are put in
+//! maintenance, so that they get nothing new, and go on answering for what they hold.
 
 pub mod fake_chunkserver;
 mod manifest;
@@ -29,16 +30,16 @@ use fake_chunkserver::FakeOptions;
 use manifest::ChunkRange;
 pub use manifest::Manifest;
 
-/// Its name in the scratch directory.
+/// The manifest's file name, in the scratch directory.
 pub const MANIFEST: &str = "ballast";
-/// Each takes a few file descriptors.
+/// Bounded because each fake chunkserver takes a few file descriptors.
 const FAKE_SERVERS_PER_PROCESS: usize = 500;
-/// What a server holds when 4,000 share 47 million chunks.
+/// The replicas that one server holds when 4,000 share 47 million chunks.
 const REPLICAS_PER_FAKE_SERVER: u64 = 35_000;
 const FILES_AT_ONCE: usize = 256;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// The processes that run the stand-ins. They die with this.
+/// The processes that run the fake chunkservers. They are killed when this is dropped.
 #[derive(Default)]
 pub struct SyntheticChunks {
     processes: Vec<Child>,
@@ -88,8 +89,8 @@ impl SyntheticChunks {
         tokio.block_on(until_up(client, count + cluster.servers))?;
         tokio.block_on(put_in_maintenance(client, &ballast.addrs))?;
         let chunks = tokio.block_on(client.call(&Status))?.chunks;
-        ensure!(chunks == cluster.ballast_chunks, "the table has {chunks} chunks of ballast");
-        eprintln!("{chunks} chunks of ballast on {count} stand-ins in {:.1?}", began.elapsed());
+        ensure!(chunks == cluster.ballast_chunks, "the table has {chunks} synthetic chunks");
+        eprintln!("{chunks} synthetic chunks on {count} fake chunkservers in {:.1?}", began.elapsed());
         Ok(ballast)
     }
 
@@ -103,7 +104,7 @@ impl SyntheticChunks {
             lines.take(options.numbers.len()).map_while(Result::ok).map(Addr::from).collect();
         ensure!(
             addrs.len() == options.numbers.len(),
-            "stand-ins didn't start: {}",
+            "the fake chunkservers didn't start: {}",
             crate::rig::exit_reason(log)
         );
         Ok(addrs)
@@ -111,7 +112,7 @@ impl SyntheticChunks {
 
     pub fn exits(&mut self) -> Vec<String> {
         let ended = self.processes.iter_mut().filter_map(|process| process.try_wait().ok()?);
-        ended.map(|status| format!("a process of stand-ins ended ({status})")).collect()
+        ended.map(|status| format!("a process of fake chunkservers ended ({status})")).collect()
     }
 }
 
@@ -128,12 +129,13 @@ pub async fn until_up(client: &Client, servers: usize) -> Result<()> {
         if up == servers {
             return Ok(());
         }
-        ensure!(runtime::now() < deadline, "{up} servers are up, and the ballast needs {servers}");
+        ensure!(runtime::now() < deadline, "{up} servers are up, and loading the synthetic chunks needs {servers}");
         runtime::sleep(Duration::from_millis(100)).await;
     }
 }
 
-/// There is a file for each stand-in, so that even a little ballast is spread over them.
+/// Adds the chunks to the table. There is a file for each fake chunkserver, so that even a few chunks are spread over
+/// them.
 async fn fill(client: &Client, manifest: &Manifest, chunks: u64, files: usize) -> Result<()> {
     let files = files as u64;
     let fill = |file| fill_file(client, manifest, file, chunks / files + u64::from(file < chunks % files));
@@ -154,7 +156,7 @@ async fn fill_file(client: &Client, manifest: &Manifest, number: u64, chunks: u6
     Ok(())
 }
 
-/// Has a lease's stand-ins hold `count` full chunks of it, and gives what its primary would then report.
+/// Has a lease's fake chunkservers hold `count` full chunks of it, and gives what its primary would then report.
 pub fn fake_progress(manifest: &Manifest, lease: &Lease, count: u32, size: ChunkSize) -> Result<Progress> {
     let holders = lease.replicas.each_ref().map(|replica| fake_chunkserver::number_of(replica.disk));
     if count > 0 {
@@ -165,7 +167,7 @@ pub fn fake_progress(manifest: &Manifest, lease: &Lease, count: u32, size: Chunk
     Ok(Progress { lease: lease.id, commit, first: lease.first, chunks })
 }
 
-/// Every chunk is nearly full of 64 KiB records.
+/// The digest of every synthetic chunk, which is nearly full of 64 KiB records.
 fn digest(size: ChunkSize) -> ChunkDigest {
     let frame_bytes = (64 << 10) + HEADER_BYTES as u32;
     let records = size.bytes() / frame_bytes;

@@ -10,7 +10,7 @@ files = [{ name = "q", preload_mb = 8 }]
 producers = [{ name = "p", count = 10, files = "q", mode = "open", mb_s = 0.4, sizes = [{ w = 1, dist = "fixed", kib = 4 }] }]
 "#;
 
-/// The verdict, and the report.
+/// Runs a scenario under `LOAD`, and gives the verdict and the report.
 fn run(scenario: &str) -> (Value, String) {
     let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
     std::fs::write(dir.path().join("bite.toml"), format!("{LOAD}{scenario}")).unwrap();

@@ -43,7 +43,8 @@ impl DiskAccess {
         Box::pin(self.clone().perform(Call::Other, effect))
     }
 
-    /// Like a real call on its thread, this goes on once begun, even if its future is dropped.
+    /// Runs a call after its latency. Like a real call on its thread, this goes on once begun, even if its future is
+    /// dropped.
     async fn perform<T: Send + 'static>(
         self,
         call: Call,
@@ -173,7 +174,7 @@ struct OpenFile {
     access: DiskAccess,
     inode: Inode,
     mode: Mode,
-    /// What a lock points to, so that it ends with this handle.
+    /// What the file's lock refers to weakly, so that the lock is released when this handle is dropped.
     handle: Arc<LivenessFlag>,
 }
 

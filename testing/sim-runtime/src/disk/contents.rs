@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::Random;
 use crate::process::LivenessFlag;
 
-/// The most that a disk writes all or nothing.
+/// The most that a disk writes atomically.
 pub(super) const SECTOR_BYTES: usize = 512;
 
 pub(super) type Inode = Arc<Mutex<Contents>>;
@@ -23,7 +23,7 @@ pub(super) struct Contents {
     pub changes: u64,
     /// The numbers of the sectors that can't be read.
     pub bad_sectors: BTreeSet<usize>,
-    /// Held for as long as the process lives and its handle is open.
+    /// The file's lock, which is held for as long as the process lives and its handle is open.
     pub lock: Option<Weak<LivenessFlag>>,
 }
 
@@ -91,7 +91,7 @@ impl Contents {
         self.bad_sectors.range(sectors(range)).next().is_some()
     }
 
-    /// A write to part of a sector has to read the rest of it first.
+    /// Whether a write fails on a bad sector. A write to part of a sector has to read the rest of it first.
     pub fn must_read_bad_sector_to_write(&self, range: Range<usize>) -> bool {
         self.bad_sectors.range(sectors(range.clone())).any(|sector| {
             let held = self.within(sector * SECTOR_BYTES, SECTOR_BYTES);
@@ -116,7 +116,7 @@ impl Contents {
         }
     }
 
-    /// As in Linux, the pages count as clean afterwards: they read back, and no later sync writes them.
+    /// Fails a sync. As in Linux, the pages count as clean afterwards: they read back, and no later sync writes them.
     pub fn fail_sync(&mut self, up_to: u64, random: &Random) {
         while let Some((_, change)) = self.dirty.pop_front_if(|(number, _)| *number <= up_to) {
             if matches!(change, Change::SetLength(_)) {
@@ -134,7 +134,7 @@ impl Contents {
         self.cached.resize(length, 0);
     }
 
-    /// Some unsynced changes arrived whole, in order. After those, none did, or any part of any.
+    /// Loses unsynced changes. The first few may reach the disk whole, and the rest are lost or torn.
     pub fn cut_power(&mut self, random: &Random) {
         let whole = if random.one_in(2) { 0 } else { random.below(self.dirty.len() + 1) };
         let tears = random.one_in(2);

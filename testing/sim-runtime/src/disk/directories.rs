@@ -8,7 +8,7 @@ use std::path::{Component, Path};
 
 use super::contents::Inode;
 
-/// By [`key`]. The root, whose key is empty, is a directory like any other.
+/// Every file and directory, by [`key`]. The root, whose key is empty, is a directory like any other.
 pub(super) type Tree = BTreeMap<String, Node>;
 
 #[derive(Clone)]

@@ -101,7 +101,7 @@ impl Volume {
         self.0.lock().latency = latency;
     }
 
-    /// Writes that would take the files past this fail with `StorageFull`. `None` is room without end.
+    /// Writes that would take the files past this fail with `StorageFull`. `None` is no limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
     }

@@ -36,7 +36,7 @@ impl MachineId {
 
 #[derive(Clone, Debug)]
 pub struct Conditions {
-    /// One way.
+    /// The one-way latency.
     pub latency: RangeInclusive<Duration>,
     /// How much can be written to a connection and not yet read.
     pub window_bytes: usize,
@@ -75,7 +75,8 @@ impl Network {
         self.tcp().conditions = conditions;
     }
 
-    /// Everything that is sent from now on. A driver that reads this sees each write before any other task runs.
+    /// Gives a copy of everything that is sent from now on. A driver that reads this sees each write before any other
+    /// task runs.
     pub fn tap(&self) -> mpsc::UnboundedReceiver<TappedBytes> {
         let (tap, tapped) = mpsc::unbounded_channel();
         self.tcp().tap = Some(tap);
@@ -99,7 +100,8 @@ impl Network {
         tcp.retransmit();
     }
 
-    /// Like [`heal_link`](Self::heal_link), for a story that has to know how long the held bytes then take to be sent again.
+    /// Like [`heal_link`](Self::heal_link), for a story that has to know how long the held bytes then take to be sent
+    /// again.
     pub fn heal_link_with_back_off(&self, from: &Machine, to: &Machine, back_off: Duration) {
         let mut tcp = self.tcp();
         remove_one(&mut tcp.cuts, from, to);

@@ -1,4 +1,4 @@
-//! What a process holds of the network.
+//! The streams and listeners that a simulated process holds.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};

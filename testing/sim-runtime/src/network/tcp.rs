@@ -66,9 +66,9 @@ struct End {
     machine: MachineId,
     /// The halves that its process still holds. With none, the kernel answers any data with a reset.
     halves: u8,
-    /// Each packet with its time of arrival. The first is always either scheduled or held.
+    /// The packets in flight, each with its time of arrival. The first is always either scheduled or held.
     outgoing: VecDeque<(Duration, Packet)>,
-    /// Written here, and not yet read at the other end.
+    /// The bytes written here, and not yet read at the other end.
     unread_bytes: usize,
     received: VecDeque<Bytes>,
     sent_finish: bool,

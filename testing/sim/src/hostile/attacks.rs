@@ -25,7 +25,7 @@ pub enum Attack {
     ForgedWriter,
     /// Appends resent records whose look-backs point anywhere.
     PoisonedLookBacks,
-    /// Buries files ever deeper by moving their directory, and has their leases failed over.
+    /// Nests files ever deeper by moving their directory, and has their leases failed over.
     DeepPaths,
     /// Says that a healthy primary is out of reach, and that sound replicas are damaged.
     FalseReports,

@@ -93,7 +93,7 @@ fn mutated<R: Request>(random: &Random, mut request: R) -> R {
     request
 }
 
-/// At or beside the edge of some type of integer.
+/// A number at or beside the edge of some type of integer.
 fn extreme(random: &Random) -> u64 {
     let edge = *random.pick(&[0, 1 << 16, 1 << 31, 1 << 32, 1 << 63, 0u64]);
     edge.wrapping_add_signed(*random.pick(&[-2, -1, -1, 0, 1]))

@@ -29,9 +29,9 @@ struct Attacker {
     cluster: Rc<Cluster>,
     /// An honest file, which is never trimmed or removed.
     victim: QueueFile,
-    /// For the attacker's own directory.
+    /// Its access to its own directory.
     home: Access,
-    /// For the honest files.
+    /// Its access to the honest clients' files.
     queues: Access,
 }
 
@@ -42,8 +42,8 @@ struct Access {
 }
 
 impl Cluster {
-    /// Runs the workload under these attacks, and then the calm. The attacker is frozen for that, and not killed, so
-    /// its connections stay as it left them.
+    /// Runs the workload under these attacks, and then the liveness phase. The attacker is frozen for that, and not
+    /// killed, so its connections stay as it left them.
     pub async fn run_under_attack(self: &Rc<Self>, attacks: Vec<Attack>) {
         tracing::info!("a hostile client begins, with {attacks:?}");
         let cluster = self.clone();

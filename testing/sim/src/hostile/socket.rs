@@ -1,4 +1,4 @@
-//! A connection that keeps none of the manners of the real client's.
+//! A raw connection for the hostile client, which may leave requests unfinished and replies unread.
 
 use bytes::BytesMut;
 use client::Error;
@@ -11,7 +11,7 @@ use tokio::io::AsyncWriteExt;
 use crate::security;
 
 pub(super) struct Socket {
-    /// Until replies are discarded. Nothing reads it.
+    /// The read half, which is held unread until replies are discarded.
     reader: Option<ReadHalf>,
     discarding: Option<Task>,
     writer: WriteHalf,
@@ -20,7 +20,7 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    /// There is a authorization exactly when the cluster is secured.
+    /// Connects and says hello. There is an `authorization` exactly when the cluster is secured.
     pub async fn open(
         addr: &Addr,
         callee: Role,

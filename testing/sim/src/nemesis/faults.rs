@@ -1,4 +1,4 @@
-//! What can befall one node. Each fault lasts for a time, and then undoes what can be undone.
+//! The faults that can be injected into one node. Each lasts for a time, and then undoes what can be undone.
 
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -49,7 +49,7 @@ pub enum Fault {
     BadSectorWhileDown,
     Wipe,
     OldImage,
-    /// Gone for good, until the operator says so in the calm.
+    /// Gone for good, until the operator says so in the liveness phase.
     Destroy,
 }
 
@@ -175,7 +175,7 @@ impl Nemesis {
     async fn firewall(&self, node: &Rc<Node>, time: Duration) {
         let (network, others, inward) =
             (self.cluster.world.network(), self.some_but(node), self.random().one_in(2));
-        tracing::debug!(inward, "walling off {:?}", names(&others));
+        tracing::debug!(inward, "firewalling {:?}", names(&others));
         let pairs = || others.iter().map(|other| if inward { (other, node) } else { (node, other) });
         pairs().for_each(|(caller, callee)| network.raise_firewall(&caller.machine, &callee.machine));
         runtime::sleep(time).await;
@@ -270,7 +270,7 @@ impl Nemesis {
         }
     }
 
-    /// Spoils a sector in each of a few files: replicas, the journal, the identity or a coordinator's. Half the
+    /// Makes a bad sector in each of a few files: replicas, the journal, the identity or a coordinator's. Half the
     /// time they stay so.
     async fn make_bad_sectors(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
         let random = self.random();

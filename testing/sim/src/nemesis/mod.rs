@@ -1,4 +1,5 @@
-//! The storm. Several troublemakers work at once, so their faults overlap.
+//! The nemesis, which injects the faults of the safety phase. Several tasks run fault schedules at once, so faults
+//! overlap.
 //!
 //! Nothing bounds them but [`LossBudget`](crate::loss_budget::LossBudget): every node may be down or cut off together.
 
@@ -24,21 +25,21 @@ use crate::promises::saved_on_three;
 
 struct Nemesis {
     cluster: Rc<Cluster>,
-    /// This run's kinds. With only a few, each gets further than it would among all the others.
+    /// The kinds of fault that this run uses. With only a few, each gets further than it would among all the others.
     faults: Vec<Fault>,
     /// Images of each node's disks, oldest first.
     disk_images: RefCell<BTreeMap<Addr, Vec<Vec<Image>>>>,
     ends: Duration,
 }
 
-/// Returns when every fault has run its course.
+/// Runs the safety phase, and returns when every fault has ended.
 pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
     let random = cluster.random();
     let mut faults = Fault::ALL.to_vec();
     random.shuffle(&mut faults);
     faults.truncate(random.between(2..=faults.len()));
     let nemesis = Nemesis::new(cluster, faults);
-    tracing::info!("the storm begins, with {:?}", nemesis.faults);
+    tracing::info!("the safety phase begins, with {:?}", nemesis.faults);
     cluster.nodes().for_each(|node| nemesis.save_disk_images(node));
     let nemesis_tasks = join_all((0..cluster.settings.nemesis_tasks).map(|_| nemesis.run_schedules()));
     futures::join!(nemesis_tasks, nemesis.save_images_and_check_replicas());
@@ -98,7 +99,7 @@ impl Nemesis {
         *self.random().pick(&self.faults)
     }
 
-    /// From a blink to well past the end of a lease.
+    /// A fault's duration, from a millisecond to well past the end of a lease.
     fn any_duration(&self) -> Duration {
         let lease_duration = self.cluster.settings.cluster.lease_duration;
         let shortest =

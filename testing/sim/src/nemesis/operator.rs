@@ -1,4 +1,4 @@
-//! An operator who carries on with routine work in the middle of the storm.
+//! An operator who carries on with routine work during the safety phase.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,7 +20,8 @@ impl Nemesis {
     }
 }
 
-/// Any of these may fail, or be left in doubt.
+/// Removes or trims a file, rebalances, or takes a server out of service. Any of these may fail, or have an unknown
+/// outcome.
 async fn routine_operation(cluster: Rc<Cluster>, time: Duration) {
     let (client, random, files) = (cluster.client(), cluster.random(), cluster.files());
     // The first file is always left whole.

@@ -1,6 +1,7 @@
-//! Faults that never end. They strike a whole cluster under load, which must then get through the calm around them.
+//! Permanent faults. They are injected into a fully repaired cluster under load, which must then get through the
+//! liveness phase in spite of them.
 //!
-//! They don't overlap the storm, because the design doesn't survive that without an operator: a server that is
+//! They don't overlap the safety phase, because the design doesn't survive that without an operator: a server that is
 //! silent for good blocks the seal of a lease whose other two servers have restarted (S10).
 
 use std::rc::Rc;
@@ -12,7 +13,7 @@ use crate::settings::NEVER;
 use crate::{Cluster, Node, workload};
 
 impl Fault {
-    /// Those that the cluster must get round by itself, on one server and one coordinator at once.
+    /// The faults that the cluster must work around with no operator, on one server and one coordinator at once.
     pub const PERMANENT: [Self; 6] = {
         use Fault::*;
         [Crash, PowerCut, Pause, Isolate, HangDisk, Starve]
@@ -20,7 +21,7 @@ impl Fault {
 }
 
 impl Cluster {
-    /// Runs the workload, starts these faults, and runs the calm with them still standing.
+    /// Runs the workload, starts these faults, and runs the liveness phase with them still active.
     pub async fn run_with_permanent_faults(self: &Rc<Self>, faults: Vec<(Fault, Victim)>) {
         workload::resume(self);
         self.sleep_between_ms(500, 2000).await;
@@ -29,7 +30,7 @@ impl Cluster {
             let Some(node) = self.find(victim) else { return };
             self.sleep_between_ms(1, 500).await;
             nemesis.start_appends().await;
-            runtime::cover("a fault stands through the calm");
+            runtime::cover("a permanent fault is injected");
             self.permanent_faults.borrow_mut().push((fault, node.clone()));
             nemesis.inject(fault, &node, NEVER).await;
         };
@@ -47,7 +48,7 @@ impl Cluster {
         .await;
     }
 
-    /// `None` for a server, if the others would be too few to hold three replicas.
+    /// Picks the node for `victim`. `None` for a server, if the others would be too few to hold three replicas.
     fn find(&self, victim: Victim) -> Option<Rc<Node>> {
         let destroyed = &self.loss_budget.borrow().destroyed;
         let mut nodes = match (victim, self.lease(self.files()[0].id)) {
@@ -64,7 +65,7 @@ impl Cluster {
         nodes.get(self.random().below(nodes.len())).cloned()
     }
 
-    /// Whether a standing fault keeps this disk from holding a replica that counts.
+    /// Whether a permanent fault keeps this disk from holding a replica that counts.
     pub(crate) fn is_out_for_good(&self, node: &Node, disk: &sim_runtime::Volume) -> bool {
         self.permanent_faults.borrow().iter().filter(|(_, victim)| victim.addr == node.addr).any(
             |(fault, _)| match fault {
@@ -75,7 +76,7 @@ impl Cluster {
     }
 }
 
-/// Whom a standing fault strikes. A primary or a secondary is one of the first file's.
+/// The node that a permanent fault is for. A primary or a secondary is one of the first file's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Victim {
     Leader,

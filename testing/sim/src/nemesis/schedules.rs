@@ -1,4 +1,5 @@
-//! Whom to strike, and when. Chance alone would seldom line up the faults that a safety rule is there for.
+//! Fault schedules: which nodes fail, and when. Chance alone would seldom line up the faults that a safety rule is
+//! there for.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use super::Nemesis;
 use super::faults::Fault;
 use crate::node::Node;
 
-/// The requests whose answer is a moment to strike at.
+/// The requests whose replies can trigger a fault.
 const TRIGGERS: [u16; 12] = [
     Append::METHOD,
     Replicate::METHOD,
@@ -30,7 +31,7 @@ const TRIGGERS: [u16; 12] = [
     Discard::METHOD,
 ];
 
-/// The ways for a replica to be a poor witness (S10).
+/// The faults that leave a replica's answer to a fence missing or incomplete (S10).
 const FORGETTING_FAULTS: [Fault; 10] = {
     use Fault::*;
     [Crash, PowerCut, Pause, Isolate, HangDisk, RotWhileDown, BadSectorWhileDown, Wipe, OldImage, OldImage]
@@ -39,7 +40,7 @@ const FORGETTING_FAULTS: [Fault; 10] = {
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Nemesis {
-    /// A primary, a secondary, the leader or anyone, at any await.
+    /// Fails a primary, a secondary, the leader or any other node, at any await.
     pub(super) async fn fail_any_node(&self) {
         let (random, anyone) = (self.random(), self.all_but(self.cluster.leader()));
         let victim = match (self.any_replicas(), random.below(3)) {
@@ -52,7 +53,7 @@ impl Nemesis {
         self.inject(self.any_fault(), &victim, self.any_duration()).await;
     }
 
-    /// One end of an exchange, just as the answer leaves.
+    /// Fails the caller or the callee of a request, just as the reply is sent.
     pub(super) async fn fail_node_at_reply(&self) {
         let trigger = self.cluster.next_exchange(*self.random().pick(&TRIGGERS));
         let Ok(exchange) = runtime::timeout(TRIGGER_TIMEOUT, trigger).await else { return };
@@ -78,7 +79,7 @@ impl Nemesis {
         }
     }
 
-    /// A node that has just taken a rare branch.
+    /// Fails a node that has just taken a rare branch.
     pub(super) async fn fail_node_at_coverage_mark(&self) {
         let rare = async {
             loop {
@@ -114,7 +115,7 @@ impl Nemesis {
         join_all(victims.iter().map(|victim| self.inject(fault, victim, self.any_duration()))).await;
     }
 
-    /// Each replica of a busy lease meets a fate of its own, and the failover that follows is struck at too.
+    /// Each replica of a busy lease gets a fault of its own, and the failover that follows is interrupted too.
     pub(super) async fn fail_replicas_of_a_lease(&self) {
         let (random, Some(replicas)) = (self.random(), self.any_replicas()) else { return };
         replicas.iter().for_each(|replica| self.save_disk_images(replica));
@@ -161,7 +162,7 @@ impl Nemesis {
         futures::join!(self.partition(isolated, &beyond, time), join_all(rest.iter().map(forget)));
     }
 
-    /// A witness, a holder or the leader fails between one step of a failover and the next.
+    /// A fenced replica, a holder or the leader fails between one step of a failover and the next.
     async fn interrupt_a_failover(&self) {
         let random = self.random();
         for _ in 0..random.below(3) {

@@ -1,4 +1,4 @@
-//! What the clients do during the storm. All of it goes into the history.
+//! What the clients do during the safety phase. All of it goes into the history.
 
 mod namespace;
 pub(crate) mod readers;
@@ -28,7 +28,7 @@ pub(crate) fn start(cluster: &Rc<Cluster>) {
     cluster.operator.spawn(stale_reader::run(cluster.clone()));
 }
 
-/// Starts the workload again after a calm, on fresh client processes, or else for the first time.
+/// Starts the workload again after a liveness phase, on fresh client processes, or else for the first time.
 pub(crate) fn resume(cluster: &Rc<Cluster>) {
     cluster.is_liveness_phase.set(false);
     cluster.history.borrow_mut().closers.clear();

@@ -12,7 +12,7 @@ use crate::promises::one_history::on_answer;
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     while !cluster.is_liveness_phase.get() {
         let dir = format!("/users/{:x}", cluster.random().number());
-        // After an outcome in doubt it no longer knows, and starts afresh.
+        // After an unknown outcome it no longer knows what the directory holds, so it starts a new one.
         if let Err(error) =
             (User { cluster: &cluster, client: &client, dir, files: BTreeMap::new(), created: 0 })
                 .work()

@@ -1,4 +1,4 @@
-//! Readers of every kind.
+//! The workload's readers: scans, splits, cursors, tails and reads at an offset.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -31,7 +31,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
 }
 
 impl Cluster {
-    /// Reads a file to its end, for a story. The calm judges what was delivered.
+    /// Reads a file to its end, for a story. The liveness phase checks what was delivered.
     pub async fn scan(&self, file: &QueueFile, from: Start) -> Result<(), Error> {
         FileReader { cluster: self, client: &self.operator_client(), file: file.clone() }
             .scan(from, None)
@@ -39,7 +39,7 @@ impl Cluster {
     }
 }
 
-/// A client's visit to one file.
+/// Reads one file in any of those ways, and enters what it gets in the history.
 pub(crate) struct FileReader<'a> {
     pub cluster: &'a Cluster,
     pub client: &'a Client,
@@ -87,7 +87,7 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    /// Follows the file through everything, until the record that closes it in the calm.
+    /// Follows the file through everything, until the record that closes it in the liveness phase.
     async fn follow(&self) -> Result<(), Error> {
         let from = if self.cluster.random().one_in(2) { Offset(0) } else { self.recent_offset() };
         let options = |from| ReadOptions { from, follow: true, ..ReadOptions::default() };
@@ -107,7 +107,7 @@ impl FileReader<'_> {
                 Err(runtime::Elapsed) => {}
             }
         }
-        runtime::cover("a tail lasts to the end of the storm");
+        runtime::cover("a tail lasts to the end of the safety phase");
         Ok(())
     }
 
@@ -123,7 +123,7 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    /// A reader may fail during a storm, but only with an error that is true.
+    /// Checks a reader's error. It may fail under faults, but only with an error that is true.
     pub fn check_error(&self, error: &Error) {
         tracing::debug!(file = %self.file.id, %error, "a reader gives up");
         let released_below = self.cluster.ledger.borrow_mut().file(self.file.id).released_below;
@@ -147,7 +147,7 @@ impl FileReader<'_> {
         readings.len() - 1
     }
 
-    /// False at the end.
+    /// Reads and records the next record. False at the end of the file.
     async fn advance(&self, reading: usize, reader: &mut Reader) -> Result<bool, Error> {
         let record = reader.next().await?;
         match &record {
@@ -176,7 +176,7 @@ impl FileReader<'_> {
         last.is_some_and(|(_, record)| history.closers.get(&self.file.id) == Some(&record.writer))
     }
 
-    /// One that a primary has acknowledged, the latest being the likeliest.
+    /// A record that a primary has acknowledged, the latest being the likeliest.
     fn recent_record(&self) -> Option<(Offset, RecordId)> {
         let mut ledger = self.cluster.ledger.borrow_mut();
         let acknowledged = &ledger.file(self.file.id).acknowledged;
@@ -195,7 +195,7 @@ impl FileReader<'_> {
     }
 }
 
-/// By way of text, as a cursor is saved.
+/// Where a reader has got to. The cursor goes through text, as a saved one would.
 fn resume(reader: &Reader) -> Start {
     Start::Cursor(reader.cursor().to_string().parse().expect("a cursor can be read back"))
 }

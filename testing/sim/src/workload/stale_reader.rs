@@ -1,4 +1,4 @@
-//! A reader that never lets go of an old location, and that no partition keeps from it.
+//! A reader that keeps using old leases' locations, from a machine that no partition affects.
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Writers.
+//! The workload's writers, which append in bursts and enter every record and outcome in the history.
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,5 +1,5 @@
-//! Orders of events that a shortcut in `mutants.toml` wouldn't survive. Unlike a seed's, they don't drift as the code
-//! changes.
+//! Traps: scripted orders of events that a mutant in `mutants.toml` wouldn't survive. Unlike a seed's, they don't drift
+//! as the code changes.
 //!
 //! A story only sets the trap. What happens then is for the promises' own checkers to judge.
 
@@ -58,7 +58,7 @@ async fn append(cluster: &Cluster) {
     cluster.append(&appender, "new".into()).await.unwrap().await.unwrap();
 }
 
-/// The wiretap judges the answer, if there is one.
+/// Sends a request to a node. The wiretap checks the answer, if there is one.
 async fn ask(node: &Node, request: &impl Request) {
     let _ = Connection::open(node.addr.clone(), Identity::client()).call(request, 5 * SECOND).await;
 }
@@ -78,7 +78,7 @@ async fn append_by_hand(cluster: &Cluster, lease: &Lease) -> Pending<Append> {
     appended
 }
 
-/// No server can call another.
+/// Keeps every server from calling another, so that no chunk can be copied.
 fn stop_copies(cluster: &Cluster) {
     for caller in &cluster.servers {
         for callee in &cluster.servers {
@@ -93,7 +93,7 @@ async fn depose_unnoticed(cluster: &Cluster, old: &Lease, replicas: &[&Node]) {
     lease_after(cluster, old.id.version).await;
 }
 
-/// No call gets through between these replicas and the coordinators.
+/// Blocks every call between these replicas and the coordinators.
 fn wall_off(cluster: &Cluster, replicas: &[&Node]) {
     for (replica, coordinator) in pairs(cluster, replicas) {
         cluster.world.network().raise_firewall(&replica.machine, &coordinator.machine);
@@ -181,7 +181,7 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
         network.cut(&primary.machine, &late.machine);
         let appended = append_by_hand(cluster, &old).await;
 
-        // One witness seals the lease with that record. Before it can pass it on, both copies are lost.
+        // One replica's report seals the lease with that record. Before it can pass it on, both copies are lost.
         witness.disks[0]
             .1
             .set_latency(DiskLatency { sync: 9 * SECOND..=9 * SECOND, ..DiskLatency::default() });

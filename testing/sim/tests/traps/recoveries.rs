@@ -1,4 +1,4 @@
-//! States that the cluster was once stuck in. The calm fails if it doesn't get out of them by itself.
+//! States that the cluster was once stuck in. The liveness phase fails if it doesn't get out of them by itself.
 
 use protocol::messages::commands::{Adopt, MakeCopy, Pace};
 use protocol::messages::housekeeping::ListServers;
@@ -16,7 +16,7 @@ fn a_disk_that_fails_to_open_is_tried_again_for_its_report() {
         let replicas = cluster.replicas(&lease);
         let (_, disk) = replicas[0].disk_named(lease.primary().disk).unwrap();
 
-        // With no live witness the seal needs all three disks. One can't be read while its server starts.
+        // With no live replica the seal needs all three disks. One can't be read while its server starts.
         disk.fail_reads(u64::MAX);
         replicas.iter().for_each(|replica| replica.stop(Stop::Crash));
         replicas.iter().for_each(|replica| replica.restart());
@@ -79,7 +79,7 @@ fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each
             }
         }
 
-        // A surplus goes only once its holders have been audited in full since they started.
+        // An excess replica is deleted only once its holders have been audited in full since they started.
         cluster.servers.iter().for_each(|server| server.stop(Stop::Crash));
         cluster.servers.iter().for_each(|server| server.restart());
     });

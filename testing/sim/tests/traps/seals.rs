@@ -4,7 +4,7 @@ use client::Start;
 
 use super::*;
 
-/// Appends a record whose commit mark no coordinator hears of, so that only the witnesses can vouch for it. The
+/// Appends a record whose commit mark no coordinator hears of, so that only the replicas' reports can show it. The
 /// coordinators stay cut off from `replicas`.
 async fn append_unreported(cluster: &Cluster, replicas: &[&Node]) {
     let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
@@ -60,7 +60,7 @@ fn a_primary_whose_lease_has_run_out_still_reports_what_it_acknowledged() {
         append_unreported(cluster, &[&primary, &near, &far]).await;
         sleep(15 * SECOND).await;
 
-        // The coordinators can call it again, and it is the only witness.
+        // The coordinators can call it again, and it is the only replica that reports.
         for coordinator in &cluster.coordinators {
             cluster.world.network().lower_firewall(&coordinator.machine, &primary.machine);
         }

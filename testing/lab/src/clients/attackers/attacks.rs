@@ -39,7 +39,7 @@ const METHODS: [u16; 13] = [
 ];
 
 impl Attacker {
-    /// The turn of the group's connection number `index`, from dialling to hanging up.
+    /// Makes the attack once, as the group's connection number `index`: from connecting to hanging up.
     pub(super) async fn attack_once(&self, index: usize, lease: &Lease, rng: &mut load::Rng) -> Result<()> {
         let nodes: Vec<_> =
             lease.replicas.iter().map(|replica| &replica.addr).chain(&self.context.options.cluster).collect();
@@ -90,7 +90,7 @@ impl Attacker {
         hold(connection, HOLD_DURATION).await
     }
 
-    /// One connection of the group fills the directory, for all of them to list.
+    /// Asks for listings of a large directory, and reads none. One connection of the group `fills` the directory for all.
     async fn leave_listings_unread(&self, fills: bool) -> Result<()> {
         let (mut connection, dir) = (self.open_to_leader().await?, self.directory("wide"));
         if fills {
@@ -105,7 +105,7 @@ impl Attacker {
         hold(connection, HOLD_DURATION).await
     }
 
-    /// Hangs up with most of them still queued.
+    /// Sends a flood of `Check` requests, and hangs up with most of them still queued.
     async fn flood_with_checks(&self, index: usize, lease: &Lease) -> Result<()> {
         let replica = &lease.replicas[index % 3];
         let mut connection = self.open(&replica.addr).await?;
@@ -182,7 +182,7 @@ impl Attacker {
         hold(connection, 5 * BURST_INTERVAL).await
     }
 
-    /// Noise in place of the hello, in place of an envelope, or inside envelopes that are sound.
+    /// Sends noise in place of the hello, in place of an envelope, or inside envelopes that are sound.
     async fn send_garbage(&self, node: &Addr, rng: &mut load::Rng) -> Result<()> {
         let noise: Vec<u8> = (0..rng.random_range(1..200)).map(|_| rng.random()).collect();
         let depth = rng.random_range(0..4);

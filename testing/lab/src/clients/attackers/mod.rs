@@ -23,7 +23,7 @@ use raw_connection::Counters;
 pub const HOSTILE_PAYLOAD: &[u8] = b"an attacker's record";
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Between one connection's end and the next.
+/// The delay between one connection's end and the next one's start.
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 
 /// What a group's connections share.
@@ -31,7 +31,7 @@ struct Attacker {
     context: Arc<WorkerContext>,
     given: AttackerGroup,
     client: Client,
-    /// That of the file under attack.
+    /// The current lease of the file under attack.
     lease: watch::Sender<Option<Lease>>,
     counters: Counters,
 }

@@ -1,4 +1,4 @@
-//! A raw connection, which says whatever it is told to, and reads only when asked.
+//! A connection that sends whatever bytes it is given, valid or not, and reads only when asked.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,10 +10,10 @@ use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
-/// So that unread replies stay in the node, and not in this end's kernel.
+/// Small, so that unread replies stay in the node, and not in this end's kernel.
 const RECEIVE_BUFFER_BYTES: u32 = 4096;
 
-/// What a group has done.
+/// The totals of one group of attackers, for the report.
 #[derive(Default)]
 pub struct Counters {
     pub connections: AtomicU64,
