@@ -50,7 +50,7 @@ enum Cli {
     #[command(hide = true)]
     FakeChunkservers { orders: String },
     #[command(hide = true)]
-    Sweep { dirs: Vec<PathBuf> },
+    CleanUp { dirs: Vec<PathBuf> },
 }
 
 #[derive(Args)]
@@ -172,8 +172,8 @@ fn main() -> ExitCode {
         Cli::Build(machine) => machine.binary().map(|path| println!("{}", path.display())).map(|()| true),
         Cli::Work { orders } => worker::work(&orders).map(|()| true),
         Cli::FakeChunkservers { orders } => fake_chunkserver::serve(&orders).map(|()| true),
-        Cli::Sweep { dirs } => {
-            workspace::sweep(&dirs);
+        Cli::CleanUp { dirs } => {
+            workspace::clean_up(&dirs);
             Ok(true)
         }
     };

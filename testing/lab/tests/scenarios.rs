@@ -36,24 +36,24 @@ fn lab() -> Command {
 }
 
 /// A permit to run a cluster. They are limited, so that clusters don't starve each other.
-struct Turn;
+struct ClusterPermit;
 
-static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+static PERMITS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
-impl Turn {
+impl ClusterPermit {
     fn take() -> Self {
         let most = (std::thread::available_parallelism().unwrap().get() / 4).max(2);
-        let mut taken = TURNS.0.lock();
-        TURNS.1.wait_while(&mut taken, |taken| *taken >= most);
+        let mut taken = PERMITS.0.lock();
+        PERMITS.1.wait_while(&mut taken, |taken| *taken >= most);
         *taken += 1;
         Self
     }
 }
 
-impl Drop for Turn {
+impl Drop for ClusterPermit {
     fn drop(&mut self) {
-        *TURNS.0.lock() -= 1;
-        TURNS.1.notify_one();
+        *PERMITS.0.lock() -= 1;
+        PERMITS.1.notify_one();
     }
 }
 
@@ -88,7 +88,7 @@ fn output_of(command: &mut Command) -> (Value, String) {
 
 fn is_safe(path: &Path) {
     if can_run(path) {
-        let _turn = Turn::take();
+        let _permit = ClusterPermit::take();
         let verdict = verdict(lab().arg("run").arg(path).args(["--scale", "0.25"]));
         assert!(verdict["passed"] == true && verdict["acked_records"].as_u64() > Some(100));
         // Of all the limits, only that on memory holds however slow the machine is.
@@ -130,7 +130,7 @@ fn a_random_mix() {
 
 fn power_loss_loses_records_with(flags: &[&str]) {
     if can_run(&scenario("power-loss")) {
-        let _turn = Turn::take();
+        let _permit = ClusterPermit::take();
         let verdict =
             verdict(lab().arg("run").arg(scenario("power-loss")).args(["--scale", "0.25"]).args(flags));
         assert!(verdict["violations"].to_string().contains("rule 1, lost record"));
@@ -161,7 +161,7 @@ fn leaves_nothing_behind(signal: Signal, timeout: Duration) {
     if !can_run(&scenario("power-loss")) {
         return;
     }
-    let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+    let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
     let mut run = lab();
     run.arg("run").arg(scenario("power-loss")).arg("--dir").arg(dir.path()).stderr(Stdio::piped());
     let mut run = run.spawn().unwrap();
@@ -197,7 +197,7 @@ fn leaves_nothing_behind(signal: Signal, timeout: Duration) {
 
 #[test]
 fn shares_loaded_apart_are_checked_together() {
-    let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+    let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
     let shape = Shape { coordinators: 3, chunk_bytes: 4 << 20, ..Shape::default() };
     let cluster =
         LocalCluster::start(Plan::new(&TALLYFS, &dir.path().join("cluster"), shape).unwrap()).unwrap();

@@ -9,7 +9,7 @@ use protocol::{Offset, Sequence, WriterId};
 use stateright::Property;
 
 use crate::log::{CHUNKS_MAX, Lengths, Log};
-use crate::state::{Heard, Read, Stage, State};
+use crate::state::{Read, Report, Stage, State};
 use crate::{Focus, Scope, Shortcut};
 
 pub fn promises() -> Vec<Property<Scope>> {
@@ -48,13 +48,13 @@ pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
         ],
         Focus::BadSectors => [
             Property::sometimes("no replica can read all that it has", |_, state: &State| {
-                state.heard.iter().all(|heard| matches!(heard, Heard::Unreadable { .. }))
+                state.reports.iter().all(|report| matches!(report, Report::Unreadable { .. }))
             }),
             Property::sometimes(
                 "two replicas have lost data, and the third can't be read",
                 |_, state: &State| {
                     let is_unreadable =
-                        |replica: usize| matches!(state.heard[replica], Heard::Unreadable { .. });
+                        |replica: usize| matches!(state.reports[replica], Report::Unreadable { .. });
                     is_unreadable(0) && state.replicas[1..].iter().all(|replica| replica.has_lost_data)
                 },
             ),

@@ -17,7 +17,7 @@ pub struct State {
     pub known_commit: u8,
     /// How many chunks are finished, and outside any seal.
     pub finished: u8,
-    pub heard: [Heard; 3],
+    pub reports: [Report; 3],
     pub table: [Row; CHUNKS_MAX],
 
     /// The chunk that the second lease starts at, once it has been granted.
@@ -61,7 +61,7 @@ pub enum Stage {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Heard {
+pub enum Report {
     #[default]
     Nothing,
     NewDisk,

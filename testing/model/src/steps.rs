@@ -7,7 +7,7 @@ use protocol::{ChunkDigest, ChunkIndex, Offset};
 use crate::Shortcut::*;
 use crate::log::{CHUNKS_MAX, Lengths, Log};
 use crate::promises::dropped_by_second_split;
-use crate::state::{Heard, PRIMARY, Process, Read, Replica, Row, Stage, State};
+use crate::state::{PRIMARY, Process, Read, Replica, Report, Row, Stage, State};
 use crate::{Focus, Scope};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,7 +182,7 @@ impl Scope {
         only_if(match state.stage {
             Stage::Active => false,
             Stage::Ending => {
-                state.replicas[replica].process != Process::Named && state.heard[replica] == Heard::Nothing
+                state.replicas[replica].process != Process::Named && state.reports[replica] == Report::Nothing
             }
             Stage::Sealed => self.focus == Focus::Repair,
         })?;
@@ -216,19 +216,19 @@ impl Scope {
 
     /// A replica finishes its syncs before it reports. An answer stays good however late it is used.
     fn fence(&self, state: &mut State, replica: usize) -> Option<()> {
-        only_if(state.stage == Stage::Ending && state.heard[replica] == Heard::Nothing)?;
+        only_if(state.stage == Stage::Ending && state.reports[replica] == Report::Nothing)?;
         let commit = if replica == PRIMARY { state.committed } else { 0 };
-        let (heard, replica) = (&mut state.heard[replica], &mut state.replicas[replica]);
-        *heard = match replica.process {
+        let (report, replica) = (&mut state.reports[replica], &mut state.replicas[replica]);
+        *report = match replica.process {
             Process::Named if state.expired && self.takes(ForgetAnExpiredLease) => {
-                Heard::Live { synced: 0, commit: 0 }
+                Report::Live { synced: 0, commit: 0 }
             }
             Process::Named => {
                 only_if(replica.synced == self.log.prefix(replica.taken))?;
-                Heard::Live { synced: replica.taken, commit }
+                Report::Live { synced: replica.taken, commit }
             }
-            Process::Restarted => Heard::Restarted(replica.disk),
-            Process::OnNewDisk => Heard::NewDisk,
+            Process::Restarted => Report::Restarted(replica.disk),
+            Process::OnNewDisk => Report::NewDisk,
         };
         replica.fenced = replica.process == Process::Named;
         Some(())
@@ -236,9 +236,9 @@ impl Scope {
 
     fn fence_at_bad_sector(&self, state: &mut State, replica: usize, chunk: usize) -> Option<()> {
         self.fence(state, replica)?;
-        let Heard::Restarted(mut verified) = state.heard[replica] else { return None };
+        let Report::Restarted(mut verified) = state.reports[replica] else { return None };
         verified[chunk] = verified[chunk].checked_sub(1)?;
-        state.heard[replica] = Heard::Unreadable { verified, chunk: chunk as u8 };
+        state.reports[replica] = Report::Unreadable { verified, chunk: chunk as u8 };
         Some(())
     }
 
@@ -247,8 +247,8 @@ impl Scope {
         let sealed = state.sealed_lengths();
         let Some(last) = sealed.iter().position(|frames| *frames < self.log.whole()) else { return true };
         let prefix = ChunkDigest::default();
-        let answers = state.heard.map(|heard| match heard {
-            Heard::Unreadable { verified, chunk }
+        let answers = state.reports.map(|report| match report {
+            Report::Unreadable { verified, chunk }
                 if usize::from(chunk) == last && verified[last] == sealed[last] =>
             {
                 Continuation::Unknown
@@ -258,19 +258,21 @@ impl Scope {
         extend(prefix, &answers).is_some()
     }
 
-    fn report_of(&self, state: &State, heard: Heard) -> ReplicaReport {
+    fn replica_report(&self, state: &State, report: Report) -> ReplicaReport {
         let chunks = |lengths| self.log.digests(lengths, state.finished.into());
         let live =
             |lengths, commit| ReplicaReport::Replied(FenceReply::Live { commit, chunks: chunks(lengths) });
-        let all_heard = !state.heard.contains(&Heard::Nothing);
-        match heard {
-            Heard::Nothing if self.takes(TakeSilenceForLoss) => ReplicaReport::Destroyed,
-            Heard::Nothing => ReplicaReport::Silent,
-            Heard::NewDisk => ReplicaReport::Destroyed,
-            Heard::Live { synced, commit } => live(self.log.prefix(synced), self.log.offset(commit)),
-            Heard::Restarted(disk) if self.takes(TrustRestartedAsLive) => live(disk, Offset(0)),
-            Heard::Restarted(disk) if self.takes(TakeShortestRestarted) && all_heard => live(disk, Offset(0)),
-            Heard::Restarted(disk) | Heard::Unreadable { verified: disk, .. } => {
+        let all_reported = !state.reports.contains(&Report::Nothing);
+        match report {
+            Report::Nothing if self.takes(TakeSilenceForLoss) => ReplicaReport::Destroyed,
+            Report::Nothing => ReplicaReport::Silent,
+            Report::NewDisk => ReplicaReport::Destroyed,
+            Report::Live { synced, commit } => live(self.log.prefix(synced), self.log.offset(commit)),
+            Report::Restarted(disk) if self.takes(TrustRestartedAsLive) => live(disk, Offset(0)),
+            Report::Restarted(disk) if self.takes(TakeShortestRestarted) && all_reported => {
+                live(disk, Offset(0))
+            }
+            Report::Restarted(disk) | Report::Unreadable { verified: disk, .. } => {
                 ReplicaReport::Replied(FenceReply::Restarted { chunks: chunks(disk) })
             }
         }
@@ -283,7 +285,7 @@ impl Scope {
             chunk_size: Log::chunk_size(),
             from: ChunkIndex(state.finished.into()),
             commit: self.log.offset(state.known_commit),
-            reports: state.heard.map(|heard| self.report_of(state, heard)),
+            reports: state.reports.map(|report| self.replica_report(state, report)),
             merged: Vec::new(),
         })?;
         let (finished, sealed) = state.table.split_at_mut(state.finished.into());
@@ -291,13 +293,13 @@ impl Scope {
         for (row, kept) in sealed.iter_mut().zip(&verdict.chunks) {
             *row = Row { frames: Log::frames_in(kept.digest), holders: kept.held, ..Row::default() };
         }
-        let has_live_replica = state.heard.iter().any(|heard| matches!(heard, Heard::Live { .. }));
+        let has_live_replica = state.reports.iter().any(|report| matches!(report, Report::Live { .. }));
         only_if(has_live_replica || self.is_end_certain(state) || self.takes(TakeUnreadableForLoss))?;
         if self.takes(KeepChunksPastAHole) && !has_live_replica {
             for (chunk, row) in state.table.iter_mut().enumerate() {
                 let verified =
-                    |heard: &Heard| if let Heard::Restarted(disk) = heard { disk[chunk] } else { 0 };
-                row.frames = state.heard.iter().map(verified).fold(row.frames, u8::max);
+                    |report: &Report| if let Report::Restarted(disk) = report { disk[chunk] } else { 0 };
+                row.frames = state.reports.iter().map(verified).fold(row.frames, u8::max);
             }
         }
         let after = state.table.iter().rposition(|row| row.frames > 0).map_or(0, |last| last as u8 + 1);
@@ -306,15 +308,15 @@ impl Scope {
         if self.focus == Focus::Freshness {
             state.table.iter_mut().for_each(|row| row.holders = Default::default());
         }
-        (state.stage, state.heard, state.known_commit) = (Stage::Sealed, Default::default(), 0);
+        (state.stage, state.reports, state.known_commit) = (Stage::Sealed, Default::default(), 0);
         Some(())
     }
 
     /// The coordinator starts the next lease past one that it can't seal (S12).
     fn skip(&self, state: &mut State) -> Option<()> {
         only_if(state.stage == Stage::Ending && state.next_lease.is_none())?;
-        let after_restarted = state.heard.iter().find_map(|heard| match heard {
-            Heard::Restarted(disk) if self.takes(MoveOnAtARestartedFence) => {
+        let after_restarted = state.reports.iter().find_map(|report| match report {
+            Report::Restarted(disk) if self.takes(MoveOnAtARestartedFence) => {
                 Some(self.log.digests(*disk, 0).len())
             }
             _ => None,

@@ -58,7 +58,7 @@ impl LivenessPhase<'_> {
 
         eventually("the writers' outcomes", async || self.are_done(|actor| actor == "writer")).await;
         for file in &files {
-            eventually("one more append", async || self.close(file).await).await;
+            eventually("one more append", async || self.append_last_record(file).await).await;
         }
         eventually("the end of every client's work", async || self.are_done(|_| true)).await;
         let contents = eventually("three good copies of each chunk, and no more", async || {
@@ -109,7 +109,7 @@ impl LivenessPhase<'_> {
             .map_or(Ok(()), |actor| Err(format!("a {actor} is still busy")))
     }
 
-    async fn close(&self, file: &QueueFile) -> Result<(), Error> {
+    async fn append_last_record(&self, file: &QueueFile) -> Result<(), Error> {
         let options =
             AppendOptions { create: false, give_up_after: RECOVERY_TIMEOUT, ..AppendOptions::default() };
         let appender = self.client.appender_with(&file.path, options).await?;

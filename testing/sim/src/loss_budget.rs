@@ -11,7 +11,7 @@ use crate::settings::{NEVER, Settings};
 use crate::{Cluster, Node, Stop};
 
 /// An acknowledged record survives the loss of any two of its three replicas.
-const TOLERATED: usize = 2;
+const REPLICA_LOSSES_MAX: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct LossBudget {
@@ -34,8 +34,8 @@ impl LossBudget {
     pub fn try_lose_server(&mut self, addr: &Addr) -> bool {
         let mut servers = self.servers.clone();
         servers.insert(addr.clone());
-        let tolerated = servers.len() <= TOLERATED
-            && self.rotten.values().all(|rotten| rotten.union(&servers).count() <= TOLERATED);
+        let tolerated = servers.len() <= REPLICA_LOSSES_MAX
+            && self.rotten.values().all(|rotten| rotten.union(&servers).count() <= REPLICA_LOSSES_MAX);
         if tolerated {
             self.servers = servers;
         }
@@ -44,7 +44,7 @@ impl LossBudget {
 
     pub fn try_lose_replica(&mut self, addr: &Addr, handle: Handle) -> bool {
         let rotten = self.rotten.entry(handle).or_default();
-        let tolerated = rotten.union(&self.servers).filter(|lost| *lost != addr).count() < TOLERATED;
+        let tolerated = rotten.union(&self.servers).filter(|lost| *lost != addr).count() < REPLICA_LOSSES_MAX;
         if tolerated {
             rotten.insert(addr.clone());
         }
@@ -53,15 +53,16 @@ impl LossBudget {
 
     /// A minority of the voters may lose their disks, and some of those without being able to tell (S18). Where
     /// absent members are demoted, the voters may be down to two, and the other then stands in for one.
-    pub fn try_lose_coordinator(&mut self, addr: &Addr, unawares: bool, settings: &Settings) -> bool {
+    pub fn try_lose_coordinator(&mut self, addr: &Addr, is_undetectable: bool, settings: &Settings) -> bool {
         let others = || self.coordinators.iter().filter(|(lost, _)| *lost != addr);
         let config = &settings.coordinator.consensus;
         let most = if config.demotion_timeout == NEVER { settings.coordinators / 2 } else { 1 };
         let tolerated = others().count() < most
-            && (!unawares
-                || others().filter(|(_, unawares)| **unawares).count() < config.old_images_tolerated);
+            && (!is_undetectable
+                || others().filter(|(_, is_undetectable)| **is_undetectable).count()
+                    < config.old_images_tolerated);
         if tolerated {
-            *self.coordinators.entry(addr.clone()).or_default() |= unawares;
+            *self.coordinators.entry(addr.clone()).or_default() |= is_undetectable;
         }
         tolerated
     }

@@ -32,7 +32,7 @@ pub struct Failure {
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { seed, message } = self;
-        write!(f, "seed {seed} failed: {message}\n  cargo run --release -p tallyfs-sim -- replay {seed}")
+        write!(f, "seed {seed} failed: {message}\n  cargo xtask sim replay {seed}")
     }
 }
 

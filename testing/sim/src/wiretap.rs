@@ -110,11 +110,11 @@ impl Wiretap {
                 return exchange;
             }
             let tapped = self.tapped.recv().await.expect("the network outlasts its tap");
-            self.hear(tapped);
+            self.handle_bytes(tapped);
         }
     }
 
-    fn hear(&mut self, TappedBytes { connection, caller, callee, from_caller, bytes }: TappedBytes) {
+    fn handle_bytes(&mut self, TappedBytes { connection, caller, callee, from_caller, bytes }: TappedBytes) {
         let stream = self.streams.entry((connection, from_caller)).or_default();
         stream.buffer.extend_from_slice(&bytes);
         while let Some((Envelope { call, method, .. }, message)) = stream.next() {

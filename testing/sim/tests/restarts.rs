@@ -64,17 +64,17 @@ fn disk(server: &Node) -> &Volume {
     &server.disks[0].1
 }
 
-fn replica(server: &Node, lease: &Lease) -> PathBuf {
+fn replica_path(server: &Node, lease: &Lease) -> PathBuf {
     let handle = lease.id.handle(lease.first);
     store::replica_path(&server.disks[0].0, handle, lease.id.version)
 }
 
-fn spoil_frame(server: &Node, lease: &Lease, frame: usize) {
-    assert!(disk(server).make_bad_sector(replica(server, lease), frame * FRAME_BYTES + 600));
+fn make_frame_unreadable(server: &Node, lease: &Lease, frame: usize) {
+    assert!(disk(server).make_bad_sector(replica_path(server, lease), frame * FRAME_BYTES + 600));
 }
 
 /// The journal's bundles are a page each, and the first holds the second record.
-fn spoil_journal(server: &Node, frame: usize) {
+fn make_journal_unreadable(server: &Node, frame: usize) {
     let segment = store::segment_paths(&server.disks[0].0).remove(0);
     assert!(disk(server).make_bad_sector(segment, (frame - 1) * 4096));
 }
@@ -99,7 +99,7 @@ async fn is_sealed_within(client: &Client, time: Duration) -> bool {
 }
 
 /// Long enough for the journal to be checkpointed, so that no replay writes over a bad sector.
-async fn rest() {
+async fn wait_for_checkpoint() {
     sleep(4 * SECOND).await;
 }
 
@@ -181,10 +181,10 @@ fn the_scrubber_leaves_a_disk_to_its_seals() {
         fill(cluster, &client, 30, 2).await;
         while_down(&cluster.servers, || {});
         assert!(is_sealed_within(&client, 20 * SECOND).await);
-        rest().await;
+        wait_for_checkpoint().await;
         fill(cluster, &client, 1, 20).await;
         fill(cluster, &client, 1, 20).await;
-        rest().await;
+        wait_for_checkpoint().await;
         restart_slowly(cluster);
         let slow = disk(&cluster.servers[0]);
         let before = slow.bytes_read();
@@ -198,8 +198,8 @@ fn the_scrubber_leaves_a_disk_to_its_seals() {
 fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
     tell(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcde").await;
-        rest().await;
-        while_down(&replicas, || spoil_frame(&replicas[0], &lease, 2));
+        wait_for_checkpoint().await;
+        while_down(&replicas, || make_frame_unreadable(&replicas[0], &lease, 2));
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         assert_eq!(read(&client).await, "abcde");
         cluster.run_liveness_phase().await;
@@ -211,11 +211,13 @@ fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
     for restart_all in [true, false] {
         tell(async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "abcde").await;
-            rest().await;
+            wait_for_checkpoint().await;
             let down = if restart_all { &replicas[..] } else { &replicas[..1] };
-            while_down(down, || (0..3).for_each(|slot| spoil_frame(&replicas[slot], &lease, 2 * slot)));
+            while_down(down, || {
+                (0..3).for_each(|nth| make_frame_unreadable(&replicas[nth], &lease, 2 * nth))
+            });
             assert!(is_sealed_within(&client, 5 * SECOND).await);
-            rest().await;
+            wait_for_checkpoint().await;
             assert_eq!(read(&client).await, "abcde");
         });
     }
@@ -227,7 +229,7 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
     for loss in 0..3 {
         tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
-            rest().await;
+            wait_for_checkpoint().await;
             let images = [replicas[1].images(), replicas[2].images()];
             // No heartbeat gets to report these as committed.
             let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
@@ -237,12 +239,12 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
             cluster.append(&appender, large.into()).await.unwrap().await.unwrap();
             let lease = cluster.lease(cluster.files()[0].id).unwrap();
             while_down(&replicas, || {
-                spoil_frame(&replicas[0], &lease, 2);
-                for (slot, image) in replicas[1..].iter().zip(&images) {
+                make_frame_unreadable(&replicas[0], &lease, 2);
+                for (replica, image) in replicas[1..].iter().zip(&images) {
                     match loss {
-                        0 => slot.restore(image),
-                        1 => assert!(disk(slot).rot(replica(slot, &lease), 3 * FRAME_BYTES)),
-                        _ => disk(slot).wipe(),
+                        0 => replica.restore(image),
+                        1 => assert!(disk(replica).rot(replica_path(replica, &lease), 3 * FRAME_BYTES)),
+                        _ => disk(replica).wipe(),
                     }
                 }
             });
@@ -251,7 +253,7 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
 
             disk(&replicas[0]).clear_bad_sectors();
             assert!(is_sealed_within(&client, 5 * SECOND).await);
-            rest().await;
+            wait_for_checkpoint().await;
             assert_eq!(read(&client).await, "abc");
         });
     }
@@ -263,12 +265,12 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on
     for first_down in [0, 1] {
         tell_on(with_short_timeout, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
-            rest().await;
-            replicas[1..].iter().for_each(|slot| slot.machine.pause());
+            wait_for_checkpoint().await;
+            replicas[1..].iter().for_each(|replica| replica.machine.pause());
             let appender = client.appender(PATH).await.unwrap();
             let _unacknowledged = cluster.append(&appender, vec![b'c'; 100_000].into()).await.unwrap();
             sleep(SECOND / 20).await;
-            while_down(&replicas[first_down..], || spoil_frame(&replicas[0], &lease, 2));
+            while_down(&replicas[first_down..], || make_frame_unreadable(&replicas[0], &lease, 2));
             sleep(30 * SECOND).await;
             assert!(client.call(&Status).await.unwrap().healthy);
             assert_eq!(read(&client).await, "abc");
@@ -284,20 +286,20 @@ async fn restart_with_two_old_images(
     damage: impl FnOnce(&Node, &Lease),
 ) -> (Lease, Rc<Node>) {
     let (_, replicas) = append(cluster, client, "ab").await;
-    rest().await;
+    wait_for_checkpoint().await;
     let images = [replicas[1].images(), replicas[2].images()];
     // No heartbeat gets to report these as committed.
     let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
     cluster.world.network().partition(&[replicas[0].machine.clone()], &coordinators);
     let (lease, _) = append(cluster, client, "cdef").await;
     if is_checkpointed {
-        replicas[1..].iter().for_each(|slot| slot.machine.pause());
+        replicas[1..].iter().for_each(|replica| replica.machine.pause());
         cluster.coordinators.iter().for_each(|node| node.machine.pause());
-        rest().await;
+        wait_for_checkpoint().await;
     }
     while_down(&replicas, || {
         damage(&replicas[0], &lease);
-        replicas[1..].iter().zip(&images).for_each(|(slot, image)| slot.restore(image));
+        replicas[1..].iter().zip(&images).for_each(|(replica, image)| replica.restore(image));
     });
     if is_checkpointed {
         cluster.coordinators.iter().for_each(|node| node.machine.resume());
@@ -309,15 +311,15 @@ async fn restart_with_two_old_images(
 #[test]
 fn each_unreadable_frame_has_a_timeout_of_its_own() {
     tell_on(with_short_timeout, async |cluster, client| {
-        let spoil = |server: &Node, lease: &Lease| spoil_frame(server, lease, 2);
-        let (lease, server) = restart_with_two_old_images(cluster, &client, true, spoil).await;
+        let damage = |server: &Node, lease: &Lease| make_frame_unreadable(server, lease, 2);
+        let (lease, server) = restart_with_two_old_images(cluster, &client, true, damage).await;
         assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT * 3 / 4).await);
         disk(&server).clear_bad_sectors();
-        spoil_frame(&server, &lease, 4);
+        make_frame_unreadable(&server, &lease, 4);
         assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT * 3 / 4).await);
         disk(&server).clear_bad_sectors();
         assert!(is_sealed_within(&client, 5 * SECOND).await);
-        rest().await;
+        wait_for_checkpoint().await;
         assert_eq!(read(&client).await, "abcdef");
     });
 }
@@ -326,8 +328,8 @@ fn each_unreadable_frame_has_a_timeout_of_its_own() {
 fn a_read_error_in_the_journal_that_passes_loses_nothing() {
     for restarts_again in [false, true] {
         tell(async move |cluster, client| {
-            let spoil = |server: &Node, _: &Lease| spoil_journal(server, 1);
-            let (_, server) = restart_with_two_old_images(cluster, &client, false, spoil).await;
+            let damage = |server: &Node, _: &Lease| make_journal_unreadable(server, 1);
+            let (_, server) = restart_with_two_old_images(cluster, &client, false, damage).await;
             assert!(!is_sealed_within(&client, 60 * SECOND).await);
             if restarts_again {
                 while_down(std::slice::from_ref(&server), || {});
@@ -335,7 +337,7 @@ fn a_read_error_in_the_journal_that_passes_loses_nothing() {
             }
             disk(&server).clear_bad_sectors();
             assert!(is_sealed_within(&client, 5 * SECOND).await);
-            rest().await;
+            wait_for_checkpoint().await;
             assert_eq!(read(&client).await, "abcdef");
         });
     }
@@ -348,13 +350,13 @@ fn a_replay_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
         let (lease, replicas) = append(cluster, &client, "bcde").await;
         while_down(&replicas, || {
-            assert!(disk(&replicas[0]).make_bad_sector(replica(&replicas[0], &lease), 0));
-            replicas[1..].iter().for_each(|slot| disk(slot).wipe());
+            assert!(disk(&replicas[0]).make_bad_sector(replica_path(&replicas[0], &lease), 0));
+            replicas[1..].iter().for_each(|replica| disk(replica).wipe());
         });
         assert!(!is_sealed_within(&client, 10 * SECOND).await);
         disk(&replicas[0]).clear_bad_sectors();
         assert!(is_sealed_within(&client, 5 * SECOND).await);
-        rest().await;
+        wait_for_checkpoint().await;
         assert_eq!(read(&client).await, "abcde");
     });
 }
@@ -366,7 +368,7 @@ fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
     for frame in [1, 3] {
         tell_on(settings, async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "abcde").await;
-            while_down(&replicas, || spoil_journal(&replicas[0], frame));
+            while_down(&replicas, || make_journal_unreadable(&replicas[0], frame));
             let restarted = now();
             let other = client.appender("/queues/1").await.unwrap();
             cluster.append(&other, "x".into()).await.unwrap().await.unwrap();
@@ -386,7 +388,7 @@ fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening(
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
         let (lease, replicas) = append(cluster, &client, "bcde").await;
         while_down(&replicas, || {
-            assert!(disk(&replicas[0]).make_bad_sector(replica(&replicas[0], &lease), 0))
+            assert!(disk(&replicas[0]).make_bad_sector(replica_path(&replicas[0], &lease), 0))
         });
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         assert_eq!(read(&client).await, "abcde");
@@ -399,8 +401,8 @@ fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
     let story = async |cluster: &Rc<Cluster>, client: Client| {
         let (_, replicas) = append(cluster, &client, "abcde").await;
         while_down(&replicas, || {
-            spoil_journal(&replicas[0], 3);
-            replicas[1..].iter().for_each(|slot| disk(slot).wipe());
+            make_journal_unreadable(&replicas[0], 3);
+            replicas[1..].iter().for_each(|replica| disk(replica).wipe());
         });
         assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
         // The disk still knows after a restart that it may have lost frames.
@@ -417,7 +419,7 @@ fn a_bad_sector_in_the_identity_file_is_rewritten() {
     for (position, restarts) in [(0, true), (0, false), (4096, true)] {
         tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
-            rest().await;
+            wait_for_checkpoint().await;
             let identity = store::identity_path(&replicas[0].disks[0].0);
             let down = if restarts { &replicas[..] } else { &[] };
             while_down(down, || assert!(disk(&replicas[0]).make_bad_sector(&identity, position)));

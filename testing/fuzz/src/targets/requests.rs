@@ -59,7 +59,10 @@ pub fn run(input: &[u8]) {
             known.add([Nonce(call)]);
             let Some(step) = input.next(&known) else { break };
             let mut draw = |nth| {
-                messages::choose(nth, Draw { input: &mut input, known: &known, bystander: bystander.file() })
+                messages::choose(
+                    nth,
+                    RequestGenerator { input: &mut input, known: &known, bystander: bystander.file() },
+                )
             };
             let sent = match step {
                 Step::Request(nth) => draw(nth),
@@ -148,13 +151,13 @@ impl Sent {
     }
 }
 
-struct Draw<'a, 'i> {
+struct RequestGenerator<'a, 'i> {
     input: &'a mut Input<'i>,
     known: &'a KnownValues,
     bystander: FileId,
 }
 
-impl messages::Choice for Draw<'_, '_> {
+impl messages::Choice for RequestGenerator<'_, '_> {
     type Output = Option<Sent>;
 
     /// Leaves out what only a coordinator may say. Raft and the chunkservers take that on trust.

@@ -38,7 +38,7 @@ impl Workspace {
         let name = format!("{}{:08x}", if keep { "tallyfs-kept-" } else { PREFIX }, runtime::random() as u32);
         let (data, scratch) = (under.join(&name), memory.join(format!("{name}-histories")));
         let mut cleaner = Command::new(std::env::current_exe()?);
-        cleaner.arg("sweep").args([&data, &scratch]).process_group(0);
+        cleaner.arg("clean-up").args([&data, &scratch]).process_group(0);
         cleaner.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let cleaner = (!keep).then(|| cleaner.spawn()).transpose()?;
         [&under, memory].into_iter().for_each(remove_abandoned);
@@ -78,7 +78,7 @@ fn remove_abandoned(under: &Path) {
 }
 
 /// The cleaner process. Dying nodes may still be making files, so it tries for a while.
-pub fn sweep(dirs: &[PathBuf]) {
+pub fn clean_up(dirs: &[PathBuf]) {
     _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
     // Freeing a thousand disks' blocks one file at a time takes most of a minute.
     let nodes = dirs.iter().flat_map(|dir| fs::read_dir(dir.join("cluster"))).flatten().flatten();

@@ -27,7 +27,7 @@ pub struct BackgroundLoad {
 }
 
 impl BackgroundLoad {
-    fn add<F>(&mut self, per_second: f64, turn: impl Fn() -> F + Send + 'static)
+    fn add<F>(&mut self, per_second: f64, operation: impl Fn() -> F + Send + 'static)
     where
         F: Future<Output = Result<()>> + Send,
     {
@@ -36,7 +36,7 @@ impl BackgroundLoad {
             let mut due = runtime::now() + interval.mul_f64(runtime::random_below(1000) as f64 / 1e3);
             while !over.load(Ordering::Relaxed) {
                 runtime::sleep_until(due).await;
-                turn().await?;
+                operation().await?;
                 due = due + interval;
             }
             Ok(())

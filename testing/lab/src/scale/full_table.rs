@@ -9,7 +9,7 @@ use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::Mode;
 use protocol::messages::namespace::Opened;
 
-use super::{Bench, show};
+use super::{TestCluster, show};
 use crate::rig::NodeId;
 use crate::synthetic::{self, Manifest, SyntheticChunks};
 
@@ -56,7 +56,7 @@ enum Trial {
 }
 
 pub(super) struct FullTable<'a> {
-    pub bench: &'a Bench,
+    pub bench: &'a TestCluster,
     pub synthetic: SyntheticChunks,
     pub manifest: Arc<Manifest>,
 }
@@ -69,8 +69,8 @@ impl Options {
         )
     }
 
-    pub(super) fn measure(&self, bench: &Bench) -> Result<()> {
-        let Bench { scenario, rig, client, tokio, space } = bench;
+    pub(super) fn measure(&self, bench: &TestCluster) -> Result<()> {
+        let TestCluster { scenario, rig, client, tokio, space } = bench;
         let synthetic = SyntheticChunks::load(&scenario.cluster, rig, client, &space.dirs.scratch, tokio)?;
         let manifest = Arc::new(Manifest::open(&space.dirs.scratch.join(synthetic::MANIFEST))?);
         let table = FullTable { bench, synthetic, manifest };
@@ -112,7 +112,7 @@ impl FullTable<'_> {
     /// Has new leases go only to real servers, or only to fake ones. A lease can't mix the two, since fake chunkservers
     /// take no appends and real ones hold no synthetic chunks.
     async fn send_leases_to_real_servers(&self, to_real: bool) -> Result<()> {
-        let Bench { rig, client, .. } = self.bench;
+        let TestCluster { rig, client, .. } = self.bench;
         let (real, fake_servers) = (&rig.addrs(rig.servers.clone()), &self.synthetic.addrs);
         let (open, closed) = if to_real { (real, fake_servers) } else { (fake_servers, real) };
         synthetic::set_mode(client, open, Mode::InService).await?;

@@ -37,7 +37,7 @@ pub enum Measurement {
 
 impl Measurement {
     pub fn take(&self, binary: &Path, under: &Path) -> Result<()> {
-        let start = |cluster: String| Bench::start(&cluster, binary, under);
+        let start = |cluster: String| TestCluster::start(&cluster, binary, under);
         match self {
             Self::Idle(idle) => idle.measure(&start(idle.cluster())?),
             Self::Restart(restart) => restart.measure(&start(restart.cluster())?),
@@ -47,7 +47,7 @@ impl Measurement {
 }
 
 /// A running cluster, and what it takes to talk to it. Fields are dropped in order, so the disks go last.
-struct Bench {
+struct TestCluster {
     tokio: Runtime,
     client: Client,
     rig: Rig,
@@ -55,7 +55,7 @@ struct Bench {
     space: Workspace,
 }
 
-impl Bench {
+impl TestCluster {
     /// `cluster` has the keys of a scenario's `[cluster]`.
     fn start(cluster: &str, binary: &Path, under: &Path) -> Result<Self> {
         let scenario =

@@ -12,7 +12,7 @@ use runtime::Instant;
 use super::background_load::{BackgroundLoad, next_lease};
 use super::full_table::FullTable;
 use super::latency::LatencyRecorder;
-use super::{Bench, append_one, new_client, show, until};
+use super::{TestCluster, append_one, new_client, show, until};
 use crate::faults::disks;
 
 /// Longer than a new leader's wait for servers plus the repair delay, so that needless repair would have begun.
@@ -24,7 +24,7 @@ fn new_path() -> String {
 
 impl FullTable<'_> {
     pub async fn kill_leader(&self) -> Result<()> {
-        let Bench { rig, client, .. } = self.bench;
+        let TestCluster { rig, client, .. } = self.bench;
         let (leader, file) = (self.leader().await?, client.open(&new_path(), true).await?.file);
         let (load, appends) = self.begin_appending().await?;
         let killed = runtime::now();
@@ -39,7 +39,7 @@ impl FullTable<'_> {
     }
 
     pub async fn kill_all(&self, is_cold: bool) -> Result<()> {
-        let Bench { rig, client, .. } = self.bench;
+        let TestCluster { rig, client, .. } = self.bench;
         let (members, written) = (Vec::from_iter(rig.coordinators.clone()), new_path());
         let offset = append_one(client, &written, 1024).await?;
         let (load, appends) = self.begin_appending().await?;
@@ -87,7 +87,7 @@ impl FullTable<'_> {
     }
 
     pub async fn await_members(&self, since: Instant) -> Result<Duration> {
-        let Bench { rig, client, .. } = self.bench;
+        let TestCluster { rig, client, .. } = self.bench;
         let all_vote = async || {
             let members = client.call(&ListMembers).await?;
             let voting =

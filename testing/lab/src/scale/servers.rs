@@ -8,7 +8,7 @@ use local::process::Signal;
 use protocol::messages::admin::Status;
 use protocol::messages::data::Read;
 
-use super::{Bench, append_one, new_client, show, until};
+use super::{TestCluster, append_one, new_client, show, until};
 use crate::faults::disks;
 
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(10);
@@ -30,17 +30,17 @@ impl Idle {
         format!("servers = {}, racks = {}, chunk_mib = 4", self.servers, self.racks)
     }
 
-    pub(super) fn measure(&self, bench: &Bench) -> Result<()> {
-        watch(bench, "empty");
+    pub(super) fn measure(&self, bench: &TestCluster) -> Result<()> {
+        show_usage(bench, "empty");
         bench.tokio.block_on(append_to_each(bench, self.files, 256 << 10))?;
-        watch(bench, "with unused leases");
+        show_usage(bench, "with unused leases");
         bench.tokio.block_on(until_no_leases(bench))?;
-        watch(bench, "with data");
+        show_usage(bench, "with data");
         Ok(())
     }
 }
 
-fn watch(bench: &Bench, what: &str) {
+fn show_usage(bench: &TestCluster, what: &str) {
     let rig = &bench.rig;
     let cpu = || [&rig.servers, &rig.coordinators].map(|nodes| bench.cpu(nodes.clone()));
     let (before, began) = (cpu(), runtime::now());
@@ -64,7 +64,7 @@ impl Restart {
         "servers = 3, coordinators = 3".to_owned()
     }
 
-    pub(super) fn measure(&self, bench: &Bench) -> Result<()> {
+    pub(super) fn measure(&self, bench: &TestCluster) -> Result<()> {
         bench.tokio.block_on(async {
             self.fill(bench).await?;
             restart(bench).await
@@ -72,7 +72,7 @@ impl Restart {
     }
 
     /// Makes the chunks, with a replica of each on every server. A chunk is one record, cut short by a server that stops.
-    async fn fill(&self, bench: &Bench) -> Result<()> {
+    async fn fill(&self, bench: &TestCluster) -> Result<()> {
         let (client, first) = (&bench.client, bench.rig.servers.start);
         while let left @ 1.. = self.replicas.saturating_sub(client.call(&Status).await?.chunks) {
             append_to_each(bench, left.min(2500) as usize, 1024).await?;
@@ -86,7 +86,7 @@ impl Restart {
     }
 }
 
-async fn restart(bench: &Bench) -> Result<()> {
+async fn restart(bench: &TestCluster) -> Result<()> {
     let (rig, server) = (&bench.rig, bench.rig.servers.start);
     let chunk = bench.client.locate("/0").await?.swap_remove(0);
     let holder = chunk.holders.iter().find(|it| Some(&it.addr) == rig.nodes[server].addr.as_ref());
@@ -106,13 +106,13 @@ async fn restart(bench: &Bench) -> Result<()> {
     Ok(())
 }
 
-async fn append_to_each(bench: &Bench, files: usize, bytes: usize) -> Result<()> {
+async fn append_to_each(bench: &TestCluster, files: usize, bytes: usize) -> Result<()> {
     let client = &new_client(&bench.rig);
     let append = |nth| async move { append_one(client, &format!("/{nth}"), bytes).await.map(drop) };
     stream::iter(0..files).map(append).buffer_unordered(FILES_AT_ONCE).try_collect().await
 }
 
-async fn until_no_leases(bench: &Bench) -> Result<()> {
+async fn until_no_leases(bench: &TestCluster) -> Result<()> {
     let are_gone =
         async || Ok(bench.client.call(&Status).await.map(|it| it.open_leases + it.unsealed_leases == 0)?);
     until(runtime::now(), "the leases are given back", are_gone).await.map(drop)

@@ -14,7 +14,7 @@ use runtime::Instant;
 use super::background_load::BackgroundLoad;
 use super::full_table::FullTable;
 use super::latency::LatencyRecorder;
-use super::{Bench, POLL_INTERVAL, new_client, show, until};
+use super::{POLL_INTERVAL, TestCluster, new_client, show, until};
 use crate::faults::disks;
 
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(15);
@@ -76,7 +76,7 @@ impl FullTable<'_> {
     }
 
     pub async fn load(&self) -> Result<()> {
-        let Bench { rig, client, scenario, .. } = self.bench;
+        let TestCluster { rig, client, scenario, .. } = self.bench;
         let synthetic = self.open("/ballast", self.synthetic.addrs.len()).await?;
         let synthetic: Arc<[_]> = synthetic.iter().map(|opened| opened.file).collect();
         let (busy, clients) = (self.open("/busy", BUSY_FILES).await?, [(); 55].map(|()| new_client(rig)));

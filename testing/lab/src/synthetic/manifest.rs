@@ -55,8 +55,10 @@ impl Manifest {
     pub fn add(&self, ChunkRange { lease, first, count, holders: [a, b, c] }: ChunkRange) -> Result<()> {
         let _adding = self.adding.lock();
         let from = FIRST_RANGE + WORDS_PER_RANGE * self.words[COUNT].load(SeqCst) as usize;
-        let words =
-            self.words.get(from..from + WORDS_PER_RANGE).context("the synthetic chunks took too many leases")?;
+        let words = self
+            .words
+            .get(from..from + WORDS_PER_RANGE)
+            .context("the synthetic chunks took too many leases")?;
         let values = [lease.file.0, lease.version.0.into(), first.0.into(), count.into(), a, b, c];
         words.iter().zip(values).for_each(|(word, value)| word.store(value, SeqCst));
         self.words[COUNT].fetch_add(1, SeqCst);

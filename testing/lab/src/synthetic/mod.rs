@@ -129,7 +129,10 @@ pub async fn until_up(client: &Client, servers: usize) -> Result<()> {
         if up == servers {
             return Ok(());
         }
-        ensure!(runtime::now() < deadline, "{up} servers are up, and loading the synthetic chunks needs {servers}");
+        ensure!(
+            runtime::now() < deadline,
+            "{up} servers are up, and loading the synthetic chunks needs {servers}"
+        );
         runtime::sleep(Duration::from_millis(100)).await;
     }
 }

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use super::{Turn, lab, output_of};
+use super::{ClusterPermit, lab, output_of};
 
 const LOAD: &str = r#"
 name = "bite"
@@ -12,7 +12,7 @@ producers = [{ name = "p", count = 10, files = "q", mode = "open", mb_s = 0.4, s
 
 /// Runs a scenario under `LOAD`, and gives the verdict and the report.
 fn run(scenario: &str) -> (Value, String) {
-    let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+    let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
     std::fs::write(dir.path().join("bite.toml"), format!("{LOAD}{scenario}")).unwrap();
     output_of(lab().arg("run").arg(dir.path().join("bite.toml")))
 }

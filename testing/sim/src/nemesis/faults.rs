@@ -280,7 +280,7 @@ impl Nemesis {
                 || store::replica_at(path).is_some()
                 || journal_too && store::segment_paths(dir).iter().any(|segment| segment == path)
         };
-        let spoil = || {
+        let damage = || {
             let mut places = self.places_to_damage(node, disk, is_prone);
             if node.role == Role::Chunkserver && random.one_in(8) {
                 places.push((store::identity_path(dir), 0));
@@ -291,9 +291,9 @@ impl Nemesis {
             }
         };
         if fault == Fault::BadSectorWhileDown {
-            self.keep_down(node, self.any_stop(), time, spoil).await;
+            self.keep_down(node, self.any_stop(), time, damage).await;
         } else {
-            spoil();
+            damage();
         }
         if random.one_in(2) {
             runtime::sleep(time).await;

@@ -146,10 +146,10 @@ impl Nemesis {
         random.shuffle(&mut replicas[1..]);
         let (isolated, rest) = replicas.split_at(random.between(1..=3));
         let time = self.any_duration().max(self.any_duration());
-        let mut beyond = self.cluster.coordinators.clone();
+        let mut unreachable = self.cluster.coordinators.clone();
         if random.one_in(2) {
             // With no batch to fail, the primary has no way of finding out.
-            beyond.extend_from_slice(&self.cluster.clients);
+            unreachable.extend_from_slice(&self.cluster.clients);
         }
         let forget = async |replica| {
             if random.one_in(2) {
@@ -159,7 +159,7 @@ impl Nemesis {
             let fault = *random.pick(&[Fault::Crash, Fault::Crash, Fault::OldImage]);
             self.inject(fault, replica, Duration::from_millis(1)).await;
         };
-        futures::join!(self.partition(isolated, &beyond, time), join_all(rest.iter().map(forget)));
+        futures::join!(self.partition(isolated, &unreachable, time), join_all(rest.iter().map(forget)));
     }
 
     /// A fenced replica, a holder or the leader fails between one step of a failover and the next.
@@ -205,7 +205,7 @@ impl Nemesis {
         let (frozen, rollback_duration) =
             (self.any_duration().max(Duration::from_secs(2)), self.any_duration());
         let freeze = join_all(minority.iter().map(|member| self.inject(Fault::Pause, member, frozen)));
-        let turn = async {
+        let roll_back = async {
             runtime::sleep(frozen - Duration::from_millis(50)).await;
             let fault = *self.random().pick(&[Fault::OldImage, Fault::OldImage, Fault::Wipe]);
             let others = self.outside(current);
@@ -215,7 +215,7 @@ impl Nemesis {
             );
         };
         let cut_from_minority = self.partition(minority, rolled_back, frozen - Duration::from_millis(50));
-        futures::join!(self.partition(minority, current, frozen), cut_from_minority, freeze, turn);
+        futures::join!(self.partition(minority, current, frozen), cut_from_minority, freeze, roll_back);
     }
 
     fn any_replicas(&self) -> Option<[Rc<Node>; 3]> {

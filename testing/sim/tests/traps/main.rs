@@ -89,12 +89,12 @@ fn stop_copies(cluster: &Cluster) {
 
 /// Keeps these replicas from the coordinators, and returns once their lease has been replaced.
 async fn depose_unnoticed(cluster: &Cluster, old: &Lease, replicas: &[&Node]) {
-    wall_off(cluster, replicas);
+    cut_off_from_coordinators(cluster, replicas);
     lease_after(cluster, old.id.version).await;
 }
 
 /// Blocks every call between these replicas and the coordinators.
-fn wall_off(cluster: &Cluster, replicas: &[&Node]) {
+fn cut_off_from_coordinators(cluster: &Cluster, replicas: &[&Node]) {
     for (replica, coordinator) in pairs(cluster, replicas) {
         cluster.world.network().raise_firewall(&replica.machine, &coordinator.machine);
         cluster.world.network().raise_firewall(&coordinator.machine, &replica.machine);
@@ -177,18 +177,18 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
     set_trap(async |cluster| {
         let old = lease_after(cluster, Version(0)).await;
         // A record is synced on two replicas, and held up on its way to the third.
-        let ([primary, witness, late], network) = (cluster.replicas(&old), cluster.world.network());
+        let ([primary, reporting, late], network) = (cluster.replicas(&old), cluster.world.network());
         network.cut(&primary.machine, &late.machine);
         let appended = append_by_hand(cluster, &old).await;
 
         // One replica's report seals the lease with that record. Before it can pass it on, both copies are lost.
-        witness.disks[0]
+        reporting.disks[0]
             .1
             .set_latency(DiskLatency { sync: 9 * SECOND..=9 * SECOND, ..DiskLatency::default() });
         depose_unnoticed(cluster, &old, &[&primary, &late]).await;
         cluster.rot(&primary, old.id.handle(old.first), |_| 0);
-        witness.disks[0].1.set_latency(DiskLatency::default());
-        cluster.wipe(&witness);
+        reporting.disks[0].1.set_latency(DiskLatency::default());
+        cluster.wipe(&reporting);
 
         // The first fences never arrive: those still waiting for a connection go when the attempt is given up.
         sleep(6 * SECOND).await;

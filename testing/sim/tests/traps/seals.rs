@@ -8,7 +8,7 @@ use super::*;
 /// coordinators stay cut off from `replicas`.
 async fn append_unreported(cluster: &Cluster, replicas: &[&Node]) {
     let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
-    wall_off(cluster, replicas);
+    cut_off_from_coordinators(cluster, replicas);
     cluster.append(&appender, "unreported".into()).await.unwrap().await.unwrap();
 }
 
