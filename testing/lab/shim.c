@@ -145,7 +145,7 @@ HANGS(int, sync_file_range, fd, "", (int fd, off64_t at, off64_t n, unsigned how
 // Bad sectors: a read that touches one fails, and a write to one clears it.
 
 // Whether the bytes just transferred touch a bad sector. `at` is negative if they end at the file's own offset.
-static int touches_bad_sector(int fd, off64_t at, ssize_t bytes, int mend) {
+static int touches_bad_sector(int fd, off64_t at, ssize_t bytes, int clears) {
     int64_t count = knobs->bad_sector_count, touched = 0;
     struct stat file;
     if (!count || bytes <= 0 || !S_ISREG((file = status_of(fd, "")).st_mode)) return 0;
@@ -154,7 +154,7 @@ static int touches_bad_sector(int fd, off64_t at, ssize_t bytes, int mend) {
         if (knobs->bad_sectors[slot].inode != file.st_ino) continue;
         uint64_t position = knobs->bad_sectors[slot].position;
         if (position >= from + bytes || position + SECTOR_BYTES <= from || !is_on_disk(fd, "")) continue;
-        if (mend) knobs->bad_sectors[slot].inode = 0;
+        if (clears) knobs->bad_sectors[slot].inode = 0;
         touched = 1;
     }
     return touched;

@@ -38,7 +38,7 @@ fn refuses_whatever_it_cannot_honour() {
         ("faults = [{ at_s = 1, do = 'kill', target = '@me', label = 'me' }]", "comes later"),
         (
             "faults = [{ at_s = 9, do = 'kill', target = 'leader', times = 3, every_s = 1 }]",
-            "must strike between",
+            "must fire between",
         ),
         ("faults = [{ at_s = 1, do = 'wipe', target = 'clients' }]", "clients have no disk"),
         ("faults = [{ at_s = 1, do = 'restore', target = 'leader' }]", "no `snapshot`"),

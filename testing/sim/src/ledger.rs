@@ -47,7 +47,7 @@ pub(crate) struct FileLedger {
     pub owners: BTreeMap<ChunkIndex, Version>,
     /// The newest that the coordinator has given for each chunk, and when it first did.
     pub versions: BTreeMap<ChunkIndex, (Version, Duration)>,
-    /// When a reader was last told of records that might still drop out (S13).
+    /// When a reader was last told of provisional records, which might still be truncated (S13).
     pub last_doubt: Option<Duration>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,

@@ -44,7 +44,7 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
 #[test]
 fn every_promise_is_kept_in_a_secured_cluster() {
     let totals = all_pass((FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * cores().max(2)));
-    for mark in ["a client renews a pass", "a chunkserver refuses a pass"] {
+    for mark in ["a client renews a file token", "a chunkserver refuses a file token"] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }
 }

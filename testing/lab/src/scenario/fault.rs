@@ -178,7 +178,7 @@ impl Fault {
         not_negative("for_s", self.for_s)?;
         only_with("a fault that isn't `forever`", !self.forever, &[("for_s", self.for_s.is_some())])?;
         let in_time = |at_s| (0.0..=scenario.duration_s).contains(&at_s);
-        ensure!(self.times_s().all(in_time), "it must strike between 0 and `duration_s`");
+        ensure!(self.times_s().all(in_time), "it must fire between 0 and `duration_s`");
         let kind = self.kind;
         ensure!(!kind.needs_disk() || !self.may_hit(Target::is_clients, scenario), "clients have no disk");
         let on_coordinators = self.may_hit(Target::is_coordinators, scenario);

@@ -63,9 +63,9 @@ impl SyntheticChunks {
         scratch: &Path,
         tokio: &Runtime,
     ) -> Result<Self> {
-        let (mut ballast, count, began) = (Self::default(), fake_servers(cluster), runtime::now());
+        let (mut synthetic, count, began) = (Self::default(), fake_servers(cluster), runtime::now());
         if count == 0 {
-            return Ok(ballast);
+            return Ok(synthetic);
         }
         rig.kill(&Vec::from_iter(rig.servers.clone()));
         tokio.block_on(until_up(client, 0))?;
@@ -80,18 +80,18 @@ impl SyntheticChunks {
                 manifest: scratch.join(MANIFEST),
             };
             let addrs =
-                ballast.start(&options, node.env(), &rig.logs().join(format!("{}.log", node.name)))?;
-            ballast.addrs.extend(addrs);
+                synthetic.start(&options, node.env(), &rig.logs().join(format!("{}.log", node.name)))?;
+            synthetic.addrs.extend(addrs);
         }
         tokio.block_on(until_up(client, count))?;
         tokio.block_on(fill(client, &manifest, cluster.ballast_chunks, count))?;
         rig.servers.clone().try_for_each(|server| rig.restart(server))?;
         tokio.block_on(until_up(client, count + cluster.servers))?;
-        tokio.block_on(put_in_maintenance(client, &ballast.addrs))?;
+        tokio.block_on(put_in_maintenance(client, &synthetic.addrs))?;
         let chunks = tokio.block_on(client.call(&Status))?.chunks;
         ensure!(chunks == cluster.ballast_chunks, "the table has {chunks} synthetic chunks");
         eprintln!("{chunks} synthetic chunks on {count} fake chunkservers in {:.1?}", began.elapsed());
-        Ok(ballast)
+        Ok(synthetic)
     }
 
     fn start(&mut self, options: &FakeOptions, env: Vec<(String, String)>, log: &Path) -> Result<Vec<Addr>> {
