@@ -1,8 +1,8 @@
 # Fair shares of a node
 
 **Chosen:** everything that a client can make a node hold is counted against a *principal*: its token, or in an open cluster its
-address. Memory comes from a budget that pushes back on the largest holder (`rpc/src/budget.rs`). Connections come from a table that
-evicts from the largest holder (`rpc/src/door.rs`). Work that can't run side by side goes round robin (`rpc/src/turns.rs`).
+address. Memory comes from a budget that pushes back on the largest holder (`rpc/src/memory_budget.rs`). Connections come from a table that
+evicts from the largest holder (`rpc/src/limiter.rs`). Work that can't run side by side goes round robin (`rpc/src/fair_mutex.rs`).
 [security.md](../docs/security.md#limits) has the limits.
 
 ## The problem
@@ -61,8 +61,8 @@ So a request is also charged for its work. This is a bound on the queue, not a s
 
 ## Connections
 
-A stranger used to be safe for its first second, and accepting waited for that. But the kernel's queue is first come, first served, so nodes waited too. Now accepting
-never waits for a peer: the oldest stranger of the address with the most is closed at once. To keep an honest crowd from doing that to itself, the limit
+An unauthenticated connection used to be safe for its first second, and accepting waited for that. But the kernel's queue is first come, first served, so nodes waited too. Now accepting
+never waits for a peer: the oldest such connection of the address with the most is closed at once. To keep an honest crowd from doing that to itself, the limit
 doubled to 8,192, which is more than 4,000 servers and 3,000 clients arriving at a new leader together.
 
 Connections are evicted, not pushed back on as memory is, because an idle one is never given back. Under a threshold, five tokens in turn could have taken nearly all for good.

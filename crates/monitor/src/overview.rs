@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coordinator_client::CoordinatorClient;
 use protocol::messages::admin::{ClusterStatus, Status};
-use protocol::messages::housekeeping::{AskRepair, ListServers, RepairInfo, ServerInfo};
+use protocol::messages::housekeeping::{GetRepairInfo, ListServers, RepairInfo, ServerInfo};
 use protocol::messages::members::{ListMembers, Member};
 use protocol::messages::recovery::GetLoss;
 use protocol::messages::traffic::{GetTraffic, Traffic};
@@ -51,7 +51,7 @@ impl Observer {
             self.ask(GetLoss),
             self.ask(ListMembers),
             self.ask(ListServers),
-            self.ask(AskRepair),
+            self.ask(GetRepairInfo),
             self.ask(GetTraffic),
         );
         let overview = Arc::new(Overview {

@@ -16,13 +16,13 @@ pub enum Access<'a> {
     Path(Rights, &'a FilePath),
     /// A token with the admin right over both.
     Move(&'a FilePath, &'a FilePath),
-    /// A token with one of these rights over wherever the file is now. At a chunkserver, a pass that says so.
+    /// A token with one of these rights over wherever the file is now. At a chunkserver, a file token that says so.
     File(Rights, FileId),
     /// A monitor's certificate, or a token that may read everything.
     Observer,
     /// A token with the admin right over everything.
     Admin,
-    /// The rest take a certificate, and no token will do.
+    /// This and the rest take a certificate, and no token will do.
     Operator,
     Chunkserver,
     Coordinator,
@@ -33,7 +33,7 @@ pub enum Access<'a> {
 pub enum Role {
     Coordinator,
     Chunkserver,
-    /// It may do nothing in its own name: it passes on the token of each request.
+    /// A gateway has no rights of its own: it forwards the token of each request.
     Gateway,
     Operator,
     Monitor,

@@ -1,4 +1,4 @@
-//! What a client shows with each request: its token to a coordinator, and a file token for one file to a chunkserver.
+//! What a client sends with each request: its token to a coordinator, and a file token for one file to a chunkserver.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FileId, Refusal, Rights, TokenId, WriterId};
 
-/// Makes a leaked token easy to search for.
-
+/// The credential that follows a request on the wire.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Authorization {
     Token(TokenKey),
@@ -37,7 +36,7 @@ impl Secret {
         Self(bytes)
     }
 
-    /// What the coordinators keep, so that their disks hold no token.
+    /// The secret's hash, which the coordinators keep so that their disks hold no token.
     pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint::of(&self.0)
     }
@@ -55,6 +54,7 @@ impl fmt::Debug for Secret {
     }
 }
 
+/// A BLAKE3 hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 32]);
 
@@ -64,7 +64,7 @@ impl Fingerprint {
     }
 }
 
-/// The part of a token that a coordinator is shown. What it allows is in the catalog.
+/// The part of a token that a coordinator is sent. What it allows is in the catalog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenKey {
     pub id: TokenId,
@@ -75,17 +75,17 @@ pub struct TokenKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Token {
     pub key: TokenKey,
-    /// Of the certificate that signed those of the cluster's nodes.
+    /// The fingerprint of the authority that signed the nodes' certificates.
     pub authority: Fingerprint,
 }
 
-/// It doesn't quote the text, which may be most of a secret.
+/// A token that doesn't parse. The error doesn't quote the text, which may be most of a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("that is not a Tallyfs token; `tallyfs token create` makes one")]
 pub struct BadToken;
 
 impl Token {
-    /// What the text of every token begins with.
+    /// What the text of every token begins with, so that a leaked one is easy to search for.
     pub const PREFIX: &str = "tfs1_";
 
     /// The text that parses as this token. It isn't `Display`, so that it can't be logged by accident.
@@ -110,13 +110,14 @@ impl FromStr for Token {
     }
 }
 
-/// A coordinator's word, to chunkservers that know nothing of paths, that a token has rights over one file.
+/// A capability, signed by a coordinator, that tells chunkservers what rights a token has over one file. It is like
+/// HDFS's block token, and is needed because chunkservers know neither paths nor tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileToken {
     pub token: TokenId,
     pub file: FileId,
     pub rights: Rights,
-    /// By the coordinator's clock, since the Unix epoch.
+    /// When it expires, by the coordinator's clock, since the Unix epoch.
     pub until: Duration,
     mac: Secret,
 }
@@ -140,20 +141,21 @@ impl WriterId {
     }
 }
 
-/// What a chunkserver needs in order to check passes. Each heartbeat reply brings it afresh.
+/// What a chunkserver needs in order to check file tokens. Each heartbeat reply brings it afresh.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileTokenRules {
+    /// The key that signs file tokens.
     pub key: Secret,
     /// The coordinator's time, so that a chunkserver's own time of day is never relied on.
     pub now: Duration,
-    /// Those that may still have passes about, in order.
+    /// The revoked tokens that may still have unexpired file tokens, sorted.
     pub revoked: Vec<TokenId>,
-    /// For [`WriterId::bind`].
+    /// The key for [`WriterId::bind`].
     pub writer_key: Secret,
 }
 
 impl FileTokenRules {
-    /// `age` is how long ago these rules were asked for.
+    /// Checks that a file token allows a request. `age` is how long ago these rules were asked for.
     pub fn check(
         &self,
         file_token: &FileToken,

@@ -69,7 +69,7 @@ impl fmt::Display for Handle {
     }
 }
 
-/// What a whole number of frames at the start of a chunk add up to.
+/// The length, checksum and record count of a prefix of a chunk, which ends at a frame boundary.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChunkDigest {
     pub length: u32,
@@ -111,9 +111,9 @@ pub struct Chunk {
     /// A finished chunk keeps its lease's version. A sealed one has the seal's.
     pub version: Version,
     pub digest: ChunkDigest,
-    /// Those believed to be up come first.
+    /// The disks that hold it. Those believed to be up come first.
     pub holders: Vec<Holder>,
     /// Its seal has yet to be confirmed by three holders, so records in it that were never acknowledged
-    /// could still drop out (S13).
+    /// could still be truncated (S13).
     pub provisional: bool,
 }

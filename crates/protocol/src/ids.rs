@@ -76,15 +76,15 @@ counter! {
 }
 
 random_id! {
-    /// Drawn by `init`.
+    /// A cluster, as drawn by `init`.
     ClusterId
 }
 random_id! {
-    /// Drawn when a disk is formatted.
+    /// A disk, as drawn when it is formatted.
     DiskId
 }
 random_id! {
-    /// Drawn when a server process starts.
+    /// One run of a server process, as drawn when it starts.
     Incarnation
 }
 random_id! {
@@ -92,11 +92,11 @@ random_id! {
     WriterId
 }
 random_id! {
-    /// Drawn when a coordinator becomes leader.
+    /// One coordinator's time as leader. Unlike Raft's term it is random, so a restored cluster never reuses one.
     LeaderEpoch
 }
 random_id! {
-    /// Drawn for each change to the namespace, so that a retry gets the first try's answer.
+    /// An idempotency key, drawn for each change to the namespace so that a retry gets the first try's answer.
     Nonce
 }
 random_id! {

@@ -1,4 +1,5 @@
-//! Comparing what a disk holds with what the table says it holds, without listing it all.
+//! Comparing what a disk holds with what the table says it holds, without listing it all: anti-entropy by
+//! bucket hashes.
 
 use serde::{Deserialize, Serialize};
 
@@ -65,12 +66,12 @@ impl<'a> FromIterator<&'a Item> for BucketHashes {
 pub struct Listing {
     pub buckets: Vec<Bucket>,
     pub items: Vec<Item>,
-    /// Other buckets differ too, but there was no room for them.
+    /// Other buckets differ too, but they didn't fit in this page.
     pub more: bool,
 }
 
 impl Listing {
-    /// What to expect in order to hear of the other buckets, and not of these again.
+    /// The hashes to send for the next page, so that it lists the other buckets and not these again.
     pub fn rest_of(&self, expected: &BucketHashes) -> BucketHashes {
         let (mut rest, found) = (expected.clone(), self.items.iter().collect::<BucketHashes>());
         for index in self.buckets.iter().map(|bucket| usize::from(bucket.0)) {
@@ -87,8 +88,9 @@ impl Listing {
         self.more = page.more;
     }
 
-    /// Lists the buckets in which `held` isn't as `expected`, from `first` on round, until past `room` items.
-    pub fn of_differences(held: &[Item], expected: &BucketHashes, first: Bucket, room: usize) -> Self {
+    /// Lists the buckets in which `held` isn't as `expected`, from `first` and wrapping around, until it has
+    /// `items_max`.
+    pub fn of_differences(held: &[Item], expected: &BucketHashes, first: Bucket, items_max: usize) -> Self {
         let actual: BucketHashes = held.iter().collect();
         let mut by_bucket = vec![Vec::new(); 256];
         for item in held.iter().filter(|item| actual.differ_in(expected, item.bucket())) {
@@ -97,7 +99,7 @@ impl Listing {
         let mut listing = Self::default();
         let buckets = (0..=u8::MAX).map(|step| Bucket(first.0.wrapping_add(step)));
         for bucket in buckets.filter(|bucket| actual.differ_in(expected, *bucket)) {
-            if listing.items.len() >= room {
+            if listing.items.len() >= items_max {
                 listing.more = true;
                 break;
             }

@@ -24,7 +24,7 @@ impl fmt::Display for LeaseId {
     }
 }
 
-/// One of a lease's three places: a disk, as run by one particular process (S1).
+/// One of a lease's three slots: a disk, as run by one particular process (S1).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaSlot {
     pub addr: Addr,

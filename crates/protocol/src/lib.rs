@@ -1,4 +1,4 @@
-//! The words that every part of Tallyfs shares: ids, frames and messages. No IO.
+//! The types that every part of Tallyfs shares: ids, frames and messages. No IO.
 //!
 //! The rules cited throughout as S1, S2 and so on are in `docs/protocol.md`.
 

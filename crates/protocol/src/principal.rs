@@ -17,7 +17,7 @@ pub enum Principal {
 }
 
 impl Principal {
-    /// One IPv6 host commonly has a whole /64, so that is what counts.
+    /// The principal for an IP address. One IPv6 host commonly has a whole /64, so that is what counts.
     pub fn at(peer: IpAddr) -> Self {
         Self::Address(match peer.to_canonical() {
             IpAddr::V6(peer) => Ipv6Addr::from_bits(peer.to_bits() >> 64 << 64).into(),

@@ -1,4 +1,4 @@
-//! Every way in which a node says no.
+//! The errors with which a node answers a request.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ pub enum Refusal {
     InDoubt,
     #[error("{0}")]
     Invalid(String),
-    /// Something that passes with time, such as too few healthy servers.
+    /// A transient condition, such as too few healthy servers.
     #[error("{0}")]
     Unavailable(String),
 
@@ -53,7 +53,7 @@ pub enum Refusal {
     #[error("the server's disk failed: {0}")]
     DiskFailed(String),
 
-    /// The caller showed nothing, or a token that is unknown, expired or revoked.
+    /// The caller sent no credential, or a token that is unknown, expired or revoked.
     #[error("{0}")]
     Unauthenticated(String),
     /// The caller is known, and may not do that.

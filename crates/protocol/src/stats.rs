@@ -1,4 +1,4 @@
-//! What a node says of itself to whoever watches it from inside its own process.
+//! A node's stats, for the monitor that runs in the same process.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ pub type StatsSource<V> = Arc<dyn Fn() -> V + Send + Sync>;
 pub struct ChunkserverStats {
     /// Whether it could be given a lease, or why not.
     pub health: Result<(), &'static str>,
-    /// Since the process started.
+    /// What it has acknowledged as a primary since the process started.
     pub appends: AppendTally,
     pub primary_replicas: usize,
     pub secondary_replicas: usize,

@@ -12,7 +12,7 @@ use crate::{Access, Authorization, ClusterId};
 pub const WIRE_VERSION: u16 = 1;
 pub const MAGIC: [u8; 4] = *b"TLFS";
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
-/// In a secured cluster, from anyone but a node or an operator. The longest request names two paths.
+/// The limit in a secured cluster, for anyone but a node or an operator. The longest request names two paths.
 pub const MAX_CLIENT_MESSAGE_BYTES: usize = 16 << 10;
 pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
 
@@ -23,7 +23,7 @@ pub trait Request: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
     /// Names the request on the wire. Once released, a number keeps its meaning and its layout for good.
     const METHOD: u16;
 
-    /// How long the receiver may hold the request on purpose, waiting for something to happen.
+    /// How long the receiver may delay its reply on purpose, as in a long poll. Callers add it to their timeouts.
     const MAX_WAIT: Duration = Duration::ZERO;
 
     /// Answering changes nothing and can stop at any point, so it is cancelled if the caller hangs up.
@@ -58,7 +58,7 @@ pub enum BadWire {
     Malformed,
 }
 
-/// The first thing that each end of a connection says.
+/// The handshake message, which each end of a connection sends first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
     /// `None` from a client or a new node that has yet to learn it.
@@ -68,8 +68,8 @@ pub struct Hello {
 impl Hello {
     pub const BYTES: usize = 15;
 
-    /// All that a secured node says to a caller that doesn't use TLS.
-    pub fn turn_away() -> [u8; Self::BYTES] {
+    /// The hello with which a secured node rejects a caller that doesn't use TLS.
+    pub fn tls_required() -> [u8; Self::BYTES] {
         let mut bytes = Self { cluster: None }.encode();
         bytes[6] = 2;
         bytes

@@ -17,7 +17,7 @@ use runtime::Task;
 use rustc_hash::FxHashMap;
 use tokio::sync::{SetOnce, oneshot};
 
-use crate::handshake::HANDSHAKE_TIME;
+use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::inbox::Inbox;
 use crate::outbox::{Outbox, Payload};
 use crate::{CallError, Identity};
@@ -42,7 +42,7 @@ struct Shared {
 
 #[derive(Default)]
 struct Calls {
-    /// Requests may have left this process.
+    /// The handshake is done, so requests may have left this process.
     established: bool,
     sent: u64,
     answered: u64,
@@ -133,18 +133,18 @@ impl Connection {
         self.shared.calls.lock().answered
     }
 
-    /// A call with payloads both ways, which may take `limit` beyond the request's hold.
+    /// A call with payloads both ways, which may take `timeout` beyond the request's `MAX_WAIT`.
     ///
-    /// If nothing at all is heard in that time, the connection is closed: after a partition, a new one works
+    /// If no reply at all arrives in that time, the connection is closed: after a partition, a new one works
     /// long before TCP's back-off would revive the old.
     pub async fn transfer<R: Request>(
         &self,
         request: &R,
         payload: &[Bytes],
-        limit: Duration,
+        timeout: Duration,
     ) -> Result<(R::Reply, Bytes), CallError> {
         let answered_before = self.shared.calls.lock().answered;
-        let outcome = runtime::timeout(R::MAX_WAIT + limit, self.send(request, payload)).await;
+        let outcome = runtime::timeout(R::MAX_WAIT + timeout, self.send(request, payload)).await;
         outcome.unwrap_or_else(|_| {
             if self.shared.calls.lock().answered == answered_before {
                 self.close("timed out");
@@ -154,8 +154,8 @@ impl Connection {
         })
     }
 
-    pub async fn call<R: Request>(&self, request: &R, limit: Duration) -> Result<R::Reply, CallError> {
-        Ok(self.transfer(request, &[], limit).await?.0)
+    pub async fn call<R: Request>(&self, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
+        Ok(self.transfer(request, &[], timeout).await?.0)
     }
 
     /// Fails every call that is waiting, and any made later.
@@ -175,8 +175,8 @@ impl Connection {
 
 impl Shared {
     async fn drive(&self) -> io::Result<Infallible> {
-        let opening = runtime::timeout(HANDSHAKE_TIME, async {
-            self.identity.call_on(runtime::net::connect(&self.addr).await?).await
+        let opening = runtime::timeout(HANDSHAKE_TIMEOUT, async {
+            self.identity.handshake_as_caller(runtime::net::connect(&self.addr).await?).await
         });
         let stream = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;
         self.calls.lock().established = true;

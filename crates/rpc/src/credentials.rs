@@ -1,4 +1,4 @@
-//! What securing a cluster plugs in. The `tls` crate has the cryptography, so that none of it is in the way here.
+//! The traits through which a secured cluster authenticates and authorizes. The cryptography is in the `tls` crate.
 
 use std::sync::Arc;
 use std::{fmt, io};
@@ -11,7 +11,7 @@ use runtime::net::Stream;
 #[derive(Clone)]
 pub struct Credentials {
     pub transport: Arc<dyn TransportSecurity>,
-    /// A client's. Nodes and operators have certificates instead, which the transport shows.
+    /// A client's token. Nodes and operators have certificates instead, which `transport` presents.
     pub token: Option<TokenKey>,
 }
 
@@ -21,12 +21,12 @@ impl fmt::Debug for Credentials {
     }
 }
 
-/// Makes a stream private, and finds out who is at its other end. Its first byte is 22, as it is in TLS.
+/// Encrypts a stream, and authenticates its other end. The first byte that it sends must be 22, as in TLS.
 pub trait TransportSecurity: Send + Sync {
     /// Fails unless the other end proves that it is a `callee` of this cluster.
     fn connect(&self, stream: Stream, callee: Role) -> BoxFuture<'_, io::Result<Stream>>;
 
-    /// Also gives the role of the caller's certificate, if it showed one. One from elsewhere is an error.
+    /// Gives the role of the caller's certificate, if it presented one. Another authority's certificate is an error.
     fn accept(&self, stream: Stream) -> BoxFuture<'_, io::Result<(Stream, Option<Role>)>>;
 }
 
@@ -39,7 +39,7 @@ pub trait AuthorizationSource: Send + Sync {
     fn handle_refusal(&self, refusal: &Refusal);
 }
 
-/// Judges what callers without a certificate show. It is asked about every request, so it must not wait.
+/// Checks the token or file token of a caller without a certificate. It sees every request, so it must not wait.
 pub trait Authorizer: Send + Sync {
     fn check(&self, authorization: &Authorization, access: Access) -> Result<(), Refusal>;
 }

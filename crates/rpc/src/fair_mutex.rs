@@ -12,7 +12,7 @@ pub struct FairMutex<P> {
     by_principal: WeakMap<P, Queue<()>>,
 }
 
-/// It should be kept by whatever does the work, which may outlast the request.
+/// Holds a [`FairMutex`]. It should be kept by whatever does the work, which may outlast the request.
 pub struct FairMutexGuard {
     _guards: [OwnedMutexGuard<()>; 2],
 }
@@ -52,7 +52,7 @@ impl<K: Ord, V: Default> WeakMap<K, V> {
         })
     }
 
-    /// Those who hold the value keep it, and the next to ask gets a new one.
+    /// Removes a key. Those who hold its value keep that, and the next to ask gets a new one.
     pub fn remove(&self, key: &K) {
         self.0.lock().remove(key);
     }

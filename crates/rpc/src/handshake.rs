@@ -1,4 +1,4 @@
-//! The first words on a connection, which keep out other versions, other clusters and impostors.
+//! A connection's handshake, which keeps out other versions, other clusters and impostors.
 
 use std::io::{self, Cursor};
 use std::sync::{Arc, OnceLock};
@@ -10,10 +10,10 @@ use runtime::net::Stream;
 use serde::{Serialize, Serializer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::peer::Proof;
+use crate::peer::PeerAuth;
 use crate::{AuthorizationSource, Credentials};
 
-pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const TLS_FIRST_BYTE: u8 = 22;
 
 /// Who a node or client is. Clones share it, so all of its connections learn of a change.
@@ -22,7 +22,7 @@ const TLS_FIRST_BYTE: u8 = 22;
 #[derive(Clone, Default)]
 pub struct Identity {
     cluster: Arc<OnceLock<ClusterId>>,
-    adopts: bool,
+    learns_cluster: bool,
     credentials: Option<Credentials>,
     calls_coordinators: bool,
     authorization_source: Option<Arc<dyn AuthorizationSource>>,
@@ -30,15 +30,16 @@ pub struct Identity {
 
 /// What an accepted connection turned out to speak.
 #[derive(PartialEq, Eq)]
-pub(crate) enum Language {
+pub(crate) enum Protocol {
     Tallyfs,
-    Other,
+    /// Anything else is taken for HTTP.
+    Http,
 }
 
 impl Identity {
     /// A client belongs to the first cluster that it meets. A node, by contrast, has to [`join`](Self::join).
     pub fn client() -> Self {
-        Self { adopts: true, ..Self::default() }
+        Self { learns_cluster: true, ..Self::default() }
     }
 
     pub fn with(self, credentials: Option<Credentials>) -> Self {
@@ -69,56 +70,60 @@ impl Identity {
         }
     }
 
-    pub(crate) async fn call_on(&self, mut stream: Stream) -> io::Result<Stream> {
+    pub(crate) async fn handshake_as_caller(&self, mut stream: Stream) -> io::Result<Stream> {
         if let Some(credentials) = &self.credentials {
             let callee = if self.calls_coordinators { Role::Coordinator } else { Role::Chunkserver };
             stream = credentials.transport.connect(stream, callee).await?;
         }
-        say(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
-        self.meet(&hear(&mut stream).await?).map(|()| stream)
+        send(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
+        self.check_hello(&receive(&mut stream).await?).map(|()| stream)
     }
 
-    /// The caller speaks first, so one port can serve TLS, plain calls and HTTP.
-    pub(crate) async fn answer_on(&self, mut stream: Stream) -> io::Result<(Stream, Proof, Language)> {
-        let mut first: [u8; MAGIC.len()] = hear(&mut stream).await?;
-        let proof = match (&self.credentials, first[0] == TLS_FIRST_BYTE) {
-            (None, false) => Proof::NotNeeded,
+    /// Answers a handshake. The caller speaks first, so one port can serve TLS, plain calls and HTTP.
+    pub(crate) async fn handshake_as_server(
+        &self,
+        mut stream: Stream,
+    ) -> io::Result<(Stream, PeerAuth, Protocol)> {
+        let mut first: [u8; MAGIC.len()] = receive(&mut stream).await?;
+        let auth = match (&self.credentials, first[0] == TLS_FIRST_BYTE) {
+            (None, false) => PeerAuth::NotNeeded,
             (None, true) => return Err(io::Error::other("the caller uses TLS, and this node doesn't")),
-            (Some(_), false) => Proof::Unencrypted,
+            (Some(_), false) => PeerAuth::Unencrypted,
             (Some(credentials), true) => {
                 let role;
-                (stream, role) = credentials.transport.accept(put_back(first, stream)).await?;
-                first = hear(&mut stream).await?;
-                role.map_or(Proof::NoCertificate, Proof::Certificate)
+                (stream, role) = credentials.transport.accept(unread(first, stream)).await?;
+                first = receive(&mut stream).await?;
+                role.map_or(PeerAuth::NoCertificate, PeerAuth::Certificate)
             }
         };
         if first != MAGIC {
-            return Ok((put_back(first, stream), proof, Language::Other));
+            return Ok((unread(first, stream), auth, Protocol::Http));
         }
-        let theirs = hear_after(&first, &mut stream).await?;
-        if proof == Proof::Unencrypted {
-            say(&mut stream, &Hello::turn_away()).await?;
+        let theirs = receive_rest(&first, &mut stream).await?;
+        if auth == PeerAuth::Unencrypted {
+            send(&mut stream, &Hello::tls_required()).await?;
             return Err(io::Error::other("the caller doesn't use TLS"));
         }
-        say(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
-        self.meet(&theirs).map(|()| (stream, proof, Language::Tallyfs))
+        send(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
+        self.check_hello(&theirs).map(|()| (stream, auth, Protocol::Tallyfs))
     }
 
-    fn meet(&self, theirs: &[u8; Hello::BYTES]) -> io::Result<()> {
+    fn check_hello(&self, theirs: &[u8; Hello::BYTES]) -> io::Result<()> {
         match Hello::decode(theirs).map_err(io::Error::other)?.cluster {
-            Some(cluster) if self.adopts || self.cluster().is_some() => self.join(cluster),
+            Some(cluster) if self.learns_cluster || self.cluster().is_some() => self.join(cluster),
             _ => Ok(()),
         }
     }
 
-    /// A token goes only to coordinators, so a chunkserver that has been broken into can't collect any.
-    pub(crate) fn with_authorization<'a, R: Request>(&self, request: &'a R) -> Warranted<'a, R> {
+    /// Adds the authorization that the request needs. A token goes only to coordinators, so a
+    /// compromised chunkserver can't collect any.
+    pub(crate) fn with_authorization<'a, R: Request>(&self, request: &'a R) -> AuthorizedRequest<'a, R> {
         let authorization = match (&self.credentials, &self.authorization_source) {
             (Some(credentials), _) if self.calls_coordinators => credentials.token.map(Authorization::Token),
             (_, Some(source)) => source.clone().authorization(request.access()),
             _ => None,
         };
-        Warranted(request, authorization)
+        AuthorizedRequest(request, authorization)
     }
 
     pub(crate) fn handle_refusal(&self, refusal: &Refusal) {
@@ -135,9 +140,9 @@ impl std::fmt::Debug for Identity {
 }
 
 /// A request, followed by its authorization or by nothing at all.
-pub(crate) struct Warranted<'a, R>(&'a R, Option<Authorization>);
+pub(crate) struct AuthorizedRequest<'a, R>(&'a R, Option<Authorization>);
 
-impl<R: Serialize> Serialize for Warranted<'_, R> {
+impl<R: Serialize> Serialize for AuthorizedRequest<'_, R> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.1 {
             Some(authorization) => (self.0, authorization).serialize(serializer),
@@ -146,22 +151,22 @@ impl<R: Serialize> Serialize for Warranted<'_, R> {
     }
 }
 
-async fn say(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
     stream.writer.write_all(bytes).await?;
     stream.writer.flush().await
 }
 
-async fn hear<const BYTES: usize>(stream: &mut Stream) -> io::Result<[u8; BYTES]> {
-    hear_after(&[], stream).await
+async fn receive<const BYTES: usize>(stream: &mut Stream) -> io::Result<[u8; BYTES]> {
+    receive_rest(&[], stream).await
 }
 
-async fn hear_after<const BYTES: usize>(heard: &[u8], stream: &mut Stream) -> io::Result<[u8; BYTES]> {
+async fn receive_rest<const BYTES: usize>(received: &[u8], stream: &mut Stream) -> io::Result<[u8; BYTES]> {
     let mut bytes = [0; BYTES];
-    bytes[..heard.len()].copy_from_slice(heard);
-    stream.reader.read_exact(&mut bytes[heard.len()..]).await?;
+    bytes[..received.len()].copy_from_slice(received);
+    stream.reader.read_exact(&mut bytes[received.len()..]).await?;
     Ok(bytes)
 }
 
-fn put_back(heard: [u8; MAGIC.len()], Stream { reader, writer }: Stream) -> Stream {
-    Stream { reader: Box::new(Cursor::new(heard).chain(reader)), writer }
+fn unread(received: [u8; MAGIC.len()], Stream { reader, writer }: Stream) -> Stream {
+    Stream { reader: Box::new(Cursor::new(received).chain(reader)), writer }
 }

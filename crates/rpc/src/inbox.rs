@@ -7,10 +7,10 @@ use protocol::wire::Envelope;
 use runtime::net::ReadHalf;
 use tokio::io::AsyncReadExt;
 
-/// Room beyond what is needed, so that one read brings in many small messages.
+/// Buffer space beyond what is needed, so that one read brings in many small messages.
 const READ_AHEAD_BYTES: usize = 16 << 10;
 
-/// What follows anything larger moves to a buffer of its own, or an idle connection would keep it all alive.
+/// After a message larger than this, the buffer is replaced, or an idle connection would keep all its memory.
 const KEEP_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct Inbox {
@@ -23,7 +23,7 @@ impl Inbox {
         Self { reader, buffer: BytesMut::new() }
     }
 
-    /// The next envelope, which is left in permit. Its message and then its payload must be taken before the one after.
+    /// The next envelope, which is left in place. Its message and then its payload must be taken before the one after.
     pub async fn peek(&mut self) -> io::Result<Envelope> {
         self.fill(Envelope::BYTES).await?;
         Envelope::decode(self.buffer.first_chunk().expect("just filled")).map_err(io::Error::other)
@@ -45,7 +45,7 @@ impl Inbox {
         Ok(taken)
     }
 
-    /// Passes over a payload, holding little of it at a time.
+    /// Discards a payload, holding little of it at a time.
     pub async fn skip(&mut self, mut bytes: usize) -> io::Result<()> {
         while bytes > 0 {
             bytes -= self.take(bytes.min(READ_AHEAD_BYTES)).await?.len();

@@ -1,4 +1,4 @@
-//! The answering end of a connection: what its caller may ask, and how much it can make this node hold.
+//! The server's end of a connection: what its caller may ask, and how much it can make this node hold.
 
 use std::io;
 use std::sync::Arc;
@@ -11,14 +11,17 @@ use protocol::wire::{BadWire, Envelope, MAX_CLIENT_MESSAGE_BYTES, decode_request
 use protocol::{Access, Refusal, Request};
 use runtime::net::ReadHalf;
 
-use crate::budget::{ALLOWANCE_BYTES, Account, Budget, Progress, Reservation, STALL_CHECK_INTERVAL};
 use crate::inbox::Inbox;
 use crate::limiter::ConnectionPermit;
+use crate::memory_budget::{
+    ALLOWANCE_BYTES, Account, MemoryBudget, Reservation, STALL_CHECK_INTERVAL, StallTimer,
+};
 use crate::replies::{Charge, Replies, WINDOW_BYTES};
 use crate::{Peer, Responder};
 
-/// No request is charged more beforehand. One that needed the whole window would wait for every long poll in it.
-const LARGEST_CHARGE_BYTES: usize = 4 << 20;
+/// The most that a request is charged in advance. One that needed the whole window would wait for every long poll in
+/// it.
+const CHARGE_BYTES_MAX: usize = 4 << 20;
 /// What any request is charged besides its reply, so that the number of requests in flight is bounded too.
 const REQUEST_BYTES: usize = 128;
 /// What a request that has a task of its own takes of its connection's window.
@@ -28,10 +31,10 @@ const TASK_BYTES: usize = 1 << 10;
 const WORK_BYTES: usize = 40 << 10;
 /// The same for a long poll, which mostly sleeps.
 const LONG_POLL_WORK_BYTES: usize = 4 << 10;
-/// A stranger has no share of the budget, so it can have few requests in flight.
-const STRANGERS_WINDOW_BYTES: usize = 16 << 10;
+/// An unauthenticated connection has no share of the budget, so its window allows few requests in flight.
+const UNAUTHENTICATED_WINDOW_BYTES: usize = 16 << 10;
 /// A caller that takes longer over the start of a payload, or over the rest, is cut off.
-const PAYLOAD_TIME: Duration = Duration::from_secs(10);
+const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that stalls in mid-payload is cut off after this long, if others are waiting for the memory that it holds.
 const CONTENDED_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -42,21 +45,21 @@ pub(crate) enum Dispatch {
     Task,
 }
 
-pub(crate) struct Caller {
+pub(crate) struct IncomingConnection {
     peer: Peer,
     permit: ConnectionPermit,
     inbox: Inbox,
     replies: Arc<Replies>,
-    payloads: Arc<Budget>,
+    payloads: Arc<MemoryBudget>,
 }
 
-impl Caller {
+impl IncomingConnection {
     pub fn new(
         peer: Peer,
         permit: ConnectionPermit,
         reader: ReadHalf,
         replies: Arc<Replies>,
-        payloads: Arc<Budget>,
+        payloads: Arc<MemoryBudget>,
     ) -> Self {
         Self { peer, permit, inbox: Inbox::new(reader), replies, payloads }
     }
@@ -80,8 +83,8 @@ impl Caller {
         Ok((envelope, self.inbox.take_message(envelope).await?, reservation))
     }
 
-    /// `None` if the caller may not ask that, and has been told so.
-    pub async fn begin<R: Request>(
+    /// Decodes, authorizes and charges a request. Gives `None` if it was refused, and the caller has been told.
+    pub async fn accept_request<R: Request>(
         &mut self,
         envelope: Envelope,
         message: &[u8],
@@ -90,7 +93,7 @@ impl Caller {
         let (request, authorization) = decode_request::<R>(message).map_err(io::Error::other)?;
         let access = request.access();
         let principal = self.peer.principal(authorization.as_ref(), access);
-        let verdict = self.peer.judge(authorization.as_ref(), access).and_then(|()| match access {
+        let allowed = self.peer.authorize(authorization.as_ref(), access).and_then(|()| match access {
             Access::Anyone if envelope.payload_bytes > 0 => {
                 Err(Refusal::Invalid("that request takes no payload".to_owned()))
             }
@@ -103,7 +106,7 @@ impl Caller {
             }
             _ => self.permit.promote_to_client(principal),
         });
-        if let Err(refusal) = verdict {
+        if let Err(refusal) = allowed {
             return self.refuse(envelope, refusal).await.map(|()| None);
         }
         let account = match access {
@@ -124,21 +127,21 @@ impl Caller {
     }
 
     pub async fn refuse(&mut self, envelope: Envelope, refusal: Refusal) -> io::Result<()> {
-        tracing::debug!(method = envelope.method, %refusal, "a request was turned away");
-        in_payload_time(self.inbox.skip(envelope.payload_bytes)).await?;
+        tracing::debug!(method = envelope.method, %refusal, "a request was refused");
+        with_payload_timeout(self.inbox.skip(envelope.payload_bytes)).await?;
         let charge = self.charge(None, 0, 0).await;
         self.replies.refuse(envelope, refusal, charge);
         Ok(())
     }
 
-    /// A request that needed no right, or lacked it, is charged to the connection's own principal.
+    /// Waits for memory for a request's reply. With no `account`, the connection's own principal is charged.
     async fn charge(&mut self, account: Option<Account>, bytes: usize, work_bytes: usize) -> Charge {
         let (account, limit) = match self.permit.principal() {
             None => (None, WINDOW_BYTES),
-            Some(_) if self.permit.is_stranger() => (None, STRANGERS_WINDOW_BYTES),
+            Some(_) if self.permit.is_unauthenticated() => (None, UNAUTHENTICATED_WINDOW_BYTES),
             Some(principal) => (account.or(Some(Account { principal, file: None })), WINDOW_BYTES),
         };
-        let bytes = (bytes + REQUEST_BYTES).min(LARGEST_CHARGE_BYTES).min(limit);
+        let bytes = (bytes + REQUEST_BYTES).min(CHARGE_BYTES_MAX).min(limit);
         self.replies.window.charge(account, bytes, work_bytes, limit).await
     }
 
@@ -153,7 +156,7 @@ impl Caller {
             Some(account) if bytes > ALLOWANCE_BYTES => Some(self.receive_large(account, bytes).await?),
             _ => None,
         };
-        Ok((in_payload_time(self.inbox.take(bytes)).await?, reservation))
+        Ok((with_payload_timeout(self.inbox.take(bytes)).await?, reservation))
     }
 
     /// Buffers `bytes`, which take nothing from the budget until the connection's allowance of them has arrived.
@@ -161,27 +164,27 @@ impl Caller {
     /// They are then reserved all at once. Senders that each held a part while they waited for more could deadlock.
     async fn receive_large(&mut self, account: Account, bytes: usize) -> io::Result<Reservation> {
         let Self { inbox, payloads, .. } = self;
-        in_payload_time(inbox.fill(ALLOWANCE_BYTES)).await?;
+        with_payload_timeout(inbox.fill(ALLOWANCE_BYTES)).await?;
         let reservation = payloads.reserve(account, bytes).await;
-        let (began, mut progress) = (runtime::now(), Progress::new(inbox.buffered_bytes()));
+        let (began, mut stall_timer) = (runtime::now(), StallTimer::new(inbox.buffered_bytes()));
         loop {
             if let Ok(filled) = runtime::timeout(STALL_CHECK_INTERVAL, inbox.fill(bytes)).await {
                 return filled.map(|()| reservation);
             }
-            let is_stalled = progress.stalled_for(inbox.buffered_bytes()) >= CONTENDED_PAYLOAD_TIMEOUT;
-            if is_stalled && payloads.evicts(account.principal) || began.elapsed() >= PAYLOAD_TIME {
+            let is_stalled = stall_timer.stalled_for(inbox.buffered_bytes()) >= CONTENDED_PAYLOAD_TIMEOUT;
+            if is_stalled && payloads.should_evict(account.principal) || began.elapsed() >= PAYLOAD_TIMEOUT {
                 return Err(io::Error::other("the caller stalled in the middle of a payload"));
             }
         }
     }
 }
 
-impl Drop for Caller {
+impl Drop for IncomingConnection {
     fn drop(&mut self) {
         let _ = self.replies.closed.set(());
     }
 }
 
-async fn in_payload_time<T>(receiving: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    runtime::timeout(PAYLOAD_TIME, receiving).await.map_err(|_| io::ErrorKind::TimedOut)?
+async fn with_payload_timeout<T>(receiving: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    runtime::timeout(PAYLOAD_TIMEOUT, receiving).await.map_err(|_| io::ErrorKind::TimedOut)?
 }

@@ -1,6 +1,5 @@
 //! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
 
-mod budget;
 mod connection;
 mod credentials;
 mod fair_mutex;
@@ -8,13 +7,14 @@ mod handshake;
 mod inbox;
 mod incoming;
 mod limiter;
+mod memory_budget;
 mod outbox;
 mod peer;
 mod pool;
 mod replies;
 mod router;
 mod server;
-mod writer;
+mod socket_writer;
 
 use protocol::{Addr, Refusal};
 

@@ -1,7 +1,8 @@
 //! How many connections a node keeps, counted so that no caller can shut out another.
 //!
-//! Strangers, who have yet to show any right, are counted by address, and clients by principal. When either kind is at
-//! its limit, the oldest connection of whoever has the most is closed to make way.
+//! Unauthenticated connections, which have yet to make an authorized request, are counted by address, and clients'
+//! connections by principal. When either class is at its limit, the oldest connection of whoever has the most is
+//! closed.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,16 +16,16 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use crate::Principal;
 
 /// How many evicted connections may have yet to close before accepting waits for them.
-const CLOSING_CONNECTIONS: usize = 64;
+const CLOSING_CONNECTIONS_MAX: usize = 64;
 
 /// What callers may make a node hold. Other nodes and operators aren't counted.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections that have yet to make a request that takes any right.
+    /// Connections that have yet to make a request that needs authorization.
     pub unauthenticated: usize,
-    /// Those that have made one.
+    /// Connections that have made such a request.
     pub clients: usize,
-    /// Both kinds together. Strangers get what clients leave, so it must be more than `clients`.
+    /// Both classes together. It must be more than `clients`, since unauthenticated connections get only the rest.
     pub sockets: usize,
     /// Payloads that are being received, or are waiting to be admitted.
     pub payload_bytes: usize,
@@ -46,48 +47,49 @@ impl Default for Limits {
 
 impl Limits {
     /// Leaves a quarter of the process's file descriptors for files and other nodes, and an eighth of the rest for
-    /// strangers.
+    /// unauthenticated connections.
     pub fn within_descriptors(self, descriptors: usize) -> Self {
         let sockets = descriptors - descriptors / 4;
         Self { sockets, clients: self.clients.min(sockets - sockets.div_ceil(8)), ..self }
     }
 }
 
+/// Counts accepted connections against [`Limits`], and picks which to evict.
 pub struct ConnectionLimiter {
     limits: Limits,
-    crowd: Mutex<Crowd>,
+    counts: Mutex<Counts>,
     descriptors: Arc<Semaphore>,
 }
 
 #[derive(Default)]
-struct Crowd {
+struct Counts {
     arrivals: u64,
-    unauthenticated: Table,
-    clients: Table,
+    unauthenticated: ConnectionTable,
+    clients: ConnectionTable,
 }
 
 #[derive(Default)]
-struct Table {
+struct ConnectionTable {
     /// Each principal's connections, by order of arrival.
     connections: BTreeMap<Principal, BTreeMap<u64, Arc<Notify>>>,
-    /// The last has the most connections, and among equals the oldest.
+    /// Principals by their count of connections, and among equals by the oldest. The last is the next to lose one.
     ranking: BTreeSet<(usize, Reverse<u64>, Principal)>,
     len: usize,
 }
 
-/// One connection's part of the count. It must last for as long as the socket.
+/// One connection's entry in the limiter. It must last for as long as the socket.
 pub struct ConnectionPermit {
     limiter: Arc<ConnectionLimiter>,
     number: u64,
     principal: Principal,
-    standing: Standing,
-    put_out: Arc<Notify>,
+    class: Class,
+    eviction: Arc<Notify>,
     descriptor: Option<OwnedSemaphorePermit>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
-    Stranger,
+enum Class {
+    Unauthenticated,
     Client,
     Uncounted,
 }
@@ -95,35 +97,35 @@ enum Standing {
 impl ConnectionLimiter {
     pub fn new(limits: Limits) -> Arc<Self> {
         let sockets = limits.sockets.min(limits.unauthenticated.saturating_add(limits.clients));
-        let descriptors = Semaphore::new(sockets.min(u32::MAX as usize) + CLOSING_CONNECTIONS);
-        Arc::new(Self { limits, crowd: Mutex::default(), descriptors: Arc::new(descriptors) })
+        let descriptors = Semaphore::new(sockets.min(u32::MAX as usize) + CLOSING_CONNECTIONS_MAX);
+        Arc::new(Self { limits, counts: Mutex::default(), descriptors: Arc::new(descriptors) })
     }
 
-    /// Counts a connection that was just accepted. It never waits for a stranger to speak or to time out: the kernel's
-    /// queue is first come, first served, so nodes would wait in it too.
+    /// Counts a connection that was just accepted. It never waits for another connection to speak or to time out: the
+    /// kernel's accept queue is first come, first served, so other nodes would wait in it too.
     pub async fn admit(self: &Arc<Self>, ip: IpAddr) -> ConnectionPermit {
         let descriptor = self.descriptors.clone().acquire_owned().await.ok();
-        let mut crowd = self.crowd.lock();
-        if crowd.unauthenticated.len
-            >= self.limits.unauthenticated.min(self.limits.sockets - crowd.clients.len)
+        let mut counts = self.counts.lock();
+        if counts.unauthenticated.len
+            >= self.limits.unauthenticated.min(self.limits.sockets - counts.clients.len)
         {
-            crowd.unauthenticated.evict();
+            counts.unauthenticated.evict();
         }
-        crowd.arrivals += 1;
-        let (number, principal, put_out) = (crowd.arrivals, Principal::at(ip), Arc::new(Notify::new()));
-        crowd.unauthenticated.insert(principal, number, put_out.clone());
+        counts.arrivals += 1;
+        let (number, principal, eviction) = (counts.arrivals, Principal::at(ip), Arc::new(Notify::new()));
+        counts.unauthenticated.insert(principal, number, eviction.clone());
         ConnectionPermit {
             limiter: self.clone(),
             number,
             principal,
-            standing: Standing::Stranger,
-            put_out,
+            class: Class::Unauthenticated,
+            eviction,
             descriptor,
         }
     }
 }
 
-impl Table {
+impl ConnectionTable {
     fn count(&self, principal: Principal) -> usize {
         self.connections.get(&principal).map_or(0, BTreeMap::len)
     }
@@ -132,8 +134,8 @@ impl Table {
         self.ranking.last().map_or(0, |(count, ..)| *count)
     }
 
-    fn insert(&mut self, principal: Principal, number: u64, put_out: Arc<Notify>) {
-        self.change(principal, |connections| connections.insert(number, put_out));
+    fn insert(&mut self, principal: Principal, number: u64, eviction: Arc<Notify>) {
+        self.change(principal, |connections| connections.insert(number, eviction));
     }
 
     fn remove(&mut self, principal: Principal, number: u64) -> Option<Arc<Notify>> {
@@ -168,17 +170,18 @@ impl Table {
 }
 
 impl ConnectionPermit {
-    /// Resolves once the connection has to make way for another.
+    /// Resolves once the connection has been evicted for another, and must close.
     pub fn evicted(&self) -> impl Future<Output = ()> + Send + use<> {
-        self.put_out.clone().notified_owned()
+        self.eviction.clone().notified_owned()
     }
 
-    /// Counts a stranger as a client from now on, unless its principal has its share of a full node already.
+    /// Counts the connection as a client's from now on, unless the node is full and the principal already has its
+    /// share.
     pub fn promote_to_client(&mut self, principal: Principal) -> Result<(), Refusal> {
-        if self.standing != Standing::Stranger {
+        if self.class != Class::Unauthenticated {
             return Ok(());
         }
-        let Crowd { unauthenticated, clients, .. } = &mut *self.limiter.crowd.lock();
+        let Counts { unauthenticated, clients, .. } = &mut *self.limiter.counts.lock();
         let is_full = clients.len >= self.limiter.limits.clients;
         if is_full && clients.count(principal) + 1 >= clients.largest_count() {
             return Err(Refusal::Unavailable(format!(
@@ -192,28 +195,28 @@ impl ConnectionPermit {
             clients.evict();
         }
         unauthenticated.remove(self.principal, self.number);
-        clients.insert(principal, self.number, self.put_out.clone());
+        clients.insert(principal, self.number, self.eviction.clone());
         self.principal = principal;
-        self.standing = Standing::Client;
+        self.class = Class::Client;
         Ok(())
     }
 
-    pub(crate) fn is_stranger(&self) -> bool {
-        self.standing == Standing::Stranger
+    pub(crate) fn is_unauthenticated(&self) -> bool {
+        self.class == Class::Unauthenticated
     }
 
     /// Whom the connection is counted against, if anyone.
     pub(crate) fn principal(&self) -> Option<Principal> {
-        (self.standing != Standing::Uncounted).then_some(self.principal)
+        (self.class != Class::Uncounted).then_some(self.principal)
     }
 
     pub(crate) fn stop_counting(&mut self) {
-        match std::mem::replace(&mut self.standing, Standing::Uncounted) {
-            Standing::Stranger => {
-                _ = self.limiter.crowd.lock().unauthenticated.remove(self.principal, self.number)
+        match std::mem::replace(&mut self.class, Class::Uncounted) {
+            Class::Unauthenticated => {
+                _ = self.limiter.counts.lock().unauthenticated.remove(self.principal, self.number)
             }
-            Standing::Client => _ = self.limiter.crowd.lock().clients.remove(self.principal, self.number),
-            Standing::Uncounted => {}
+            Class::Client => _ = self.limiter.counts.lock().clients.remove(self.principal, self.number),
+            Class::Uncounted => {}
         }
         self.descriptor = None;
     }

@@ -1,7 +1,7 @@
 //! The sending half of a connection. Whatever piles up during one write goes out together in the next.
 //!
 //! A message that has its connection to itself is written by whoever pushes it, since waking a thread takes longer than
-//! a write. Any other is left to the connection's task, which lets it gather company.
+//! a write. Any other is left to the connection's task, so that more messages can share its write.
 
 use std::future::poll_fn;
 use std::io;
@@ -16,18 +16,18 @@ use serde::Serialize;
 use tokio::sync::Notify;
 
 use crate::Charge;
-use crate::budget::{ALLOWANCE_BYTES, Progress, STALL_CHECK_INTERVAL};
-use crate::writer::Wire;
+use crate::memory_budget::{ALLOWANCE_BYTES, STALL_CHECK_INTERVAL, StallTimer};
+use crate::socket_writer::SocketWriter;
 
 /// Copying a piece shorter than this costs less than having the kernel gather it.
 const COPY_BELOW_BYTES: usize = 2 << 10;
-/// A longer write would hold its pusher up for more time than it saved.
-const ON_THE_SPOT_BYTES: usize = 64 << 10;
+/// The most that a sender writes on its own task. A longer write would delay it by more than a wake-up costs.
+const INLINE_WRITE_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    /// Here for as long as the outbox is being drained. Locked before `queue`.
-    wire: Mutex<Option<Wire>>,
+    /// Present while the outbox is being drained. Locked before `queue`.
+    socket: Mutex<Option<SocketWriter>>,
     queue: Mutex<Queue>,
     filled: Notify,
 }
@@ -35,11 +35,11 @@ pub(crate) struct Outbox {
 #[derive(Default)]
 struct Queue {
     pieces: Vec<Bytes>,
-    /// Follows `pieces`.
+    /// Copied bytes, which follow `pieces`.
     tail: BytesMut,
-    /// Given back once the queued bytes are written.
-    room: Vec<Charge>,
-    /// Of `pieces`.
+    /// The queued replies' memory, which is released once they are written.
+    charges: Vec<Charge>,
+    /// The total length of `pieces`.
     bytes: usize,
 }
 
@@ -126,29 +126,29 @@ impl Outbox {
         }
         let mut out = Payload { bytes: message_bytes, queue };
         payload.iter().for_each(|piece| out.share(piece));
-        out.queue.room.extend(charge(out.bytes));
+        out.queue.charges.extend(charge(out.bytes));
     }
 
-    /// Sees to it that all that was pushed is written. `is_alone` says that no other call is under way.
+    /// Starts writing everything that was pushed. `is_alone` says that no other call is under way.
     pub fn send(&self, is_alone: bool) {
         if is_alone
-            && self.backlog_bytes() < ON_THE_SPOT_BYTES
-            && let Some(mut wire) = self.wire.try_lock()
-            && let Some(wire) = wire.as_mut().filter(|wire| wire.is_idle())
+            && self.backlog_bytes() < INLINE_WRITE_BYTES_MAX
+            && let Some(mut socket) = self.socket.try_lock()
+            && let Some(socket) = socket.as_mut().filter(|socket| socket.is_idle())
         {
-            self.load(wire);
-            if wire.try_write() {
+            self.load(socket);
+            if socket.try_write() {
                 return;
             }
         }
         self.filled.notify_one();
     }
 
-    fn load(&self, wire: &mut Wire) {
+    fn load(&self, socket: &mut SocketWriter) {
         let queue = &mut *self.queue.lock();
         queue.cut_tail();
         queue.bytes = 0;
-        wire.load(&mut queue.pieces, &mut queue.room);
+        socket.load(&mut queue.pieces, &mut queue.charges);
     }
 
     /// What is waiting behind the write that is under way.
@@ -157,33 +157,33 @@ impl Outbox {
         queue.bytes + queue.tail.len()
     }
 
-    /// Writes whatever is sent, until that fails, or `gives_up_after` says so of a stall. The writer is closed when this
-    /// is dropped.
+    /// Writes whatever is sent, until that fails, or `should_disconnect` says that a stall has lasted too long. The
+    /// writer is closed when this future is dropped.
     pub async fn drain_into(
         &self,
         writer: WriteHalf,
-        gives_up_after: impl Fn(Duration) -> bool,
+        should_disconnect: impl Fn(Duration) -> bool,
     ) -> io::Error {
-        let plug = Plug(self);
-        *self.wire.lock() = Some(Wire::new(writer));
+        let guard = WriterGuard(self);
+        *self.socket.lock() = Some(SocketWriter::new(writer));
         loop {
             self.filled.notified().await;
             // Tasks that were woken together each have something to send, and one write can carry it all.
             runtime::yield_now().await;
-            self.load(&mut plug.wire());
+            self.load(&mut guard.socket());
             let stalling = async {
-                let mut progress = Progress::new(plug.wire().written_bytes());
+                let mut stall_timer = StallTimer::new(guard.socket().written_bytes());
                 loop {
                     runtime::sleep(STALL_CHECK_INTERVAL).await;
-                    let written_bytes = plug.wire().written_bytes();
-                    if gives_up_after(progress.stalled_for(written_bytes)) {
+                    let written_bytes = guard.socket().written_bytes();
+                    if should_disconnect(stall_timer.stalled_for(written_bytes)) {
                         return io::Error::other("the caller doesn't read its replies");
                     }
                 }
             };
             tokio::select! {
                 biased;
-                written = poll_fn(|context| plug.wire().poll_write(context)) => if let Err(error) = written {
+                written = poll_fn(|context| guard.socket().poll_write(context)) => if let Err(error) = written {
                     return error;
                 },
                 error = stalling => return error,
@@ -192,18 +192,18 @@ impl Outbox {
     }
 }
 
-/// Keeps a wire in its outbox, which may outlive the connection.
-struct Plug<'a>(&'a Outbox);
+/// Closes the socket and empties the queue when dropped, since the outbox may outlive the connection.
+struct WriterGuard<'a>(&'a Outbox);
 
-impl Plug<'_> {
-    fn wire(&self) -> MappedMutexGuard<'_, Wire> {
-        MutexGuard::map(self.0.wire.lock(), |wire| wire.as_mut().expect("only the plug takes it out"))
+impl WriterGuard<'_> {
+    fn socket(&self) -> MappedMutexGuard<'_, SocketWriter> {
+        MutexGuard::map(self.0.socket.lock(), |socket| socket.as_mut().expect("only the guard takes it out"))
     }
 }
 
-impl Drop for Plug<'_> {
+impl Drop for WriterGuard<'_> {
     fn drop(&mut self) {
-        self.0.wire.lock().take();
+        self.0.socket.lock().take();
         *self.0.queue.lock() = Queue::default();
     }
 }

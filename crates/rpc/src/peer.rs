@@ -8,22 +8,24 @@ use runtime::net::Stream;
 
 use crate::Authorizer;
 
-/// A connection that speaks something other than Tallyfs's own protocol. None of its bytes have been used up.
+/// A connection that doesn't speak Tallyfs's own protocol, and so is taken for HTTP. No byte of its request has been
+/// consumed.
 pub struct HttpConnection {
     pub stream: Stream,
     pub peer: Peer,
 }
 
+/// The caller at the other end of an accepted connection.
 #[derive(Clone)]
 pub struct Peer {
-    pub(crate) proof: Proof,
+    pub(crate) auth: PeerAuth,
     pub(crate) ip: IpAddr,
     pub(crate) authorizer: Option<Arc<dyn Authorizer>>,
 }
 
-/// What the handshake showed.
+/// How the peer authenticated itself in the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Proof {
+pub(crate) enum PeerAuth {
     /// This node has no credentials, and so asks for none.
     NotNeeded,
     Unencrypted,
@@ -32,36 +34,42 @@ pub(crate) enum Proof {
 }
 
 impl Peer {
-    /// For protocols in which a token comes as text. Only a coordinator knows tokens.
+    /// Authorizes a request whose token comes as text, as in HTTP. Only a coordinator knows tokens.
     pub fn check(&self, token: Option<&str>, access: Access) -> Result<(), Refusal> {
         match token.map(str::parse::<Token>).transpose() {
-            Ok(token) => self.judge(token.map(|token| Authorization::Token(token.key)).as_ref(), access),
-            Err(BadToken) => self.judge(None, access),
+            Ok(token) => self.authorize(token.map(|token| Authorization::Token(token.key)).as_ref(), access),
+            Err(BadToken) => self.authorize(None, access),
         }
     }
 
-    pub(crate) fn judge(&self, authorization: Option<&Authorization>, access: Access) -> Result<(), Refusal> {
-        let unknown = |reason: &str| Err(Refusal::Unauthenticated(reason.to_owned()));
-        match (self.proof, authorization, &self.authorizer) {
-            (Proof::NotNeeded, ..) => Ok(()),
+    pub(crate) fn authorize(
+        &self,
+        authorization: Option<&Authorization>,
+        access: Access,
+    ) -> Result<(), Refusal> {
+        let unauthenticated = |reason: &str| Err(Refusal::Unauthenticated(reason.to_owned()));
+        match (self.auth, authorization, &self.authorizer) {
+            (PeerAuth::NotNeeded, ..) => Ok(()),
             _ if access == Access::Anyone => Ok(()),
-            (Proof::Unencrypted, ..) => unknown("the cluster is secured; use TLS"),
-            (Proof::Certificate(role), ..) if role.may(access) => Ok(()),
-            (Proof::Certificate(role), ..) => {
+            (PeerAuth::Unencrypted, ..) => unauthenticated("the cluster is secured; use TLS"),
+            (PeerAuth::Certificate(role), ..) if role.may(access) => Ok(()),
+            (PeerAuth::Certificate(role), ..) => {
                 Err(Refusal::Forbidden(format!("the {role}'s credentials don't allow that")))
             }
-            (Proof::NoCertificate, Some(authorization), Some(authorizer)) => {
+            (PeerAuth::NoCertificate, Some(authorization), Some(authorizer)) => {
                 authorizer.check(authorization, access)
             }
-            (Proof::NoCertificate, ..) => unknown("the cluster is secured, and the request has no token"),
+            (PeerAuth::NoCertificate, ..) => {
+                unauthenticated("the cluster is secured, and the request has no token")
+            }
         }
     }
 
-    /// Whose request this is, if [`judge`](Self::judge) allows it. A authorization that isn't checked counts for nothing.
+    /// Whose request this is, if [`authorize`](Self::authorize) allows it. An unchecked authorization is ignored.
     pub(crate) fn principal(&self, authorization: Option<&Authorization>, access: Access) -> Principal {
-        match (self.proof, authorization) {
-            (Proof::Certificate(role), _) => Principal::Role(role),
-            (Proof::NoCertificate, Some(authorization)) if access != Access::Anyone => {
+        match (self.auth, authorization) {
+            (PeerAuth::Certificate(role), _) => Principal::Role(role),
+            (PeerAuth::NoCertificate, Some(authorization)) if access != Access::Anyone => {
                 Principal::Token(authorization.token())
             }
             _ => Principal::at(self.ip),
@@ -70,11 +78,11 @@ impl Peer {
 
     /// Whether it has shown the certificate of a node that stores things, or of an operator.
     pub(crate) fn is_trusted(&self) -> bool {
-        matches!(self.proof, Proof::Certificate(Role::Coordinator | Role::Chunkserver | Role::Operator))
+        matches!(self.auth, PeerAuth::Certificate(Role::Coordinator | Role::Chunkserver | Role::Operator))
     }
 
-    /// Whether it is known to have no need of long messages.
+    /// Whether the limits on a client's message sizes apply: the cluster is secured, and the peer isn't trusted.
     pub(crate) fn is_limited(&self) -> bool {
-        self.proof != Proof::NotNeeded && !self.is_trusted()
+        self.auth != PeerAuth::NotNeeded && !self.is_trusted()
     }
 }

@@ -9,8 +9,8 @@ use rustc_hash::FxHashMap;
 
 use crate::{CallError, Connection, Identity};
 
-/// A pool lets go of a connection that nobody has asked for in this long.
-const IDLE_TIME: Duration = Duration::from_secs(60);
+/// A pool drops a connection that nobody has asked for in this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Opens connections on demand, and replaces those that have closed.
 ///
@@ -35,7 +35,7 @@ impl Pool {
             return connection.clone();
         }
         connections
-            .retain(|_, (connection, last_used)| !connection.is_closed() && now - *last_used < IDLE_TIME);
+            .retain(|_, (connection, last_used)| !connection.is_closed() && now - *last_used < IDLE_TIMEOUT);
         let connection = Connection::open(addr.clone(), self.identity.clone());
         connections.insert(addr.clone(), (connection.clone(), now));
         connection
@@ -51,8 +51,8 @@ impl Pool {
         &self,
         addr: &Addr,
         request: &R,
-        limit: Duration,
+        timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        self.get(addr).call(request, limit).await
+        self.get(addr).call(request, timeout).await
     }
 }

@@ -1,4 +1,5 @@
-//! What a connection is owed: each request is charged for its reply from when it is read until the reply is written.
+//! A connection's replies, and backpressure on them: each request is charged for its reply's memory from when it is
+//! read until the reply is written.
 
 use std::io;
 use std::marker::PhantomData;
@@ -15,13 +16,13 @@ use serde::Serialize;
 use tokio::sync::{Notify, SetOnce};
 
 use crate::Principal;
-use crate::budget::{ALLOWANCE_BYTES, Account, Budget, Reservation};
+use crate::memory_budget::{ALLOWANCE_BYTES, Account, MemoryBudget, Reservation};
 use crate::outbox::Outbox;
 
 /// A connection isn't read while replies this large are being made, or are waiting for the caller to read them.
 pub(crate) const WINDOW_BYTES: usize = 9 << 20;
 /// A reply may be longer than its request declared. A caller that leaves this much unread is cut off.
-const BACKLOG_BYTES: usize = 64 << 20;
+const BACKLOG_BYTES_MAX: usize = 64 << 20;
 /// A client that has stopped reading is cut off after this long.
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same, while others are waiting for the memory that it holds.
@@ -29,40 +30,40 @@ const CONTENDED_UNREAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Replies {
     outbox: Outbox,
-    pub window: Arc<Window>,
+    pub window: Arc<ReplyWindow>,
     /// Set when the connection has ended, or must.
     pub closed: SetOnce<()>,
     /// How many requests have yet to be answered.
-    owed: AtomicUsize,
+    unanswered: AtomicUsize,
 }
 
 /// One connection's count of what its replies are charged.
-pub(crate) struct Window {
-    budget: Arc<Budget>,
+pub(crate) struct ReplyWindow {
+    budget: Arc<MemoryBudget>,
     held: AtomicUsize,
     released: Notify,
     /// How much of the connection's allowance is in use.
     allowance_used: AtomicUsize,
     /// Whom the budget last charged for this connection.
-    debtor: Mutex<Option<Principal>>,
+    last_charged: Mutex<Option<Principal>>,
 }
 
 /// Memory set aside for a reply, until this is dropped.
 pub struct Charge {
-    window: Arc<Window>,
-    /// `None` if only the window bounds it: a node's replies, or a stranger's.
+    window: Arc<ReplyWindow>,
+    /// `None` if only the window bounds it: for a node, or an unauthenticated connection.
     account: Option<Account>,
     bytes: usize,
-    cover: Cover,
+    funding: Funding,
 }
 
 /// What a charge was paid from.
-enum Cover {
+enum Funding {
     Allowance(usize),
-    Budget { _reservation: Reservation },
+    MemoryBudget { _reservation: Reservation },
 }
 
-impl Window {
+impl ReplyWindow {
     /// Waits until the connection would hold no more than `limit`, and then for the node's budget, which is charged
     /// `work_bytes` besides.
     pub async fn charge(
@@ -75,46 +76,46 @@ impl Window {
         while self.held.load(Relaxed) + bytes > limit {
             self.released.notified().await;
         }
-        let cover = match self.use_allowance(account, bytes + work_bytes) {
-            Ok(cover) => cover,
+        let funding = match self.use_allowance(account, bytes + work_bytes) {
+            Ok(funding) => funding,
             Err(account) => {
-                Cover::Budget { _reservation: self.budget.reserve(account, bytes + work_bytes).await }
+                Funding::MemoryBudget { _reservation: self.budget.reserve(account, bytes + work_bytes).await }
             }
         };
-        self.take(account, bytes, cover)
+        self.take(account, bytes, funding)
     }
 
     fn try_charge(self: &Arc<Self>, account: Option<Account>, bytes: usize) -> Option<Charge> {
         if self.held.load(Relaxed) + bytes > WINDOW_BYTES {
             return None;
         }
-        let cover = match self.use_allowance(account, bytes) {
-            Ok(cover) => cover,
-            Err(account) => Cover::Budget { _reservation: self.budget.try_reserve(account, bytes)? },
+        let funding = match self.use_allowance(account, bytes) {
+            Ok(funding) => funding,
+            Err(account) => Funding::MemoryBudget { _reservation: self.budget.try_reserve(account, bytes)? },
         };
-        Some(self.take(account, bytes, cover))
+        Some(self.take(account, bytes, funding))
     }
 
     /// If the allowance is too small, the error is the account to reserve from.
-    fn use_allowance(&self, account: Option<Account>, bytes: usize) -> Result<Cover, Account> {
-        let Some(account) = account else { return Ok(Cover::Allowance(0)) };
+    fn use_allowance(&self, account: Option<Account>, bytes: usize) -> Result<Funding, Account> {
+        let Some(account) = account else { return Ok(Funding::Allowance(0)) };
         let add = |used| Some(used + bytes).filter(|used| *used <= ALLOWANCE_BYTES);
         if self.allowance_used.fetch_update(Relaxed, Relaxed, add).is_ok() {
-            return Ok(Cover::Allowance(bytes));
+            return Ok(Funding::Allowance(bytes));
         }
-        *self.debtor.lock() = Some(account.principal);
+        *self.last_charged.lock() = Some(account.principal);
         Err(account)
     }
 
-    fn take(self: &Arc<Self>, account: Option<Account>, bytes: usize, cover: Cover) -> Charge {
+    fn take(self: &Arc<Self>, account: Option<Account>, bytes: usize, funding: Funding) -> Charge {
         self.held.fetch_add(bytes, Relaxed);
-        Charge { window: self.clone(), account, bytes, cover }
+        Charge { window: self.clone(), account, bytes, funding }
     }
 
-    /// Whether to give up on a caller that has read next to nothing for this long.
-    fn gives_up_after(&self, stall: Duration) -> bool {
-        let Some(debtor) = *self.debtor.lock() else { return false };
-        stall >= UNREAD_TIMEOUT || stall >= CONTENDED_UNREAD_TIMEOUT && self.budget.evicts(debtor)
+    /// Whether to disconnect a caller that has read next to nothing for this long.
+    fn should_disconnect(&self, stall: Duration) -> bool {
+        let Some(last_charged) = *self.last_charged.lock() else { return false };
+        stall >= UNREAD_TIMEOUT || stall >= CONTENDED_UNREAD_TIMEOUT && self.budget.should_evict(last_charged)
     }
 }
 
@@ -123,16 +124,16 @@ impl Charge {
     fn excess(&self, reply_bytes: usize) -> Option<Self> {
         let Self { window, account, .. } = self;
         let bytes = reply_bytes.checked_sub(self.bytes).filter(|bytes| *bytes > 0)?;
-        let cover = window
-            .use_allowance(*account, bytes)
-            .unwrap_or_else(|account| Cover::Budget { _reservation: window.budget.overdraw(account, bytes) });
-        Some(window.take(*account, bytes, cover))
+        let funding = window.use_allowance(*account, bytes).unwrap_or_else(|account| Funding::MemoryBudget {
+            _reservation: window.budget.overdraw(account, bytes),
+        });
+        Some(window.take(*account, bytes, funding))
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if let Cover::Allowance(bytes) = self.cover {
+        if let Funding::Allowance(bytes) = self.funding {
             self.window.allowance_used.fetch_sub(bytes, Relaxed);
         }
         self.window.held.fetch_sub(self.bytes, Relaxed);
@@ -141,25 +142,25 @@ impl Drop for Charge {
 }
 
 impl Replies {
-    pub fn new(budget: Arc<Budget>) -> Arc<Self> {
-        let window = Window {
+    pub fn new(budget: Arc<MemoryBudget>) -> Arc<Self> {
+        let window = ReplyWindow {
             budget,
             held: 0.into(),
             released: Notify::new(),
             allowance_used: 0.into(),
-            debtor: Mutex::default(),
+            last_charged: Mutex::default(),
         };
         Arc::new(Self {
             outbox: Outbox::default(),
             window: Arc::new(window),
             closed: SetOnce::new(),
-            owed: 0.into(),
+            unanswered: 0.into(),
         })
     }
 
     /// Writes replies until that fails, or the caller has stopped reading them.
     pub async fn drain_into(&self, writer: WriteHalf) -> io::Error {
-        self.outbox.drain_into(writer, |stall| self.window.gives_up_after(stall)).await
+        self.outbox.drain_into(writer, |stall| self.window.should_disconnect(stall)).await
     }
 
     pub fn refuse(&self, to: Envelope, refusal: Refusal, charge: Charge) {
@@ -168,7 +169,7 @@ impl Replies {
     }
 
     fn push(&self, to: Envelope, reply: &impl Serialize, payload: &[Bytes], charge: Charge) {
-        if self.outbox.backlog_bytes() > BACKLOG_BYTES {
+        if self.outbox.backlog_bytes() > BACKLOG_BYTES_MAX {
             let _ = self.closed.set(());
         }
         if !self.closed.initialized() {
@@ -181,18 +182,20 @@ impl Replies {
 /// Who made a request, and the means to set aside more memory for its reply than it declared.
 pub struct Call {
     pub principal: Principal,
-    window: Arc<Window>,
+    window: Arc<ReplyWindow>,
     account: Option<Account>,
 }
 
 impl Call {
-    /// For a reply that can do without its payload. Keep the charge until the reply is returned.
+    /// Charges for `bytes` without waiting, for a reply that can do without its payload. Keep the charge until the
+    /// reply is returned.
     pub fn try_charge(&self, bytes: usize) -> Option<Charge> {
         self.window.try_charge(self.account, bytes)
     }
 }
 
-/// The duty to answer one request. If it is dropped, the answer is `InDoubt`: silence never means success.
+/// The handle through which one request is answered. If it is dropped, the answer is `InDoubt`: silence never means
+/// success.
 pub struct Responder<R: Request> {
     pub(crate) replies: Arc<Replies>,
     envelope: Envelope,
@@ -209,7 +212,7 @@ impl<R: Request> Responder<R> {
         principal: Principal,
         charge: Charge,
     ) -> Self {
-        replies.owed.fetch_add(1, Relaxed);
+        replies.unanswered.fetch_add(1, Relaxed);
         Self { replies, envelope, principal, charge: Some(charge), request: PhantomData }
     }
 
@@ -233,14 +236,14 @@ impl<R: Request> Responder<R> {
     pub(crate) fn send(mut self, reply: Result<R::Reply, Refusal>, payload: &[Bytes]) {
         let charge = self.charge.take().expect("answering uses the responder up");
         self.replies.push(self.envelope, &reply, payload, charge);
-        self.replies.outbox.send(self.replies.owed.fetch_sub(1, Relaxed) == 1);
+        self.replies.outbox.send(self.replies.unanswered.fetch_sub(1, Relaxed) == 1);
     }
 }
 
 impl<R: Request> Drop for Responder<R> {
     fn drop(&mut self) {
         if let Some(charge) = self.charge.take() {
-            self.replies.owed.fetch_sub(1, Relaxed);
+            self.replies.unanswered.fetch_sub(1, Relaxed);
             self.replies.refuse(self.envelope, Refusal::InDoubt, charge);
         }
     }

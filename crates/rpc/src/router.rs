@@ -1,4 +1,4 @@
-//! Which code answers which request.
+//! The table from method numbers to the handlers that answer them.
 
 use std::io;
 use std::sync::Arc;
@@ -9,24 +9,27 @@ use protocol::wire::Envelope;
 use protocol::{Principal, Refusal, Request};
 use rustc_hash::FxHashMap;
 
-use crate::incoming::{Caller, Dispatch};
+use crate::incoming::{Dispatch, IncomingConnection};
 use crate::{Authorizer, Call, HttpConnection, Limits, Responder};
 
-type Route =
-    Box<dyn for<'a> Fn(&'a mut Caller, Envelope, BytesMut) -> BoxFuture<'a, io::Result<()>> + Send + Sync>;
+type Route = Box<
+    dyn for<'a> Fn(&'a mut IncomingConnection, Envelope, BytesMut) -> BoxFuture<'a, io::Result<()>>
+        + Send
+        + Sync,
+>;
 
-type Host = Box<dyn Fn(HttpConnection) -> BoxFuture<'static, ()> + Send + Sync>;
+type HttpHandler = Box<dyn Fn(HttpConnection) -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// No request reaches its route unless the caller has the [`Access`](protocol::Access) that it declares.
 #[derive(Default)]
 pub struct Router {
     routes: FxHashMap<u16, Route>,
     pub(crate) authorizer: Option<Arc<dyn Authorizer>>,
-    pub(crate) host: Option<Host>,
+    pub(crate) http_handler: Option<HttpHandler>,
     pub(crate) limits: Limits,
 }
 
-/// Takes requests one at a time, in the order in which each connection sent them.
+/// A handler that takes requests one at a time, in the order in which each connection sent them.
 pub trait InOrder<R: Request>: Send + Sync + 'static {
     type Admission: Send;
 
@@ -97,15 +100,15 @@ impl Router {
         let service = service.clone();
         self.add(
             R::METHOD,
-            Box::new(move |caller, envelope, message| {
+            Box::new(move |incoming, envelope, message| {
                 let service = service.clone();
                 Box::pin(async move {
                     let Some((request, responder)) =
-                        caller.begin::<R>(envelope, &message, Dispatch::Task).await?
+                        incoming.accept_request::<R>(envelope, &message, Dispatch::Task).await?
                     else {
                         return Ok(());
                     };
-                    let (payload, reservation) = caller.payload(envelope, responder.account()).await?;
+                    let (payload, reservation) = incoming.payload(envelope, responder.account()).await?;
                     // An empty payload would keep the connection's buffer alive for as long as the task.
                     let payload = if payload.is_empty() { Bytes::new() } else { payload.freeze() };
                     let answering = answer(service, request, payload, responder.call());
@@ -131,15 +134,15 @@ impl Router {
         let service = service.clone();
         self.add(
             R::METHOD,
-            Box::new(move |caller, envelope, message| {
+            Box::new(move |incoming, envelope, message| {
                 let service = service.clone();
                 Box::pin(async move {
                     let Some((request, responder)) =
-                        caller.begin::<R>(envelope, &message, Dispatch::InOrder).await?
+                        incoming.accept_request::<R>(envelope, &message, Dispatch::InOrder).await?
                     else {
                         return Ok(());
                     };
-                    let (payload, _reservation) = caller.payload(envelope, responder.account()).await?;
+                    let (payload, _reservation) = incoming.payload(envelope, responder.account()).await?;
                     let admission = service.admit(&request, payload.len()).await;
                     service.take(request, payload, admission, responder);
                     Ok(())
@@ -148,7 +151,7 @@ impl Router {
         )
     }
 
-    /// Without a authorizer, a secured node answers only those who have certificates.
+    /// Without an authorizer, a secured node answers only those who have certificates.
     pub fn authorizer(&mut self, authorizer: Arc<dyn Authorizer>) -> &mut Self {
         self.authorizer = Some(authorizer);
         self
@@ -159,12 +162,12 @@ impl Router {
         self
     }
 
-    /// Hands over each connection that speaks something else, such as HTTP. It is for `host` to limit its time.
+    /// Passes each HTTP connection to `http_handler`, which must enforce its own timeouts.
     pub fn http<F: Future<Output = ()> + Send + 'static>(
         &mut self,
-        host: impl Fn(HttpConnection) -> F + Send + Sync + 'static,
+        http_handler: impl Fn(HttpConnection) -> F + Send + Sync + 'static,
     ) -> &mut Self {
-        self.host = Some(Box::new(move |connection| Box::pin(host(connection))));
+        self.http_handler = Some(Box::new(move |connection| Box::pin(http_handler(connection))));
         self
     }
 
@@ -173,13 +176,13 @@ impl Router {
         self
     }
 
-    pub(crate) async fn dispatch_next(&self, caller: &mut Caller) -> io::Result<()> {
-        let (envelope, message, _reservation) = caller.next().await?;
+    pub(crate) async fn dispatch_next(&self, incoming: &mut IncomingConnection) -> io::Result<()> {
+        let (envelope, message, _reservation) = incoming.next().await?;
         if let Some(route) = self.routes.get(&envelope.method) {
-            return route(caller, envelope, message).await;
+            return route(incoming, envelope, message).await;
         }
         let reason =
             format!("this node doesn't answer method {}; is it the right kind of node?", envelope.method);
-        caller.refuse(envelope, Refusal::Invalid(reason)).await
+        incoming.refuse(envelope, Refusal::Invalid(reason)).await
     }
 }

@@ -1,4 +1,4 @@
-//! Files and directories, with POSIX's meagre promises.
+//! Files and directories, with only the durability that POSIX guarantees.
 //!
 //! A write is durable only once [`File::sync`] has returned. A create, rename or removal is durable only once
 //! [`sync_dir`] has returned for the directory that changed.
@@ -126,11 +126,11 @@ pub async fn read(path: &Path) -> io::Result<Option<Bytes>> {
 
 /// Replaces a whole small file, durably and in one step.
 pub async fn replace(path: &Path, contents: Bytes) -> io::Result<()> {
-    let draft_path = path.with_added_extension("draft");
-    let draft = open(&draft_path, Mode::Create).await?;
-    draft.set_length(0).await?;
-    draft.write_at(0, vec![contents]).await?;
-    draft.sync().await?;
-    rename(&draft_path, path).await?;
+    let temporary_path = path.with_added_extension("draft");
+    let temporary = open(&temporary_path, Mode::Create).await?;
+    temporary.set_length(0).await?;
+    temporary.write_at(0, vec![contents]).await?;
+    temporary.sync().await?;
+    rename(&temporary_path, path).await?;
     sync_dir(path.parent().unwrap_or(path)).await
 }

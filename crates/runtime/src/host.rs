@@ -1,4 +1,4 @@
-//! The seam between Tallyfs and whatever it runs on.
+//! The interface between Tallyfs and whatever it runs on: Linux, or the simulator.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
-use crate::machine::Machine;
+use crate::linux::Linux;
 use crate::net::Net;
 
 /// All that one process can do to the world, or learn from it.
@@ -36,7 +36,7 @@ thread_local! {
 pub(crate) fn with<T>(ask: impl FnOnce(&dyn Host) -> T) -> T {
     match ENTERED.with_borrow(Clone::clone) {
         Some(host) => ask(&*host),
-        None => ask(&Machine),
+        None => ask(&Linux),
     }
 }
 
@@ -56,7 +56,7 @@ impl Drop for Entered {
     }
 }
 
-/// Unpredictable on a real machine, even across a `fork`.
+/// A random number, which is unpredictable on a real machine, even across a `fork`.
 pub fn random() -> u64 {
     with(|host| host.random())
 }
@@ -71,7 +71,7 @@ pub fn jitter(mean: Duration) -> Duration {
     mean * 3 / 4 + Duration::from_nanos(random_below(mean.as_nanos() as u64 / 2))
 }
 
-/// Marks a rare branch, so that the simulator can show that it ran.
+/// A coverage mark on a rare branch, so that the simulator can show that it ran.
 pub fn cover(name: &'static str) {
     with(|host| host.cover(name));
 }

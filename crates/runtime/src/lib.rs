@@ -1,4 +1,4 @@
-//! The only door to the outside: tasks, clock, randomness, network and disk.
+//! The only way to reach the outside: tasks, clock, randomness, network and disk.
 //!
 //! Every function here asks the thread's current [`Host`]. That is the real machine, under a tokio runtime,
 //! unless a simulator has [`enter`]ed a host of its own. Code above this crate can't tell which.
@@ -7,7 +7,7 @@ mod backoff;
 mod clock;
 pub mod disk;
 mod host;
-mod machine;
+mod linux;
 pub mod net;
 mod task;
 

@@ -1,4 +1,4 @@
-//! Concurrency.
+//! Spawning tasks, and cancelling them.
 
 use std::future::poll_fn;
 use std::mem;
@@ -31,9 +31,9 @@ pub fn on_disk_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 
 
 /// Lets the tasks that are ready run first. With none, it costs no trip to another thread.
 pub async fn yield_now() {
-    let mut given = false;
+    let mut has_yielded = false;
     poll_fn(|context| {
-        if mem::replace(&mut given, true) {
+        if mem::replace(&mut has_yielded, true) {
             return Poll::Ready(());
         }
         host::with(|host| host.wake_later(context.waker()));

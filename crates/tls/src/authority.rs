@@ -11,6 +11,7 @@ use crate::{Certificate, Error, ROLE_DOMAIN, name_of};
 
 const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE-----";
 
+/// A cluster's certificate authority.
 pub struct Authority {
     key: KeyPair,
     certificate_pem: String,
@@ -19,7 +20,7 @@ pub struct Authority {
 impl Authority {
     pub fn generate() -> Result<Self, Error> {
         let key = KeyPair::generate()?;
-        Ok(Self { certificate_pem: Self::particulars().self_signed(&key)?.pem(), key })
+        Ok(Self { certificate_pem: Self::params().self_signed(&key)?.pem(), key })
     }
 
     /// Reads what [`to_pem`](Self::to_pem) wrote.
@@ -37,7 +38,7 @@ impl Authority {
         self.key.serialize_pem() + &self.certificate_pem
     }
 
-    /// No secret. It is what curl, a browser or Prometheus is told to trust.
+    /// The authority's certificate, which is public. It is what curl, a browser or Prometheus is told to trust.
     pub fn certificate_pem(&self) -> &str {
         &self.certificate_pem
     }
@@ -52,24 +53,23 @@ impl Authority {
         if let Some(host) = hosts.iter().find(is_bad) {
             return Err(Error::BadHost(host.clone()));
         }
-        let mut particulars =
-            CertificateParams::new([&[name_of(role).to_str().into_owned()], hosts].concat())?;
-        particulars.distinguished_name.push(DnType::CommonName, format!("Tallyfs {role}"));
-        particulars.is_ca = IsCa::ExplicitNoCa;
-        particulars.use_authority_key_identifier_extension = true;
-        particulars.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        particulars.extended_key_usages =
+        let mut params = CertificateParams::new([&[name_of(role).to_str().into_owned()], hosts].concat())?;
+        params.distinguished_name.push(DnType::CommonName, format!("Tallyfs {role}"));
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = KeyPair::generate()?;
-        let certificate = particulars.signed_by(&key, &Issuer::new(Self::particulars(), &self.key))?;
+        let certificate = params.signed_by(&key, &Issuer::new(Self::params(), &self.key))?;
         Ok(key.serialize_pem() + &certificate.pem() + &self.certificate_pem)
     }
 
-    fn particulars() -> CertificateParams {
-        let mut particulars = CertificateParams::default();
-        particulars.distinguished_name.push(DnType::CommonName, "Tallyfs authority");
-        particulars.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        particulars.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        particulars
+    fn params() -> CertificateParams {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "Tallyfs authority");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        params
     }
 }

@@ -1,4 +1,4 @@
-//! The file that a node or an operator is given.
+//! The credentials file that a node or an operator is given.
 
 use std::sync::Arc;
 
@@ -32,19 +32,20 @@ impl Certificate {
 
         let mut roots = RootCertStore::empty();
         roots.add(root.clone())?;
-        let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), transport::provider());
-        let callers = callers.allow_unauthenticated().build().map_err(|_| malformed())?;
-        callers.verify_client_cert(own, &[], UnixTime::now())?;
-        let mut answering = ServerConfig::builder_with_provider(transport::provider())
+        let client_verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.into(), transport::provider());
+        let client_verifier = client_verifier.allow_unauthenticated().build().map_err(|_| malformed())?;
+        client_verifier.verify_client_cert(own, &[], UnixTime::now())?;
+        let mut server_config = ServerConfig::builder_with_provider(transport::provider())
             .with_protocol_versions(transport::VERSIONS)?
-            .with_client_cert_verifier(callers)
+            .with_client_cert_verifier(client_verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         // Connections last, so resuming one would save little.
-        answering.session_storage = Arc::new(NoServerSessionStorage {});
-        answering.send_tls13_tickets = 0;
+        server_config.session_storage = Arc::new(NoServerSessionStorage {});
+        server_config.send_tls13_tickets = 0;
 
-        let calling = transport::trusting(authority).with_client_auth_cert(chain, key)?;
-        let transport = Arc::new(Tls::new(calling, Some(answering)));
+        let client_config = transport::client_config_for(authority).with_client_auth_cert(chain, key)?;
+        let transport = Arc::new(Tls::new(client_config, Some(server_config)));
         Ok(Self { role, authority, credentials: Credentials { transport, token: None } })
     }
 }
@@ -55,8 +56,9 @@ pub fn impostor(own_pem: &str, their_authority_pem: &str) -> Option<Credentials>
     let key = PrivateKeyDer::from_pem_slice(own_pem.as_bytes()).ok()?;
     let chain = CertificateDer::pem_slice_iter(own_pem.as_bytes()).map_while(Result::ok).collect();
     let theirs = CertificateDer::from_pem_slice(their_authority_pem.as_bytes()).ok()?;
-    let calling = transport::trusting(Fingerprint::of(&theirs)).with_client_auth_cert(chain, key).ok()?;
-    Some(Credentials { transport: Arc::new(Tls::new(calling, None)), token: None })
+    let client_config =
+        transport::client_config_for(Fingerprint::of(&theirs)).with_client_auth_cert(chain, key).ok()?;
+    Some(Credentials { transport: Arc::new(Tls::new(client_config, None)), token: None })
 }
 
 pub fn role_of(certificate: &CertificateDer) -> Option<Role> {

@@ -5,7 +5,7 @@
 
 mod authority;
 mod certificate;
-mod pin;
+mod pinned_authority;
 mod transport;
 
 use protocol::Role;

@@ -16,7 +16,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificate::role_of;
 use crate::name_of;
-use crate::pin::Pin;
+use crate::pinned_authority::PinnedAuthority;
 
 pub const VERSIONS: &[&SupportedProtocolVersion] = &[&rustls::version::TLS13];
 
@@ -27,17 +27,17 @@ const WRITE_BYTES: usize = 256 << 10;
 
 pub struct Tls {
     connector: TlsConnector,
-    /// Only those with certificates take calls.
+    /// `None` for a client, which has no certificate and accepts no connections.
     acceptor: Option<TlsAcceptor>,
 }
 
 /// The credentials of a client, which has only its token.
 pub fn for_token(token: &Token) -> Credentials {
-    let calling = trusting(token.authority).with_no_client_auth();
-    Credentials { transport: Arc::new(Tls::new(calling, None)), token: Some(token.key) }
+    let client_config = client_config_for(token.authority).with_no_client_auth();
+    Credentials { transport: Arc::new(Tls::new(client_config, None)), token: Some(token.key) }
 }
 
-/// A caller's first choice is taken, and AES-128 is the quickest.
+/// The cipher suites, with AES-128 first: it is the quickest, and a server takes the caller's first choice.
 pub fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
         cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -47,9 +47,9 @@ pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { cipher_suites, ..default_provider() })
 }
 
-pub fn trusting(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+pub fn client_config_for(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let provider = provider();
-    let pin = Pin { authority, algorithms: provider.signature_verification_algorithms };
+    let pin = PinnedAuthority { authority, algorithms: provider.signature_verification_algorithms };
     let builder = ClientConfig::builder_with_provider(provider).with_protocol_versions(VERSIONS);
     builder
         .expect("the suites are for that version")
@@ -58,11 +58,11 @@ pub fn trusting(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsClie
 }
 
 impl Tls {
-    pub fn new(mut calling: ClientConfig, answering: Option<ServerConfig>) -> Self {
-        calling.resumption = Resumption::disabled();
+    pub fn new(mut client_config: ClientConfig, server_config: Option<ServerConfig>) -> Self {
+        client_config.resumption = Resumption::disabled();
         Self {
-            connector: Arc::new(calling).into(),
-            acceptor: answering.map(|config| Arc::new(config).into()),
+            connector: Arc::new(client_config).into(),
+            acceptor: server_config.map(|config| Arc::new(config).into()),
         }
     }
 }

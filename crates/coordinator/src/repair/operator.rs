@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::messages::housekeeping::{
-    AskRepair, AskRetention, DiskInfo, DropPreview, EmptyTrash, Forget, Keep, ListServers, ListTrash, Mode,
-    PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits, SetMode,
-    SetRetention, TrashEntry, Trim, Undelete,
+    AskRetention, DiskInfo, DropPreview, EmptyTrash, Forget, GetRepairInfo, Keep, ListServers, ListTrash,
+    Mode, PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits,
+    SetMode, SetRetention, TrashEntry, Trim, Undelete,
 };
 use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
@@ -111,7 +111,7 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
         .map(drop)
 }
 
-pub async fn ask_repair(leader: Arc<Leader>, AskRepair: AskRepair) -> Result<RepairInfo, Refusal> {
+pub async fn ask_repair(leader: Arc<Leader>, GetRepairInfo: GetRepairInfo) -> Result<RepairInfo, Refusal> {
     leader.confirm().await?;
     let (repair, replication) = (&leader.repair, replication_stats(&leader).await);
     let (catalog, snapshot) = repair.cached_snapshot(&leader);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Progress};
-use protocol::messages::housekeeping::{AskRepair, ListServers};
+use protocol::messages::housekeeping::{GetRepairInfo, ListServers};
 use protocol::messages::traffic::{AppendTally, GetTraffic, LATENCY_BUCKETS, RecentAppends};
 use protocol::{ChunkIndex, Lease, Offset, ReplicaSlot};
 
@@ -54,7 +54,7 @@ fn no_figure_in_a_heartbeat_stops_the_leader() {
                 }
                 client.call(&GetTraffic).await.unwrap();
                 client.call(&ListServers).await.unwrap();
-                client.call(&AskRepair).await.unwrap();
+                client.call(&GetRepairInfo).await.unwrap();
             }
         });
         reporting.await;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use cluster::{FILE, addr, scripted};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Cause;
-use protocol::messages::housekeeping::AskRepair;
+use protocol::messages::housekeeping::GetRepairInfo;
 use sim_runtime::DiskLatency;
 use tallyfs_coordinator::catalog::Stage;
 
@@ -243,7 +243,7 @@ fn replication_stats_count_the_chunks_that_a_lease_in_two_racks_of_three_leaves_
         cluster.append(20).await;
         runtime::sleep(3 * SECOND).await;
         let replication = async || {
-            cluster.with_client(|it| async move { it.call(&AskRepair).await.unwrap().replication }).await
+            cluster.with_client(|it| async move { it.call(&GetRepairInfo).await.unwrap().replication }).await
         };
         while replication().await.to_spread > 0 {
             runtime::sleep(SECOND / 10).await;

@@ -33,10 +33,10 @@ pub struct ClusterStatus {
     /// What is wrong, a sentence each. Empty exactly when the cluster is healthy.
     pub alarms: Vec<String>,
     pub servers: usize,
-    /// Those that this leader has heard from lately.
+    /// The servers that this leader has heard from lately.
     pub servers_up: usize,
     pub racks: Vec<RackStatus>,
-    /// Of the disks that are up.
+    /// The capacity of the disks that are up.
     pub total_bytes: u64,
     pub free_bytes: u64,
     pub append_bytes_per_second: u64,
@@ -46,14 +46,14 @@ pub struct ClusterStatus {
     pub chunk_bytes: u64,
     /// Chunks with fewer than three holders that are up.
     pub under_replicated: u64,
-    /// Those of them with none.
+    /// Chunks with no holder that is up.
     pub unavailable: u64,
     pub open_leases: u64,
     /// Leases that have ended, and whose end isn't known yet (S10).
     pub unsealed_leases: u64,
     /// How many leases have ever had to be fenced.
     pub failover_count: u64,
-    /// The latest of them, newest first.
+    /// The latest failovers, newest first.
     pub failovers: Vec<Failover>,
     /// How many leases have ever ended: by a failover, by a hand-over, or with their file's removal.
     pub lease_move_count: u64,
@@ -81,7 +81,7 @@ pub struct Failover {
     pub at: SystemTime,
     pub reason: Reason,
     pub suspect: Option<Addr>,
-    /// From the decision to end the lease to the decision where. `None` while it is unsealed.
+    /// The time from ending the lease to sealing it. `None` while it is unsealed.
     pub sealed_after: Option<Duration>,
 }
 

@@ -1,4 +1,4 @@
-//! Coordinator to chunkserver. Each order that changes a disk cites the committed decision behind it.
+//! Coordinator to chunkserver. Each command that changes a disk cites the committed log position behind it.
 
 use std::time::Duration;
 
@@ -34,16 +34,16 @@ pub struct NotifyLease {
 /// Stop taking batches under a lease, even one never heard of; finish the syncs under way; and report.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
-    /// At or after the decision that the lease is ending.
+    /// A position at which the lease is already ending.
     pub log_position: LogPosition,
     pub lease: LeaseId,
-    /// The replica whose testimony is wanted.
+    /// The replica whose report is wanted.
     pub replica: ReplicaSlot,
     /// The lease's `unrecorded`, which no longer changes once it is ending.
     pub from: ChunkIndex,
 }
 
-/// What one replica can say about a lease's data (S10). `chunks[i]` describes the chunk `from + i`.
+/// One replica's report on a lease's data (S10). `chunks[i]` describes the chunk `from + i`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FenceReply {
     /// From the process that the lease names, out of its memory: what it has synced. All chunks but the last
@@ -54,13 +54,13 @@ pub enum FenceReply {
     Restarted { chunks: Vec<ChunkDigest> },
 }
 
-/// Asks a disk to stand as a holder of a chunk, with the replica that it has. The answer is whether it can:
+/// Asks a disk to become a holder of a chunk, with the replica that it has. The answer is whether it can:
 /// whether its bytes verify, and match the table's (S11). If so, it now has them at `version`, and no more.
 ///
 /// From the moment this arrives, the replica is safe from any [`Discard`] decided up to `log_position`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adopt {
-    /// One at which the table described the chunk like this.
+    /// A position at which the table described the chunk like this.
     pub log_position: LogPosition,
     pub disk: DiskId,
     pub handle: Handle,
@@ -72,17 +72,17 @@ pub struct Adopt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MakeCopy {
     pub adopt: Adopt,
-    /// The first is used until it fails or gives a bad frame, then the next, and so on round.
+    /// The first is used until it fails or gives a bad frame, then the next, and so on in a cycle.
     pub sources: Vec<Holder>,
     pub pace: Pace,
 }
 
-/// How a copy keeps out of the way of appends.
+/// How a copy is throttled, so that it doesn't slow appends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pace {
     /// Take at least this long, so that the disks see a trickle and not a burst.
     SpreadOver(Duration),
-    /// Go as fast as the target's disk can without slowing its appends. After this long, go flat out.
+    /// Go as fast as the target's disk can without slowing its appends. After this long, go unthrottled.
     YieldFor(Duration),
 }
 
@@ -105,7 +105,8 @@ pub struct Examine {
     pub at_most: u32,
 }
 
-/// Asks a disk that has testified, or been examined, how far its replica verifies beyond a prefix that others hold.
+/// Asks a disk that has answered a [`Fence`] or an [`Examine`], how far its replica verifies beyond a prefix that
+/// others hold.
 ///
 /// The answer is `after` only if the replica has no next frame. One that can't be read there refuses with `DiskFailed`,
 /// and one that has given such frames up for lost with `Incomplete` (S10).
@@ -119,8 +120,8 @@ pub struct ExamineRest {
 
 /// Takes replicas off a disk (S20). The connection's handshake has named the cluster.
 ///
-/// A replica that was the subject of an [`Adopt`] at or after `log_position` is spared. Only a process can remember
-/// that, so the order is for the one that was registered at `log_position`, and any other refuses it.
+/// A replica that was the subject of an [`Adopt`] at or after `log_position` is kept. Only a process can remember
+/// that, so the command is for the one that was registered at `log_position`, and any other refuses it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Discard {
     pub log_position: LogPosition,

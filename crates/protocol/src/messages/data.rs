@@ -12,7 +12,7 @@ requests! {
     300: Append => Appended, |it| File(Rights::APPEND, it.lease.file);
     303: Ping => Incarnation, |_| Anyone;
     304: ReportDamage => (), |it| File(Rights::READ, it.handle.lease.file);
-    305: Check => Checked, |it| File(Rights::READ, it.handle.lease.file), held CHECK_QUEUE_TIMEOUT, reads 0;
+    305: Check => Checked, |it| File(Rights::READ, it.handle.lease.file), waits CHECK_QUEUE_TIMEOUT, reads 0;
 }
 
 /// The most that an [`Append`] may carry.
@@ -36,7 +36,7 @@ pub const CHECK_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_s
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Append {
     pub lease: LeaseId,
-    /// As in the frames. The primary stores it [bound](WriterId::bind) to the request's token, if there is one.
+    /// The id in the frames. The primary stores it [bound](WriterId::bind) to the request's token, if there is one.
     pub writer: WriterId,
     /// The writer has its answer for everything before this, or has given up on it (S8).
     pub oldest_outstanding: Sequence,
@@ -107,7 +107,7 @@ impl Request for Tail {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitMark(pub Offset);
 
-/// Asks who is there.
+/// Asks for the server's incarnation, to learn whether it is alive and is still the same process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ping;
 

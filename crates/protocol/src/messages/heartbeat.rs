@@ -28,7 +28,7 @@ pub struct Register {
     pub rack: String,
     pub incarnation: Incarnation,
     pub disks: Vec<DiskId>,
-    /// The newest that these disks have acted on (S19).
+    /// The newest log position that these disks have acted on (S19).
     pub log_position: Option<LogPosition>,
 }
 
@@ -43,19 +43,19 @@ pub struct Registered {
     pub chunk_size: ChunkSize,
 }
 
-/// Sent about once a second, and at once after a `NotifyLease`. It repeats whatever no [`HeartbeatReply`] has reflected yet,
-/// so the leader answers without waiting for any of it to commit.
+/// Sent about once a second, and at once after a `NotifyLease`. It repeats whatever no [`HeartbeatReply`] has reflected
+/// yet, so the leader answers without waiting for any of it to commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub incarnation: Incarnation,
-    /// The newest that the server has acted on (S19).
+    /// The newest log position that the server has acted on (S19).
     pub log_position: Option<LogPosition>,
     pub disks: Vec<DiskReport>,
     /// One for each lease that this server is the primary of.
     pub progress: Vec<Progress>,
     /// The server is about to stop. It wants no new leases, and to have those it is part of handed over.
     pub leaving: bool,
-    /// Unlike the rest, this is said once, heard or not.
+    /// Append stats since the last heartbeat. Unlike the rest, they aren't sent again if this one is lost.
     pub appends: Option<Box<RecentAppends>>,
     pub failed_disks: Vec<FailedDisk>,
 }
@@ -108,7 +108,7 @@ pub struct Progress {
     pub chunks: Vec<ChunkDigest>,
 }
 
-/// All the unsealed leases that name this incarnation, as of a decision that the leader confirmed with its
+/// All the unsealed leases that name this incarnation, as of a log position that the leader confirmed with its
 /// quorum after the heartbeat arrived (S3).
 ///
 /// This is the only way that a server learns of a lease, and the only thing that lets it forget one.
@@ -139,12 +139,13 @@ pub enum Phase {
     Ending,
 }
 
-/// A replica asks for a lease to be ended. One that is already ending or sealed is no error.
+/// A replica reports a failure, and so asks for the lease to be ended. A lease that is already ending or sealed is no
+/// error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportFailure {
     pub lease: LeaseId,
     pub reporter: Incarnation,
-    /// May be the accuser itself.
+    /// The replica that is thought to have failed, which may be the reporter itself.
     pub suspect: Incarnation,
     pub cause: Cause,
 }
@@ -157,12 +158,12 @@ pub enum Cause {
     /// It answers, but syncs far more slowly than the others.
     Slow,
     DiskFailed,
-    /// It turned a batch down.
+    /// It refused a batch.
     Refused,
 }
 
 /// A graceful hand-over. The primary has stopped for good, reads included, and all that it took is below the
-/// commit mark and padded. So every chunk is finished, and the seal needs no fence and no witnesses.
+/// commit mark and padded. So every chunk is finished, and the seal needs no fence and no replica's report.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Release {
     pub progress: Progress,

@@ -12,11 +12,11 @@ const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(5);
 requests! {
     720: ListServers => Vec<ServerInfo>, |_| Observer, reads super::REPORT_BYTES;
     721: SetMode => (), |_| Admin;
-    722: Forget => (), |_| Admin, held HEARTBEAT_WAIT_MAX;
-    723: AskRepair => RepairInfo, |_| Observer, reads super::REPORT_BYTES;
+    722: Forget => (), |_| Admin, waits HEARTBEAT_WAIT_MAX;
+    723: GetRepairInfo => RepairInfo, |_| Observer, reads super::REPORT_BYTES;
     724: SetLimits => (), |_| Admin;
     725: Rebalance => (), |_| Admin;
-    726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), held HEARTBEAT_WAIT_MAX;
+    726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), waits HEARTBEAT_WAIT_MAX;
     727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
     728: AskRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
     729: ListTrash => Vec<TrashEntry>, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
@@ -26,7 +26,7 @@ requests! {
         PreviewDrop::Trim(Trim { path, .. }) => Path(Rights::ADMIN, path),
         PreviewDrop::SetRetention(SetRetention { path, .. }) => Path(Rights::ADMIN, path),
         PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
-    }, held HEARTBEAT_WAIT_MAX, reads 0;
+    }, waits HEARTBEAT_WAIT_MAX, reads 0;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +82,7 @@ pub struct Forget {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AskRepair;
+pub struct GetRepairInfo;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairInfo {

@@ -11,16 +11,16 @@ use super::data::CommitMark;
 use crate::{Chunk, ChunkIndex, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
-    200: AwaitLease => Option<Lease>, |it| File(Rights::APPEND, it.file), held LONG_POLL;
+    200: AwaitLease => Option<Lease>, |it| File(Rights::APPEND, it.file), waits LONG_POLL;
     201: Locate => Layout, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
-    202: Watch => Version, |it| File(Rights::READ, it.file), held LONG_POLL, reads 0;
+    202: Watch => Version, |it| File(Rights::READ, it.file), waits LONG_POLL, reads 0;
     203: CannotReach => (), |it| File(Rights::ANY, it.lease.file);
-    204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), held LONG_POLL, reads 0;
+    204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), waits LONG_POLL, reads 0;
 }
 
 /// Asks whom to append to, and has a lease granted if the file has none.
 ///
-/// Answers as soon as there is a lease newer than `past`. When the hold ends, it answers with the lease that
+/// Answers as soon as there is a lease newer than `past`. When the long poll times out, it answers with the lease that
 /// still stands, or with `None` in the middle of a failover.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AwaitLease {
@@ -64,13 +64,13 @@ pub enum LayoutTail {
         lease: LeaseId,
         /// Where its data may be: from its `unrecorded` to its `limit`.
         indices: Range<ChunkIndex>,
-        /// What restarted witnesses have verified, once the seal is overdue. Provisional, at the lease's
+        /// What restarted replicas have verified, once the seal is overdue. Provisional, at the lease's
         /// version, and each replica may be longer than its digest.
         verified: Vec<Chunk>,
     },
 }
 
-/// Answers with the file's version, as soon as that is newer than `past` or the hold ends.
+/// Answers with the file's version, as soon as that is newer than `past` or the long poll times out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watch {
     pub file: FileId,
@@ -84,7 +84,7 @@ pub struct CannotReach {
     pub lease: LeaseId,
 }
 
-/// A reader gets no answer from this lease's primary, and has the leader put its [`Tail`](super::data::Tail) for it.
+/// A reader gets no answer from this lease's primary, and has the leader send its [`Tail`](super::data::Tail) for it.
 /// Only the commit mark comes back. The reader fetches the bytes from a secondary.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TailViaLeader {

@@ -7,15 +7,16 @@ use serde::{Deserialize, Serialize};
 use crate::{Addr, LogIndex};
 
 requests! {
-    800: ListMembers => Vec<Member>, |_| Observer, held Duration::from_secs(1);
-    801: AddMember => (), |_| Admin, held Duration::from_secs(5);
-    802: RemoveMember => (), |_| Admin, held Duration::from_secs(5);
-    803: ForgetMember => (), |_| Operator, held Duration::from_secs(2);
+    800: ListMembers => Vec<Member>, |_| Observer, waits Duration::from_secs(1);
+    801: AddMember => (), |_| Admin, waits Duration::from_secs(5);
+    802: RemoveMember => (), |_| Admin, waits Duration::from_secs(5);
+    803: ForgetMember => (), |_| Operator, waits Duration::from_secs(2);
     804: FindLeader => Addr, |_| Anyone;
     806: CountServerCalls => u64, |_| Coordinator;
 }
 
-/// Anyone may ask. A leader that its quorum confirms gives its own address, and other members refuse with a hint.
+/// Asks which member leads. A leader that its quorum confirms gives its own address, and other members refuse with a
+/// hint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindLeader;
 
@@ -24,7 +25,7 @@ pub struct FindLeader;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CountServerCalls;
 
-/// Any member answers, since this is needed most when there is no leader.
+/// Lists the members and their states. Any member answers, since this is needed most when there is no leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListMembers;
 

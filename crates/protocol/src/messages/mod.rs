@@ -17,10 +17,10 @@
 //! | [`members`] | operator | coordinator | 800… |
 //! | [`relay`] | client | follower, and on to the leader | 10,000 more than the request's own |
 
-/// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its hold.
+/// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its `MAX_WAIT`.
 /// One that `reads` is read-only, and its reply takes up to that many bytes.
 macro_rules! requests {
-    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, held $hold:expr)? $(, reads $bytes:expr)?;)*) => {$(
+    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, waits $hold:expr)? $(, reads $bytes:expr)?;)*) => {$(
         impl $crate::Request for $request {
             type Reply = $reply;
             const METHOD: u16 = $method;
@@ -63,19 +63,19 @@ pub mod replication;
 pub mod tokens;
 pub mod traffic;
 
-/// How long a long poll waits for news before it answers that there is none.
+/// How long a long poll waits for a change before it answers that there is none.
 pub const LONG_POLL: std::time::Duration = std::time::Duration::from_secs(1);
 
-/// A thousand entries with the longest names.
+/// The largest `List` reply: a thousand entries with the longest names.
 const PAGE_BYTES: usize = 320 << 10;
-/// A thousand chunks, and their holders.
+/// The largest `Locate` reply: a thousand chunks, and their holders.
 const LAYOUT_BYTES: usize = 256 << 10;
-/// A thousand of the longest paths.
+/// The largest listing of the trash: a thousand of the longest paths.
 const TRASH_BYTES: usize = 4 << 20;
-/// A line for each server or token of a large cluster.
+/// The largest report: a line for each server or token of a large cluster.
 const REPORT_BYTES: usize = 1 << 20;
 
-/// Is shown each type of request, so that a test can cover them all without a list of its own.
+/// A visitor of each type of request, so that a test can cover them all without a list of its own.
 pub trait Visitor {
     fn visit<R: crate::Request>(&mut self);
 }

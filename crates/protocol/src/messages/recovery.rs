@@ -9,9 +9,9 @@ use crate::{Addr, LogIndex, Nonce};
 
 requests! {
     702: BeginBackup => CatalogInfo, |_| Operator;
-    703: ReadBackup => Option<Bytes>, |_| Operator, held Duration::from_secs(5);
+    703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5);
     704: GetLoss => Option<Loss>, |_| Observer;
-    705: AcceptLoss => (), |_| Operator, held Duration::from_secs(15);
+    705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15);
 }
 
 /// Has the leader set aside the catalog as it is now. It keeps one at a time, for as long as that is being read.
@@ -36,13 +36,13 @@ pub struct ReadBackup {
     pub block: u64,
 }
 
-/// The answer is `None` unless the leader has stopped for lost history.
+/// Asks what history the catalog lacks. The answer is `None` unless the leader has stopped because of such a loss.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetLoss;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The newest decision that a server has shown, and that the catalog lacks.
+    /// The newest log index that a server has reported, and that the catalog lacks.
     pub newest_shown: Option<LogIndex>,
     /// Servers in the catalog that haven't said what they know.
     pub silent: Vec<Addr>,

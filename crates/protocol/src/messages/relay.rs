@@ -21,14 +21,16 @@ pub enum Hop {
     ToLeader { principal: Principal },
 }
 
-/// Servers aren't relayed: the leader has to reach them too, so a leader that they can't reach steps down instead.
-/// Nor are the [`members`](super::members) requests, which each member answers for itself.
+/// Whether a follower may relay the request.
+///
+/// Chunkservers' requests aren't relayed: the leader has to reach them too, so a leader that they can't reach steps
+/// down instead. Nor are the [`members`](super::members) requests, which each member answers for itself.
 pub fn can_be_relayed<R: Request>(request: &R) -> bool {
-    let is_clients = matches!(
+    let is_from_client = matches!(
         request.access(),
         Access::Path(..) | Access::Move(..) | Access::File(..) | Access::Observer | Access::Admin
     );
-    is_clients && !(800..900).contains(&R::METHOD)
+    is_from_client && !(800..900).contains(&R::METHOD)
 }
 
 impl<R: Request> Request for Relayed<R> {

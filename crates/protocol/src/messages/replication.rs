@@ -9,7 +9,7 @@ requests! {
     401: Confirm => (), |_| Chunkserver;
 }
 
-/// A batch. The payload is stamped frames, all in one chunk.
+/// Sends a batch to a secondary. The payload is stamped frames, all in one chunk.
 ///
 /// It is taken only at the secondary's next offset and while not fenced, and answered once synced (S4).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +19,8 @@ pub struct Replicate {
     pub commit: Offset,
 }
 
-/// Succeeds only at a process that the lease names, and that isn't fenced (S15).
+/// Checks, for a read, that the sender is still the primary. Succeeds only at a process that the lease names, and that
+/// isn't fenced (S15).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirm {
     pub lease: LeaseId,

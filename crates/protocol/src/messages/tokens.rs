@@ -1,4 +1,4 @@
-//! Operator to coordinator: tokens. And client to coordinator: the passes that chunkservers ask for.
+//! Operator to coordinator: tokens. And client to coordinator: the file tokens that chunkservers ask for.
 
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +15,7 @@ requests! {
     770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file);
 }
 
-/// The caller draws the id and the secret, so this is safe to repeat, and the secret is in no log.
+/// Creates a token. The caller draws the id and the secret, so this is safe to repeat, and the secret is in no log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CreateToken {
     pub id: TokenId,
@@ -27,7 +27,7 @@ pub struct CreateToken {
     pub lifetime: Option<Duration>,
 }
 
-/// It is no error if the token is revoked already.
+/// Revokes a token. It is no error if it is revoked already.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevokeToken {
     pub id: TokenId,
@@ -57,12 +57,12 @@ pub struct GetFileToken {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantedFileToken {
     pub file_token: FileToken,
-    /// Unless its token expires or is revoked first.
+    /// How long it is valid, unless its token expires or is revoked first.
     pub lifetime: Duration,
 }
 
-/// Replaces the key that signs passes, so that a stolen copy of the catalog can no longer forge them. Clients find
-/// their passes refused, and fetch new ones.
+/// Replaces the key that signs file tokens, so that a stolen copy of the catalog can no longer forge them. Clients
+/// find their file tokens refused, and fetch new ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RotateSigningKey;
 

@@ -26,9 +26,9 @@ pub const LATENCY_BUCKETS: usize = LATENCY_BOUNDS.len() + 1;
 /// Records that a primary has acknowledged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendTally {
-    /// Of their payloads.
+    /// The total size of their payloads.
     pub bytes: u64,
-    /// From arrival to acknowledgement, summed over the records.
+    /// The time from arrival to acknowledgement, summed over the records.
     pub waited: Duration,
     pub by_latency: [u64; LATENCY_BUCKETS],
 }

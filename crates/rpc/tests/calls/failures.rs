@@ -4,7 +4,7 @@ use protocol::Refusal;
 use tallyfs_rpc::{CallError, Connection, Identity, Pool};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::node::{A_WHILE, Echo, Keep, TIMEOUT, encode, greet};
+use crate::node::{A_WHILE, Echo, Keep, TIMEOUT, encode, exchange_hellos};
 
 on_both_networks! {
     async fn a_closed_port_is_unreachable(node) {
@@ -15,7 +15,7 @@ on_both_networks! {
         }
     }
 
-    async fn a_node_that_is_still_starting_turns_callers_away_at_once(node) {
+    async fn a_node_that_is_still_starting_rejects_connections_at_once(node) {
         let listener = runtime::net::listen(node.listen).await.unwrap();
         let connection = Connection::open(listener.addr().into(), Identity::client());
         let (answer, _) = tallyfs_rpc::reject_connections_during(listener, connection.call(&Echo(1), TIMEOUT)).await;
@@ -27,7 +27,7 @@ on_both_networks! {
         let connection = Connection::open(listener.addr().into(), Identity::client());
         let _early = connection.send(&Echo(1), &[]);
         let mut stream = listener.accept().await.unwrap().0;
-        greet_nobody(&mut stream).await;
+        read_hello(&mut stream).await;
         assert!(matches!(connection.call(&Echo(2), A_WHILE).await, Err(CallError::Unreachable { .. })));
         assert_eq!(stream.reader.read(&mut [0; 64]).await.unwrap_or(0), 0);
     }
@@ -37,7 +37,7 @@ on_both_networks! {
         for answer in [&[][..], &[0xff; 100], &encode(&Echo(u64::MAX), 0)] {
             let pending = Connection::open(listener.addr().into(), Identity::client()).send(&Echo(1), &[]);
             let mut stream = listener.accept().await.unwrap().0;
-            greet(&mut stream).await;
+            exchange_hellos(&mut stream).await;
             stream.reader.read_exact(&mut encode(&Echo(1), 0)).await.unwrap();
             stream.writer.write_all(answer).await.unwrap();
             drop(stream);
@@ -71,7 +71,7 @@ on_both_networks! {
     }
 }
 
-/// Hears a hello, and gives none back.
-async fn greet_nobody(stream: &mut runtime::net::Stream) {
+/// Reads a hello, and sends none back.
+async fn read_hello(stream: &mut runtime::net::Stream) {
     stream.reader.read_exact(&mut [0; protocol::wire::Hello::BYTES]).await.unwrap();
 }

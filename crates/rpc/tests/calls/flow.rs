@@ -1,4 +1,4 @@
-//! Order and back-pressure.
+//! Order and backpressure.
 
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -20,8 +20,8 @@ on_both_networks! {
         let pending: Vec<_> = (0..500).map(|number| connection.send(&Keep(number), &payload(number))).collect();
         node.until_kept(500).await;
         let kept = std::mem::take(&mut *node.service.kept.lock());
-        for (permit, (number, bytes, responder)) in kept.into_iter().enumerate().rev() {
-            assert!(number == permit as u64 && bytes == payload(number).concat());
+        for (position, (number, bytes, responder)) in kept.into_iter().enumerate().rev() {
+            assert!(number == position as u64 && bytes == payload(number).concat());
             responder.reply(Ok(number));
         }
         for (number, pending) in (0..).zip(pending) {

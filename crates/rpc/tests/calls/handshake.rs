@@ -10,11 +10,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::node::{CLUSTER, Echo, Keep, Node, TIMEOUT, encode, member_of};
 
 /// Sends `bytes`, and gives all that comes back before the other end hangs up.
-async fn last_words(mut stream: Stream, bytes: &[u8]) -> Vec<u8> {
-    let mut heard = Vec::new();
+async fn send_and_read_to_end(mut stream: Stream, bytes: &[u8]) -> Vec<u8> {
+    let mut received = Vec::new();
     let _ = stream.writer.write_all(bytes).await;
-    let _ = stream.reader.read_to_end(&mut heard).await;
-    heard
+    let _ = stream.reader.read_to_end(&mut received).await;
+    received
 }
 
 fn hello_of_version(version: u8) -> [u8; Hello::BYTES] {
@@ -32,8 +32,8 @@ on_both_networks! {
         let other_cluster = Hello { cluster: Some(ClusterId(2)) }.encode();
         for hello in [*b"GET / HTTP/1.1\r", hello_of_version(2), other_cluster] {
             let stream = runtime::net::connect(&node.addr).await.unwrap();
-            let heard = last_words(stream, &[&hello[..], &encode(&Echo(1), 0)].concat()).await;
-            assert!(heard.len() <= Hello::BYTES);
+            let received = send_and_read_to_end(stream, &[&hello[..], &encode(&Echo(1), 0)].concat()).await;
+            assert!(received.len() <= Hello::BYTES);
         }
         assert_eq!(node.connect().call(&Echo(1), TIMEOUT).await, Ok(1));
     }
@@ -49,7 +49,7 @@ on_both_networks! {
         Envelope::write(&mut malformed, 1, 1, &"no number", 0);
         // A huge message, a huge payload, a wrong checksum, a damaged message, and two that make no sense.
         for bytes in [changed(7), changed(11), changed(0), changed(22), malformed.to_vec(), vec![0xff; 1000]] {
-            assert_eq!(last_words(node.connect_raw().await, &bytes).await, []);
+            assert_eq!(send_and_read_to_end(node.connect_raw().await, &bytes).await, []);
             assert_eq!(bystander.call(&Echo(1), TIMEOUT).await, Ok(1));
         }
     }
@@ -69,7 +69,7 @@ on_both_networks! {
     async fn a_caller_is_told_of_another_version(node) {
         let mut listener = runtime::net::listen(node.listen).await.unwrap();
         let connection = Connection::open(listener.addr().into(), Identity::client());
-        last_words(listener.accept().await.unwrap().0, &hello_of_version(9)).await;
+        send_and_read_to_end(listener.accept().await.unwrap().0, &hello_of_version(9)).await;
         assert!(is_unreachable(connection.call(&Echo(1), TIMEOUT).await, "wire version 9"));
     }
 
@@ -87,8 +87,8 @@ fn a_caller_that_stalls_in_its_hello_or_its_payload_is_cut_off() {
         let stalling = async {
             let node = Node::start("node:0").await;
             node.service.permits.add_permits(1);
-            last_words(runtime::net::connect(&node.addr).await.unwrap(), b"TL").await;
-            last_words(node.connect_raw().await, &encode(&Keep(0), 100)).await;
+            send_and_read_to_end(runtime::net::connect(&node.addr).await.unwrap(), b"TL").await;
+            send_and_read_to_end(node.connect_raw().await, &encode(&Keep(0), 100)).await;
             assert!(node.service.kept.lock().is_empty());
         };
         world.machine("node").run(stalling).await;

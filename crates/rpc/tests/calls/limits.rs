@@ -17,10 +17,10 @@ use tallyfs_rpc::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::node::{A_WHILE, Echo, TIMEOUT, encode, greet};
+use crate::node::{A_WHILE, Echo, TIMEOUT, encode, exchange_hellos};
 
 const MIB: usize = 1 << 20;
-const OPENING: [u8; 4] = [22; 4];
+const TLS_PREFIX: [u8; 4] = [22; 4];
 
 /// Lets everyone in, as callers with no certificate.
 struct NoCertificates;
@@ -69,8 +69,8 @@ fn simulated(test: impl Future<Output = ()> + 'static) {
 
 async fn connect(addr: &Addr, secured: bool) -> Stream {
     let mut stream = runtime::net::connect(addr).await.unwrap();
-    stream.writer.write_all(if secured { &OPENING } else { &[] }).await.unwrap();
-    greet(&mut stream).await;
+    stream.writer.write_all(if secured { &TLS_PREFIX } else { &[] }).await.unwrap();
+    exchange_hellos(&mut stream).await;
     stream
 }
 
@@ -101,7 +101,7 @@ fn clients_beyond_the_limit_are_refused_until_one_leaves() {
 }
 
 #[test]
-fn silent_strangers_make_way_for_a_client_and_never_put_one_out() {
+fn silent_unauthenticated_connections_are_evicted_for_a_client_and_never_evict_one() {
     simulated(async {
         let (addr, _, _serving) = start(Limits { unauthenticated: 2, ..Limits::default() }, false).await;
         let early = Connection::open(addr.clone(), Identity::client());
@@ -156,12 +156,12 @@ fn tails_that_go_unread_are_answered_without_their_bytes() {
 }
 
 #[test]
-fn a_visitor_that_speaks_something_else_is_handed_over_with_all_its_bytes() {
+fn an_http_connection_reaches_its_handler_with_all_its_bytes() {
     simulated(async {
         let (addr, _, _serving) = start(Limits::default(), false).await;
-        let (mut stream, mut heard) = (runtime::net::connect(&addr).await.unwrap(), [0; 5]);
+        let (mut stream, mut received) = (runtime::net::connect(&addr).await.unwrap(), [0; 5]);
         stream.writer.write_all(b"GET /").await.unwrap();
-        stream.reader.read_exact(&mut heard).await.unwrap();
-        assert_eq!(&heard, b"GET /");
+        stream.reader.read_exact(&mut received).await.unwrap();
+        assert_eq!(&received, b"GET /");
     });
 }

@@ -117,7 +117,7 @@ impl Node {
 
     pub async fn connect_raw(&self) -> Stream {
         let mut stream = runtime::net::connect(&self.addr).await.unwrap();
-        greet(&mut stream).await;
+        exchange_hellos(&mut stream).await;
         stream
     }
 
@@ -137,7 +137,7 @@ pub fn member_of(cluster: ClusterId) -> Identity {
     identity
 }
 
-pub async fn greet(stream: &mut Stream) {
+pub async fn exchange_hellos(stream: &mut Stream) {
     stream.writer.write_all(&Hello { cluster: None }.encode()).await.unwrap();
     stream.reader.read_exact(&mut [0; Hello::BYTES]).await.unwrap();
 }

@@ -23,7 +23,7 @@ use tallyfs_rpc::{CallError, Connection, Identity, InOrder, Limits, Responder, R
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::node::{A_WHILE, Echo, Fetch, Keep, TIMEOUT, encode, greet};
+use crate::node::{A_WHILE, Echo, Fetch, Keep, TIMEOUT, encode, exchange_hellos};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -112,10 +112,10 @@ fn connect() -> Connection {
 }
 
 /// Connections that have each sent this, or as much of it as the node would take.
-async fn crowd(count: usize, bytes: &[u8]) -> Vec<Stream> {
+async fn open_connections(count: usize, bytes: &[u8]) -> Vec<Stream> {
     let sending = (0..count).map(async |_| {
         let mut stream = runtime::net::connect(NODE).await.unwrap();
-        greet(&mut stream).await;
+        exchange_hellos(&mut stream).await;
         _ = runtime::timeout(A_WHILE, stream.writer.write_all(bytes)).await;
         stream
     });
@@ -145,7 +145,7 @@ fn watch() -> Watch {
 #[test]
 fn senders_that_stall_early_in_a_payload_hold_up_nobody() {
     with_node(Limits::default(), async |_, _| {
-        let _stalled = crowd(500, &part_of_a_payload(1400)).await;
+        let _stalled = open_connections(500, &part_of_a_payload(1400)).await;
         assert_eq!(keep(MIB, 2 * A_WHILE).await, Ok(1));
     });
 }
@@ -153,7 +153,7 @@ fn senders_that_stall_early_in_a_payload_hold_up_nobody() {
 #[test]
 fn senders_that_fill_their_share_and_then_trickle_hold_up_only_their_own_large_payloads_and_briefly() {
     with_node(Limits::default(), async |world, _| {
-        let mut trickling = crowd(500, &part_of_a_payload(100 * KIB)).await;
+        let mut trickling = open_connections(500, &part_of_a_payload(100 * KIB)).await;
         runtime::spawn(async move {
             loop {
                 for stream in &mut trickling {
@@ -172,7 +172,7 @@ fn senders_that_fill_their_share_and_then_trickle_hold_up_only_their_own_large_p
 fn a_flood_of_payloads_waits_in_its_senders_and_none_is_cut_off() {
     with_node(Limits::default(), async |_, service| {
         let stuck = service.queue.acquire_many(16 * MIB as u32).await;
-        let mut senders = crowd(200, &[]).await;
+        let mut senders = open_connections(200, &[]).await;
         let (request, sent) = (part_of_a_payload(MIB), AtomicUsize::new(0));
         let sending = join_all(senders.iter_mut().map(async |stream| {
             stream.writer.write_all(&request).await.unwrap();
@@ -197,7 +197,8 @@ fn files_that_are_flooded_and_stuck_leave_room_for_a_quiet_file_of_the_same_prin
         };
         let mut flood = Vec::new();
         for file in 1..=3 {
-            flood.push(crowd(60, &[&encode(&append(file), MIB)[..], &vec![0; MIB]].concat()).await);
+            flood
+                .push(open_connections(60, &[&encode(&append(file), MIB)[..], &vec![0; MIB]].concat()).await);
         }
         connect().transfer(&append(0), &[vec![0; MIB].into()], A_WHILE).await.unwrap();
     });
@@ -206,7 +207,7 @@ fn files_that_are_flooded_and_stuck_leave_room_for_a_quiet_file_of_the_same_prin
 #[test]
 fn unread_replies_are_bounded_for_the_node_and_leave_room_for_others() {
     with_node(Limits::default(), async |world, service| {
-        let _deaf = crowd(200, &encode(&Fetch(4 * MIB), 0).repeat(4)).await;
+        let _not_reading = open_connections(200, &encode(&Fetch(4 * MIB), 0).repeat(4)).await;
         runtime::sleep(SECOND).await;
         assert!(service.fetched_bytes.load(SeqCst) <= 128 * MIB);
         assert_eq!(world.machine("elsewhere").run(fetch(4 * MIB, SECOND)).await, Ok(4 * MIB));
@@ -218,18 +219,18 @@ fn unread_replies_are_bounded_for_the_node_and_leave_room_for_others() {
 #[test]
 fn a_reply_that_is_never_read_is_dropped_in_the_end() {
     with_node(Limits::default(), async |_, _| {
-        let mut deaf = crowd(2, &encode(&Fetch(4 * MIB), 0)).await;
+        let mut not_reading = open_connections(2, &encode(&Fetch(4 * MIB), 0)).await;
         runtime::sleep(20 * SECOND).await;
-        assert!(!is_closed(&mut deaf[0]).await);
+        assert!(!is_closed(&mut not_reading[0]).await);
         runtime::sleep(20 * SECOND).await;
-        assert!(is_closed(&mut deaf[1]).await);
+        assert!(is_closed(&mut not_reading[1]).await);
     });
 }
 
 #[test]
 fn slow_readers_that_want_more_than_their_share_all_get_their_replies() {
     with_node(Limits::default(), async |_, _| {
-        let mut readers = crowd(100, &encode(&Fetch(MIB), 0)).await;
+        let mut readers = open_connections(100, &encode(&Fetch(MIB), 0)).await;
         let reading = readers.iter_mut().map(async |stream| {
             for _ in 0..16 {
                 stream.reader.read_exact(&mut vec![0; 64 * KIB]).await.unwrap();
@@ -251,7 +252,7 @@ fn three_thousand_clients_of_one_principal_are_all_served() {
 #[test]
 fn requests_in_flight_are_bounded_for_the_node() {
     with_node(Limits::default(), async |_, service| {
-        let _polling = crowd(20, &encode(&watch(), 0).repeat(8000)).await;
+        let _polling = open_connections(20, &encode(&watch(), 0).repeat(8000)).await;
         runtime::sleep(SECOND).await;
         assert!((10_000..20_000).contains(&service.polls()), "{}", service.polls());
         assert_eq!(connect().call(&Echo(1), A_WHILE).await, Ok(1));
@@ -265,7 +266,7 @@ fn one_principal_can_queue_little_work_ahead_of_another() {
         [encode(&Stat { path: FilePath::root() }, 0), encode(&Check { disk: DiskId(1), handle }, 0)]
     {
         with_node(Limits::default(), async move |world, service| {
-            let _asking = crowd(20, &request.repeat(1000)).await;
+            let _asking = open_connections(20, &request.repeat(1000)).await;
             runtime::sleep(SECOND).await;
             assert!((1000..2500).contains(&service.polls()), "{}", service.polls());
             assert_eq!(world.machine("elsewhere").run(fetch(MIB, A_WHILE)).await, Ok(MIB));
@@ -277,7 +278,7 @@ fn one_principal_can_queue_little_work_ahead_of_another() {
 fn a_small_payload_counts_for_as_long_as_its_request_is_in_flight() {
     with_node(Limits { reply_bytes: 8 * MIB, ..Limits::default() }, async |_, service| {
         let request = [&encode(&watch(), 64 * KIB)[..], &vec![0; 64 * KIB]].concat();
-        let _polling = crowd(20, &request.repeat(10)).await;
+        let _polling = open_connections(20, &request.repeat(10)).await;
         runtime::sleep(SECOND).await;
         assert!((1..=64).contains(&service.polls()), "{}", service.polls());
     });
@@ -322,12 +323,12 @@ fn one_principal_can_have_all_the_connections_only_until_another_wants_some() {
 }
 
 #[test]
-fn silent_sockets_delay_nobody_and_put_out_only_each_other() {
+fn silent_sockets_delay_nobody_and_evict_only_each_other() {
     with_node(Limits { unauthenticated: 10, ..Limits::default() }, async |world, _| {
         let mut slow = runtime::net::connect(NODE).await.unwrap();
         let dialling = async { join_all((0..100).map(|_| runtime::net::connect(NODE))).await };
         let _silent = world.machine("elsewhere").run(dialling).await;
         assert_eq!(connect().call(&Echo(1), A_WHILE).await, Ok(1));
-        greet(&mut slow).await;
+        exchange_hellos(&mut slow).await;
     });
 }

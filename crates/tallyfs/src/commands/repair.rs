@@ -1,6 +1,6 @@
 use anyhow::Result;
 use client::Client;
-use protocol::messages::housekeeping::{AskRepair, Limits, Rebalance, RepairInfo, SetLimits};
+use protocol::messages::housekeeping::{GetRepairInfo, Limits, Rebalance, RepairInfo, SetLimits};
 use serde_json::{Value, json};
 
 use crate::progress::{Progress, describe_stuck};
@@ -81,7 +81,7 @@ impl Repair {
 
 impl Limit {
     async fn run(self, client: &Client, as_json: bool) -> Result<()> {
-        let before = client.call(&AskRepair).await?.limits;
+        let before = client.call(&GetRepairInfo).await?.limits;
         let base = match (self.off, self.reset) {
             (true, _) => Limits::NONE,
             (_, true) => Limits::default(),
@@ -110,7 +110,7 @@ fn is_done(info: &RepairInfo) -> bool {
 async fn follow(client: &Client, is_over: impl Fn(&RepairInfo) -> bool) -> Result<RepairInfo> {
     let mut progress = Progress::new();
     loop {
-        let info = client.call(&AskRepair).await?;
+        let info = client.call(&GetRepairInfo).await?;
         if is_over(&info) {
             return Ok(info);
         }

@@ -3,7 +3,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail};
 use client::Client;
 use protocol::messages::heartbeat::DiskHealth;
-use protocol::messages::housekeeping::{AskRepair, DiskInfo, Forget, ListServers, Mode, ServerInfo, SetMode};
+use protocol::messages::housekeeping::{
+    DiskInfo, Forget, GetRepairInfo, ListServers, Mode, ServerInfo, SetMode,
+};
 use protocol::{Addr, DiskId};
 use serde_json::{Value, json};
 
@@ -95,7 +97,7 @@ async fn follow_drain(client: &Client, addr: &Addr) -> Result<()> {
         }
         let (replicas, bytes, leases) = (show_count(replicas), show_bytes(bytes), server.leases);
         let left = format!("{addr} has {replicas} replicas ({bytes}) and {leases} leases left");
-        progress.show(&left, &client.call(&AskRepair).await?.stuck).await;
+        progress.show(&left, &client.call(&GetRepairInfo).await?.stuck).await;
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::AskRepair;
+use protocol::messages::housekeeping::GetRepairInfo;
 use protocol::messages::members::{Condition, ListMembers, Role};
 use protocol::{Offset, Version};
 use runtime::Instant;
@@ -55,7 +55,7 @@ impl FullTable<'_> {
         load.stop().await?;
         show("appends", appends.all());
         runtime::sleep(REPAIR_WATCH_DURATION).await;
-        let totals = client.call(&AskRepair).await?.totals;
+        let totals = client.call(&GetRepairInfo).await?.totals;
         show("copies ordered", totals.copies + totals.failed_copies);
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::AskRepair;
+use protocol::messages::housekeeping::GetRepairInfo;
 use protocol::messages::namespace::List;
 use runtime::Instant;
 
@@ -122,15 +122,15 @@ impl FullTable<'_> {
 
     pub async fn lose_rack(&self) -> Result<()> {
         let client = &self.bench.client;
-        let before = client.call(&AskRepair).await?.totals.copies;
+        let before = client.call(&GetRepairInfo).await?.totals.copies;
         self.manifest.set_dead_rack(Some(0));
         let outcome = self.time_leases_during(async {
-            let is_copying = async || Ok(client.call(&AskRepair).await?.totals.copies > before);
+            let is_copying = async || Ok(client.call(&GetRepairInfo).await?.totals.copies > before);
             let took = until(runtime::now(), "repair begins", is_copying).await?;
-            let short = client.call(&AskRepair).await?.replication.under_replicated;
+            let short = client.call(&GetRepairInfo).await?.replication.under_replicated;
             show("first copy made", format!("after {took:.1?}, with {short} chunks short"));
             runtime::sleep(MEASUREMENT_DURATION).await;
-            let copies = client.call(&AskRepair).await?.totals.copies.saturating_sub(before);
+            let copies = client.call(&GetRepairInfo).await?.totals.copies.saturating_sub(before);
             show("copies", format!("{:.0}/s", copies as f64 / MEASUREMENT_DURATION.as_secs_f64()));
             Ok(None)
         });

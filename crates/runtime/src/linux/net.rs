@@ -6,13 +6,13 @@ use std::net::IpAddr;
 use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use super::Machine;
+use super::Linux;
 use crate::net::{Listener, Net, Stream};
 
-/// Thousands of writers connect to a new primary in the same millisecond.
+/// The length of the accept queue. Thousands of writers connect to a new primary in the same millisecond.
 const BACKLOG: u32 = 8192;
 
-impl Net for Machine {
+impl Net for Linux {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
         let addr = addr.to_owned();
         Box::pin(async move { split(TcpStream::connect(addr).await?) })

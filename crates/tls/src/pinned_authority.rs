@@ -9,12 +9,12 @@ use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 
 #[derive(Debug)]
-pub struct Pin {
+pub struct PinnedAuthority {
     pub authority: Fingerprint,
     pub algorithms: WebPkiSupportedAlgorithms,
 }
 
-impl ServerCertVerifier for Pin {
+impl ServerCertVerifier for PinnedAuthority {
     fn verify_server_cert(
         &self,
         theirs: &CertificateDer,

@@ -10,26 +10,26 @@ use tokio::io::AsyncWrite;
 
 use crate::Charge;
 
-pub(crate) struct Wire {
+pub(crate) struct SocketWriter {
     writer: WriteHalf,
     unwritten: Vec<Bytes>,
-    /// Given back once all is written.
-    room: Vec<Charge>,
+    /// The memory of the replies in `unwritten`, which is released once they are written.
+    charges: Vec<Charge>,
     is_idle: bool,
     written_bytes: usize,
-    /// Met by [`try_write`](Self::try_write), and kept for the next poll. Nothing may be written after it.
-    failure: Option<io::Error>,
+    /// An error from [`try_write`](Self::try_write), kept for the next poll. Nothing may be written after it.
+    error: Option<io::Error>,
 }
 
-impl Wire {
+impl SocketWriter {
     pub fn new(writer: WriteHalf) -> Self {
         Self {
             writer,
             unwritten: Vec::new(),
-            room: Vec::new(),
+            charges: Vec::new(),
             is_idle: true,
             written_bytes: 0,
-            failure: None,
+            error: None,
         }
     }
 
@@ -42,22 +42,22 @@ impl Wire {
         self.written_bytes
     }
 
-    pub fn load(&mut self, pieces: &mut Vec<Bytes>, room: &mut Vec<Charge>) {
+    pub fn load(&mut self, pieces: &mut Vec<Bytes>, charges: &mut Vec<Charge>) {
         self.unwritten.append(pieces);
-        self.room.append(room);
+        self.charges.append(charges);
         self.is_idle = false;
     }
 
-    /// Writes what the socket takes now. Unless that is all, the wire must be polled.
+    /// Writes what the socket takes now. Unless it took everything, the caller must go on to poll.
     pub fn try_write(&mut self) -> bool {
         if let Poll::Ready(Err(error)) = self.poll_write(&mut Context::from_waker(Waker::noop())) {
-            self.failure = Some(error);
+            self.error = Some(error);
         }
         self.is_idle
     }
 
     pub fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.failure.take().map_or(Ok(()), Err)?;
+        self.error.take().map_or(Ok(()), Err)?;
         while !self.unwritten.is_empty() {
             let slices: Vec<_> = self.unwritten.iter().map(|piece| IoSlice::new(piece)).collect();
             match ready!(Pin::new(&mut self.writer).poll_write_vectored(context, &slices))? {
@@ -66,7 +66,7 @@ impl Wire {
             }
         }
         ready!(Pin::new(&mut self.writer).poll_flush(context))?;
-        self.room.clear();
+        self.charges.clear();
         self.is_idle = true;
         Poll::Ready(Ok(()))
     }

@@ -13,13 +13,13 @@ use futures::future::BoxFuture;
 use rustix::fs::Advice;
 use rustix::io::retry_on_intr;
 
-use super::Machine;
+use super::Linux;
 use crate::disk::{Disk, Entry, File, Io, Mode, Space};
 
-/// The page cache takes a long write in huge pages. Those are seldom ones that were lately in use, and in a VM each
-/// must then be faulted in by the host, which costs more than the rest of an append does.
+/// The most that is written in one call. The page cache would take a longer write in huge pages, which have seldom been
+/// in use lately, so a VM's host must fault each in. That costs more than the rest of an append does.
 const STRIDE_BYTES: usize = 512 << 10;
-/// For the node's own user alone, whatever the umask: files hold records, and the key that signs passes.
+/// Files are for the node's own user alone, whatever the umask: they hold records, and the key that signs file tokens.
 const FILE_MODE: u32 = 0o600;
 
 thread_local! {
@@ -44,7 +44,7 @@ fn at_path<T: Send + 'static>(
     blocking(move || call(&path))
 }
 
-impl Disk for Machine {
+impl Disk for Linux {
     fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
         at_path(path, move |path| {
             let mut options = fs::File::options();
@@ -177,10 +177,10 @@ impl File for OpenFile {
 /// What to write in one call, at `position`. A long write is cut at multiples of the stride.
 fn next_stride<'a>(slices: &'a [IoSlice], position: u64) -> Vec<IoSlice<'a>> {
     let is_long = slices.iter().map(|slice| slice.len()).sum::<usize>() > STRIDE_BYTES;
-    let mut room_bytes = STRIDE_BYTES - if is_long { position as usize % STRIDE_BYTES } else { 0 };
+    let mut remaining_bytes = STRIDE_BYTES - if is_long { position as usize % STRIDE_BYTES } else { 0 };
     let cut = |slice: &'a IoSlice| {
-        let bytes = slice.len().min(room_bytes);
-        room_bytes -= bytes;
+        let bytes = slice.len().min(remaining_bytes);
+        remaining_bytes -= bytes;
         (bytes > 0).then(|| IoSlice::new(&slice[..bytes]))
     };
     slices.iter().map_while(cut).collect()
@@ -203,15 +203,15 @@ mod tests {
     async fn a_write_lands_whole_however_its_pieces_lie_across_strides() {
         let dir = tempfile::tempdir().unwrap();
         // The kernel takes only 1,024 pieces in a call.
-        let (crumbs, mixed) = (vec![3; 5000], [0, 1, 700, 0, 4096].repeat(1000));
+        let (tiny, mixed) = (vec![3; 5000], [0, 1, 700, 0, 4096].repeat(1000));
         let long = vec![STRIDE_BYTES - 1, 2, STRIDE_BYTES, 3 * STRIDE_BYTES + 5];
-        for (nth, lengths) in [crumbs, mixed, long, vec![STRIDE_BYTES], vec![0]].iter().enumerate() {
+        for (nth, lengths) in [tiny, mixed, long, vec![STRIDE_BYTES], vec![0]].iter().enumerate() {
             for position in [0, 1, STRIDE_BYTES - 1, STRIDE_BYTES] {
                 let whole: Bytes = (0..lengths.iter().sum()).map(|at: usize| (at % 251) as u8).collect();
                 let mut rest = whole.clone();
                 let pieces = lengths.iter().map(|length| rest.split_to(*length)).collect();
                 let path = dir.path().join(format!("{nth}-{position}"));
-                let file = Machine.open(&path, Mode::Create).await.unwrap();
+                let file = Linux.open(&path, Mode::Create).await.unwrap();
                 file.write_at(position as u64, pieces).await.unwrap();
                 let written = fs::read(&path).unwrap();
                 assert!(written.get(position..).unwrap_or_default() == whole, "case {nth}, at {position}");

@@ -15,9 +15,9 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Clock, Host, Instant};
 
-pub(crate) struct Machine;
+pub(crate) struct Linux;
 
-impl Host for Machine {
+impl Host for Linux {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
     }
@@ -39,7 +39,7 @@ impl Host for Machine {
     fn cover(&self, _name: &'static str) {}
 }
 
-impl Clock for Machine {
+impl Clock for Linux {
     fn now(&self) -> Instant {
         let time = clock_gettime(ClockId::Boottime);
         Instant { since_boot: Duration::new(time.tv_sec as u64, time.tv_nsec as u32) }

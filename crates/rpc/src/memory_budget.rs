@@ -1,8 +1,9 @@
 //! A node's memory for clients' payloads, or for their replies, shared so that nobody can take it all.
 //!
-//! The rule is a switch's dynamic threshold: a reservation is granted while what its principal holds, plus what that
-//! principal holds for the same file, is less than what is free. So one principal gets at most half of the budget, and a
-//! third for one file, and a newcomer finds room at once. Everyone else waits, and the smallest holder goes first.
+//! The rule is a network switch's "dynamic threshold" for shared buffers: a reservation is granted while what its
+//! principal holds, plus what that principal holds for the same file, is less than what is free. So one principal gets
+//! at most half of the budget, and a third for one file, and a newcomer finds room at once. Everyone else waits, and
+//! the smallest holder goes first.
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
@@ -22,16 +23,16 @@ pub(crate) const ALLOWANCE_BYTES: usize = 64 << 10;
 /// How often a connection that is waiting on its peer checks for a stall.
 pub(crate) const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Whom a reservation is charged to. The file keeps a flood apart from the quiet files of the same token.
+/// Whom a reservation is charged to. It names the file so that a hot file can't starve its token's other files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Account {
     pub principal: Principal,
     pub file: Option<FileId>,
 }
 
-pub(crate) struct Budget(Mutex<Ledger>);
+pub(crate) struct MemoryBudget(Mutex<Usage>);
 
-struct Ledger {
+struct Usage {
     capacity: usize,
     held: usize,
     by_principal: FxHashMap<Principal, usize>,
@@ -39,8 +40,8 @@ struct Ledger {
     /// Each account's waiters, by ticket.
     waiting: BTreeMap<Account, BTreeMap<u64, Waiter>>,
     tickets: u64,
-    /// Those who queued behind a stalled connection have often stalled with it, so what an eviction frees goes to the
-    /// newest waiter. Otherwise a live one would wait for each of them to be found out in turn.
+    /// Until then, freed memory goes to the newest waiter. Connections that queued behind an evicted one have often
+    /// stalled too, and a live one would otherwise wait for each of them to time out in turn.
     newest_first_until: Instant,
 }
 
@@ -49,18 +50,18 @@ struct Waiter {
     granted: oneshot::Sender<()>,
 }
 
-/// Gives its bytes back when dropped.
+/// Memory taken from a budget, which is given back when this is dropped.
 pub(crate) struct Reservation {
-    budget: Arc<Budget>,
+    budget: Arc<MemoryBudget>,
     account: Account,
     bytes: usize,
-    /// Set while it may still be in the queue.
+    /// Its place in the queue, while it may still be waiting.
     ticket: Option<u64>,
 }
 
-impl Budget {
+impl MemoryBudget {
     pub fn new(capacity: usize) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Ledger {
+        Arc::new(Self(Mutex::new(Usage {
             capacity,
             held: 0,
             by_principal: FxHashMap::default(),
@@ -84,9 +85,9 @@ impl Budget {
     }
 
     pub fn try_reserve(self: &Arc<Self>, account: Account, bytes: usize) -> Option<Reservation> {
-        let mut ledger = self.0.lock();
-        ledger.has_room_for(account).then(|| {
-            ledger.charge(account, bytes);
+        let mut usage = self.0.lock();
+        usage.has_room_for(account).then(|| {
+            usage.charge(account, bytes);
             Reservation { budget: self.clone(), account, bytes, ticket: None }
         })
     }
@@ -98,18 +99,18 @@ impl Budget {
     }
 
     /// Whether a stalled connection of this principal must be closed, because someone who holds no more is waiting.
-    pub fn evicts(&self, principal: Principal) -> bool {
-        let mut ledger = self.0.lock();
-        let held = ledger.held_by(principal);
-        let evicts = held > 0 && ledger.waiting.keys().any(|it| ledger.held_by(it.principal) <= held);
-        if evicts {
-            ledger.newest_first_until = runtime::now() + STALL_CHECK_INTERVAL;
+    pub fn should_evict(&self, principal: Principal) -> bool {
+        let mut usage = self.0.lock();
+        let held = usage.held_by(principal);
+        let should_evict = held > 0 && usage.waiting.keys().any(|it| usage.held_by(it.principal) <= held);
+        if should_evict {
+            usage.newest_first_until = runtime::now() + STALL_CHECK_INTERVAL;
         }
-        evicts
+        should_evict
     }
 }
 
-impl Ledger {
+impl Usage {
     fn held_by(&self, principal: Principal) -> usize {
         self.by_principal.get(&principal).copied().unwrap_or(0)
     }
@@ -179,20 +180,20 @@ fn subtract<K: Hash + Eq>(held: &mut FxHashMap<K, usize>, key: K, bytes: usize) 
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut ledger = self.budget.0.lock();
-        if self.ticket.and_then(|ticket| ledger.dequeue(self.account, ticket)).is_none() {
-            ledger.release(self.account, self.bytes);
+        let mut usage = self.budget.0.lock();
+        if self.ticket.and_then(|ticket| usage.dequeue(self.account, ticket)).is_none() {
+            usage.release(self.account, self.bytes);
         }
     }
 }
 
 /// Times a transfer that is waiting on its peer. A trickle is no progress: it takes [`ALLOWANCE_BYTES`] to count.
-pub(crate) struct Progress {
+pub(crate) struct StallTimer {
     bytes: usize,
     since: Instant,
 }
 
-impl Progress {
+impl StallTimer {
     pub fn new(moved_bytes: usize) -> Self {
         Self { bytes: moved_bytes, since: runtime::now() }
     }
