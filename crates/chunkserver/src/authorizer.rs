@@ -1,4 +1,4 @@
-//! Checking clients' passes, by the rules that came with the last heartbeat reply.
+//! Checking clients' file tokens, by the rules that came with the last heartbeat reply.
 
 use parking_lot::RwLock;
 use protocol::messages::data::Append;
@@ -8,7 +8,7 @@ use runtime::Instant;
 
 #[derive(Default)]
 pub(crate) struct FileTokenAuthorizer {
-    /// With the time at which they were asked for.
+    /// The rules, and when the heartbeat that fetched them was sent.
     rules: RwLock<Option<(FileTokenRules, Instant)>>,
 }
 
@@ -36,7 +36,7 @@ impl Authorizer for FileTokenAuthorizer {
                 Err(Refusal::Forbidden("no file token allows that".to_owned()))
             }
             (Authorization::Token(_), ..) => {
-                Err(Refusal::Unauthenticated("a chunkserver takes passes, not tokens".to_owned()))
+                Err(Refusal::Unauthenticated("a chunkserver takes file tokens, not access tokens".to_owned()))
             }
         }
     }

@@ -1,4 +1,4 @@
-//! A chunkserver's limits and times.
+//! A chunkserver's limits and timeouts.
 
 use std::time::Duration;
 
@@ -14,13 +14,14 @@ pub struct Config {
     pub lease_queue_bytes: usize,
     /// The same for all of a primary's leases together.
     pub primary_queue_bytes: usize,
-    /// Each lease has this much besides, so that a quiet file never waits behind a flood.
+    /// Each lease has this much besides, so that a quiet file never waits behind a busy one.
     pub own_queue_bytes: usize,
     /// What a server may have taken as a secondary and not yet synced.
     pub secondary_queue_bytes: usize,
-    /// How many writers, and how many of their records, a primary remembers before it hands over (S8).
+    /// The size of a lease's deduplication table, in writers and records. A primary whose table is full hands over
+    /// (S8).
     pub writer_table_entries: usize,
-    /// Each lease has this many of those to itself. It borrows more, as many at a time, from the server's.
+    /// Each lease has this many entries to itself. It borrows more, as many at a time, from the server's pool.
     pub own_writer_table_entries: usize,
     pub server_writer_table_entries: usize,
     /// A lease with no appends for this long is given back.
@@ -28,7 +29,7 @@ pub struct Config {
     /// A hand-over after this long with no appends grants no successor, whose idle time would start afresh.
     pub successor_idle_timeout: Duration,
 
-    /// How often the replicas of a lease check on each other.
+    /// How often the replicas of a lease send each other keepalives.
     pub keepalive_interval: Duration,
     /// A peer is suspected after this much silence: half if it is busy, and more if replies have lately been slow.
     pub silence_timeout: Duration,
@@ -37,10 +38,10 @@ pub struct Config {
     /// A lease that has batches out, and commits none for this long, is ended whoever is at fault.
     pub commit_timeout: Duration,
 
-    /// This many that keep to a pace, and as many again that go flat out.
+    /// How many throttled copies may run at once. As many unthrottled ones may run besides.
     pub copies_at_once: usize,
     pub copy_piece_bytes: u32,
-    /// How many replicas' newest orders are remembered one by one (S20).
+    /// For how many replicas the log index of the latest `Adopt` is remembered (S20).
     pub adopts_remembered: usize,
     /// A reply to an audit stops at the end of the bucket that takes it past this many replicas.
     pub listing_items: usize,

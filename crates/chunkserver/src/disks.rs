@@ -1,4 +1,4 @@
-//! A server's disks. It outlives a broken or hung one as long as it has another, and takes it back if it recovers.
+//! A server's disks. The server runs as long as one of them works, and uses a failed or hung disk again if it recovers.
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -44,7 +44,7 @@ impl Disk {
 }
 
 impl Disks {
-    /// Opens them all at once. Gives the attempt on each that is still under way, for [`supervise`] to wait for.
+    /// Opens all the disks at once. Also returns the attempts that are still under way, for [`supervise`] to wait for.
     pub async fn open(
         options: &StartOptions,
         identity: &Identity,
@@ -88,7 +88,7 @@ impl Disks {
         self.0.len()
     }
 
-    /// Those that are open. None ever leaves.
+    /// The stores of the disks that have opened. None is ever removed.
     pub fn iter(&self) -> impl Iterator<Item = &Store> {
         self.0.iter().filter_map(|disk| disk.store.get())
     }
@@ -121,7 +121,7 @@ impl Disks {
     }
 }
 
-/// Sees that a disk opens, and from then on tells the leader at once whenever it stalls, hangs or answers again.
+/// Retries a disk until it opens, and from then on tells the leader at once whenever it stalls, hangs or answers again.
 pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<Opening>) {
     let disk = &server.disks.0[nth];
     if disk.store.get().is_none() {
@@ -143,7 +143,7 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<O
     }
 }
 
-/// A failed lease may be waiting for this disk's testimony (S10), so it is never given up on.
+/// Retries for ever, since the seal of a failed lease may be waiting for this disk's report (S10).
 async fn keep_opening(server: &Server, disk: &Disk, mut opening: Option<Opening>) -> Store {
     if opening.is_some() {
         tracing::error!(dir = %disk.dir.display(), "carrying on without this disk, until it has opened");

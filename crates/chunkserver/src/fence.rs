@@ -1,4 +1,4 @@
-//! Fence and report: what this server can say about a lease that is ending (S10).
+//! Fencing a lease that is ending, and reporting how far this server's replica of it goes (S10).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,39 +12,39 @@ use crate::server::Server;
 /// A disk that takes longer than this to finish its syncs leaves the coordinator to ask again.
 const QUIESCE_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) async fn handle_fence(server: Arc<Server>, order: Fence) -> Result<FenceReply, Refusal> {
-    server.note_log_position(order.log_position);
-    if server.disk(order.replica.disk).is_ok_and(Store::is_stalled) {
-        // The answer will be late, and the leader gives an accused server no lease until it has heard from it.
+pub(crate) async fn handle_fence(server: Arc<Server>, command: Fence) -> Result<FenceReply, Refusal> {
+    server.note_log_position(command.log_position);
+    if server.disk(command.replica.disk).is_ok_and(Store::is_stalled) {
+        // The answer will be late, and the leader gives a suspect no lease until its next heartbeat.
         server.heartbeat.send_now();
     }
-    if order.replica.incarnation == server.incarnation {
-        report_live_replica(&server, &order).await
+    if command.replica.incarnation == server.incarnation {
+        report_live_replica(&server, &command).await
     } else {
-        report_restarted_replica(&server, &order).await
+        report_restarted_replica(&server, &command).await
     }
 }
 
-async fn report_live_replica(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
-    let Some(active) = server.leases.fence(order.lease, order.log_position.index)? else {
+async fn report_live_replica(server: &Server, command: &Fence) -> Result<FenceReply, Refusal> {
+    let Some(active) = server.leases.fence(command.lease, command.log_position.index)? else {
         runtime::cover("a lease is fenced before it was heard of");
         return Ok(FenceReply::Live { commit: Default::default(), chunks: Vec::new() });
     };
-    let fence_reply = runtime::timeout(QUIESCE_TIMEOUT, active.replica.handle_fence(order.from)).await;
+    let fence_reply = runtime::timeout(QUIESCE_TIMEOUT, active.replica.handle_fence(command.from)).await;
     let fence_reply =
         fence_reply.map_err(|_| Refusal::Unavailable("the disk is still syncing".to_owned()))?;
     fence_reply.ok_or(Refusal::NoLease)
 }
 
-async fn report_restarted_replica(server: &Server, order: &Fence) -> Result<FenceReply, Refusal> {
+async fn report_restarted_replica(server: &Server, command: &Fence) -> Result<FenceReply, Refusal> {
     runtime::cover("a restarted witness testifies");
-    let store = server.disk(order.replica.disk)?;
+    let store = server.disk(command.replica.disk)?;
     // After lost history, even the process that had the replica is asked in this way (S19).
-    server.quiesce_lease(order.lease).await;
-    let last = store.replicas_of(order.lease).iter().map(|replica| replica.handle.index).max();
-    let (mut index, mut chunks) = (order.from, Vec::new());
+    server.quiesce_lease(command.lease).await;
+    let last = store.replicas_of(command.lease).iter().map(|replica| replica.handle.index).max();
+    let (mut index, mut chunks) = (command.from, Vec::new());
     while Some(index) <= last {
-        chunks.push(store.examine_for_seal(order.lease.handle(index), u32::MAX).await?);
+        chunks.push(store.examine_for_seal(command.lease.handle(index), u32::MAX).await?);
         index = index + 1;
     }
     Ok(FenceReply::Restarted { chunks })

@@ -1,4 +1,4 @@
-//! Keeping in touch with the coordinator: registering, reporting, and following its heartbeat replies.
+//! Registering with the coordinator, sending it heartbeats, and applying its replies.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,25 +23,27 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A server calls itself unhealthy after this long without a heartbeat reply, which is longer than an election.
 const UNHEALTHY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What the heartbeat task shares with the rest of the server.
 #[derive(Default)]
 pub(crate) struct HeartbeatState {
     send_requested: Notify,
     reply_applied: Notify,
     leaving: AtomicBool,
     last_reply: Mutex<Option<Instant>>,
-    /// The leader epoch of the last heartbeat reply. Its leader found our newest decision in its history (S19).
+    /// The leader epoch of the last heartbeat reply. That leader has checked that its log includes our newest log
+    /// position (S19).
     trusted: Mutex<Option<LeaderEpoch>>,
 }
 
 impl HeartbeatState {
-    /// Asks for a heartbeat, and waits for the next heartbeat reply. That may answer one that was already on its way.
+    /// Asks for a heartbeat, and waits for the next reply. That may answer a heartbeat that was already on its way.
     async fn next_reply(&self) {
         let followed = self.reply_applied.notified();
         self.send_now();
         followed.await;
     }
 
-    /// Has the next heartbeat go at once.
+    /// Sends the next heartbeat at once.
     pub fn send_now(&self) {
         self.send_requested.notify_one();
     }
@@ -59,7 +61,8 @@ impl HeartbeatState {
         *self.trusted.lock() == Some(epoch)
     }
 
-    /// A new leader's first order can come before our first heartbeat to it.
+    /// Waits for a heartbeat reply from the leader of `epoch`, whose first command can arrive before our first
+    /// heartbeat to it.
     pub async fn until_trusted(&self, epoch: LeaderEpoch) -> Result<(), Refusal> {
         for _ in 0..2 {
             if !self.trusts(epoch) {
@@ -67,13 +70,15 @@ impl HeartbeatState {
             }
         }
         let untrusted = || {
-            Refusal::Unavailable("this server isn't in touch with the leader that sent the order".to_owned())
+            Refusal::Unavailable(
+                "this server isn't in touch with the leader that sent the command".to_owned(),
+            )
         };
         self.trusts(epoch).then_some(()).ok_or_else(untrusted)
     }
 }
 
-/// Returns only if the server can't be part of this cluster.
+/// Registers and sends heartbeats. Returns only if the server can't be part of this cluster.
 pub(crate) async fn run(server: Arc<Server>) -> StartError {
     let mut has_registered = false;
     let mut has_warned = false;
@@ -172,11 +177,11 @@ fn build_heartbeat(server: &Server) -> Heartbeat {
     }
 }
 
-pub(crate) async fn notify_lease(server: Arc<Server>, order: NotifyLease) -> Result<(), Refusal> {
-    // The second heartbeat reply, at the latest, answers a heartbeat that was sent after the notification.
+pub(crate) async fn notify_lease(server: Arc<Server>, command: NotifyLease) -> Result<(), Refusal> {
+    // The second reply, at the latest, answers a heartbeat that was sent after the notification.
     for _ in 0..2 {
         let followed = runtime::timeout(COORDINATOR_TIMEOUT, server.heartbeat.next_reply()).await;
-        if server.holds(order.lease) {
+        if server.holds(command.lease) {
             return Ok(());
         }
         followed.map_err(|_| Refusal::Unavailable("this server can't reach the coordinator".to_owned()))?;

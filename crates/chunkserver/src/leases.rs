@@ -1,7 +1,7 @@
 //! The leases that this process has a replica in.
 //!
-//! A lease is taken up when a heartbeat reply first shows it, and forgotten only when a later heartbeat reply doesn't. Never when it
-//! merely runs out: a live witness that had forgotten would report too little (S10).
+//! A lease is activated when a heartbeat reply first lists it, and forgotten only when a later reply doesn't. It is
+//! never forgotten merely because it has expired: a live replica that had forgotten it would report too little (S10).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,13 +23,15 @@ pub(crate) struct Leases {
 
 #[derive(Default)]
 struct Table {
-    /// The decision of the newest heartbeat reply.
+    /// The log index of the newest heartbeat reply.
     as_of: LogIndex,
     active: BTreeMap<LeaseId, Arc<ActiveLease>>,
-    /// Fences that are newer than any heartbeat reply. One of an older heartbeat reply, still on its way, mustn't undo them.
+    /// Leases that were fenced at a log index beyond `as_of`. An older heartbeat reply, still on its way, mustn't
+    /// activate them unfenced.
     fenced_early: BTreeMap<LeaseId, LogIndex>,
 }
 
+/// This server's part in one lease: its replica, its primary if it is that, and their tasks.
 pub(crate) struct ActiveLease {
     pub replica: Arc<Replica>,
     pub primary: Option<Arc<Primary>>,
@@ -86,7 +88,7 @@ impl Leases {
         self.table.read().active.is_empty()
     }
 
-    /// As primary, and as secondary.
+    /// In how many leases this server is the primary, and in how many a secondary.
     pub fn count_replicas(&self) -> (usize, usize) {
         let table = self.table.read();
         let primary = table.active.values().filter(|active| active.primary.is_some()).count();
@@ -102,7 +104,8 @@ impl Leases {
             .collect()
     }
 
-    /// Follows a heartbeat reply, which answers a heartbeat sent at `asked` (S3).
+    /// Activates, renews and forgets leases as `reply` says. Their time counts from `asked`, when the heartbeat was
+    /// sent (S3).
     pub fn apply_heartbeat_reply(
         &self,
         server: &Arc<Server>,
@@ -130,13 +133,14 @@ impl Leases {
             table.active.insert(id, active);
         }
         table.fenced_early.retain(|_, ended_at| *ended_at > reply.log_position.index);
-        for sealed in before.values() {
+        for ended in before.values() {
             server.note_log_position(reply.log_position);
-            sealed.fence();
+            ended.fence();
         }
     }
 
-    /// Fences a lease whose end was decided by `ended_at`. `None` means that nothing was ever taken under it.
+    /// Fences a lease whose end the coordinator logged at `ended_at`. `None` means that nothing was ever taken under
+    /// it.
     pub fn fence(&self, lease: LeaseId, ended_at: LogIndex) -> Result<Option<Arc<ActiveLease>>, Refusal> {
         let mut table = self.table.write();
         if let Some(active) = table.active.get(&lease) {

@@ -1,9 +1,9 @@
 //! The server that holds replicas, as primary and as secondary.
 //!
-//! A record arrives at a [`primary`], which gives it an offset and sends it in a batch to three [`replica`]s:
-//! its own, and those of two [`secondary`] servers. Leases come and go by [`heartbeat`]. When one fails,
-//! [`peers`] raise the suspicion, and each [`fence`] tells the coordinator how far its data goes.
-//! From then on a replica is in the care of [`repair`].
+//! A record arrives at a [`primary`], which gives it an offset and sends it in a batch to three [`replica`]s: its own,
+//! and those of two [`secondary`] servers. [`leases`] are granted and ended by [`heartbeat`] replies. When a server
+//! fails, its [`peers`] report the failure, and each replica answers a [`fence`] with how far its data goes. From then
+//! on a replica is only adopted, copied, scrubbed or discarded, by the commands in [`repair`].
 
 mod authorizer;
 mod config;
@@ -89,10 +89,10 @@ impl Chunkserver {
         Self::start_monitored(options, |_, _| {}).await
     }
 
-    /// Lets `watch` add to what the server answers on its port.
+    /// Like [`start`](Self::start), but `watch` first adds the monitoring routes to the server's port.
     ///
-    /// The box has this crate's code compiled together, and not scattered through its caller's, so that a server
-    /// touches fewer of the program's pages.
+    /// Boxed, so that this crate's code is compiled together, and not scattered through its caller's. A running server
+    /// then touches fewer of the program's pages.
     pub fn start_monitored(
         options: StartOptions,
         watch: MonitorHook,

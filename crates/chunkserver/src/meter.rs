@@ -33,7 +33,7 @@ impl AppendMeter {
         *self.recent_bytes.entry(file).or_default() += bytes;
     }
 
-    /// What has been counted since this was last called, if anything has.
+    /// The appends that have been counted since this was last called, if there are any.
     pub fn take_recent(&mut self, now: Instant) -> Option<Box<RecentAppends>> {
         let over = now - std::mem::replace(&mut self.recent_since, now);
         let mut busiest = Vec::from_iter(std::mem::take(&mut self.recent_bytes));
@@ -47,11 +47,11 @@ impl AppendMeter {
 impl Server {
     pub fn stats(&self) -> ChunkserverStats {
         let disks = self.disks.reports();
-        let works =
+        let has_working_disk =
             disks.iter().filter_map(|(_, report)| report.as_ref()).any(|it| it.health != DiskHealth::Failed);
         let (primary_replicas, secondary_replicas) = self.leases.count_replicas();
         ChunkserverStats {
-            health: if works { self.heartbeat.health() } else { Err("every disk has failed") },
+            health: if has_working_disk { self.heartbeat.health() } else { Err("every disk has failed") },
             appends: self.meter.lock().total.clone(),
             primary_replicas,
             secondary_replicas,

@@ -1,10 +1,10 @@
-//! The longest of some recent times.
+//! A decaying maximum of durations.
 
 use std::time::Duration;
 
 use runtime::Instant;
 
-/// It rises at once, and fades.
+/// The maximum rises at once to each longer duration, and halves every `half_life`.
 pub(crate) struct Peak {
     half_life: Duration,
     time: Duration,

@@ -27,10 +27,12 @@ use crate::{Config, StartOptions};
 /// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
 pub(crate) const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Writing down each new lease's decision as it came would cost the appends a sync every time.
+/// How often, at most, the newest log position is saved. Saving it for every new lease would cost the appends a sync
+/// each time.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Well within the margin that a coordinator adds when it accepts a loss.
+/// How far the saved log position may fall behind the leader's. It is well within the margin that a coordinator adds
+/// when it accepts a loss.
 const LAG_ENTRIES: u64 = 1 << 16;
 
 const OVERLOAD_HALF_LIFE: Duration = Duration::from_secs(1);
@@ -101,7 +103,8 @@ impl Server {
         self.leases.get(lease).is_some()
     }
 
-    /// Makes sure that nothing more is written to a chunk. Only for one that the coordinator has recorded.
+    /// Fences the lease if it is still writing this chunk, and waits for its syncs, so that nothing more is written.
+    /// Only for a chunk that the coordinator has recorded.
     pub async fn quiesce_chunk(&self, handle: Handle) {
         if let Some(active) = self.leases.get(handle.lease)
             && !active.replica.has_synced_all_of(handle.index)
@@ -118,25 +121,25 @@ impl Server {
         }
     }
 
-    /// Asks the coordinator to end a lease.
+    /// Reports that another replica has failed, so that the coordinator ends the lease.
     pub async fn report_failure(
         &self,
         lease: LeaseId,
         suspect: Incarnation,
         cause: Cause,
     ) -> Result<(), CallError> {
-        tracing::debug!(%lease, %suspect, ?cause, "suspecting a replica");
+        tracing::debug!(%lease, %suspect, ?cause, "reporting a replica's failure");
         self.coordinators
             .call(&ReportFailure { lease, reporter: self.incarnation, suspect, cause }, COORDINATOR_TIMEOUT)
             .await
     }
 
-    /// The newest decision that this server has acted on (S19).
+    /// The newest position in the coordinator's log that this server has acted on (S19).
     pub fn newest_log_position(&self) -> Option<LogPosition> {
         *self.newest_log_position.lock()
     }
 
-    /// Remembers a decision now, and on disk soon. One from a leader that has yet to check ours doesn't count,
+    /// Records a log position in memory now, and on disk soon. One from a leader that has yet to check ours is ignored,
     /// or a leader that had lost history could overwrite the evidence of that.
     pub fn note_log_position(&self, log_position: LogPosition) {
         let mut newest = self.newest_log_position.lock();
@@ -146,14 +149,16 @@ impl Server {
         }
     }
 
-    /// So that even an idle server can say about how far a lost history went (S19).
+    /// Follows the leader's log from a distance, so that even an idle server can say about how far a lost history went
+    /// (S19).
     pub fn note_log_position_if_far_behind(&self, log_position: LogPosition) {
         if log_position.index >= self.newest_log_position().map_or(LogIndex(0), |it| it.index) + LAG_ENTRIES {
             self.note_log_position(log_position);
         }
     }
 
-    /// Checks a decision and remembers it on a disk, before something is done to that disk that can't be undone.
+    /// Checks that a command's log position is from a trusted leader, and saves it on a disk. It comes before any
+    /// change to that disk that can't be undone.
     pub async fn persist_log_position(
         &self,
         log_position: LogPosition,
@@ -166,8 +171,8 @@ impl Server {
         Ok(())
     }
 
-    /// Writes the cluster and the newest decision to each disk that lacks them. One that fails has its turn again
-    /// with the next decision, and one that is slow finishes by itself.
+    /// Writes the cluster's id and the newest log position to each disk that lacks them. A disk that fails is tried
+    /// again with the next position, and one that is slow finishes by itself.
     pub async fn save_identities(&self) {
         let save = async |store: &Store| {
             if let Some(cluster) = self.identity.cluster().filter(|_| store.cluster().is_none()) {

@@ -1,4 +1,4 @@
-//! Three members in one process, on real sockets and disks, with a machine the size of a full table.
+//! Three members in one process, on real sockets and disks, with a state machine the size of a full chunk table.
 //!
 //! `cargo run --release --example measure_consensus -- DIR [STATE_MIB]` needs room for four copies of the state.
 
@@ -22,7 +22,7 @@ const RUN: Duration = Duration::from_secs(3);
 #[derive(Clone, Default)]
 struct Pages(OrdMap<u64, Arc<[u8]>>);
 
-/// Rewrites some pages. The ballast only makes the log longer.
+/// Rewrites some pages. The padding only makes the log longer.
 #[derive(Default, Serialize, Deserialize)]
 struct Fill {
     pages: std::ops::Range<u64>,

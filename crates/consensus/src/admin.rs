@@ -52,12 +52,12 @@ pub async fn list<M: StateMachine>(
 
 async fn add<M: StateMachine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) -> Result<(), Refusal> {
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
-    let poll_statuses = || member.status_client.pool.call(&addr, &GetStatus, member.peers.call_timeout());
-    // One that was started a moment ago turns callers away until its directory is ready.
-    let (mut found, deadline) = (poll_statuses().await, runtime::now() + AddMember::MAX_WAIT / 2);
+    let get_status = || member.status_client.pool.call(&addr, &GetStatus, member.peers.call_timeout());
+    // A coordinator that was started a moment ago turns callers away until its directory is ready.
+    let (mut found, deadline) = (get_status().await, runtime::now() + AddMember::MAX_WAIT / 2);
     while found.is_err() && runtime::now() < deadline {
         runtime::sleep(member.config().heartbeat_interval).await;
-        found = poll_statuses().await;
+        found = get_status().await;
     }
     let _changing = term.changing_membership.lock().await;
     let current = stable_membership(&member)?;
@@ -111,7 +111,8 @@ async fn remove<M: StateMachine>(
     term.replace_membership(&current, Membership { voter_sets: vec![staying], members }).await
 }
 
-/// The word is kept in memory, by the members that are running. Once they have a leader, it goes in the membership.
+/// Declares a member's disk destroyed. The running members keep that in memory, until they have a leader and it changes
+/// the membership.
 async fn forget<M: StateMachine>(
     member: Arc<Member<M>>,
     ForgetMember { addr, accept_loss }: ForgetMember,
@@ -137,7 +138,7 @@ async fn forget<M: StateMachine>(
     Ok(())
 }
 
-/// The survivors will rewrite history past their own logs, so nobody may be left who could know more of it.
+/// The survivors will rewrite history past their own logs, so no member may be left that could hold more of it.
 fn check_loss_can_be_accepted(
     statuses: &MemberStatuses,
     membership: &Membership,

@@ -1,4 +1,4 @@
-//! What a member is told when it starts.
+//! A member's start options, timeouts and limits.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -10,21 +10,23 @@ pub struct StartOptions {
     /// Where the others reach this member. A data directory is bound to it.
     pub addr: Addr,
     pub dir: PathBuf,
-    /// Members to ask after a restart, besides those that the data directory names. May include `addr`.
+    /// Members to poll after a restart, besides those that the data directory names. May include `addr`.
     pub peers: Vec<Addr>,
-    /// Joins the cluster as soon as this member knows which that is.
+    /// The identity for this member's connections. It is bound to the cluster as soon as the member knows the cluster's
+    /// id.
     pub identity: rpc::Identity,
     pub config: Config,
 }
 
-/// All the members of a cluster must have the same times.
+/// All the members of a cluster must have the same timeouts.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub heartbeat_interval: Duration,
-    /// A follower stays loyal to a silent leader for the longest wait, and then stands after a random one.
+    /// A follower refuses votes for `election_timeout_max` after it last heard from its leader. It then campaigns after
+    /// a random delay between these two.
     pub election_timeout_min: Duration,
     pub election_timeout_max: Duration,
-    /// A leader that no quorum has answered for this long gives up its term.
+    /// A leader that no quorum has answered for this long steps down.
     pub check_quorum_timeout: Duration,
     /// A disk that keeps the log waiting for this long is reported as hung, and its member stops leading.
     pub log_stall_timeout: Duration,
@@ -34,7 +36,7 @@ pub struct Config {
     /// How many members may be on old images of their disks at once (S18). With 2, five members that all restart
     /// wait for the fifth, or for an operator to forget it. With 1, four will do.
     pub old_images_tolerated: usize,
-    /// How long a member may take to say where it stands.
+    /// How long a member may take to answer a status request.
     pub status_timeout: Duration,
     /// A voter that has been silent for this long becomes a learner until it returns (S18).
     pub demotion_timeout: Duration,
@@ -44,7 +46,7 @@ pub struct Config {
     /// When a snapshot has more layers than this, those above the first are merged.
     pub snapshot_layers: usize,
     pub segment_bytes: u64,
-    /// The directory is read back at the start, and this often from then on.
+    /// How often the data directory is read back and verified. It is also done at the start.
     pub scrub_interval: Duration,
     /// Entries and snapshots travel in pieces of about this size.
     pub piece_bytes: usize,

@@ -1,4 +1,4 @@
-//! Beginning a cluster, which no member ever does by itself (S17).
+//! Bootstrapping a cluster, which no member ever does by itself (S17).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -32,15 +32,15 @@ pub enum InitError {
 
 /// Forms a cluster of running, blank members, whose log begins with `first`. Returns once all of them vote.
 ///
-/// One write on one member begins the cluster, and that member then takes in the others as it would wiped ones.
-/// So an `init` that is cut short has either done nothing or will finish by itself, and it is safe to repeat.
+/// One write on one member bootstraps the cluster, and that member then admits the others as it would wiped ones. So an
+/// `init` that is cut short has either done nothing or will finish by itself, and it is safe to repeat.
 pub async fn init<M: StateMachine>(
     members: &[Addr],
     first: M::Command,
     credentials: Option<Credentials>,
 ) -> Result<ClusterId, InitError> {
     let first_command = postcard::to_stdvec(&first).expect("every command can be encoded").into();
-    // In order, so that two at once choose the same founder, and one of them loses.
+    // Sorted, so that two concurrent calls bootstrap the same member, and one of them fails.
     let addrs: BTreeSet<_> = members.iter().collect();
     if !(1..=MAX_MEMBERS).contains(&addrs.len()) {
         return Err(InitError::Invalid(format!("name 1 to {MAX_MEMBERS} coordinators; 5 or 3 are usual")));

@@ -1,4 +1,4 @@
-//! One term as leader.
+//! One term as leader: proposals, ReadIndex rounds, CheckQuorum and leadership transfer.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -59,7 +59,8 @@ impl<M: StateMachine> Leadership<M> {
             let writing = async { write.await.ok().and(outcome.await.ok()) };
             match term.unless_lost(writing).await.flatten() {
                 Some(Ok(applied)) => return Ok(*applied.data.downcast().expect("a command has an outcome")),
-                // A quorum is late in answering, or a successor in taking over. Either the term goes on or it ends.
+                // A quorum is slow to reply, or a leadership transfer is under way. Retry until that passes or the term
+                // ends.
                 Some(Err(ClientWriteError::ForwardToLeader(refused)))
                     if refused.reason != ForwardReason::NotLeader =>
                 {
@@ -72,8 +73,8 @@ impl<M: StateMachine> Leadership<M> {
         Err(term.not_leader())
     }
 
-    /// Returns once a quorum has confirmed this term in a round begun after the call, and everything committed
-    /// before the call is applied. One round serves all who are waiting.
+    /// Raft's ReadIndex. Returns once a quorum has confirmed this term in a round begun after the call, and everything
+    /// committed before the call is applied. One round serves all who are waiting.
     pub async fn confirm(&self) -> Result<(), Refusal> {
         let term = &self.0;
         let needed = term.next_round();
@@ -81,7 +82,7 @@ impl<M: StateMachine> Leadership<M> {
         term.confirmed(needed).await
     }
 
-    /// Like [`confirm`](Self::confirm), but first waits for up to `delay` to share a round with somebody else.
+    /// Like [`confirm`](Self::confirm), but waits up to `delay` for another caller to begin a round, so as to share it.
     pub async fn confirm_batched(&self, delay: Duration) -> Result<(), Refusal> {
         let term = &self.0;
         let needed = term.next_round();
@@ -144,7 +145,7 @@ impl<M: StateMachine> Term<M> {
         }
     }
 
-    /// Commits a membership, provided that `current` still is.
+    /// Commits a membership, provided that `current` is still the latest.
     pub async fn replace_membership(
         &self,
         current: &LoggedMembership,
@@ -164,7 +165,8 @@ impl<M: StateMachine> Term<M> {
         while elected(&self.raft) == Some(self.ballot) && changes.changed().await.is_ok() {}
     }
 
-    /// Returns when no quorum has answered for too long. openraft by itself would go on calling itself leader.
+    /// Raft's CheckQuorum. Returns when no quorum has answered for too long. openraft by itself would go on calling
+    /// itself leader.
     async fn quorum_lost(&self) {
         let config = &self.peers.config;
         let mut answered = runtime::now();
@@ -180,7 +182,7 @@ impl<M: StateMachine> Term<M> {
         }
     }
 
-    /// Ends the term by backing a ballot that is nobody's.
+    /// Ends the term, by voting for a higher ballot that has no candidate.
     async fn step_down(&self) {
         let (vote, transfer_from) =
             (self.ballot.end_of_term(), Some(Vote { ballot: self.ballot, won: true }));
@@ -259,7 +261,7 @@ impl<M: StateMachine> Member<M> {
         term.step_down().await;
     }
 
-    /// Hands over to the voter that has the most of the log, among those that are answering.
+    /// Transfers leadership to the most up-to-date of the voters that are answering.
     pub async fn step_down(&self, only_to: Option<&Addr>) {
         let Some(Leadership(term)) = self.leadership() else { return };
         let Some(LoggedMembership { membership, .. }) = self.peers.log.membership() else { return };

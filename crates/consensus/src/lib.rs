@@ -1,9 +1,10 @@
 //! A [`StateMachine`] replicated by Raft. This crate knows nothing of files.
 //!
-//! openraft makes Raft's decisions, on our clock, network and disk (`raft`, `storage`). Around it is what Raft
-//! leaves out, because Raft trusts a disk never to forget:
+//! The Raft algorithm is openraft's, run on our clock, network and disk (`raft`, `storage`). This crate adds what Raft
+//! leaves out, because Raft assumes that a disk never loses what it has synced:
 //!
-//! - a restarted member takes no part until the others have told it what it may have promised (`restart_recovery`, S18);
+//! - a restarted member takes no part until the others have told it what it may have promised (`restart_recovery`,
+//!   S18);
 //! - the leader replaces wiped members, demotes absent ones and promotes those that catch up (`reconfigure`, S17).
 
 mod admin;
@@ -52,7 +53,7 @@ pub struct Consensus<M: StateMachine> {
 impl<M: StateMachine> Consensus<M> {
     /// Loads the data directory, and adds the routes by which members talk. Serve `router` at `options.addr`.
     ///
-    /// A member with no data waits for [`init`], or for its cluster's leader to take it back (S17).
+    /// A member with no data waits for [`init`], or for its cluster's leader to admit it again (S17).
     pub async fn start(options: StartOptions, router: &mut rpc::Router) -> Result<Self, StartError> {
         let (running, stopped) = oneshot::channel();
         let member = Member::start(options, stopped).await?;
@@ -61,15 +62,15 @@ impl<M: StateMachine> Consensus<M> {
         Ok(Self { member, _running: Arc::new(running) })
     }
 
-    /// Looks at this member's copy, which may be behind. Nothing is applied meanwhile, so be brief.
+    /// Reads this member's state machine, which may be behind the leader's. Nothing is applied meanwhile, so be brief.
     ///
-    /// The copy never goes back while any [`Leadership`] is held, even a lost one. Otherwise it is empty while
+    /// The state machine never goes back while any [`Leadership`] is held, even a lost one. Otherwise it is empty while
     /// a snapshot from the leader is being loaded.
     pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
         look(&self.member.state.live.read().machine)
     }
 
-    /// How far this member's copy has got.
+    /// The index of the last entry that this member has applied.
     pub fn applied(&self) -> watch::Receiver<LogIndex> {
         self.member.state.applied.subscribe()
     }
@@ -89,7 +90,7 @@ impl<M: StateMachine> Consensus<M> {
         self.member.leadership()
     }
 
-    /// What to tell a caller who wants the leader.
+    /// The refusal that redirects a caller to the leader.
     pub fn not_leader(&self) -> Refusal {
         self.member.not_leader()
     }
@@ -103,7 +104,7 @@ impl<M: StateMachine> Consensus<M> {
         self.member.addrs()
     }
 
-    /// Asks every member how it is, as `member list` does.
+    /// Polls every member's status, as `member list` does.
     pub async fn list_members(&self) -> Result<Vec<members::Member>, Refusal> {
         admin::list(self.member.clone(), members::ListMembers).await
     }
@@ -112,7 +113,7 @@ impl<M: StateMachine> Consensus<M> {
         self.member.cluster.get().copied()
     }
 
-    /// If this member leads, hands over to another, which spares the cluster a timeout.
+    /// If this member leads, transfers leadership to another, which spares the cluster an election timeout.
     pub async fn step_down(&self) {
         self.member.step_down(None).await;
     }

@@ -1,4 +1,5 @@
-//! A member's life: blank, waiting to be vouched for, taking part, stopped.
+//! One member, and its background tasks. It is blank until it joins a cluster, recovers after each restart (S18), runs
+//! Raft, and stops.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -21,7 +22,7 @@ use crate::status::{MemberStatuses, StatusClient};
 use crate::storage::{self, Directory, MemberIdentity, Snapshots, Storage};
 use crate::{Config, Leadership, StartError, StartOptions, StateMachine};
 
-/// A small machine's log is this many times shorter than a large one's.
+/// The log of a small state machine is compacted at `snapshot_after_bytes` divided by this.
 const SMALL_LOG_DIVISOR: u64 = 32;
 
 pub struct Member<M: StateMachine> {
@@ -35,15 +36,16 @@ pub struct Member<M: StateMachine> {
     pub status_client: StatusClient,
     /// The addresses in the newest membership heard of, which this member's own log may lack.
     peer_hints: Mutex<Vec<Addr>>,
-    /// Unset until the member takes part (S18).
+    /// Unset until restart recovery has finished (S18).
     pub raft: OnceLock<Raft<M>>,
     pub leadership: watch::Sender<Option<Leadership<M>>>,
     pub failure: SetOnce<StartError>,
     is_disk_hung: AtomicBool,
-    /// Taken away when the member stops, to unlock the directory though connections still refer to the member.
+    /// Dropped when the member stops, to unlock the directory though connections still refer to the member.
     pub disk: Mutex<Option<Arc<OpenDirectory<M>>>>,
 }
 
+/// The locked data directory, and everything that can write to it.
 pub struct OpenDirectory<M> {
     directory: Arc<Directory>,
     /// Locked while a blank member joins a cluster.
@@ -124,7 +126,8 @@ impl<M: StateMachine> Member<M> {
             self.recover_after_restart(cluster).await?;
         }
         let snapshots = self.disk().map_err(|error| self.stopped_by(error))?.snapshots.clone();
-        // A member that its old image makes the lone voter would ask for no vote, and so meet no objection.
+        // The bound is checked on vote requests, and a member that is the only voter in its old image would send none.
+        // So elections stay off until the log has reached the bound.
         let may_campaign = !self.peers.is_below_bound();
         let raft_config = openraft::Config {
             enable_elect: may_campaign,
@@ -151,15 +154,17 @@ impl<M: StateMachine> Member<M> {
     async fn scrub_periodically(&self) -> io::Result<Infallible> {
         self.cluster.wait().await;
         let disk = self.disk().map_err(io::Error::other)?;
-        let identity = disk.identity.lock().await.clone().expect("a member of a cluster has a badge");
+        let identity =
+            disk.identity.lock().await.clone().expect("a member of a cluster has an identity file");
         loop {
             storage::scrub(&disk.directory, &identity, &self.peers.log, &disk.snapshots).await?;
             runtime::sleep(runtime::jitter(self.config().scrub_interval)).await;
         }
     }
 
-    /// The others make a quorum without this member's disk, so a leader could carry on. But it would take no snapshots,
-    /// its log would grow in memory, and nobody would know that the cluster was a member short.
+    /// Reports a hung disk, and transfers leadership away from it. The others make a quorum without this disk, so a
+    /// leader could carry on. But it would take no snapshots, its log would grow in memory, and nobody would know that
+    /// the cluster was a member short.
     async fn watch_for_hangs(&self) -> Infallible {
         let timeout = self.config().log_stall_timeout;
         loop {
@@ -201,7 +206,8 @@ impl<M: StateMachine> Member<M> {
         }
     }
 
-    /// While there is no leader, learns whose disks are gone, and whether the log that set the floor is lost (S18).
+    /// While there is no leader, polls the members to learn whose disks are gone, and lowers the recovery bound if the
+    /// log that set it has been lost (S18).
     async fn poll_while_leaderless(&self, raft: &Raft<M>, cluster: ClusterId) -> StartError {
         let timeout = self.config().check_quorum_timeout;
         loop {
@@ -215,7 +221,7 @@ impl<M: StateMachine> Member<M> {
                 continue;
             }
             match self.poll_recovery_bound(cluster).await {
-                // If its membership names nobody else, then silence would pass for having heard everyone.
+                // A member that knows of no others has polled nobody, which is no reason to lower its bound.
                 Ok(Some(bound)) if is_below_bound && self.addrs().len() > 1 => {
                     *self.peers.log_bound.lock() = bound.last
                 }
@@ -279,7 +285,7 @@ impl<M: StateMachine> Member<M> {
         Ok(())
     }
 
-    /// Asks every member that this one knows of, and notes whose disks are gone.
+    /// Polls the status of every member that this one knows of, and notes whose disks are gone.
     pub async fn poll_statuses(&self) -> MemberStatuses {
         let mut addrs: BTreeSet<_> = self.addrs().into_iter().collect();
         if self.leadership().is_none() {

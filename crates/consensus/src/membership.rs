@@ -11,7 +11,7 @@ pub type MemberIds = BTreeSet<RaftId>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// One set of voters, or the old and the new during a change. A quorum is a majority of each.
+    /// One set of voters, or the old and the new during joint consensus. A quorum is a majority of each.
     pub voter_sets: Vec<MemberIds>,
     /// Voters and learners, at most one to an address.
     pub members: BTreeMap<RaftId, Addr>,
@@ -39,13 +39,14 @@ impl Membership {
         self.members.iter().find(|(_, at)| *at == addr).map(|(id, _)| *id)
     }
 
-    /// The voters whose unanimous word may be taken for that of the `gone` ones, if it has come to that.
+    /// The surviving voters that may act as proxies for the `gone` ones, if there is no quorum otherwise. When all the
+    /// proxies grant a vote or acknowledge an entry, a gone voter counts as having done so too.
     ///
     /// With half of an even number gone, such as one of two after a demotion, there would never be a quorum
     /// again. But every quorum, past or future, includes a survivor, so together they can act as one.
     ///
-    /// With more gone than that, a quorum may have committed what no survivor has. Then it takes an operator, who
-    /// has `loss_accepted` whatever some of the gone ones knew.
+    /// With more gone than that, a quorum may have committed what no survivor has. Then an operator must accept the
+    /// loss of what some of the gone voters held. Those are in `loss_accepted`.
     pub fn proxies(&self, gone: &MemberIds, loss_accepted: &MemberIds) -> Option<MemberIds> {
         let surviving = |voters: &MemberIds| voters.difference(gone).count();
         let stuck = self.voter_sets.iter().any(|voters| surviving(voters) < quorum(voters));

@@ -1,4 +1,4 @@
-//! What members say to each other, and what `init` says to them.
+//! The RPCs between members, and those that `init` sends them.
 
 use bytes::Bytes;
 use protocol::messages::Visitor;
@@ -35,7 +35,8 @@ requests! {
     903: DiskDestroyed => (), Coordinator;
 }
 
-/// One of Raft's own messages, which is meant for one life of a member and not just for an address.
+/// One of Raft's own RPCs. It is sent in a [`ToMember`], since it is meant for one [`RaftId`] and not just for an
+/// address.
 pub trait RaftMessage: Clone + Serialize + for<'a> Deserialize<'a> + Send + Sync + 'static {
     type Reply: Serialize + for<'a> Deserialize<'a> + Send + 'static;
     const METHOD: u16;
@@ -63,6 +64,7 @@ raft_messages! {
     914: InstallSnapshotEnd => Vote;
 }
 
+/// A Raft message, and the member that it is meant for.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ToMember<T> {
     pub member: RaftId,
@@ -85,7 +87,7 @@ impl<T: RaftMessage> Request for ToMember<T> {
     }
 }
 
-/// Asks whoever is at an address where it stands. It answers at once, from memory, in any state.
+/// Asks for the status of whichever member is at an address. It answers at once, from memory, in any state.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetStatus;
 
@@ -96,9 +98,10 @@ pub struct MemberStatus {
     pub addr: Addr,
     /// `None` from a blank member.
     pub cluster: Option<ClusterId>,
-    /// It takes part in Raft, rather than waiting to be vouched for (S18).
+    /// The member is running Raft, having finished its restart recovery (S18).
     pub active: bool,
-    /// Its log is as new as any that it may have promised, so what it says can be relied on.
+    /// The member's log has reached its recovery bound, so it is no older than anything that the member has
+    /// acknowledged.
     pub is_recovered: bool,
     pub leads: bool,
     pub vote: Option<Vote>,
@@ -107,7 +110,7 @@ pub struct MemberStatus {
     pub is_disk_hung: bool,
 }
 
-/// Has a blank member begin a cluster, as its only voter.
+/// Makes a blank member the first and only voter of a new cluster.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Bootstrap {
     pub cluster: ClusterId,
@@ -123,14 +126,14 @@ pub struct JoinCluster {
     pub peers: Vec<Addr>,
 }
 
-/// Passes on an operator's word that a member's disk is destroyed.
+/// Passes on an operator's declaration that a member's disk is destroyed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DiskDestroyed {
     pub member: RaftId,
     pub loss_accepted: bool,
 }
 
-/// Raft's AppendEntries. With no entries it is a heartbeat.
+/// With no entries, it is a heartbeat.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AppendEntries {
     pub vote: Vote,
@@ -141,9 +144,9 @@ pub struct AppendEntries {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AppendEntriesReply {
-    /// Everything up to here is synced.
+    /// The follower's log matches the leader's up to this entry, and is synced.
     Matched(Option<EntryId>),
-    /// The log lacks that entry. The hint lists some that it has.
+    /// The follower's log lacks that entry. The hint lists some that it has.
     Conflict {
         missing: EntryId,
         hint: Option<Vec<EntryId>>,
@@ -151,14 +154,14 @@ pub enum AppendEntriesReply {
     HigherVote(Vote),
 }
 
-/// Raft's RequestVote.
+/// A candidate's request for a vote, or for a pre-vote.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RequestVote {
-    /// A pre-vote, which binds nobody.
+    /// A pre-vote changes nobody's term or vote.
     pub is_pre_vote: bool,
     pub vote: Vote,
     pub last: Option<EntryId>,
-    /// The leader that asked the candidate to take over.
+    /// In a leadership transfer, the vote of the leader that asked the candidate to take over.
     pub transfer_from: Option<Vote>,
 }
 
@@ -169,7 +172,7 @@ pub struct VoteReply {
     pub last: Option<EntryId>,
 }
 
-/// A leader names its successor.
+/// Raft's TimeoutNow: the leader asks `successor` to start an election at once.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TransferLeader {
     pub vote: Vote,
@@ -177,7 +180,7 @@ pub struct TransferLeader {
     pub last: Option<EntryId>,
 }
 
-/// Piece 0 begins a transfer, and ends any other.
+/// Part of Raft's InstallSnapshot. Piece 0 begins a transfer, and ends any other.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InstallSnapshotPiece {
     pub transfer: u64,
@@ -187,7 +190,7 @@ pub struct InstallSnapshotPiece {
     pub continues: bool,
 }
 
-/// Answered with the receiver's vote, once the snapshot is installed.
+/// Ends a snapshot transfer. Answered with the receiver's vote, once the snapshot is installed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InstallSnapshotEnd {
     pub transfer: u64,

@@ -1,4 +1,4 @@
-//! Raft's calls to the other members, and the conditions on which their answers count.
+//! Raft's calls to the other members, and the conditions on which their replies count.
 
 use std::io;
 use std::time::Duration;
@@ -19,10 +19,12 @@ use crate::raft_types::{EntryId, RaftId, Vote};
 use crate::reply_expiry::{QuorumReplies, QuorumReply};
 use crate::storage::Log;
 
-/// An election takes a sync at the candidate and then one at each voter, so it is given this many of ours.
+/// An election takes a sync at the candidate and then one at each voter, so it is allowed this many times as long as
+/// our own sync took.
 const SYNCS_PER_ELECTION: u32 = 3;
 
-/// Each has its own connections, so that a heartbeat never waits behind entries or a snapshot.
+/// The kinds of traffic between members. Each has its own connections, so that a heartbeat never waits behind entries
+/// or a snapshot.
 #[derive(Clone, Copy)]
 pub enum Channel {
     Control,
@@ -44,20 +46,22 @@ pub enum PeerError {
     Withheld(&'static str),
 }
 
+/// This member's log, its connections to the others, and what it knows of their disks.
 pub struct Peers {
     pub me: RaftId,
     pub log: Log,
     pub config: Config,
     pub control: Pool,
     entries: Pool,
-    /// Members whose address says that their disk is gone, or whose operator does (S17, S18).
+    /// Members whose disks are gone: another Raft id answers at the address, or an operator has said so (S17, S18).
     pub gone: Mutex<MemberIds>,
-    /// Those of them whose operator accepts the loss of what only they knew.
+    /// The gone members for which an operator accepts the loss of entries that only they held.
     pub loss_accepted: Mutex<MemberIds>,
-    /// This member backs no log older than this, its own included (S18).
+    /// The recovery bound on logs: this member votes for no log that ends before this entry, its own included (S18).
     pub log_bound: Mutex<Option<EntryId>>,
     pub quorum_replies: Mutex<QuorumReplies>,
-    /// The election that this member last voted in may still be waiting for disks until then.
+    /// Pre-votes are refused until then, since the election that this member last voted in may still be waiting for
+    /// disks.
     voting_until: Mutex<Instant>,
 }
 
@@ -95,7 +99,7 @@ impl Peers {
         self.log.membership()?.membership.members.remove(&vote.ballot.candidate)
     }
 
-    /// Saves a vote, and gives its election time in step with how slow the disk was. Otherwise disks slower than
+    /// Saves a vote, and holds off the next election in proportion to how long that took. Otherwise disks slower than
     /// the election timeout would have each election cut short by the next.
     pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
         let (began, longest) = (runtime::now(), self.call_timeout());
@@ -105,18 +109,18 @@ impl Peers {
         Ok(())
     }
 
-    /// Whether the log has yet to reach the floor. From then on Raft's own rule, that a voter backs no log older
-    /// than its own, does the floor's work.
+    /// Whether the log has yet to reach the recovery bound. Once it has, the bound is dropped: Raft's own rule, that a
+    /// voter votes for no log older than its own, then implies it.
     pub fn is_below_bound(&self) -> bool {
         let mut bound = self.log_bound.lock();
         bound.take_if(|bound| Some(*bound) <= self.log.last());
         bound.is_some()
     }
 
-    /// Why this member may not make or consider this request, if it may not.
+    /// Why this member must neither send nor grant this vote request, if it mustn't.
     pub fn reason_to_refuse_vote(&self, vote_request: &RequestVote) -> Option<&'static str> {
         if vote_request.last < *self.log_bound.lock() {
-            runtime::cover("a restarted coordinator won't back an older log than it heard of");
+            runtime::cover("a restarted coordinator won't vote for an older log than it heard of");
             Some("a newer log was heard of after the restart")
         } else if vote_request.is_pre_vote && runtime::now() < *self.voting_until.lock() {
             Some("an election is under way")
@@ -167,7 +171,7 @@ impl Peers {
         let Some(proxies) = self.proxies_for(target.id) else {
             return self.send_entries(target, channel, append).await;
         };
-        runtime::cover("the surviving coordinators stand in for one whose disk is gone");
+        runtime::cover("the surviving coordinators act as proxies for one whose disk is gone");
         let replies =
             try_join_all(proxies.iter().map(|voter| self.send_entries(voter, channel, append.clone())))
                 .await?;
@@ -191,7 +195,7 @@ impl Peers {
         if let AppendEntriesReply::Matched(last) = appended
             && !self.admit(vote, target.id, QuorumReply { asked, up_to: last.map(|id| id.index) })
         {
-            runtime::cover("a leader gives up its term rather than count an expired answer");
+            runtime::cover("a leader gives up its term rather than count an expired reply");
             return Ok(AppendEntriesReply::HigherVote(vote.ballot.end_of_term()));
         }
         Ok(appended)
@@ -201,7 +205,7 @@ impl Peers {
         self.quorum_replies.lock().admit(vote, from, quorum_reply, runtime::now(), self.config.reply_lifetime)
     }
 
-    /// Takes an operator's word, until the member shows up after all.
+    /// Treats a member's disk as gone because an operator says so, until the member answers after all.
     pub fn forget(&self, DiskDestroyed { member, loss_accepted }: &DiskDestroyed) {
         if *member != self.me {
             self.gone.lock().insert(*member);
@@ -209,7 +213,7 @@ impl Peers {
         }
     }
 
-    /// The other voters who together answer for `member`, if it is gone and there is no quorum without it.
+    /// The other voters that act as proxies for `member`, if it is gone and there is no quorum without it.
     pub fn proxies_for(&self, member: RaftId) -> Option<Vec<Target>> {
         let gone = Some(self.gone.lock()).filter(|gone| gone.contains(&member))?.clone();
         let membership = self.log.membership()?.membership;
@@ -254,12 +258,13 @@ impl Peers {
 }
 
 impl AppendEntriesReply {
-    /// The vote of a member that was sent entries under `ours`, unless it lacks the ones before them.
+    /// The vote of a follower that replied in this way to entries sent under `ours`. Fails if it lacks the entries
+    /// before them.
     pub fn vote_after(self, ours: Vote) -> Result<Vote, PeerError> {
         match self {
             Self::Matched(_) => Ok(ours),
             Self::HigherVote(theirs) => Ok(theirs),
-            Self::Conflict { .. } => Err(PeerError::Withheld("a stand-in has yet to catch up")),
+            Self::Conflict { .. } => Err(PeerError::Withheld("a proxy has yet to catch up")),
         }
     }
 }

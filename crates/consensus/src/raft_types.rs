@@ -1,4 +1,4 @@
-//! Raft's words, as they are on our disks and wires. openraft's own types appear in neither.
+//! Raft's ids, votes and log entries, as they are stored and sent. openraft's own types appear in neither format.
 
 use std::fmt;
 
@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
 
-/// One life of one data directory. A wiped member draws a new one, and so has promised nothing (S17).
+/// A member's id in Raft, which belongs to its data directory. A wiped member draws a new one, and so has promised
+/// nothing (S17).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RaftId(pub u64);
 
@@ -25,7 +26,7 @@ impl fmt::Display for RaftId {
     }
 }
 
-/// A term, and who stands in it. Ballots are totally ordered, so two candidates can't split a vote.
+/// A term and a candidate in it. Ballots are totally ordered, so two candidates can't split a vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
     pub term: u64,
@@ -33,21 +34,22 @@ pub struct Ballot {
 }
 
 impl Ballot {
-    /// Deposes every leader of this term, and none of the next.
+    /// A vote that is higher than every ballot of this term, and lower than those of the next. It deposes this term's
+    /// leader.
     pub fn end_of_term(self) -> Vote {
         Vote { ballot: Self { candidate: RaftId::NOBODY, ..self }, won: false }
     }
 }
 
-/// The highest ballot that a member has backed.
+/// The highest ballot that a member has voted for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Vote {
     pub ballot: Ballot,
-    /// A quorum is known to have backed it.
+    /// A quorum is known to have voted for the ballot, so its candidate is the leader.
     pub won: bool,
 }
 
-/// Of two logs, the one whose last id is greater is the newer.
+/// Identifies a log entry. Of two logs, the one whose last id is greater is the more up to date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EntryId {
     pub ballot: Ballot,
@@ -62,14 +64,14 @@ pub struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
-    /// What a leader begins its term with.
+    /// The no-op entry that a leader begins its term with.
     Blank,
     Command(Bytes),
     Membership(Membership),
 }
 
 impl Entry {
-    /// About what it takes in memory.
+    /// The entry's approximate size in memory.
     pub fn bytes(&self) -> u64 {
         const OVERHEAD_BYTES: u64 = 128;
         match &self.content {
@@ -79,14 +81,14 @@ impl Entry {
     }
 }
 
-/// A membership, and the entry that brought it in.
+/// A membership, and the id of the log entry that holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedMembership {
     pub since: EntryId,
     pub membership: Membership,
 }
 
-/// How much of the log a machine has applied.
+/// The last entry that a state machine has applied, and the membership as of that entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotMeta {
     pub last: Option<EntryId>,

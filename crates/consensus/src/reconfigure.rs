@@ -1,6 +1,6 @@
-//! The leader keeps the membership in step with who is really there (S17, S18).
+//! The leader keeps the membership in step with which members are alive (S17, S18).
 //!
-//! Every change of voters goes through a joint membership, so that whoever hears of the newest membership knows every
+//! Every change of voters goes through joint consensus, so that whoever hears of the newest membership knows every
 //! quorum that could still form.
 
 #[cfg(test)]
@@ -30,11 +30,11 @@ pub struct MemberLiveness {
     pub absent: MemberIds,
     /// Answering, and up to date.
     pub caught_up: MemberIds,
-    /// Who is at each address, if it is blank or one of ours.
+    /// The Raft id that answers at each address, if that member is blank or in this cluster.
     pub occupants: BTreeMap<Addr, RaftId>,
 }
 
-/// The next step toward a membership in which those who are present vote, and nobody else does.
+/// The next step toward a membership in which the members that are alive and caught up vote, and no others do.
 pub fn next_membership(
     membership: &Membership,
     leader: RaftId,
@@ -43,7 +43,7 @@ pub fn next_membership(
     let with = |voter_sets| Some(Membership { voter_sets, ..membership.clone() });
     let voters = match &membership.voter_sets[..] {
         [voters] => voters,
-        // A change that would leave out the leader was begun by an earlier one, on facts that no longer hold.
+        // A change that would leave out the leader was begun by an earlier one, for reasons that no longer hold.
         joint => return with(vec![joint.iter().rev().find(|voters| voters.contains(&leader))?.clone()]),
     };
     let deserves_vote =
@@ -75,7 +75,7 @@ impl<M: StateMachine> Member<M> {
         let began = runtime::now();
         let mut changed = began;
         loop {
-            // Whoever has this much by the end of the pause is keeping up.
+            // A follower that has matched this index by the end of the sleep counts as caught up.
             let applied = self.state.applied.borrow().0;
             let changed_recently = changed.elapsed() < self.config().check_quorum_timeout;
             let interval = self.config().heartbeat_interval;

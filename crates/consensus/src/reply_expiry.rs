@@ -1,9 +1,9 @@
 //! Votes and acknowledgements expire, which S18 needs once there are more than three voters.
 //!
-//! Say that of five, M acknowledges an entry to leader L and restarts on an old image. It hears from the three
-//! others, who don't have the entry yet. If L could add one of them to its quorum any time later, the entry would
-//! be committed, and yet M and the last two could elect a leader without it. So L stops counting on M's answer
-//! after a while, and M waits that long before it makes do without hearing from L.
+//! Say that of five voters, M acknowledges an entry to leader L, and restarts on an old image of its disk. It hears
+//! from the three others, which don't have the entry yet. If L could add one of them to its quorum any time later, the
+//! entry would be committed, and yet M and the last two could elect a leader without it. So L stops counting M's reply
+//! after `reply_lifetime`, and M waits that long before it recovers without hearing from L.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use runtime::Instant;
 
 use crate::raft_types::{RaftId, Vote};
 
-/// The answers that this member has had as a candidate or a leader, under its latest vote.
+/// The votes and acknowledgements that this member has received as a candidate or a leader, under its latest vote.
 #[derive(Default)]
 pub struct QuorumReplies {
     pub committed: Option<u64>,
@@ -22,15 +22,15 @@ pub struct QuorumReplies {
 
 #[derive(Clone, Copy)]
 pub struct QuorumReply {
-    /// When it was asked for, since it may have been given at once.
+    /// When the request was sent. The reply's age counts from then, since it may have been given at once.
     pub asked: Instant,
-    /// The last index that it stands for. A vote stands for all of them, until the election is won.
+    /// The last log index that the reply acknowledges. A vote counts for every index, until the election is won.
     pub up_to: Option<u64>,
 }
 
 impl QuorumReplies {
-    /// Notes an answer, and says whether it may count. If not, the ballot has to be given up, because openraft
-    /// can't be made to forget the expired answer that this one would be added to.
+    /// Records a reply, and returns whether it may count toward a quorum. If not, the caller must give up the ballot,
+    /// because openraft can't be made to forget the expired reply that this one would be added to.
     pub fn admit(
         &mut self,
         vote: Vote,

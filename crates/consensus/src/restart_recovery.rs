@@ -1,4 +1,6 @@
-//! S18: a restarted member may be on an old image of its disk, so it asks the others what it may have promised.
+//! Restart recovery (S18). A restarted member may be on an old image of its disk, and so have lost votes and
+//! acknowledgements that it gave. As in Viewstamped Replication's recovery, it polls the others for a bound on those
+//! before it runs Raft.
 
 #[cfg(test)]
 mod tests;
@@ -14,24 +16,24 @@ use crate::raft_types::{Ballot, EntryId, RaftId, Vote};
 use crate::status::MemberStatuses;
 use crate::{StartError, StateMachine};
 
-/// How long a member waits in silence before it says what for.
+/// How often a member that is still recovering logs which members it is waiting for.
 const WARN_INTERVAL: Duration = Duration::from_secs(10);
 
-/// At least as high as anything that a quorum has had from this member.
+/// An upper bound on every vote and acknowledgement from this member that a quorum may have counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecoveryBound {
     /// The member refuses older ballots.
     pub ballot: Option<Ballot>,
-    /// The member backs only a log at least this new.
+    /// The member votes only for a log at least this new.
     pub last: Option<EntryId>,
 }
 
-/// The floor, or `None` until enough of the others have been heard. `statuses` includes this member.
+/// The recovery bound, or `None` until enough of the others have replied. `statuses` includes this member's own.
 ///
-/// Every quorum that this member was in includes one of any n − quorum + 1 other voters. A gone one can't tell, so
-/// if fewer are left, all of those will do. A silent voter may be a leader that still counts on an answer from
-/// before the restart, so doing without one has to wait until such answers have `expired`. Others
-/// that have just restarted may be on old images too, so as many of them as could be don't count.
+/// Every quorum that this member was in includes one of any n − quorum + 1 other voters. A voter whose disk is gone
+/// can't reply, so if fewer are left, all of those will do. A silent voter may be a leader that still counts a reply
+/// from before the restart, so doing without one has to wait until such replies have `expired`. Other members that are
+/// still recovering may be on old images too, so up to `old_images_tolerated` − 1 of them aren't counted.
 pub fn recovery_bound(
     me: RaftId,
     cluster: ClusterId,
@@ -54,7 +56,7 @@ pub fn recovery_bound(
     if membership.voters() == MemberIds::from([me]) && membership.members.keys().any(is_silent) {
         return None;
     }
-    // A learner's log may be the newest without being committed, and a learner can never stand.
+    // A learner's log may be the newest without being committed, and a learner can never be elected.
     let can_campaign = |member: &&MemberStatus| {
         member.membership.as_ref().is_some_and(|logged| logged.membership.is_voter(member.id))
     };
@@ -65,7 +67,7 @@ pub fn recovery_bound(
 }
 
 impl<M: StateMachine> Member<M> {
-    /// Waits until this member knows its floor, and raises its vote to it.
+    /// Waits until this member knows its recovery bound, and raises its vote to it.
     pub async fn recover_after_restart(&self, cluster: ClusterId) -> Result<(), StartError> {
         let mut last_warning = runtime::now();
         loop {
@@ -94,8 +96,8 @@ impl<M: StateMachine> Member<M> {
         }
     }
 
-    /// Surveys twice, and goes by the processes that answered both times. Otherwise a leader could complete a
-    /// quorum after one member had answered, and lose its disk before answering itself.
+    /// Polls twice, and uses only the processes that answered both times. Otherwise a leader could complete a quorum
+    /// after one member had answered, and lose its disk before answering itself.
     pub async fn poll_recovery_bound(&self, cluster: ClusterId) -> Result<Option<RecoveryBound>, StartError> {
         let lifetime = self.config().reply_lifetime;
         let expired = self.started.elapsed() > lifetime + lifetime / 8;

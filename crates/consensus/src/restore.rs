@@ -1,4 +1,4 @@
-//! Beginning a new group of members from what is left of an old one.
+//! Restoring a cluster from a backup file, or from one stopped member's data directory.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

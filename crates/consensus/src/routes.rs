@@ -1,4 +1,4 @@
-//! Answering the other members.
+//! The handlers of the RPCs between members.
 
 use std::sync::Arc;
 
@@ -29,7 +29,8 @@ pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
     add_raft(member, router, snapshot_end);
 }
 
-/// Raft hears only what is meant for this life of the member (S17), and only once it is vouched for (S18).
+/// Adds a route that passes a message to Raft only if it is for this member's Raft id (S17), and only after restart
+/// recovery (S18).
 fn add_raft<
     M: StateMachine,
     T: RaftMessage,

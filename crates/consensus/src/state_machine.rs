@@ -1,4 +1,4 @@
-//! The state that is replicated.
+//! The trait for the replicated state machine, and the parts that its snapshots are made of.
 
 use protocol::LogIndex;
 use serde::de::DeserializeOwned;

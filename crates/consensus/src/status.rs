@@ -1,4 +1,4 @@
-//! Asking every address where it stands.
+//! Polling the members for their status.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,13 +10,14 @@ use rpc::{Identity, Pool};
 use crate::messages::{GetStatus, MemberStatus};
 use crate::raft_types::{LoggedMembership, RaftId};
 
-/// Its connections name no cluster, so that a node of the wrong one can be told from one that is down.
+/// Sends [`GetStatus`]. Its connections name no cluster, so that a node of the wrong one can be told from one that is
+/// down.
 pub struct StatusClient {
     pub pool: Pool,
     timeout: Duration,
 }
 
-/// The answers to one survey.
+/// The replies to one poll, by address.
 #[derive(Clone, Debug, Default)]
 pub struct MemberStatuses(pub BTreeMap<Addr, MemberStatus>);
 

@@ -1,4 +1,4 @@
-//! One change to a replica at a time.
+//! A lock on each replica, so that one change is made to it at a time.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use protocol::Handle;
 use tokio::sync::Notify;
 
-/// The handles that are being examined, adopted, replaced or removed. Appends and reads need no claim.
+/// The handles that are being examined, adopted, replaced or removed. Appends and reads take no lock.
 #[derive(Default)]
 pub(crate) struct ChunkLocks {
     locked: Mutex<BTreeSet<Handle>>,

@@ -1,4 +1,4 @@
-//! The store's limits and times.
+//! The store's limits and timeouts.
 
 use std::time::Duration;
 
@@ -6,9 +6,10 @@ use std::time::Duration;
 pub struct Config {
     /// How many replicas may be writing and syncing at once. Each takes a thread while it does.
     pub concurrent_syncs: usize,
-    /// The quickest of disks gets only this many.
+    /// The fewest syncs that a disk may be given at once. A slower disk is given more.
     pub least_window_syncs: usize,
-    /// Those syncs hold what the disk gets through in this time, plus `least_window_bytes`. The rest wait in memory.
+    /// The syncs under way hold what the disk gets through in this time, plus `least_window_bytes`. The rest wait in
+    /// memory.
     pub window_duration: Duration,
     pub least_window_bytes: usize,
     /// A group of appends smaller than this costs the disk less to write twice than to sync by itself.
@@ -29,21 +30,22 @@ pub struct Config {
     pub scan_piece_bytes: usize,
     /// A copy syncs each time it has written this much, so that no append waits behind a whole chunk.
     pub copy_sync_bytes: usize,
-    /// Set aside, and given up when the disk fills. At most a hundredth of the disk, and enough to replace its identity.
+    /// The size of the reserve file, which is deleted to make space when the disk fills. At most a hundredth of the
+    /// disk, and enough to replace its identity file.
     pub reserve_bytes: u64,
     /// A full disk takes writes again once this much is free, or a fiftieth of it.
     pub resume_free_bytes: u64,
     /// The oldest files in quarantine go when it holds more than this, or a twentieth of the disk.
     pub quarantine_bytes: u64,
     pub quarantine_max_age: Duration,
-    /// How often a disk that is busy or unwell is looked at. An idle one is looked at a fifth as often.
+    /// How often the health of a busy, full or failed disk is checked. An idle one is checked a fifth as often.
     pub check_interval: Duration,
     /// A disk that has calls pending, and finishes none for this long, is avoided for new leases and copies.
     pub stall_timeout: Duration,
-    /// After this long it counts as failed. A hard disk may take 7 s to give up on a bad sector.
+    /// After a stall of this long, the disk counts as failed. A hard disk may take 7 s to give up on a bad sector.
     pub hang_timeout: Duration,
     /// A frame that can't be read for this long, from its replica or the journal, on a disk that otherwise works, is
-    /// lost. Until then a seal that may need them waits (S10).
+    /// lost. Until then a seal that may need it waits (S10).
     pub bad_sector_timeout: Duration,
     /// How long to wait for the directory's lock, which a process that was just killed may still hold.
     pub lock_timeout: Duration,

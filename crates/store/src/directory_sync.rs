@@ -1,4 +1,4 @@
-//! Directory syncs, shared between all who need one.
+//! Group commit for syncs of the `chunks` directory.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -26,7 +26,7 @@ impl Shared {
     /// Makes every create, rename and removal of a replica so far durable.
     pub async fn sync_directory(&self) -> Result<(), StoreError> {
         let syncs = &self.directory_syncs;
-        // One that is already under way may have begun before the caller's change.
+        // A sync that is already under way may have begun before the caller's change.
         let needed = syncs.begun.load(SeqCst) + 1;
         let mut ended = syncs.ended.lock().await;
         if ended.last < needed {

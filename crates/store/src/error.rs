@@ -1,4 +1,4 @@
-//! What can go wrong.
+//! The errors of opening a store, and of using it.
 
 use std::io;
 use std::path::PathBuf;

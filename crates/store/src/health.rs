@@ -26,7 +26,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 pub(crate) struct Health {
     /// Why writes are refused: `Full` or `Failed`.
     write_error: Option<StoreError>,
-    /// What the disk last said to a write, for an operator.
+    /// The error of the last write that failed, for an operator.
     cause: String,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
     has_read_error: bool,
@@ -78,7 +78,7 @@ impl Shared {
         self.health.lock().write_error.clone().map_or(Ok(()), Err)
     }
 
-    /// Draws the conclusion from a failed write, sync, rename or removal.
+    /// Marks the disk as full or failed, after a failed write, sync, rename or removal.
     pub fn write_failed(&self, error: &io::Error) -> StoreError {
         let is_full = is_out_of_space(error) && !self.watchdog.is_hung();
         let write_error = if is_full { StoreError::Full } else { self.describe(error) };
@@ -108,7 +108,8 @@ impl Shared {
         self.describe(error)
     }
 
-    /// Runs the timer of the frame at `position`. Failures that are half a timeout apart don't add up.
+    /// Starts or continues the bad-sector timer of the frame at `position`. Failures that are half a timeout apart
+    /// don't add up.
     pub fn note_unreadable_frame(&self, handle: Handle, position: u32) {
         let (now, mut health) = (runtime::now(), self.health.lock());
         health.has_read_error = true;
@@ -138,7 +139,8 @@ impl Shared {
         self.active.store(true, Relaxed);
     }
 
-    /// Keeps the figures fresh and the directory tidy, for as long as the store is open.
+    /// Checks the disk's health and free space, and clears away idle files, abandoned copies and old quarantine, for as
+    /// long as the store is open.
     pub async fn monitor_health(self: Arc<Self>) {
         let interval = self.config.check_interval;
         let (mut last_check, mut last_sweep) = (runtime::now(), runtime::now());
@@ -191,7 +193,8 @@ impl Shared {
         self.watchdog.write(file.sync()).await
     }
 
-    /// So that a fault which passes, such as a loose cable, doesn't condemn every replica that it touched.
+    /// Verifies one unreadable replica again, so that a passing fault, such as a loose cable, doesn't leave every
+    /// replica that it touched listed as damaged.
     async fn retry_unreadable(self: Arc<Self>) {
         if self.health.lock().state() == DiskHealth::Failed {
             return;
@@ -242,19 +245,19 @@ impl Shared {
     /// Shows that this is still the same disk, and that it can be written.
     async fn probe(&self) -> io::Result<()> {
         self.check_identity().await?;
-        // Writing over the old one would take no new blocks, and so would pass on a full disk.
+        // Writing over the old reserve would take no new blocks, and so would pass on a full disk.
         self.release_reserve().await;
         self.fill_reserve().await?;
         if !self.check_identity().await? {
             let _saving = self.saving_identity.lock().await;
             let identity = *self.identity.lock();
-            // The good copy will do if the file can't be mended now.
+            // The good copy will do if the file can't be rewritten now.
             let _ = identity.save(&self.dir).await;
         }
         Ok(())
     }
 
-    /// Returns whether both copies are sound.
+    /// Fails unless the identity file is still this disk's. Returns whether both of its copies are sound.
     pub async fn check_identity(&self) -> io::Result<bool> {
         let ours = self.identity.lock().disk;
         match Identity::load(&self.dir).await.map_err(io::Error::other)? {

@@ -1,4 +1,5 @@
-//! Which disk this is, whose it is, and the newest decision that it has acted on.
+//! The identity file: the disk's id, its cluster, and the newest position in the coordinator's log that it has acted
+//! on.
 
 use std::io;
 use std::path::Path;

@@ -5,7 +5,8 @@ use std::time::Duration;
 use runtime::Instant;
 
 const WINDOW: Duration = Duration::from_secs(1);
-/// An append waits for the slowest of three disks, and should take no more than twice this.
+/// A sync whose oldest append waited longer than this counts as slow, and copies yield to it. An append waits for the
+/// slowest of three disks, and should take no more than twice this.
 const SLOW_LATENCY: Duration = Duration::from_millis(25);
 const MAX_SAMPLES: usize = 1024;
 
@@ -20,7 +21,7 @@ pub(crate) struct LoadMeter {
     window_began: Instant,
     bytes: u64,
     syncs: usize,
-    /// The latest of the window's.
+    /// The most recent latencies in this window.
     latencies: Vec<Duration>,
     last_window: Load,
     last_sync: Option<Instant>,

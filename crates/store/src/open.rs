@@ -83,13 +83,13 @@ async fn lock(dir: &Path, timeout: Duration) -> io::Result<Arc<dyn File>> {
 async fn establish_identity(dir: &Path, has_chunks: bool) -> Result<Identity, OpenError> {
     let new_disk = DiskId(runtime::random());
     let identity = match Identity::load(dir).await? {
-        // Without its replicas it is a new disk, or it would testify that they were empty (S10).
+        // Without its replicas it is a new disk, or it would report that they were empty (S10).
         Some((old, _)) if !has_chunks => Identity { disk: new_disk, ..old },
         Some((identity, true)) => return Ok(identity),
         Some((identity, false)) => {
             runtime::cover("one copy of a disk's identity was damaged");
             tracing::warn!(dir = %dir.display(), "one of the two copies in the identity file is damaged");
-            // The good copy will do if the file can't be mended now.
+            // The good copy will do if the file can't be rewritten now.
             let _ = identity.save(dir).await;
             return Ok(identity);
         }

@@ -1,4 +1,5 @@
-//! Removing replicas, and keeping for a while those bytes that a mistake could make precious (S11, S20).
+//! Removing replicas, and keeping in quarantine for a while those bytes that may be needed if a removal or a cut was a
+//! mistake (S11, S20).
 
 use std::io;
 use std::path::PathBuf;
@@ -68,13 +69,13 @@ impl Shared {
         Ok(())
     }
 
-    /// Its name has no time in it, so no sweep takes it.
+    /// Moves a replica's file to quarantine for good: its new name has no time in it, so no sweep deletes it.
     async fn preserve_file(&self, handle: Handle, name_version: Version) -> io::Result<()> {
         let to = self.dir.join(QUARANTINE).join(format!("lost_{}", replica_name(handle, name_version)));
         disk::rename(&self.path_of(handle, name_version), &to).await
     }
 
-    /// Copies what `file` holds from `position` on, up to any bad sector. A full disk goes without, or it could never
+    /// Copies what `file` holds from `position` on, up to any bad sector. A full disk skips the copy, or it could never
     /// be sealed.
     pub async fn quarantine_tail(
         &self,

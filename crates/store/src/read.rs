@@ -33,7 +33,7 @@ impl Shared {
                 Ok(Readable { bytes, error }) => {
                     return Ok((bytes, error.map(|it| self.read_failed(handle, &it))));
                 }
-                // Its name may be changing. Under a claim, the table and the directory agree.
+                // Its name may be changing. Under the replica's lock, the table and the directory agree.
                 Err(error) if error.kind() == io::ErrorKind::NotFound && guard.is_none() => {
                     runtime::cover("a read raced with a rename");
                     guard = Some(self.chunk_locks.lock(handle).await);
@@ -53,11 +53,11 @@ impl Shared {
         if length == 0 {
             return Ok(Readable { bytes: Bytes::new(), error: None });
         }
-        let slot = self.read_slots.clone().acquire_owned().await.expect("it is never closed");
+        let permit = self.read_permits.clone().acquire_owned().await.expect("it is never closed");
         let shared = self.clone();
-        // The slot goes with the thread, which a hung disk keeps long after the reader has given up.
+        // The permit goes with the thread, which a hung disk keeps long after the reader has given up.
         runtime::on_disk_thread(async move {
-            let _slot = slot;
+            let _permit = permit;
             let reading = async {
                 let file = shared.file(handle, replica, Mode::Read).await?;
                 Ok(read_until_error(&*file, position.into(), length as usize).await)

@@ -16,7 +16,8 @@ use crate::replica_table::Damage;
 use crate::store::{Shared, run_to_completion};
 use crate::verify::Verifier;
 
-/// Appends may be slow for reasons of their own, and a copy must still get on.
+/// How long a piece of a copy waits for slow appends. They may be slow for reasons of their own, and the copy must
+/// still make progress.
 const YIELD_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
@@ -77,8 +78,8 @@ impl Incoming {
         Ok(())
     }
 
-    /// Like [`write`](Self::write), but until `deadline` it gives way to the disk's appends, if there are any: one
-    /// piece of one copy is written at a time, and it waits a little while appends are slow.
+    /// Like [`write`](Self::write), but until `deadline` it yields to the disk's appends, if there are any: one piece
+    /// of one copy is written at a time, and it waits a little while appends are slow.
     pub async fn write_between_appends(&mut self, piece: Bytes, deadline: Instant) -> Result<(), StoreError> {
         let shared = self.shared.clone();
         if runtime::now() >= deadline || !self.competes_with_appends() {

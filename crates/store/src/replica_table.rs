@@ -1,4 +1,4 @@
-//! What the disk holds, and which of its files are open.
+//! The in-memory table of the disk's replicas, their known damage, and their open files.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -61,7 +61,8 @@ pub(crate) enum Damage {
     Mismatched,
 }
 
-/// What a scan found in a closed replica. The orders that follow it, and their retries, needn't read the replica again.
+/// What a scan found in a closed replica. The commands that follow it, and their retries, needn't read the replica
+/// again.
 #[derive(Clone, Copy)]
 pub(crate) struct RecentScan {
     pub verified: ChunkDigest,
@@ -109,7 +110,7 @@ impl ReplicaTable {
     }
 
     pub fn update(&mut self, handle: Handle, change: impl FnOnce(&mut Replica)) {
-        change(self.replicas.get_mut(&handle).expect("a replica stays while it is claimed or open"));
+        change(self.replicas.get_mut(&handle).expect("a replica stays while it is locked or open"));
     }
 
     pub fn remove(&mut self, handle: Handle) {
@@ -160,7 +161,7 @@ impl ReplicaTable {
         self.damaged.contains_key(&handle)
     }
 
-    /// Returns whether this is the first that is known against the replica.
+    /// Returns whether this is the first damage found in the replica.
     pub fn note_damage(&mut self, handle: Handle, damage: Damage) -> bool {
         let known = self.damaged.get(&handle).copied();
         self.recent_scans.remove(&handle);

@@ -1,4 +1,4 @@
-//! Taking a seal's version (S11).
+//! Adopting a seal: verifying a replica, cutting it to the sealed length, and renaming it to the seal's version (S11).
 
 use std::io;
 use std::sync::Arc;
@@ -56,14 +56,15 @@ impl Shared {
         let mut table = self.table.lock();
         table.update(handle, |replica| replica.version = version);
         table.clear_damage(handle, Damage::Mismatched);
-        // For retries of this order only. Asking again and again doesn't keep an old scan alive.
+        // The scan is kept for retries of this command only. Asking again and again doesn't keep an old scan alive.
         let expires = runtime::now() + self.config.idle_file_timeout;
         let expires = table.recent_scan(handle).map_or(expires, |recent| recent.expires.min(expires));
         table.note_scan(handle, RecentScan { verified: sealed, disk_bytes: 0, expires });
         Ok(true)
     }
 
-    /// Reads only what a recent scan leaves open.
+    /// Whether the replica's frames begin with exactly `sealed`. It reads only what a recent scan hasn't already
+    /// verified.
     async fn begins_with(
         self: &Arc<Self>,
         handle: Handle,

@@ -1,4 +1,4 @@
-//! The store's front door.
+//! The store's public interface, and the state that its modules share.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -25,7 +25,7 @@ use crate::replica_table::{Replica, ReplicaTable};
 use crate::watchdog::Watchdog;
 use crate::{Config, Incoming, OpenError, ReplicaInfo, StoreError, Syncing, replica_path};
 
-/// The rest wait for a later report, by when these have been repaired.
+/// The most damaged replicas in one report. The rest wait for a later report, by when these have been repaired.
 const MAX_REPORTED_DAMAGED: usize = 1024;
 
 /// One disk. Its directory stays locked until the last clone is dropped, and the work under way has ended.
@@ -38,7 +38,7 @@ pub struct Store {
 pub(crate) struct Shared {
     pub dir: PathBuf,
     pub config: Config,
-    /// As it is on the disk.
+    /// The contents of the identity file, as last saved.
     pub identity: Mutex<Identity>,
     pub saving_identity: tokio::sync::Mutex<()>,
     pub table: Mutex<ReplicaTable>,
@@ -46,8 +46,8 @@ pub(crate) struct Shared {
     pub write_path: WritePath,
     pub journal: Journal,
     pub directory_syncs: DirectorySyncs,
-    pub read_slots: Arc<Semaphore>,
-    pub scan_slots: Semaphore,
+    pub read_permits: Arc<Semaphore>,
+    pub scan_permits: Semaphore,
     /// Held by the one scan that is reading a piece from the drive, so that an append waits behind one piece at most.
     pub scan_lock: tokio::sync::Mutex<()>,
     /// Held for reading by everything that a seal is waiting for.
@@ -57,7 +57,7 @@ pub(crate) struct Shared {
     pub health: Mutex<Health>,
     pub watchdog: Watchdog,
     pub meter: Mutex<LoadMeter>,
-    /// Something was written or removed since the disk was last looked at.
+    /// Something was written or removed since the last health check.
     pub active: AtomicBool,
     pub quarantine_grew: AtomicBool,
     /// The files of copies that were dropped unfinished.
@@ -100,12 +100,13 @@ impl Store {
         }
     }
 
-    /// The newest decision that was remembered (S19).
+    /// The newest log position that was saved (S19).
     pub fn log_position(&self) -> Option<LogPosition> {
         self.shared.identity.lock().log_position
     }
 
-    /// Returns once this decision or a newer one is durable. It costs two syncs if it is news, and none if not.
+    /// Returns once this log position or a newer one is durable. It costs two syncs, or none if such a position is
+    /// saved already.
     pub async fn save_log_position(&self, log_position: LogPosition) -> Result<(), StoreError> {
         let is_newer =
             move |known: Option<LogPosition>| known.is_none_or(|known| known.index < log_position.index);
@@ -248,7 +249,7 @@ impl Store {
     }
 
     /// Deletes a replica if `should_remove` says so, and returns whether it did. The replica can't be adopted or
-    /// replaced between the two, so a late order can't hit a newer copy (S20).
+    /// replaced between the two, so a late command can't hit a newer copy (S20).
     pub async fn delete_if(
         &self,
         handle: Handle,
@@ -316,7 +317,7 @@ impl Store {
         self.unless_hung(run_to_completion(work)).await
     }
 
-    /// Never waits for the disk.
+    /// The disk's health, space and load, for a heartbeat. It never waits for the disk.
     pub fn report(&self) -> DiskReport {
         let (disk, load) = (self.disk(), self.shared.meter.lock().load(runtime::now()));
         let damaged = self.shared.table.lock().damaged().take(MAX_REPORTED_DAMAGED).collect();
@@ -345,8 +346,8 @@ impl Shared {
             write_path: WritePath::new(&config),
             journal: Journal::default(),
             directory_syncs: DirectorySyncs::default(),
-            read_slots: Arc::new(Semaphore::new(config.concurrent_reads)),
-            scan_slots: Semaphore::new(config.concurrent_scans),
+            read_permits: Arc::new(Semaphore::new(config.concurrent_reads)),
+            scan_permits: Semaphore::new(config.concurrent_scans),
             scan_lock: tokio::sync::Mutex::default(),
             sealing: tokio::sync::RwLock::default(),
             copy_lock: tokio::sync::Mutex::default(),
@@ -365,7 +366,7 @@ impl Shared {
         replica_path(&self.dir, handle, name_version)
     }
 
-    /// A handle with no replica isn't claimed even for a moment, since that could turn away its first append.
+    /// A handle with no replica isn't locked even for a moment, since that could turn away its first append.
     pub async fn lock_replica(&self, handle: Handle) -> Option<(ChunkGuard<'_>, Replica)> {
         self.table.lock().get(handle)?;
         let guard = self.chunk_locks.lock(handle).await;
@@ -404,7 +405,7 @@ impl Shared {
     }
 }
 
-/// Runs `work` to its end even if the caller stops waiting, so that the table and the disk never part ways.
+/// Runs `work` to its end even if the caller stops waiting, so that the table and the disk never disagree.
 pub(crate) async fn run_to_completion<T: Send + 'static>(
     work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
 ) -> Result<T, StoreError> {

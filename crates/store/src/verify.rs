@@ -16,7 +16,8 @@ use crate::sectors::read_until_error;
 use crate::store::Shared;
 use crate::watchdog::Watchdog;
 
-/// Longer than a disk takes to read all its open chunks, since a seal may wait for the last of them.
+/// How long a scan for a seal is reused. It is longer than a disk takes to read all its open chunks, since a seal may
+/// wait for the last of them.
 const SEAL_SCAN_LIFETIME: Duration = Duration::from_secs(600);
 
 /// Checks a chunk that comes in pieces, cut anywhere.
@@ -167,7 +168,7 @@ impl Shared {
         let may_be_short = replica.incomplete && replica.name_version == handle.lease.version;
         if may_be_short && scan.digest == after && after.length < at_most {
             let unreplayed = self.replay_again(handle, after.length).await?;
-            let replica = self.table.lock().get(handle).expect("a replica stays while it is claimed");
+            let replica = self.table.lock().get(handle).expect("a replica stays while it is locked");
             scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
             if scan.digest == after && unreplayed.is_some() {
                 self.note_unreadable_frame(handle, after.length);
@@ -208,7 +209,7 @@ impl Shared {
         self.journal.borrower(handle).is_some() || self.table.lock().is_hot(handle)
     }
 
-    /// Verifies a claimed replica from the end of `after` to `at_most`.
+    /// Verifies a locked replica from the end of `after` to `at_most`.
     pub async fn scan_replica(
         self: &Arc<Self>,
         handle: Handle,
@@ -223,7 +224,7 @@ impl Shared {
             return Ok(Scan { digest: after, fault: None, read_error: None });
         }
         self.sync_journaled(handle, replica.length).await?;
-        let _slot = self.scan_slots.acquire().await.expect("it is never closed");
+        let _permit = self.scan_permits.acquire().await.expect("it is never closed");
         let shared = self.clone();
         runtime::on_disk_thread(async move { shared.scan_file(handle, replica, after, length, source).await })
             .await

@@ -31,7 +31,7 @@ fn a_seed_run_twice_gives_the_same_trace() {
 fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
     let totals = all_pass(0..SEEDS_PER_CORE * cores().max(2) as u64);
     for mark in [
-        "a restarted witness testifies",
+        "a restarted replica reports from its disk",
         "a lease that can't be sealed is skipped",
         "a seal cut a replica short",
         "a file holds a duplicate",

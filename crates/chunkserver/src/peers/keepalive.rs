@@ -1,4 +1,4 @@
-//! How often a peer gets a keepalive: as often as the leases that it has a replica in call for.
+//! How often a peer is sent a keepalive, which depends on how busy the leases shared with it are.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,20 +10,20 @@ use tokio::sync::Notify;
 
 use crate::replica::Replica;
 
-/// A lull begins when no lease has needed a peer for this many keepalive intervals.
+/// A peer is idle once no lease has needed it for this many keepalive intervals.
 const IDLE_INTERVALS: u32 = 10;
-/// In a lull, keepalives are this many times as far apart.
+/// An idle peer's keepalives are this many times as far apart.
 const IDLE_SLOWDOWN: u32 = 50;
 
-/// A busy peer is asked this many times as often. Each record keeps it busy for one of those keepalives, so they
-/// never outnumber the records.
+/// A busy peer is sent keepalives this many times as often. Each record keeps it busy for one of those keepalives, so
+/// they never outnumber the records.
 const BUSY_FACTOR: u32 = 4;
 
-/// When a lease has a peer watched closely.
+/// When a lease needs keepalives to a peer at the full rate.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum KeepaliveMode {
     WhileInUse,
-    /// An append to a silent primary is seen by nobody, so one secondary can't wait for that.
+    /// For one secondary of each lease. It can't tell that the lease is in use if the appends go to a silent primary.
     Always,
 }
 
@@ -47,8 +47,8 @@ impl KeepaliveSchedule {
         }
     }
 
-    /// Waits for the next keepalive's turn. The first need after a lull gets one at once, so a silent peer holds
-    /// that append up no longer than any other.
+    /// Waits until the next keepalive is due. An idle peer is sent one as soon as a lease needs it, so a silent peer
+    /// holds that append up no longer than any other.
     pub async fn until_due(&self) {
         if self.is_busy() {
             return runtime::sleep(self.interval / BUSY_FACTOR).await;
@@ -78,7 +78,7 @@ impl KeepaliveSchedule {
         }
     }
 
-    /// Keeps up with how much one lease is used, until this is dropped.
+    /// Adjusts the schedule to how busy one lease is, until the future is dropped.
     pub async fn track_lease(&self, replica: &Replica, mode: KeepaliveMode) -> Infallible {
         let _held = (mode == KeepaliveMode::Always).then(|| self.always_needed.clone());
         loop {

@@ -1,4 +1,4 @@
-//! The other servers that this one shares leases with: connections to them, and keepalives.
+//! The other servers that this one shares leases with: connections to them, keepalives, and failure detection.
 
 mod keepalive;
 
@@ -25,7 +25,7 @@ use crate::server::Server;
 /// Leases share this many connections to a peer. Each is read by one core, and holds up only its own leases.
 const LANES: usize = 4;
 
-/// How fast the memory of a slow reply fades.
+/// The half-life of the slowest recent keepalive reply, by which the timeout is lengthened.
 const HALF_LIFE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Peers {
@@ -58,15 +58,15 @@ struct Link {
     addr: Addr,
     incarnation: Incarnation,
     identity: Identity,
-    /// Small calls, which must never queue behind batches.
+    /// The connections for small calls, which must never queue behind batches.
     control: Pool,
     lanes: Mutex<[Option<Connection>; LANES]>,
-    /// Sent again after every keepalive that fails.
+    /// Why the peer is suspected. It is sent again after every keepalive that fails.
     failure: watch::Sender<Cause>,
     schedule: KeepaliveSchedule,
 }
 
-/// How much silence is suspicious. Under overload every reply is late, and a fixed time would end lease after
+/// An adaptive timeout for keepalives. Under overload every reply is late, and a fixed timeout would end lease after
 /// lease, each time adding to the load.
 struct FailureDetector {
     timeout_min: Duration,
@@ -145,7 +145,8 @@ impl Link {
         }
     }
 
-    /// Raises trouble as soon as the reply is overdue, but waits as long again to learn if it was merely late.
+    /// Sends one keepalive, and returns whether it was answered. It signals a failure as soon as the reply is overdue,
+    /// but waits as long again to learn if it was merely late.
     async fn ping(&self, connection: &Connection, detector: &Mutex<FailureDetector>) -> bool {
         // Silence is counted in slices, so that a pause of our own counts as only one of them.
         const SLICES: u32 = 5;
@@ -172,7 +173,7 @@ impl Link {
     }
 
     fn notify_failure(&self, cause: Cause) {
-        // These may be stuck in TCP's back-off long after the peer returns, so later leases open their own.
+        // These connections may be stuck in TCP's back-off long after the peer returns, so later leases open their own.
         *self.lanes.lock() = Default::default();
         self.failure.send_replace(cause);
     }
@@ -186,7 +187,8 @@ pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<
     }
 }
 
-/// Appends carry on meanwhile, in case it is a false alarm and the coordinator is away.
+/// Reports the peer's failures to the coordinator, until a report gets through. Appends carry on meanwhile, in case it
+/// is a false alarm and the coordinator is unreachable.
 async fn report_failures(server: &Server, replica: &Replica, peer: &Peer) {
     let mut failure = peer.link.failure.subscribe();
     while failure.changed().await.is_ok() && !replica.is_fenced() {

@@ -16,8 +16,8 @@ use crate::replica::Batch;
 const LAG_FACTOR: u32 = 8;
 const LAG_FLOOR: Duration = Duration::from_millis(20);
 
-/// Numbers each time that the primary asks all three replicas something, be it a batch or a bare
-/// confirmation. One that all three answer shows that none was fenced when it began (S15).
+/// Numbers the primary's requests to all three replicas, whether batches or bare confirmations. A round that all three
+/// answer shows that none was fenced when it began, as Raft's ReadIndex does (S15).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Round(u64);
 
@@ -62,7 +62,7 @@ pub(super) struct Flights {
     pub last_confirmed: Round,
     /// How long batches have waited for a laggard, since the last that had none.
     lagged: Duration,
-    /// As of the last tick.
+    /// How much lag is put down to overload, as of the last tick.
     excused: Duration,
     /// How long batches have waited since the last commit.
     waited: Duration,
@@ -126,8 +126,8 @@ impl Flights {
     /// Counts one tick of waiting, and names a replica to suspect if there has been too much. Counting ticks
     /// rather than time keeps a primary from blaming others for a pause of its own.
     ///
-    /// A flooded disk lets quiet files pass, so two replicas may sync at once what the third has in line. A lag counts
-    /// only beyond the `overload` that all of this server's leases are seeing.
+    /// An overloaded disk lets quiet files pass, so two replicas may sync at once what the third still has queued. A
+    /// lag counts only beyond the `overload` that all of this server's leases are seeing.
     pub fn tick(&mut self, config: &Config, overload: &mut Peak, now: Instant) -> Option<usize> {
         let &Config { keepalive_interval: tick, slow_timeout, commit_timeout, .. } = config;
         let oldest = self.flights.front()?;

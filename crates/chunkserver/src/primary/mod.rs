@@ -37,7 +37,7 @@ pub(crate) struct Primary {
     replica: Arc<Replica>,
     state: Mutex<State>,
     room: Arc<Semaphore>,
-    /// Its own part of the server's queue, which no flood of another file can take, nor a lease that is stuck.
+    /// This lease's reserved part of the server's queue, which neither a busy lease nor a stuck one can take.
     own_room: Arc<Semaphore>,
     successor_idle_timeout: Duration,
     /// Wakes the pipeline.
@@ -272,7 +272,7 @@ impl Primary {
         let mut state = self.state.lock();
         state.stage = Stage::Stopped;
         state.unanswered.clear();
-        // The seal can count as finished whatever lies below the mark in our testimony.
+        // Puts the commit mark in our replica's fence reply, so that the seal can treat everything below it as final.
         let _ = self.replica.confirm(state.flights.commit());
         self.room.close();
         self.own_room.close();

@@ -76,7 +76,7 @@ impl Pipeline {
                 () = &mut tick => {
                     let state = &mut *primary.state.lock();
                     self.tick(state);
-                    // With nothing in flight, there is nobody to find slow.
+                    // With nothing in flight, no replica can be slow.
                     is_resting = state.flights.len() == 0;
                     tick = runtime::sleep(if is_resting { 10 * interval } else { interval });
                 }
@@ -121,7 +121,7 @@ impl Pipeline {
         batch.compact();
         let (frames, bytes) = (batch.frames.clone(), batch.bytes());
 
-        // Whatever fenced the replica, an order or a failed sync, is about to end the pipeline too.
+        // Whatever fenced the replica, a command or a failed sync, is about to end the pipeline too.
         let Ok(taken) = replica.take(batch, commit) else { return };
         let own = self.listener(round, OWN);
         taken.write(|synced| own(synced.map_err(Into::into)));
@@ -177,7 +177,8 @@ impl Pipeline {
         }
         let mut overload = self.server.overload.lock();
         if self.server.primary_room.available_permits() == 0 {
-            // A flood gathers at whichever disk is a little slower than the rest, and that is no fault.
+            // Under overload, batches queue up at whichever disk is a little slower than the rest, and that is no
+            // fault.
             overload.note(2 * config.slow_timeout, now);
         }
         let suspect = state.flights.tick(config, &mut overload, now);

@@ -143,8 +143,9 @@ impl Sequencer {
         self.unsent.pop_front_if(|batch| !only_full || is_full(batch, self.batch_bytes))
     }
 
-    /// Whether the next batch should go now, with this many ahead of it. A batch costs three servers far more than a
-    /// small record does, so a file of those lets them gather, but never while the disks have nothing to do.
+    /// Whether the next batch should be sent now, with `in_flight` ahead of it. This is Nagle's rule: a batch costs
+    /// three servers far more than a small record does, so small records wait to share one, but only while another is
+    /// in flight.
     pub fn is_worth_sending(&self, in_flight: usize) -> bool {
         self.unsent.front().is_some_and(|batch| {
             let expects_company = batch.bytes() < self.eager_bytes && batch.follows_small_records();

@@ -1,4 +1,5 @@
-//! What a primary remembers of each writer, to keep its records in order and to recognise repeats (S8).
+//! A lease's deduplication table: what its primary remembers of each writer, to keep its records in order and to
+//! recognise repeats (S8).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ pub(super) struct Writers {
     own_entries: usize,
     /// Shared by all of a server's tables, so that many leases can't each have a full one.
     pool: Arc<Semaphore>,
-    /// Each is for another `own_entries`.
+    /// Each permit is for another `own_entries`.
     borrowed: Vec<OwnedSemaphorePermit>,
 }
 

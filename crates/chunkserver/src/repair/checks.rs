@@ -1,7 +1,7 @@
 //! Scans of a replica that a client asks for.
 //!
-//! They take at most half of a disk's time between them, one at a time, and principals take turns. Everyone who is
-//! waiting for the same scan shares it. Nobody joins one that has begun, since it may have missed a later append.
+//! They take at most half of a disk's time between them, one at a time, and principals take turns. Callers that are
+//! waiting for the same scan share it. None joins a scan that has begun, since it may have missed a later append.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -39,7 +39,7 @@ impl Checks {
             shared = outcome.wait() => return shared.clone(),
             turn = runtime::timeout(CHECK_QUEUE_TIMEOUT, turns.lock(principal)) => turn.map_err(|_| busy())?,
         };
-        // Whoever scanned last set its outcome before giving up the turn.
+        // The previous scan set its outcome before giving up the turn.
         if let Some(shared) = outcome.get() {
             return shared.clone();
         }
@@ -82,7 +82,8 @@ pub async fn check(
     checks.share(&checks.checks, (disk, handle), by, scan).await
 }
 
-/// A report that is refused comes again, or the scrubber gets there.
+/// Verifies a replica that a client or a peer found damaged. A refused report does no harm: it is made again, or a
+/// scrub finds the damage.
 pub async fn report_damage(server: Arc<Server>, report: ReportDamage, by: Principal) -> Result<(), Refusal> {
     let ReportDamage { disk, handle } = report;
     let store = server.disk(disk)?.clone();

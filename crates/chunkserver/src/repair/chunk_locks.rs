@@ -1,7 +1,7 @@
-//! Keeps an order to discard a replica from undoing a later order to hold it (S20).
+//! A lock on each replica, which also keeps a delayed `Discard` from undoing a later `Adopt` or copy (S20).
 //!
-//! Orders can be delayed for any time, and come from leaders long deposed. So they are put in order here, by
-//! the decisions that they cite, and not by when they arrive.
+//! Commands can be delayed for any time, and come from leaders long deposed. So they are ordered here by the log index
+//! that they carry, and not by when they arrive.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,9 +19,9 @@ pub struct ChunkLocks {
 
 #[derive(Default)]
 struct State {
-    /// The newest decision under which each replica was asked for.
+    /// For each replica, the highest log index in an `Adopt` of it.
     adopted_at: BTreeMap<Replica, LogIndex>,
-    /// The newest claim that has been forgotten. Any replica may have been its subject.
+    /// The highest log index that has been dropped from `adopted_at`. It may have been any replica's.
     forgotten: LogIndex,
     locked: BTreeSet<Replica>,
 }
@@ -31,7 +31,7 @@ impl ChunkLocks {
         Self { state: Mutex::default(), unlocked: Notify::new(), adopts_max }
     }
 
-    /// Waits until no other order is at work on this replica.
+    /// Waits until no other command is at work on this replica.
     pub async fn lock(&self, disk: DiskId, handle: Handle) -> ChunkGuard<'_> {
         loop {
             let unlocked = self.unlocked.notified();
@@ -50,7 +50,7 @@ pub struct ChunkGuard<'a> {
 }
 
 impl ChunkGuard<'_> {
-    /// Notes that a leader which knew of everything up to `index` may come to count on this replica.
+    /// Records that a leader whose log had reached `index` may come to count on this replica.
     pub fn note_adopt(&self, index: LogIndex) {
         let mut state = self.chunk_locks.state.lock();
         if state.adopted_at.len() >= self.chunk_locks.adopts_max {
@@ -61,7 +61,8 @@ impl ChunkGuard<'_> {
         *adopted_at = index.max(*adopted_at);
     }
 
-    /// An older claim is no obstacle: the catalog turns down what comes of it.
+    /// Whether a `Discard` at `index` is newer than every `Adopt` of this replica. An older `Adopt` is no obstacle,
+    /// since the catalog rejects its receipt.
     pub fn may_discard(&self, index: LogIndex) -> bool {
         let state = self.chunk_locks.state.lock();
         index > state.forgotten

@@ -16,9 +16,9 @@ use super::{RepairState, adopt_locked};
 use crate::server::Server;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
-/// A copy that hasn't begun by now is dropped, since the leader has stopped waiting for it and ordered another.
+/// A copy that hasn't begun by now is dropped, since the leader has stopped waiting for it and asked for another.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
-/// On a disk that is taking appends, a copy is synced in slices of this much of its time.
+/// On a disk that is taking appends, a throttled copy is synced about this often.
 const SYNC_INTERVAL: Duration = Duration::from_millis(10);
 const SLICE_BYTES_MIN: usize = 256 << 10;
 
@@ -27,15 +27,15 @@ pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), R
     Ok(((), server.disk(disk)?.salvage(handle, position, length.min(MAX_READ_BYTES)).await?))
 }
 
-pub async fn make_copy(server: Arc<Server>, order: MakeCopy) -> Result<(), Refusal> {
-    // The slots for copies are the whole server's, so a hung disk mustn't keep any.
-    server.disk(order.adopt.disk)?.unless_hung(copy(&server, &order)).await
+pub async fn make_copy(server: Arc<Server>, command: MakeCopy) -> Result<(), Refusal> {
+    // The permits for copies are shared by the whole server, so a hung disk mustn't keep any.
+    server.disk(command.adopt.disk)?.unless_hung(copy(&server, &command)).await
 }
 
-async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
-    let (began, chunk) = (runtime::now(), &order.adopt);
+async fn copy(server: &Server, command: &MakeCopy) -> Result<(), Refusal> {
+    let (began, chunk) = (runtime::now(), &command.adopt);
     let store = server.disk(chunk.disk)?;
-    let deadline = began + QUEUE_TIMEOUT + order.pace.delay();
+    let deadline = began + QUEUE_TIMEOUT + command.pace.delay();
     let busy = |_| Refusal::Unavailable("the server is busy with earlier copies".to_owned());
     let guard = server.repair.chunk_locks.lock(chunk.disk, chunk.handle);
     let guard = runtime::timeout_at(deadline, guard).await.map_err(busy)?;
@@ -48,17 +48,18 @@ async fn copy(server: &Server, order: &MakeCopy) -> Result<(), Refusal> {
         Ok(false) | Err(Refusal::DiskFailed(_)) => {}
         Err(refusal) => return Err(refusal),
     }
-    let RepairState { paced_copy_slots, urgent_copy_slots, .. } = &server.repair;
-    let slots = if order.pace == Pace::UNTHROTTLED { urgent_copy_slots } else { paced_copy_slots };
-    let _slot =
-        runtime::timeout_at(deadline, slots.acquire()).await.map_err(busy)?.expect("it is never closed");
+    let RepairState { paced_copy_permits, urgent_copy_permits, .. } = &server.repair;
+    let permits = if command.pace == Pace::UNTHROTTLED { urgent_copy_permits } else { paced_copy_permits };
+    let _permit =
+        runtime::timeout_at(deadline, permits.acquire()).await.map_err(busy)?.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
-    let mut fetcher = FrameFetcher::new(server, order);
+    let mut fetcher = FrameFetcher::new(server, command);
     while incoming.written_bytes() < chunk.digest.length as usize {
         let frames = fetcher.next_frames().await?;
-        // Neither pace can stand in for the other. A budget sets a rate for a long repair, from latencies that are
-        // a second old. The copies after a failover are over sooner than that, so only the disk can time them.
-        match order.pace {
+        // Both kinds of pace are needed. A long repair is throttled by the coordinator's budget, which is set from
+        // latencies that are a second old. The copies after a failover are over sooner than that, so only this disk can
+        // time them.
+        match command.pace {
             Pace::SpreadOver(time) => write_paced(&mut incoming, frames, chunk.digest, began, time).await?,
             Pace::YieldFor(time) => incoming.write_between_appends(frames, began + time).await?,
         }
@@ -107,9 +108,9 @@ struct FrameFetcher<'a> {
 }
 
 impl<'a> FrameFetcher<'a> {
-    fn new(server: &'a Server, order: &'a MakeCopy) -> Self {
+    fn new(server: &'a Server, command: &'a MakeCopy) -> Self {
         let (verified, unverified) = (ChunkDigest::default(), BytesMut::new());
-        Self { server, chunk: &order.adopt, sources: &order.sources, current: 0, verified, unverified }
+        Self { server, chunk: &command.adopt, sources: &command.sources, current: 0, verified, unverified }
     }
 
     async fn next_frames(&mut self) -> Result<Bytes, Refusal> {

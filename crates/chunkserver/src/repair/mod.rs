@@ -1,4 +1,4 @@
-//! Looking after replicas that are no longer written: adopting, copying, checking and discarding them.
+//! The coordinator's commands for replicas that are no longer written: adopt, examine, copy, scrub, audit and discard.
 //!
 //! The coordinator decides what is done, and how fast. Nothing here acts unasked.
 
@@ -24,16 +24,16 @@ use self::chunk_locks::{ChunkGuard, ChunkLocks};
 use crate::Config;
 use crate::server::Server;
 
-/// Enough for removals to share their directory syncs.
+/// Enough concurrent removals for them to share their directory syncs.
 const DISCARDS_AT_ONCE: usize = 16;
 
 pub(crate) struct RepairState {
     chunk_locks: ChunkLocks,
     /// Copies have connections of their own, so that no batch waits behind one.
     sources: Pool,
-    paced_copy_slots: Semaphore,
-    /// A chunk that is down to one copy doesn't wait for copies that are taking their time.
-    urgent_copy_slots: Semaphore,
+    paced_copy_permits: Semaphore,
+    /// A chunk that is down to one copy doesn't wait for copies that are throttled.
+    urgent_copy_permits: Semaphore,
     /// The last replica scrubbed on each disk, locked for as long as a scrub of it is under way.
     scrubbed_to: Mutex<BTreeMap<DiskId, Arc<tokio::sync::Mutex<Option<Handle>>>>>,
     checks: Checks,
@@ -44,8 +44,8 @@ impl RepairState {
         Self {
             chunk_locks: ChunkLocks::new(config.adopts_remembered),
             sources: Pool::new(identity),
-            paced_copy_slots: Semaphore::new(config.copies_at_once),
-            urgent_copy_slots: Semaphore::new(config.copies_at_once),
+            paced_copy_permits: Semaphore::new(config.copies_at_once),
+            urgent_copy_permits: Semaphore::new(config.copies_at_once),
             scrubbed_to: Mutex::default(),
             checks: Checks::default(),
         }
@@ -70,49 +70,50 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
         });
 }
 
-async fn adopt(server: Arc<Server>, order: Adopt) -> Result<bool, Refusal> {
+async fn adopt(server: Arc<Server>, command: Adopt) -> Result<bool, Refusal> {
     let adopting = async {
-        let guard = server.repair.chunk_locks.lock(order.disk, order.handle).await;
-        adopt_locked(&server, &order, &guard).await
+        let guard = server.repair.chunk_locks.lock(command.disk, command.handle).await;
+        adopt_locked(&server, &command, &guard).await
     };
-    server.disk(order.disk)?.unless_hung(adopting).await
+    server.disk(command.disk)?.unless_hung(adopting).await
 }
 
-async fn adopt_locked(server: &Server, order: &Adopt, guard: &ChunkGuard<'_>) -> Result<bool, Refusal> {
-    let store = server.disk(order.disk)?;
-    guard.note_adopt(order.log_position.index);
-    server.quiesce_chunk(order.handle).await;
-    if store.replica(order.handle).is_none() {
-        server.note_log_position(order.log_position);
+/// Has a replica take a seal's version if it matches the seal's digest, and returns whether it did (S11).
+async fn adopt_locked(server: &Server, command: &Adopt, guard: &ChunkGuard<'_>) -> Result<bool, Refusal> {
+    let store = server.disk(command.disk)?;
+    guard.note_adopt(command.log_position.index);
+    server.quiesce_chunk(command.handle).await;
+    if store.replica(command.handle).is_none() {
+        server.note_log_position(command.log_position);
         return Ok(false);
     }
-    server.persist_log_position(order.log_position, store).await?;
-    Ok(store.adopt(order.handle, order.version, order.digest).await?)
+    server.persist_log_position(command.log_position, store).await?;
+    Ok(store.adopt(command.handle, command.version, command.digest).await?)
 }
 
-async fn examine(server: Arc<Server>, order: Examine) -> Result<ChunkDigest, Refusal> {
-    let store = server.disk(order.disk)?;
-    server.note_log_position(order.log_position);
+async fn examine(server: Arc<Server>, command: Examine) -> Result<ChunkDigest, Refusal> {
+    let store = server.disk(command.disk)?;
+    server.note_log_position(command.log_position);
     // The first seal may have been made without us. A batch that we took after this answer could then be
     // acknowledged, beyond the new end (S13).
-    let _ = server.leases.fence(order.handle.lease, order.log_position.index);
-    Ok(store.examine_for_seal(order.handle, order.at_most).await?)
+    let _ = server.leases.fence(command.handle.lease, command.log_position.index);
+    Ok(store.examine_for_seal(command.handle, command.at_most).await?)
 }
 
-async fn examine_rest(server: Arc<Server>, order: ExamineRest) -> Result<ChunkDigest, Refusal> {
-    Ok(server.disk(order.disk)?.examine_rest(order.handle, order.after, order.at_most).await?)
+async fn examine_rest(server: Arc<Server>, command: ExamineRest) -> Result<ChunkDigest, Refusal> {
+    Ok(server.disk(command.disk)?.examine_rest(command.handle, command.after, command.at_most).await?)
 }
 
-async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
-    if order.incarnation != server.incarnation {
+async fn discard(server: Arc<Server>, command: Discard) -> Result<(), Refusal> {
+    if command.incarnation != server.incarnation {
         runtime::cover("a discard reached a later process");
-        return Err(Refusal::Unavailable("the order is for another process at this address".to_owned()));
+        return Err(Refusal::Unavailable("the command is for another process at this address".to_owned()));
     }
-    let (server, store) = (&server, server.disk(order.disk)?);
-    store.unless_hung(server.persist_log_position(order.log_position, store)).await?;
+    let (server, store) = (&server, server.disk(command.disk)?);
+    store.unless_hung(server.persist_log_position(command.log_position, store)).await?;
     let discard_one = |(handle, mode)| async move {
-        let guard = server.repair.chunk_locks.lock(order.disk, handle).await;
-        if !guard.may_discard(order.log_position.index) {
+        let guard = server.repair.chunk_locks.lock(command.disk, handle).await;
+        if !guard.may_discard(command.log_position.index) {
             runtime::cover("a late discard spared a newer copy");
             return Ok(());
         }
@@ -123,19 +124,19 @@ async fn discard(server: Arc<Server>, order: Discard) -> Result<(), Refusal> {
             DiscardMode::Preserve => store.preserve(handle).await,
         }
     };
-    let discarding = stream::iter(order.replicas).map(discard_one).buffer_unordered(DISCARDS_AT_ONCE);
-    // One that is refused mustn't keep back the others, which may free the room that it needs.
+    let discarding = stream::iter(command.replicas).map(discard_one).buffer_unordered(DISCARDS_AT_ONCE);
+    // A discard that fails mustn't stop the others, which may free the space that it needs.
     Ok(discarding.fold(Ok(()), |so_far, outcome| std::future::ready(so_far.and(outcome))).await?)
 }
 
-async fn audit(server: Arc<Server>, order: Audit) -> Result<Listing, Refusal> {
-    let store = server.disk(order.disk)?.clone();
+async fn audit(server: Arc<Server>, command: Audit) -> Result<Listing, Refusal> {
+    let store = server.disk(command.disk)?.clone();
     let (first, items_max) = (Bucket(runtime::random() as u8), server.config.listing_items);
     let comparing = runtime::on_disk_thread(async move {
         let replicas = store.replicas().into_iter();
         let held: Vec<_> =
             replicas.map(|it| Item { handle: it.handle, version: it.version, length: it.length }).collect();
-        Listing::of_differences(&held, &order.expected, first, items_max)
+        Listing::of_differences(&held, &command.expected, first, items_max)
     });
     Ok(comparing.await)
 }

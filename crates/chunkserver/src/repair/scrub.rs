@@ -1,4 +1,5 @@
-//! Finding damage. The store lists what fails verification, and heartbeats carry that to the coordinator.
+//! Scrubbing: reading replicas back to find damage. The store lists what fails verification, and heartbeats carry that
+//! to the coordinator.
 
 use std::sync::Arc;
 
@@ -10,9 +11,9 @@ use crate::server::Server;
 /// Opening a file costs about as much as reading this many bytes of it.
 const BYTES_PER_REPLICA_MIN: u32 = 64 << 10;
 
-pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusal> {
-    let store = server.disk(order.disk)?;
-    let scrubbed_to = server.repair.scrubbed_to.lock().entry(order.disk).or_default().clone();
+pub async fn scrub(server: Arc<Server>, command: Scrub) -> Result<Scrubbed, Refusal> {
+    let store = server.disk(command.disk)?;
+    let scrubbed_to = server.repair.scrubbed_to.lock().entry(command.disk).or_default().clone();
     let Ok(mut last) = scrubbed_to.try_lock() else {
         return Err(Refusal::Unavailable("an earlier scrub of this disk is still under way".to_owned()));
     };
@@ -26,7 +27,7 @@ pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusa
     for nth in (first..first + replicas.len()).map(|nth| nth % replicas.len()) {
         if store.is_sealing() {
             // Writers and readers are waiting for the seal, and each of its syncs would queue behind a scrub's read.
-            runtime::cover("a scrub gives way to a seal");
+            runtime::cover("a scrub yields to a seal");
             let busy = || Refusal::Unavailable("the disk is busy with a seal".to_owned());
             return (scrubbed.bytes > 0).then_some(scrubbed).ok_or_else(busy);
         }
@@ -36,7 +37,7 @@ pub async fn scrub(server: Arc<Server>, order: Scrub) -> Result<Scrubbed, Refusa
         scrubbed.bytes += u64::from(replica.length.max(BYTES_PER_REPLICA_MIN));
         *last = Some(replica.handle);
         scrubbed.finished_pass |= nth + 1 == replicas.len();
-        if scrubbed.bytes >= order.bytes {
+        if scrubbed.bytes >= command.bytes {
             break;
         }
     }

@@ -31,7 +31,7 @@ pub(crate) struct Taken<'a> {
 }
 
 impl Taken<'_> {
-    /// Tells `then` once its sync has returned. `then` must not block.
+    /// Writes the batch, and calls `then` once its sync has returned. `then` must not block.
     pub fn write(self, then: impl FnOnce(Result<(), Refusal>) + Send + 'static) {
         let Self { replica, batch, ticket, _locked } = self;
         let (handle, weak) = (replica.lease.handle(batch.index), Arc::downgrade(replica));

@@ -93,8 +93,8 @@ impl ReplicaState {
         Ok(ticket)
     }
 
-    /// A failed sync ends this replica's part in the lease, and nothing from it on ever counts as synced (S6).
-    /// Returns whether the batch may be answered for.
+    /// A failed sync ends this replica's part in the lease, and nothing from it on ever counts as synced (S6). Returns
+    /// whether the batch may be acknowledged.
     pub fn sync_returned(&mut self, ticket: Ticket, succeeded: bool) -> bool {
         let (_, sync) =
             self.syncs.iter_mut().find(|(taken, _)| *taken == ticket).expect("a ticket is used once");
@@ -107,7 +107,8 @@ impl ReplicaState {
         succeeded
     }
 
-    /// Takes the running syncs for failed. None is answered for if it does return, so the testimony isn't short (S10).
+    /// Treats the running syncs as failed. None is acknowledged if it does return, so the fence reply isn't short
+    /// (S10).
     pub fn give_up_syncs(&mut self) {
         self.fenced = true;
         let running = self.syncs.iter_mut().filter(|(_, sync)| *sync == Sync::Running);
@@ -126,7 +127,7 @@ impl ReplicaState {
         self.fenced = true;
     }
 
-    /// Fenced, and with no sync running, so that its testimony can't change.
+    /// Whether the replica is fenced and has no sync running, so that its fence reply can't change.
     pub fn is_quiesced(&self) -> bool {
         self.fenced && self.syncs.iter().all(|(_, sync)| *sync != Sync::Running)
     }
@@ -135,9 +136,10 @@ impl ReplicaState {
         index < self.synced.open_chunk().0
     }
 
-    /// Covers every batch that this replica has answered for, or ever will, so it is never short (S10).
+    /// The replica's report. It covers every batch that the replica has acknowledged, or ever will, so it is never
+    /// short (S10).
     pub fn fence_reply(&self, from: ChunkIndex) -> Option<FenceReply> {
-        assert!(self.is_quiesced(), "a replica testifies only once it has settled");
+        assert!(self.is_quiesced(), "a replica reports only once it is fenced and its syncs have returned");
         Some(FenceReply::Live { commit: self.commit, chunks: self.synced.chunks_from(from)? })
     }
 

@@ -1,4 +1,4 @@
-//! Applying the log to the machine, and taking its snapshots.
+//! Applying the log to the state machine, and taking its snapshots.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,7 +17,7 @@ use crate::StateMachine;
 use crate::raft_types::{Content, Entry, LoggedMembership, SnapshotMeta};
 use crate::storage::{Layer, Snapshot, Snapshots};
 
-/// The live machine.
+/// The state machine that entries are applied to, and that readers see.
 pub struct LiveState<M> {
     pub live: RwLock<Snapshot<M>>,
     pub applied: watch::Sender<LogIndex>,
@@ -66,7 +66,7 @@ impl<M: StateMachine> LiveState<M> {
     }
 }
 
-/// What stands behind a snapshot that openraft passes around.
+/// The data of a snapshot that openraft passes around.
 pub enum SnapshotSource<M> {
     Memory(M),
     /// Sent by the leader, and already on our disk.
@@ -79,6 +79,7 @@ fn to_openraft<M: StateMachine>(snapshot: Snapshot<M>) -> SnapshotHandle<M> {
     openraft::Snapshot { meta: snapshot.meta.into(), snapshot: SnapshotSource::Memory(snapshot.machine) }
 }
 
+/// Implements openraft's `RaftStateMachine` on the live state machine and the snapshot store.
 pub struct Applier<M> {
     pub state: Arc<LiveState<M>>,
     pub snapshots: Arc<Snapshots<M>>,
@@ -119,7 +120,8 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
         source: SnapshotSource<M>,
     ) -> io::Result<()> {
         let (meta, snapshots) = (SnapshotMeta::from(meta.clone()), self.snapshots.clone());
-        // Letting go first keeps two machines from being in memory, but shows readers an empty one meanwhile.
+        // Dropping the old state machine first keeps two from being in memory, but shows readers an empty one
+        // meanwhile.
         let may_empty = Arc::strong_count(&self.state.relied_on) == 1;
         let outdated = may_empty.then(|| mem::take(&mut *self.state.live.write()));
         let installing = runtime::on_disk_thread(async move {

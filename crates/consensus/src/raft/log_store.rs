@@ -1,4 +1,4 @@
-//! Our log, as openraft sees it.
+//! Implements openraft's log storage traits on our [`Log`](crate::storage::Log).
 
 use std::fmt::Debug;
 use std::io;
@@ -57,7 +57,7 @@ impl RaftLogStorage<Types> for LogStore {
         self.0.save_vote((*vote).into()).await
     }
 
-    /// Kept in memory only. A restarted member learns it again from the leader.
+    /// The commit index is kept in memory only. A restarted member learns it again from the leader.
     async fn save_committed(&mut self, committed: Option<LogIdOf<Types>>) -> io::Result<()> {
         self.0.quorum_replies.lock().committed = committed.map(|id| id.index);
         Ok(())

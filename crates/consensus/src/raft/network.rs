@@ -1,4 +1,4 @@
-//! Our peers, as openraft sees them.
+//! Implements openraft's network traits on [`Peers`].
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ pub struct Network<M> {
 pub struct PeerClient<M> {
     peers: Arc<Peers>,
     target: Target,
-    /// Which way appends go.
+    /// The connections that this client's `AppendEntries` use.
     channel: Channel,
     machine: PhantomData<fn() -> M>,
 }
@@ -122,7 +122,7 @@ impl<M: StateMachine> RaftNetworkV2<Types> for PeerClient<M> {
             if self.peers.proxies_for(self.target.id).is_none() {
                 return snapshot_transfer::send(&self.peers, &self.target, ours, meta, machine).await;
             }
-            // The stand-ins need only show that they have what the snapshot covers.
+            // The proxies need only show that they have what the snapshot covers.
             let check =
                 AppendEntries { vote: ours, previous: meta.last, entries: Vec::new(), committed: None };
             self.peers.append(&self.target, Channel::Entries, check).await?.vote_after(ours)

@@ -1,4 +1,5 @@
-//! openraft's runtime, on ours. tokio's channels need no runtime, so those are borrowed as they are.
+//! Implements openraft's `AsyncRuntime` on our `runtime`, so that Raft runs in the simulator too. tokio's channels need
+//! no runtime, so those are used as they are.
 
 use std::convert::Infallible;
 use std::ops::{Add, AddAssign, Sub, SubAssign};

@@ -25,7 +25,7 @@ const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Loading the snapshot may take this long for each piece, beyond [`PIECE_TIMEOUT`].
 const LOAD_TIMEOUT_PER_PIECE: Duration = Duration::from_millis(30);
 
-/// Gives the receiver's vote.
+/// Sends a whole snapshot, and returns the receiver's vote.
 pub async fn send<M: StateMachine>(
     peers: &Peers,
     target: &Target,
@@ -83,7 +83,7 @@ pub struct SnapshotReceiver<M> {
 struct Incoming {
     transfer: u64,
     pieces: u64,
-    draft: LayerWriter,
+    writer: LayerWriter,
     /// The slices so far of a list of parts that is too long for one message.
     partial: Vec<u8>,
 }
@@ -98,26 +98,26 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         InstallSnapshotPiece { transfer, number, bytes, continues }: InstallSnapshotPiece,
     ) -> Result<(), Refusal> {
         let mut slot = self.incoming.lock().await;
-        let Incoming { mut draft, mut partial, .. } = if number == 0 {
+        let Incoming { mut writer, mut partial, .. } = if number == 0 {
             *slot = None;
-            let draft = self.snapshots.draft().await.map_err(disk_failed)?;
-            Incoming { transfer, pieces: 0, draft, partial: Vec::new() }
+            let writer = self.snapshots.begin_layer().await.map_err(disk_failed)?;
+            Incoming { transfer, pieces: 0, writer, partial: Vec::new() }
         } else {
             take(&mut slot, transfer, number)?
         };
         partial.extend_from_slice(&bytes);
         if !continues {
             let parts: Vec<Part> = decode_message(&partial).map_err(|_| Refusal::Corrupt)?;
-            draft.add(&parts).await.map_err(disk_failed)?;
+            writer.add(&parts).await.map_err(disk_failed)?;
             partial.clear();
         }
-        *slot = Some(Incoming { transfer, pieces: number + 1, draft, partial });
+        *slot = Some(Incoming { transfer, pieces: number + 1, writer, partial });
         Ok(())
     }
 
     pub async fn end(&self, raft: &Raft<M>, end: InstallSnapshotEnd) -> Result<Vote, Refusal> {
-        let draft = take(&mut *self.incoming.lock().await, end.transfer, end.pieces)?.draft;
-        let layer = draft.finish().await.map_err(disk_failed)?;
+        let writer = take(&mut *self.incoming.lock().await, end.transfer, end.pieces)?.writer;
+        let layer = writer.finish().await.map_err(disk_failed)?;
         runtime::cover("a coordinator receives a snapshot");
         let snapshot = Snapshot { meta: end.meta.into(), snapshot: SnapshotSource::Received(layer) };
         let installed = raft.install_full_snapshot(end.vote.into(), snapshot).await;

@@ -1,4 +1,4 @@
-//! A machine as one file, and a data directory made from one. `docs/reference/coordinator-format.md` has the layout.
+//! Backup files, and making a data directory from one. `docs/reference/coordinator-format.md` has the layout.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -27,12 +27,12 @@ pub struct Backup<M> {
 }
 
 impl<M: StateMachine> Backup<M> {
-    /// The file's contents: a heading, the machine's parts, and an empty piece to show that there are no more.
+    /// The file's contents: a header, the machine's parts, and an empty piece to show that there are no more.
     pub fn blocks(&self) -> impl Iterator<Item = Bytes> + Send {
-        let heading = block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, self.cluster));
-        let mut address = BlockAddress::default().after(heading.len());
+        let header = block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, self.cluster));
+        let mut address = BlockAddress::default().after(header.len());
         let pieces = pieces(self.machine.parts(None), PIECE_BYTES).chain([Vec::new()]);
-        std::iter::once(heading).chain(pieces.flat_map(move |piece| {
+        std::iter::once(header).chain(pieces.flat_map(move |piece| {
             let block = block::encode(address, &piece);
             address = address.after(block.len());
             slices(block)
@@ -84,7 +84,8 @@ impl<M: StateMachine> Backup<M> {
         Ok(Self { cluster: identity.cluster, machine })
     }
 
-    /// Makes a blank directory that of a cluster's only voter, which will take in `members` as it would wiped ones.
+    /// Writes the backup into a blank directory, as that of a cluster's only voter. It will admit `members` as it would
+    /// wiped ones.
     ///
     /// The term is the time in seconds, far beyond any that elections reach. So members of the old group that hear
     /// of this one take it for the newer, and elect nobody (S18).

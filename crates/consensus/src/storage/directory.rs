@@ -1,4 +1,4 @@
-//! The directory itself: its lock, whose it is, and what its files are called.
+//! A member's data directory: its lock, its identity file, and the names of its files.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -14,7 +14,7 @@ use super::block::{self, BlockAddress};
 use crate::StartError;
 use crate::raft_types::RaftId;
 
-/// Covers every file in the directory.
+/// The format version, which covers every file in the directory.
 pub const FORMAT_VERSION: u16 = 2;
 const MAGIC: [u8; 8] = *b"TLFSRAFT";
 
@@ -33,7 +33,7 @@ const BAD_SECTOR_RETRIES: usize = 5;
 const BAD_SECTOR_RETRY_DELAY: Duration = Duration::from_secs(1);
 const SCAN_PIECE_BYTES: usize = 1 << 20;
 
-/// Whose data this is. Writing it is what ends a member's being blank.
+/// The contents of the `member` file, which say whose data this is. A member is blank until it is written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberIdentity {
     pub cluster: ClusterId,
@@ -43,7 +43,7 @@ pub struct MemberIdentity {
     pub peers: Vec<Addr>,
 }
 
-/// Locked for as long as anything that could write to it holds this.
+/// A data directory, locked for as long as anything that could write to it holds this.
 pub struct Directory {
     path: PathBuf,
     lock: Arc<dyn File>,
@@ -135,7 +135,7 @@ impl Directory {
         self.lock.set_length(0).await
     }
 
-    /// Moves the data into a new subdirectory. The badge goes first, so that a crash can't leave half a member.
+    /// Moves the data into a new subdirectory. The identity file goes first, so that a crash can't leave half a member.
     pub(super) async fn set_aside(&self) -> io::Result<PathBuf> {
         let time = runtime::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default();
         let aside = self.path.join(format!("damaged-{}", time.as_millis()));

@@ -14,7 +14,7 @@ use super::directory::{Directory, LAYER};
 use crate::raft_types::RaftId;
 use crate::{MAX_COMMAND_BYTES, PartId};
 
-/// Syncing as we go keeps the log's own syncs from queueing behind gigabytes.
+/// A layer is synced each time this much is written, which keeps the log's own syncs from queueing behind gigabytes.
 const SYNC_EVERY_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -190,7 +190,7 @@ impl Log {
         self.write(vec![Change::Purge(up_to)], drop).await;
     }
 
-    /// Returns once the ballot is durable. That it has won is no promise, so that alone isn't waited for.
+    /// Returns once the ballot is durable. A change of `won` alone promises nothing, so that isn't waited for.
     pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
         let backed_already = self.vote().is_some_and(|earlier| earlier.ballot == vote.ballot);
         self.write(vec![Change::Vote(vote)], drop).await;
@@ -240,7 +240,8 @@ impl Log {
     }
 }
 
-/// Whatever piles up during one sync shares the next. A failed sync is never retried: all later writes fail.
+/// The log's writer, with group commit: whatever piles up during one sync shares the next. A failed sync is never
+/// retried: all later writes fail.
 async fn write_behind(
     mut segments: Segments,
     mut queue: mpsc::Receiver<Write>,

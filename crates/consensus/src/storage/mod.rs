@@ -52,7 +52,7 @@ impl From<StorageError> for io::Error {
 }
 
 impl<M: StateMachine> Storage<M> {
-    /// Damaged data is set aside, which leaves a blank member that the leader will take back (S17).
+    /// Damaged data is set aside, which leaves a blank member that the leader will admit again (S17).
     pub async fn open(directory: &Arc<Directory>, config: &Config) -> Result<Self, StartError> {
         let dir = directory.path().to_owned();
         let (directory, config) = (directory.clone(), config.clone());

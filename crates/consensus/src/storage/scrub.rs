@@ -1,7 +1,7 @@
 //! Reading the directory back, and rewriting from memory whatever has rotted.
 //!
-//! A running member never needs its files. Without this, rot could gather unseen on one member after another, and
-//! show only when a power cut restarted them all.
+//! A running member never reads its files. Without this, rot could gather unseen on one member after another, and show
+//! only when a power cut restarted them all.
 
 use std::io;
 use std::path::Path;
@@ -15,11 +15,11 @@ use super::directory::{IDENTITY, LAYER, MANIFEST, SEGMENT};
 use super::{Directory, Log, MemberIdentity, Snapshots};
 use crate::StateMachine;
 
-/// About 100 MB/s.
+/// With `PAUSE_DELAY`, this limits a scrub to about 100 MB/s.
 const BYTES_PER_PAUSE: usize = 1 << 20;
 const PAUSE_DELAY: Duration = Duration::from_millis(10);
 
-/// Fails only if a repair does.
+/// Verifies every file, and rewrites those that are damaged. Fails only if a rewrite does.
 pub async fn scrub<M: StateMachine>(
     directory: &Directory,
     identity: &MemberIdentity,

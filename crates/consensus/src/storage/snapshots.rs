@@ -15,7 +15,7 @@ use super::{Directory, Log, StorageError};
 use crate::raft_types::{RaftId, SnapshotMeta};
 use crate::{Config, StateMachine};
 
-/// A machine, and how much of the log it has applied.
+/// A state machine, and how much of the log it has applied.
 #[derive(Clone, Default)]
 pub struct Snapshot<M> {
     pub meta: SnapshotMeta,
@@ -25,11 +25,11 @@ pub struct Snapshot<M> {
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     meta: SnapshotMeta,
-    /// The number and length of each, from the bottom up.
+    /// The number and length of each layer, from the bottom up.
     layers: Vec<(u64, u64)>,
 }
 
-/// Its methods block, so they belong on a disk thread.
+/// The store of a member's snapshot. Its methods block, so they belong on a disk thread.
 pub struct Snapshots<M> {
     directory: Arc<Directory>,
     member: RaftId,
@@ -93,7 +93,7 @@ impl<M: StateMachine> Snapshots<M> {
         self.current.lock().clone()
     }
 
-    /// Makes `snapshot` the snapshot, unless a newer one got there first. Gives whichever it is.
+    /// Saves `snapshot`, unless a newer one got there first. Returns whichever is now current.
     pub async fn save(&self, snapshot: Snapshot<M>) -> io::Result<Snapshot<M>> {
         let mut layers = self.layers.lock().await;
         let stacked = match self.current() {
@@ -150,7 +150,7 @@ impl<M: StateMachine> Snapshots<M> {
 
     /// Makes a layer that came from the leader the whole snapshot, and loads it.
     ///
-    /// The caller lets go of its own machine first, so that there are never two in memory.
+    /// The caller drops its own state machine first, so that there are never two in memory.
     pub async fn install(&self, meta: SnapshotMeta, layer: Layer) -> io::Result<Snapshot<M>> {
         let mut layers = self.layers.lock().await;
         let outdated = self.current.lock().take();
@@ -161,7 +161,7 @@ impl<M: StateMachine> Snapshots<M> {
         Ok(snapshot)
     }
 
-    pub async fn draft(&self) -> io::Result<LayerWriter> {
+    pub async fn begin_layer(&self) -> io::Result<LayerWriter> {
         self.remove_unused().await?;
         let number = {
             let mut files = self.files.lock();
@@ -172,26 +172,26 @@ impl<M: StateMachine> Snapshots<M> {
     }
 
     pub async fn write_layer(&self, machine: &M, earlier: Option<&M>) -> io::Result<Layer> {
-        let mut draft = self.draft().await?;
+        let mut writer = self.begin_layer().await?;
         for piece in pieces(machine.parts(earlier), self.config.piece_bytes) {
-            draft.add(&piece).await?;
+            writer.add(&piece).await?;
         }
-        draft.finish().await
+        writer.finish().await
     }
 
     async fn merge(&self, layers: &[Layer]) -> Result<Layer, StorageError> {
-        let mut merge = MergeReader::open(&self.directory, self.member, layers).await?;
-        let mut draft = self.draft().await?;
-        while let Some(piece) = merge.next_piece(self.config.piece_bytes).await? {
-            draft.add(&piece).await?;
+        let mut reader = MergeReader::open(&self.directory, self.member, layers).await?;
+        let mut writer = self.begin_layer().await?;
+        while let Some(piece) = reader.next_piece(self.config.piece_bytes).await? {
+            writer.add(&piece).await?;
         }
-        Ok(draft.finish().await?)
+        Ok(writer.finish().await?)
     }
 
     async fn restore(&self, layers: &[Layer]) -> Result<M, StorageError> {
-        let mut merge = MergeReader::open(&self.directory, self.member, layers).await?;
+        let mut reader = MergeReader::open(&self.directory, self.member, layers).await?;
         let mut machine = M::default();
-        while let Some(part) = merge.next().await? {
+        while let Some(part) = reader.next().await? {
             if let Some(Err(bad)) = part.bytes.map(|bytes| machine.restore_part(part.id, &bytes)) {
                 // Its checksum holds, so every member would say the same. None may set its data aside.
                 let reason = format!("this program doesn't understand the snapshot's {:?}: {bad}", part.id);

@@ -13,7 +13,7 @@ use super::*;
 use crate::raft_types::{Ballot, Content, Entry, EntryId, SnapshotMeta, Vote};
 use crate::{BadPart, PartId};
 
-/// Parts and nothing else.
+/// A state machine that has snapshot parts, and no commands.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Slots(BTreeMap<u64, Vec<u8>>);
 

@@ -1,4 +1,4 @@
-//! Members on simulated machines, and a referee who sees everything that they answer.
+//! Members on simulated machines, and a checker that sees everything that they answer.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -257,7 +257,7 @@ impl Cluster {
         self.call(&ListMembers).await.ok()?.into_iter().find(|member| member.addr == node.addr)
     }
 
-    /// Waits until every node votes and they all have the same machine, which holds all that was ever committed.
+    /// Waits until every node votes and they all have the same state machine, which holds all that was ever committed.
     pub async fn converge(&self) {
         self.commit(1).await;
         let votes = |member: &Member| member.role != Role::Learner && member.condition == Condition::Up;

@@ -1,4 +1,4 @@
-//! Members whose disks forget: wiped and damaged ones (S17), and old images (S18).
+//! Members whose disks lose state: wiped and damaged ones (S17), and old images (S18).
 
 use protocol::messages::members::{AddMember, Condition, ForgetMember, Role};
 use protocol::wire::MAX_MESSAGE_BYTES;
@@ -219,7 +219,7 @@ fn an_old_image_does_not_help_a_stale_member_to_win() {
         cluster.start(&leader);
         let is_up =
             async || cluster.member(&forgetful).await.is_some_and(|member| member.condition == Condition::Up);
-        cluster.until("the old image to be vouched for", is_up).await;
+        cluster.until("the old image to recover", is_up).await;
         leader.machine.cut_power();
         cluster.stays_leaderless().await;
 
@@ -307,7 +307,7 @@ fn an_old_image_does_not_revive_a_deposed_leader() {
 /// A leader of five has a command on its own disk, and was told that it is on a second, which then forgot it.
 /// That member can't ask the leader. Gives the leader, a third member that it has yet to reach, and the proposal.
 async fn with_a_forgotten_answer(world: &World) -> (Cluster, Node, Node, Job<Result<(), Refusal>>) {
-    // Without the cut-off, and with no elections, only the answer's expiry stands in the way.
+    // Without CheckQuorum, and with no elections, only the reply's expiry stands in the way.
     let (election_timeout_min, election_timeout_max) = (seconds(12), seconds(13));
     let config = Config {
         check_quorum_timeout: seconds(50),

@@ -1,4 +1,4 @@
-//! A toy machine, replicated on simulated hosts.
+//! A toy state machine, replicated on simulated hosts.
 
 mod cluster;
 mod elections;

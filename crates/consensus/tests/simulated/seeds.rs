@@ -20,10 +20,10 @@ const COVERAGE_MARKS: [&str; 10] = [
     "a coordinator's damaged data is set aside",
     "a coordinator's log has a torn tail",
     "a leader is cut off from its quorum",
-    "a restarted coordinator won't back an older log than it heard of",
+    "a restarted coordinator won't vote for an older log than it heard of",
     "a snapshot's upper layers are merged",
     "an absent coordinator is demoted",
-    "the surviving coordinators stand in for one whose disk is gone",
+    "the surviving coordinators act as proxies for one whose disk is gone",
 ];
 
 #[test]
@@ -52,7 +52,8 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Each era has faults of every kind, but only one member's disk forgets. Then there is calm until all is whole.
+/// Each round has a safety phase with faults of every kind, in which only one member's disk loses state. A liveness
+/// phase follows, with no faults, until the members converge.
 async fn run(world: World) -> World {
     let random = world.random();
     let config = Config {
@@ -170,7 +171,7 @@ async fn lose_state(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
 }
 
 fn heal_all(cluster: &Cluster) {
-    tracing::info!("calm");
+    tracing::info!("liveness phase");
     cluster.world.network().heal();
     for node in &cluster.nodes {
         let disk = node.machine.disk();

@@ -1,4 +1,4 @@
-//! A machine that remembers every command in order, and has parts that come, change and go.
+//! A state machine that remembers every command in order, and has parts that come, change and go.
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;

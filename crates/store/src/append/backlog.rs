@@ -17,14 +17,14 @@ use super::window::Window;
 use crate::{Config, StoreError};
 
 const MAX_BUNDLE_BYTES: usize = 4 << 20;
-/// A replica syncs its own file once the journal has stood in for this much of it. Left to a checkpoint, it could
+/// A replica syncs its own file once this much of it is durable only in the journal. Left to a checkpoint, it could
 /// come to a whole segment, and every append on the disk would wait while that was written.
 const MAX_JOURNALED_BYTES: usize = 1 << 20;
 /// The quietest replicas may go out of turn, with one byte for every this many that go in turn.
 const QUIET_PART: usize = 8;
 const MAX_QUIET_CREDIT_BYTES: isize = 1 << 20;
 
-/// Each append carries a `W`, which comes back once it is settled.
+/// Each append carries a `W`, which comes back once it has completed.
 pub(super) struct Backlog<W> {
     journal_below_bytes: usize,
     queues: FxHashMap<Handle, Queue<W>>,
@@ -66,7 +66,7 @@ pub(super) struct Group<W> {
     entered_window: Option<Instant>,
 }
 
-/// What becomes of a group's replica once the group is settled.
+/// What becomes of a group's replica once the group has completed.
 pub(super) struct Completed<W> {
     /// After a failure, this has the later appends' too.
     pub waiters: Vec<W>,
@@ -260,7 +260,8 @@ impl<W> Queue<W> {
         self.end - self.waiting_bytes as u32
     }
 
-    /// A replay creates no file, so a replica's first group never does.
+    /// Whether the waiting appends should go through the journal. A replica's first group never does, since a replay
+    /// creates no file.
     fn suits_journal(&self, below_bytes: usize) -> bool {
         self.position() > 0 && self.waiting_bytes < below_bytes && self.journaled_bytes < MAX_JOURNALED_BYTES
     }

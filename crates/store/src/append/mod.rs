@@ -61,7 +61,8 @@ impl WritePath {
     pub fn new(config: &Config) -> Self {
         let state = State { backlog: Backlog::new(config), is_journaling: false, has_called_syncer: false };
         let (journal_calls, mut calls) = mpsc::channel::<Arc<Shared>>(1);
-        // The pool's threads take turns, so each would come with cold caches, and grow a heap of bundles of its own.
+        // The journal has a thread of its own. Each of the pool's threads would come with cold caches, and grow a heap
+        // of bundles of its own.
         runtime::spawn_on_disk_thread(async move {
             while let Some(shared) = calls.recv().await {
                 shared.sync_together().await;
@@ -79,7 +80,7 @@ impl Shared {
             state.backlog.open(handle, now);
         }
         match state.backlog.push(handle, position, Append { frames, queued: now, waiter }) {
-            // The disk's threads may all be stuck, so none can be counted on to turn it down.
+            // The disk's threads may all be stuck, so the append is failed here.
             Ok(()) if self.watchdog.is_hung() => {
                 drop(state);
                 self.fail_waiting_appends(&self.hang_error(), |_| true);

@@ -78,7 +78,7 @@ fn only_a_small_group_of_a_replica_that_has_a_file_goes_to_the_journal() {
 }
 
 #[test]
-fn the_journal_stands_in_for_only_so_much_of_a_replica() {
+fn the_journal_takes_only_so_much_of_a_replica_between_its_own_syncs() {
     let mut disk = Disk::new();
     let syncs_alone = (0..70).filter(|_| {
         disk.append(0, 32 * KIB);

@@ -1,7 +1,8 @@
-//! How much the disk is given at once.
+//! Backpressure on the disk: how many syncs, and how many bytes, it is given at once.
 //!
 //! What it has been given stands ahead of every later sync, and can't be reordered or added to. So it gets only about
-//! what it syncs in `window_duration`, and a flood waits in memory, where its groups grow and a quiet file can pass them.
+//! what it syncs in `window_duration`, and the excess waits in memory, where its groups grow and a quiet file can pass
+//! them.
 //!
 //! It gets few syncs, too. An append that waits in memory waits once, and then goes with its replica's next group.
 //! If an earlier group is in a long queue in the kernel, it waits for that, and then goes through the queue itself.

@@ -56,7 +56,7 @@ impl Shared {
     }
 
     /// A replay writes only to files at their lease's version, and creates none, so it can't undo a removal or a new
-    /// version. This must come before any other way of shortening or replacing a replica.
+    /// version. This checkpoint must come before any other way of shortening or replacing a replica.
     pub async fn checkpoint_if_journaled(self: &Arc<Self>, handle: Handle) -> Result<(), StoreError> {
         if self.journal.mentions(handle) {
             runtime::cover("the journal is emptied for one replica");
@@ -65,7 +65,7 @@ impl Shared {
         Ok(())
     }
 
-    /// Makes a replica's own file durable up to `end`, if the journal has been standing in for it.
+    /// Makes a replica's own file durable up to `end`, if some of that is durable only in the journal.
     pub async fn sync_journaled(self: &Arc<Self>, handle: Handle, end: u32) -> Result<(), StoreError> {
         let Some(borrower) = self.journal.borrower(handle) else { return Ok(()) };
         self.sync_borrower(handle, &borrower, end).await.map_err(|error| self.write_failed(&error))
@@ -140,7 +140,7 @@ impl Shared {
         ends: BoxStream<'_, (Handle, u32)>,
     ) -> Result<(), StoreError> {
         let syncs = ends.map(|(handle, end)| self.sync_journaled(handle, end));
-        // None is cut short by another's failure, or it might be the one that was told of its own.
+        // No sync is cancelled by another's failure, since the kernel reports a sync's own failure only once.
         let outcomes = syncs.buffer_unordered(self.config.concurrent_syncs).boxed();
         outcomes.fold(Ok(()), |so_far, outcome| std::future::ready(so_far.and(outcome))).await
     }

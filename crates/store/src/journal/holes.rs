@@ -1,6 +1,6 @@
 //! Remembering that a replay wrote past the end of a file that had been cut short.
 //!
-//! The file's length then hides the hole from audits. So a note of it is made before the replay, and every start
+//! The file's length then hides the hole from audits. So a marker file is made before the replay, and every start
 //! verifies the replica until it is sound or gone.
 
 use std::io;
@@ -31,7 +31,7 @@ impl Shared {
         Ok(())
     }
 
-    /// Lists as damaged the replicas that still have their holes, and drops the notes of the others.
+    /// Lists as damaged the replicas that still have their holes, and removes the markers of the others.
     pub async fn verify_holes(self: &Arc<Self>) -> io::Result<()> {
         let dir = self.dir.join(JOURNAL);
         for entry in disk::list(&dir).await? {

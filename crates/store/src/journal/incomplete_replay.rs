@@ -1,4 +1,4 @@
-//! A replay that a bad sector keeps from being whole.
+//! A replay that a bad sector keeps from finishing.
 //!
 //! The disk opens all the same, but the replicas that may lack acknowledged records are first listed as incomplete, on
 //! the disk. Their frames are as good as any. The segment is kept, and tried again whenever a seal asks what follows

@@ -1,8 +1,8 @@
-//! One sync for the small appends of many replicas.
+//! The journal: a write-ahead log that lets the small appends of many replicas share one sync.
 //!
-//! They are written to their replicas' files, where readers find them, but it is a second copy in the journal that
-//! is synced. The journal is a few files, its segments, which are filled in turn and used again. A segment is given
-//! up only when every file that it has bytes for has been synced, and a start replays those that weren't.
+//! The appends are written to their replicas' files, where readers find them, but it is a second copy in the journal
+//! that is synced. The journal is a few files, its segments, which are filled in turn and used again. A segment is
+//! freed only when every file that it has bytes for has been synced, and a start replays those that weren't.
 
 mod checkpoint;
 mod format;
@@ -42,7 +42,7 @@ pub(crate) struct Journal {
     /// The segment being filled. Locked for the whole of a bundle, and before `state`.
     head: tokio::sync::Mutex<Option<Head>>,
     state: Mutex<State>,
-    /// Held while segments are given up, or their files removed.
+    /// Held while segments are freed, or their files removed.
     retiring: tokio::sync::Mutex<()>,
     segment_begun: Notify,
     /// Locked while the kept segments are read.
@@ -51,7 +51,7 @@ pub(crate) struct Journal {
 
 #[derive(Default)]
 struct State {
-    /// Those that a start would replay, oldest first.
+    /// The segments that a start would replay, oldest first.
     live: VecDeque<Segment>,
     /// Files that are blank for certain.
     spare: Vec<SegmentFile>,
@@ -80,8 +80,8 @@ struct Segment {
 }
 
 struct Head {
-    /// Drawn for each use of a file, so that nothing left from an earlier one passes for a bundle: not even a record
-    /// that was made to look like one.
+    /// A random number, drawn for each use of a file, so that nothing left from an earlier one passes for a bundle: not
+    /// even a record that was made to look like one.
     salt: u64,
 }
 
@@ -123,7 +123,7 @@ impl Borrower {
     }
 }
 
-/// A turn at the journal: any number of appends, and then one sync.
+/// Writes one bundle: any number of appends, and then one sync. It holds the journal's head locked.
 pub(crate) struct BundleWriter<'a> {
     shared: &'a Shared,
     head: tokio::sync::MutexGuard<'a, Option<Head>>,
@@ -145,7 +145,7 @@ impl Journal {
         self.state.lock().mentions(handle)
     }
 
-    /// The replica's file is gone for good, so nothing more is owed to it.
+    /// The replica's file is gone for good, so no checkpoint need sync it.
     pub fn forget(&self, handle: Handle) -> Option<Arc<Borrower>> {
         self.state.lock().borrowers.remove(&handle)
     }
@@ -169,7 +169,7 @@ impl State {
 }
 
 impl Shared {
-    /// `None` if the journal has no room. The replicas' own files must then be synced.
+    /// Returns `None` if the journal has no room. The replicas' own files must then be synced.
     pub async fn begin_bundle(&self, entries: usize, bytes: usize) -> Option<BundleWriter<'_>> {
         let mut head = self.journal.head.lock().await;
         self.journal.state.lock().last_bundle = Some(runtime::now());
@@ -186,7 +186,8 @@ impl Shared {
     }
 
     async fn blank_segment(&self) -> Option<SegmentFile> {
-        // The last of a disk is for replicas, or it would be full and not full by turns as segments came and went.
+        // The last of a disk's space is left for replicas, or the disk would be full and not full by turns as segments
+        // came and went.
         let needed_bytes = 2 * SEGMENTS as u64 * self.segment_bytes();
         if self.health.lock().space.free_bytes < needed_bytes {
             return None;
@@ -246,7 +247,7 @@ impl BundleWriter<'_> {
         Ok(())
     }
 
-    /// Makes all that was appended in this turn durable.
+    /// Makes all that was appended to this bundle durable.
     pub async fn sync(mut self) -> Result<(), StoreError> {
         if self.ends.is_empty() {
             return Ok(());

@@ -1,8 +1,8 @@
 //! A replay that the disk has no room for.
 //!
 //! The disk opens all the same, since deleting from it is how room is made. It takes no appends or copies, so the
-//! segments stay as they are. Until they have been replayed, nothing is said of a replica that they have bytes for,
-//! since it would be short (S10), and its file keeps the name that a replay looks for.
+//! segments stay as they are. Until they have been replayed, a replica that they have bytes for isn't examined, since
+//! its report would be short (S10), and its file keeps the name that a replay looks for.
 
 use std::io;
 use std::sync::Arc;

@@ -36,8 +36,8 @@ impl Journal {
 }
 
 impl Shared {
-    /// Replays a claimed replica again, if the kept segments have bytes for it past `verified`. Gives the error that
-    /// may still be keeping some of those out, if there is one.
+    /// Replays a locked replica again, if the kept segments have bytes for it past `verified`. Gives the error that may
+    /// still be keeping some of those out, if there is one.
     pub async fn replay_again(
         self: &Arc<Self>,
         handle: Handle,

@@ -233,7 +233,7 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
         futures::future::select(living, std::pin::pin!(injecting_faults)).await;
         disk.fail_syncs(0);
         disk.fail_writes(0);
-        // After a mere crash the next process finds unsynced bytes in the cache, and must not vouch for them.
+        // After a mere crash the next process finds unsynced bytes in the cache, and must not report them as durable.
         if random.one_in(2) && life < 5 {
             machine.crash();
         } else {

@@ -232,7 +232,7 @@ fn the_report_shows_the_load_and_an_idle_disk_is_only_pinged() {
 }
 
 #[test]
-fn a_copy_stops_giving_way_to_appends_at_its_deadline() {
+fn a_copy_stops_yielding_to_appends_at_its_deadline() {
     sim_runtime::run(0, async |world| {
         let machine = world.machine("a");
         let disk = machine.disk();
