@@ -58,8 +58,8 @@ Three goals were missed on the busy VM, and we expected to find a lock or a scan
 | A cold restart | 5, 12 and 12 s | 5.2 s |
 | Look-ups a second | 6,500 to 51,000 | 55,000, all that were offered |
 
-So nothing was changed for them. A profile during a rack's loss has a fifth of the leader's time in the survey, on its own thread, and nothing else above
-5% but the network and that survey's random numbers. The longest piece of work that we found on the serving threads is repair's look over the fleet, about 6 ms four times a
+So nothing was changed for them. A profile during a rack's loss has a fifth of the leader's time in the replication scan, on its own thread, and nothing else above
+5% but the network and that scan's random numbers. The longest piece of work that we found on the serving threads is repair's snapshot of the disks, about 6 ms four times a
 second, of which 4 hold the server registry. It fits a p99 of 10 ms at rest, and is the first thing to move if that must come down. A profiler is load too: with `perf`
 copying stacks on an 8-core VM, the rack's p99s were 30 and 36 ms.
 

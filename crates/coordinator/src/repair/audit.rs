@@ -119,8 +119,8 @@ pub async fn audit_loop(leader: Arc<Leader>) {
             INTERVAL_PER_CHUNK.mul_f64(catalog.table().total().chunks as f64).max(config.audit_interval);
         let due = leader.repair.audits.lock().take_due(routine_interval, config, runtime::now());
         drop(catalog);
-        let scan_time = if due.is_empty() { Duration::ZERO } else { audit(&leader, due).await };
-        runtime::sleep(config.tick_interval.max(scan_time * SCAN_PAUSE_FACTOR)).await;
+        let scan_duration = if due.is_empty() { Duration::ZERO } else { audit(&leader, due).await };
+        runtime::sleep(config.tick_interval.max(scan_duration * SCAN_PAUSE_FACTOR)).await;
     }
 }
 
@@ -130,7 +130,7 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
     let (catalog, began) = (Arc::new(leader.read(Catalog::clone)), runtime::now());
     let (scanned, chosen) = (catalog.clone(), disks.clone());
     let expected = runtime::on_disk_thread(async move { expected_hashes(&scanned, &chosen) }).await;
-    let mut scan_time = began.elapsed();
+    let mut scan_duration = began.elapsed();
 
     let asking =
         disks.iter().zip(expected).map(|(disk, expected)| fetch_listing(leader, &catalog, *disk, expected));
@@ -142,7 +142,7 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
             results
         })
         .await;
-        scan_time += began.elapsed();
+        scan_duration += began.elapsed();
     }
 
     // Such a lease may yet put chunks in the table, or leave replicas out of it, unseen by this audit.
@@ -152,7 +152,7 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
     for (disk, result) in disks.into_iter().zip(results) {
         leader.spawn(apply_result(leader.clone(), disk, result, undecided.contains(&disk)));
     }
-    scan_time
+    scan_duration
 }
 
 async fn apply_result(

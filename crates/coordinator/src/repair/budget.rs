@@ -158,7 +158,7 @@ impl Budget {
     }
 
     /// How long `bytes` take at the tightest of the flow's budgets.
-    pub fn time_for(&self, transfer: &Transfer, bytes: u64) -> Duration {
+    pub fn duration_of(&self, transfer: &Transfer, bytes: u64) -> Duration {
         let tightest =
             transfer.scopes().filter_map(|scope| self.rate(scope, transfer.urgent)).reduce(f64::min);
         tightest.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate.max(1.0)))

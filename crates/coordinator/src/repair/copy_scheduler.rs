@@ -182,7 +182,7 @@ impl CopyScheduler {
         }
         let bytes = row.digest().length.into();
         cycle.budget.spend(&transfer, bytes, now);
-        let pace = Pace::SpreadOver(cycle.budget.time_for(&transfer, bytes).min(COPY_PACING_MAX));
+        let pace = Pace::SpreadOver(cycle.budget.duration_of(&transfer, bytes).min(COPY_PACING_MAX));
         NextAction::Start(CopyJob { handle, row: *row, to, sources, pace })
     }
 

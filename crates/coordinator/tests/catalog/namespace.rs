@@ -81,9 +81,9 @@ fn a_retried_removal_spares_the_file_that_has_since_taken_the_name() {
     log.create("/file");
     let remove = Command::Remove(Remove { nonce: Nonce(77), path: path("/file"), recursive: false });
     let first_answer = log.apply(remove.clone());
-    let newcomer = log.create("/file");
+    let new_file = log.create("/file");
     assert_eq!(log.apply(remove), first_answer);
-    assert_eq!(log.resolve(&path("/file")), Ok(newcomer));
+    assert_eq!(log.resolve(&path("/file")), Ok(new_file));
 }
 
 #[test]

@@ -250,9 +250,9 @@ fn the_one_copyset_that_works_is_found_even_if_it_shares_a_rack() {
 #[test]
 fn a_file_avoids_the_primaries_that_its_clients_cannot_reach() {
     with_servers(6, 3, |harness| {
-        let mut primary = |shunned: &[u64]| {
-            let shunned: Vec<_> = shunned.iter().map(|server| harness.number(*server)).collect();
-            harness.registry.place(FileId(1), &shunned, harness.now).unwrap()[0].incarnation.0
+        let mut primary = |excluded: &[u64]| {
+            let excluded: Vec<_> = excluded.iter().map(|server| harness.number(*server)).collect();
+            harness.registry.place(FileId(1), &excluded, harness.now).unwrap()[0].incarnation.0
         };
         assert_eq!(primary(&[0, 1, 2, 3, 5]), 4);
         assert_eq!(primary(&[2, 0, 1, 3, 5, 4]), 2, "the oldest complaint is the likeliest to be stale");

@@ -21,10 +21,10 @@ impl Log {
 
     /// How many replicas the command has discarded.
     fn discards(&mut self, command: Housekeeping) -> usize {
-        let Ok(Answer::Discard(commands)) = self.apply_housekeeping(command) else {
+        let Ok(Answer::Discard(discards)) = self.apply_housekeeping(command) else {
             panic!("it was refused")
         };
-        commands.iter().map(|(_, command)| command.replicas.len()).sum()
+        discards.iter().map(|(_, discard)| discard.replicas.len()).sum()
     }
 
     fn retain(&mut self, name: &str, retention: Retention) {
