@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::messages::housekeeping::{
-    AskRetention, DiskInfo, DropPreview, EmptyTrash, Forget, GetRepairInfo, Keep, ListServers, ListTrash,
+    DiskInfo, DropPreview, EmptyTrash, Forget, GetRepairInfo, GetRetention, Keep, ListServers, ListTrash,
     Mode, PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits,
     SetMode, SetRetention, TrashEntry, Trim, Undelete,
 };
@@ -216,7 +216,7 @@ pub async fn set_retention(
     propose(&leader, Housekeeping::SetRetention { path, retention }).await.map(drop)
 }
 
-pub async fn ask_retention(leader: Arc<Leader>, ask: AskRetention) -> Result<Option<RetentionInfo>, Refusal> {
+pub async fn ask_retention(leader: Arc<Leader>, ask: GetRetention) -> Result<Option<RetentionInfo>, Refusal> {
     let catalog = current_catalog(&leader).await?;
     Ok(catalog.retention_of(catalog.resolve(&ask.path)?).map(|(node, retention)| RetentionInfo {
         retention,

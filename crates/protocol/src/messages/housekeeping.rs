@@ -18,7 +18,7 @@ requests! {
     725: Rebalance => (), |_| Admin;
     726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), waits HEARTBEAT_WAIT_MAX;
     727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
-    728: AskRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
+    728: GetRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
     729: ListTrash => Vec<TrashEntry>, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
     730: Undelete => (), |it| Move(&it.path, &it.to);
     731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within);
@@ -196,7 +196,7 @@ pub struct SetRetention {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AskRetention {
+pub struct GetRetention {
     pub path: FilePath,
 }
 

@@ -135,7 +135,7 @@ proptest! {
             commands: NotifyLease Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;
             admin: Status FailOver;
-            housekeeping: ListServers SetMode Forget GetRepairInfo SetLimits Trim SetRetention AskRetention ListTrash Undelete
+            housekeeping: ListServers SetMode Forget GetRepairInfo SetLimits Trim SetRetention GetRetention ListTrash Undelete
                 PreviewDrop;
         } {
             decode(&bytes);

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::housekeeping::{self, AskRetention, PreviewDrop, RetentionInfo, SetRetention};
+use protocol::messages::housekeeping::{self, GetRetention, PreviewDrop, RetentionInfo, SetRetention};
 use serde_json::json;
 
 use crate::consent::{Consent, show_drop, show_retention};
@@ -46,7 +46,7 @@ impl Retention {
             }
             client.change(&change).await?;
         }
-        let info = client.call(&AskRetention { path: self.path.clone() }).await?;
+        let info = client.call(&GetRetention { path: self.path.clone() }).await?;
         let housekeeping::Retention { age, bytes } = info.as_ref().map(|it| it.retention).unwrap_or_default();
         let set_on = info.map(|RetentionInfo { set_on, .. }| set_on);
         if global.json {
