@@ -141,9 +141,9 @@ Each bug now has a scripted test, and a plant that undoes its fix, so `cargo xta
 | Two new disks that register one after the other replace no old one | 3363 | `forget-how-many-disks` | `new_disks_that_turn_up_one_at_a_time_replace_the_old_ones_once_all_are_there` |
 | A request needs more chunks than any lease covers | 31 | `let-a-request-span-chunks` | `a_burst_that_needs_more_chunks_than_a_lease_covers_is_still_appended` |
 | A look-back doesn't trust a provisional copy that this reader delivered | 941, 1393 | `distrust-what-was-delivered` | `a_reader_that_forgets_writers_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional` |
-| A reader that forgets a writer repeats its records that drop out | 35907 | `forget-provisional-deliveries` | `a_reader_that_forgets_writers_repeats_nothing_though_its_copies_are_truncated` |
+| A reader that forgets a writer repeats its records that are truncated | 35907 | `forget-provisional-deliveries` | `a_reader_that_forgets_writers_repeats_nothing_though_its_copies_are_truncated` |
 | A reader that keeps looking back doesn't grow its table of writers | 2815, 6891, 7337, 15429 | `never-remember-more-writers` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
-| A reader that is short of room looks back for each of a writer's resent records | 5310 | `look-back-for-each-record` | `a_reader_whose_table_is_full_looks_back_once_a_writer_and_not_once_a_record` |
+| A reader whose table of writers is full looks back for each of a writer's resent records | 5310 | `look-back-for-each-record` | `a_reader_whose_table_is_full_looks_back_once_a_writer_and_not_once_a_record` |
 | A look-back has only the room that the reader has so far, and is made again and again | 507225 | `look-back-with-little-room` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
 
 Two fixes now stand between a rotten holder and a stuck seal, so that plant undoes both. Seeds 572, 2144, 5302 and 54711 found mistakes in the

@@ -1,4 +1,4 @@
-//! The handle on a cluster, and its namespace.
+//! The client itself: its connections to a cluster, and the operations on the namespace.
 
 use std::fmt;
 use std::sync::Arc;
@@ -15,32 +15,45 @@ use crate::append::FileSenders;
 use crate::read::ReplicaSelector;
 use crate::{Config, Error};
 
-/// A connection to one cluster. Clones share everything, and separate clients nothing.
+/// A handle on one cluster, which opens [`Appender`](crate::Appender)s and [`Reader`](crate::Reader)s and changes the
+/// namespace.
 ///
-/// It runs no task and holds no socket until it is used.
+/// Make one for each process, and clone it: clones share their connections, and separate clients share nothing. It
+/// runs no task and holds no socket until it is used. Don't use it across a `fork`.
+///
+/// Paths are absolute, such as `/queues/clicks`. Calls to the coordinator are retried through elections and lost
+/// connections, for up to [`Config::timeout`].
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
 }
 
+/// The state that all clones of a [`Client`] share.
 pub(crate) struct Shared {
     pub config: Config,
     pub coordinators: Arc<CoordinatorClient>,
     /// `None` without a token.
     file_tokens: Option<Arc<FileTokenCache>>,
-    /// A server pushes back on appends by not reading them, so nothing else may queue behind them.
+    /// Connections for appends alone. A server applies backpressure by not reading a connection, so no other request
+    /// may queue behind an append.
     pub appends: Pool,
-    /// The appends of files that are being pushed back on.
+    /// Connections for the appends of busy files that are under backpressure.
     pub floods: Pool,
+    /// Connections for reading chunks.
     pub reads: Pool,
-    /// Tails and pings, which must not wait behind bulk data.
+    /// Connections for tail reads, pings and other small requests, which must not wait behind bulk data.
     pub control: Pool,
     pub senders: FileSenders,
     pub replica_selector: ReplicaSelector,
 }
 
 impl Client {
-    /// Checks that a coordinator answers. Any one that is running is enough to find the rest.
+    /// Makes a client with the default [`Config`], and checks that a coordinator answers. The address of any one
+    /// running coordinator is enough to find the rest. For a secured cluster, use [`with_token`](Self::with_token).
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if `coordinators` is empty, and otherwise as [`reach`](Self::reach).
     pub async fn connect(coordinators: impl IntoIterator<Item = Addr>) -> Result<Self, Error> {
         let coordinators: Vec<_> = coordinators.into_iter().collect();
         if coordinators.is_empty() {
@@ -51,8 +64,12 @@ impl Client {
         Ok(client)
     }
 
-    /// Checks that a coordinator answers, whether or not it leads, within [`Config::connect_timeout`], and that it
-    /// doesn't turn this client away.
+    /// Checks that a coordinator answers, whether or not it is the leader, and that it accepts this client.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unreachable`] if none answers within [`Config::connect_timeout`], and [`Error::Unauthenticated`] if
+    /// the cluster rejects the client's credentials.
     pub async fn reach(&self) -> Result<(), Error> {
         match self.call_within(&Stat { path: FilePath::root() }, self.config().connect_timeout).await {
             Err(error @ (Error::Unreachable(_) | Error::Unauthenticated(_))) => Err(error),
@@ -60,7 +77,7 @@ impl Client {
         }
     }
 
-    /// Connects only when first used.
+    /// Makes a client for a cluster that isn't secured. It connects only when first used.
     ///
     /// # Panics
     ///
@@ -74,6 +91,8 @@ impl Client {
         Self::with_credentials(coordinators, config, Some(tls::for_token(token)))
     }
 
+    /// Like [`new`](Self::new), with any credentials, such as an operator's certificate. With `None`, it connects
+    /// without TLS.
     pub fn with_credentials(
         coordinators: impl IntoIterator<Item = Addr>,
         config: Config,
@@ -102,11 +121,13 @@ impl Client {
         Self { shared: Arc::new(shared) }
     }
 
+    /// The limits and timeouts that this client was made with.
     pub fn config(&self) -> &Config {
         &self.shared.config
     }
 
-    /// Finds a file's id and the cluster's chunk size. With `create`, makes the file if it is missing.
+    /// Looks up a file's id and the cluster's chunk size. With `create`, makes the file and the directories above it
+    /// if they are missing. Nothing is held open, so there is nothing to close.
     pub async fn open(&self, path: &str, create: bool) -> Result<Opened, Error> {
         let path: FilePath = path.parse()?;
         match self.call(&Open { path: path.clone(), create: None }).await {
@@ -117,11 +138,13 @@ impl Client {
         }
     }
 
+    /// Describes the file or directory at `path`.
     pub async fn stat(&self, path: &str) -> Result<Entry, Error> {
         self.call(&Stat { path: path.parse()? }).await
     }
 
-    /// A directory's entries, in order of name.
+    /// Lists a directory's entries, in order of name. A large directory is fetched a page at a time, so the list is
+    /// not a snapshot.
     pub async fn list(&self, path: &str) -> Result<Vec<Entry>, Error> {
         let mut request = List { path: path.parse()?, after: None };
         let mut entries = Vec::new();
@@ -140,23 +163,37 @@ impl Client {
         self.change(&MakeDirectory { nonce: Nonce(runtime::random()), path: path.parse()? }).await
     }
 
-    /// Moves a file or directory in one step. Appenders and readers follow a file to its new name.
+    /// Moves a file or directory atomically. Appenders and readers follow a file to its new name. With `replace`, a
+    /// file that is already at `to` is removed.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Exists`] if `to` is taken and `replace` is false, and [`Error::Unknown`] if the rename may or may not
+    /// have happened.
     pub async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Error> {
         let nonce = Nonce(runtime::random());
         self.change(&Rename { nonce, from: from.parse()?, to: to.parse()?, replace }).await
     }
 
-    /// Once this has succeeded, no further append to a removed file is acknowledged (S3).
+    /// Removes a file or an empty directory, or with `recursive` a directory and all that is in it. Once this has
+    /// succeeded, no further append to a removed file is acknowledged (S3).
+    ///
+    /// # Errors
+    ///
+    /// [`Error::NotEmpty`] for a directory with entries unless `recursive` is set, and [`Error::Unknown`] if the
+    /// removal may or may not have happened.
     pub async fn remove(&self, path: &str, recursive: bool) -> Result<(), Error> {
         self.change(&Remove { nonce: Nonce(runtime::random()), path: path.parse()?, recursive }).await
     }
 
-    /// Asks the coordinators' leader anything that is harmless to repeat.
+    /// Sends an idempotent request to the leading coordinator, with retries. This is for tools that need a message of
+    /// the `protocol` crate that has no method here.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
         self.call_within(request, self.config().timeout).await
     }
 
-    /// Like [`call`](Self::call), but says [`Error::Unknown`] if the request may have taken effect.
+    /// Like [`call`](Self::call), for a request that changes the cluster. If it fails but may have taken effect, the
+    /// error is [`Error::Unknown`].
     pub async fn change<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
         match self.shared.coordinators.call(request, self.config().timeout).await {
             Err(error @ CallError::Refused(_)) if error.is_in_doubt() => {
@@ -169,7 +206,7 @@ impl Client {
         }
     }
 
-    /// Asks one chunkserver directly, once.
+    /// Sends a request to the chunkserver at `addr`, with no retries, and waits up to `timeout` for the reply.
     pub async fn call_server<R: Request>(
         &self,
         addr: &Addr,
@@ -193,7 +230,8 @@ impl Client {
         self.shared.file_tokens.is_some()
     }
 
-    /// Whoever asks about a file is about to go to its chunkservers, and so needs a file token.
+    /// Fetches the file token that a request about a file needs, and checks that it grants `access`. Chunkservers
+    /// accept only file tokens, and a caller that asks the coordinator about a file is about to go to them.
     pub(crate) async fn prepare(&self, access: Access<'_>, timeout: Duration) -> Result<(), Error> {
         let (Some(file_tokens), Access::File(needed, file)) = (&self.shared.file_tokens, access) else {
             return Ok(());

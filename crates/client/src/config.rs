@@ -1,53 +1,63 @@
-//! A client's limits and times.
+//! A client's limits, timeouts and intervals.
 
 use std::time::Duration;
 
+/// The limits and timeouts of a [`Client`](crate::Client). The defaults suit a cluster in one data centre.
+///
+/// Settings for a single appender or reader are in [`AppendOptions`](crate::AppendOptions) and
+/// [`ReadOptions`](crate::ReadOptions).
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How long [`Client::connect`](crate::Client::connect) looks for any coordinator.
     pub connect_timeout: Duration,
     /// How long a call to the coordinator is retried, through elections and lost connections.
     pub timeout: Duration,
-    /// Retries start this far apart, and slow down to `backoff_max`.
+    /// The delay before the first retry. It doubles with each failure in a row, up to `backoff_max`.
     pub backoff_min: Duration,
+    /// The longest delay between retries.
     pub backoff_max: Duration,
 
-    /// After this long without an answer from a primary, also ask the coordinator for its successor.
+    /// After this long without a reply from a primary, the client also asks the coordinator for a newer lease.
     pub stall_timeout: Duration,
-    /// After this long, an appender pings the primary, and gives the ping twice as long.
+    /// After this long without an acknowledgement, an appender pings the primary. The ping's timeout is twice this.
     pub ping_delay: Duration,
-    /// A reader is in less of a hurry, and allows this long for each. It is also the time between pings.
+    /// The time between an appender's pings. It also serves as the timeout of a reader's request for the commit mark,
+    /// beyond the time that the server may hold that request.
     pub ping_interval: Duration,
-    /// A connection that brings no answers for this long is replaced, even though its server answers pings.
+    /// A connection that brings no replies for this long is replaced, even though its server answers pings.
     pub silence_timeout: Duration,
 
-    /// What one file may have sent and unanswered, so that it can't crowd others out of a shared connection.
+    /// The most bytes that one file may have in flight, so that it can't crowd others out of a shared connection.
     pub wire_bytes: usize,
-    /// The most that one request carries, unless a single record is larger.
+    /// The most bytes that one append request carries, unless a single record is larger.
     pub batch_bytes: usize,
-    /// A writer with this many requests unanswered sends only full batches.
+    /// A writer with this many requests in flight sends only full batches.
     pub eager_requests: usize,
-    /// A file is busy if it grows by this much in a second, or has this much unanswered.
+    /// A file is busy if it grows by this much in a second, or has this much in flight. A busy file whose appends are
+    /// slow moves to a separate connection, so that backpressure on it doesn't delay other files.
     pub flood_bytes: usize,
-    /// A commit mark older than this is refreshed before it bounds a record, to keep look-backs short (S9).
+    /// A record is sent with the commit mark that the client last heard, which bounds a reader's look-back for it
+    /// (S9). A mark older than this is refreshed first, to keep look-backs short.
     pub commit_mark_max_age: Duration,
 
-    /// The size of one read.
+    /// The most bytes that one read request asks for.
     pub read_bytes: u32,
-    /// How many reads a reader keeps under way.
+    /// How many read requests a reader keeps in flight.
     pub reads_ahead: usize,
     /// How long one read may take.
     pub read_timeout: Duration,
-    /// The soonest that a read is also tried on another replica. It is later when all reads are slow.
+    /// The least delay before a slow read is also sent to another replica. The delay is longer when all reads are
+    /// slow.
     pub hedge_delay: Duration,
-    /// How long a server that was slow or wrong is asked last.
+    /// How long a server that was slow, failed or gave bad bytes is tried last for reads.
     pub deprioritize_duration: Duration,
-    /// How many chunks to locate at once.
+    /// How many chunks' locations to ask the coordinator for at once.
     pub locate_chunks: u32,
-    /// How long a provisional chunk is waited for by `splits`, and by a reader that allows repeats (S16).
+    /// How long [`Client::splits`](crate::Client::splits), or a reader that allows repeats, waits for a provisional
+    /// chunk to be finalized (S16).
     pub finalize_timeout: Duration,
-    /// How many writers a reader remembers, or up to 16 times as many if a look-back finds them. Forgetting one
-    /// costs a look-back, never a duplicate.
+    /// How many writers a reader's duplicate filter remembers. It grows to 16 times as many if a look-back finds
+    /// them. Forgetting a writer costs a look-back, never a duplicate.
     pub remembered_writers: usize,
     /// The most stored data that a reader searches for a resent record's first copy, since any writer can ask for a
     /// search of the whole file. A record that was first sent before that may be delivered twice (S16).
@@ -84,7 +94,7 @@ impl Default for Config {
 }
 
 impl Config {
-    /// The wait after `failures` earlier failures in a row.
+    /// The delay before a retry, after `failures` earlier failures in a row.
     pub(crate) fn backoff(&self, failures: u32) -> Duration {
         runtime::Backoff::new(self.backoff_min, self.backoff_max).delay(failures)
     }

@@ -6,62 +6,100 @@
 use protocol::{BadPath, FilePath, Offset, Refusal};
 use rpc::CallError;
 
+/// Why an operation failed. [`kind`](Self::kind) says what to do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
+    /// The path is malformed: it isn't absolute, say, or is too long.
     #[error(transparent)]
     BadPath(#[from] BadPath),
+    /// A record has at least one byte.
     #[error("a record can't be empty")]
     EmptyRecord,
+    /// The record is longer than [`Appender::max_record_bytes`](crate::Appender::max_record_bytes).
     #[error("a record of {bytes} bytes is over the limit of {limit}; split it up")]
-    RecordTooLarge { bytes: usize, limit: usize },
+    RecordTooLarge {
+        /// The record's length.
+        bytes: usize,
+        /// The longest record that the cluster takes.
+        limit: usize,
+    },
+    /// The request makes no sense, or is over a limit. The text says which.
     #[error("{0}")]
     Invalid(String),
 
+    /// Nothing has this path.
     #[error("{0}: no such file or directory")]
     NotFound(FilePath),
+    /// Something already has this path.
     #[error("{0} already exists")]
     Exists(FilePath),
+    /// This path is a file, and a directory was needed.
     #[error("{0} is not a directory")]
     NotADirectory(FilePath),
+    /// This path is a directory, and a file was needed.
     #[error("{0} is a directory")]
     IsADirectory(FilePath),
+    /// This directory has entries.
     #[error("{0} is not empty")]
     NotEmpty(FilePath),
+    /// The file has been removed or replaced since it was opened.
     #[error("the file has been removed or replaced; open its path again")]
     Removed,
+    /// The offset that was wanted is in a part of the file that has been trimmed away.
     #[error("that part of the file has been trimmed; it now starts at offset {start}")]
-    Trimmed { start: Offset },
+    Trimmed {
+        /// Where the file now starts.
+        start: Offset,
+    },
+    /// [`Client::read_at`](crate::Client::read_at) was given an offset at which no record starts.
     #[error("no record starts at offset {offset}")]
-    NoRecord { offset: Offset },
+    NoRecord {
+        /// The offset that was asked for.
+        offset: Offset,
+    },
 
     /// There is no token, or it is unknown, expired or revoked.
     #[error("{0}")]
     Unauthenticated(String),
-    /// The token is good, but not for this.
+    /// The token is valid, but doesn't grant this right on this path.
     #[error("{0}")]
     Forbidden(String),
 
+    /// The cluster has no space for more appends. Reads still work.
     #[error("the cluster is out of space; add servers, or empty the trash of what is no longer needed")]
     Full,
-    /// Something that passes with time or repair, such as too few healthy servers.
+    /// The cluster can't serve this now, for a reason that passes with time or repair, such as too few healthy
+    /// servers.
     #[error("{0}")]
     Unavailable(String),
-    /// The file may go on past `offset`, and nobody can yet say how far (S10).
+    /// A lease has ended and isn't sealed yet, so the file may go on past `offset` and nobody can say how far (S10).
     #[error(
         "the file can't be read past offset {offset} yet: the servers that were writing there have failed; \
          bring them back, or see `tallyfs status` for how to go on without them"
     )]
-    Unsealed { offset: Offset },
-    /// Whether the next record is a repeat depends on a seal that isn't final (S13, S16).
+    Unsealed {
+        /// How far the file can be read.
+        offset: Offset,
+    },
+    /// Whether the next record is a duplicate depends on a seal that isn't finalized yet (S13, S16). See
+    /// [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(
         "can't tell yet whether the next record is a repeat: its first copy may be near offset {offset}, where a \
-         failover hasn't settled; try again, see `tallyfs status`, or read with `cat --allow-repeats`"
+         failover's seal isn't final; try again, see `tallyfs status`, or read with `cat --allow-repeats`"
     )]
-    Unfinalized { offset: Offset },
+    Unfinalized {
+        /// Where the data that may hold the record's first copy starts.
+        offset: Offset,
+    },
+    /// A frame fails its checksum on every replica.
     #[error("the frame at offset {offset} is damaged on every replica; run `tallyfs fsck`")]
-    Damaged { offset: Offset },
+    Damaged {
+        /// Where the frame starts.
+        offset: Offset,
+    },
 
+    /// The nodes that were needed didn't answer in time.
     #[error("{0}; check the address, the network, and that the cluster is running")]
     Unreachable(String),
     /// A change to the cluster may or may not have been made.
@@ -69,19 +107,21 @@ pub enum Error {
     Unknown(String),
 }
 
+/// The class of an [`Error`], by what the caller should do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
     /// Asking the same again will get the same answer.
     Failed,
-    /// The cluster can't do this now. Try again later, or mend it.
+    /// The cluster can't do this now. Try again later, or repair it.
     Unhealthy,
-    /// Nobody answered. Try again later, or mend the network.
+    /// Nobody answered. Try again later, or repair the network.
     Unreachable,
     /// It may have been done. Look before trying again.
     Unknown,
 }
 
 impl Error {
+    /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Full
@@ -150,11 +190,13 @@ pub enum AppendError {
 }
 
 impl AppendError {
+    /// Why the appender gave up on the record.
     pub fn cause(&self) -> &Error {
         let (Self::Refused(cause) | Self::Unknown(cause)) = self;
         cause
     }
 
+    /// What the caller should do next. It is [`ErrorKind::Unknown`] whenever the record may be in the file.
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Refused(cause) => cause.kind(),

@@ -1,4 +1,7 @@
-//! The Rust API of Tallyfs. It runs under any tokio runtime. `docs/guide/client.md` says how it behaves when things fail.
+//! The Rust API of Tallyfs, a distributed file system for durable record append. It runs under any tokio runtime.
+//!
+//! Start with [`Client`]. `docs/guide/client.md` in the repository says how the client behaves when things fail, and
+//! marks such as "(S8)" cite the numbered safety rules of its protocol document.
 //!
 //! # Appending
 //!
@@ -57,6 +60,8 @@
 //! }
 //! # Ok(()) }
 //! ```
+
+#![deny(missing_docs)]
 
 mod append;
 mod client;

@@ -3,6 +3,7 @@
 
 use bytes::{Buf, Bytes};
 
+/// One line of input, from a [`LineSplitter`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Line {
     /// The line without its `\n`. Every other byte is kept, `\r` included, so that reading gives the input back.
@@ -14,7 +15,7 @@ pub enum Line {
     Blank,
 }
 
-/// Finds the same lines however the input is divided as it arrives.
+/// Splits a stream of bytes into lines. It finds the same lines however the input is divided as it arrives.
 #[derive(Debug)]
 pub struct LineSplitter {
     line_bytes_max: usize,
@@ -23,6 +24,8 @@ pub struct LineSplitter {
 }
 
 impl LineSplitter {
+    /// Makes a splitter for lines of up to `line_bytes_max`, not counting the `\n`. That is usually
+    /// [`Appender::max_record_bytes`](crate::Appender::max_record_bytes).
     pub fn new(line_bytes_max: usize) -> Self {
         Self { line_bytes_max, is_discarding: false }
     }

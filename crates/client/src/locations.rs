@@ -9,34 +9,52 @@ use protocol::{
 
 use crate::{Client, Error};
 
+/// Where one chunk of a file is stored, and what state it is in. [`Client::locate`] lists them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Location {
+    /// The chunk's name, which is never reused.
     pub handle: Handle,
+    /// The version that its current replicas have. A replica with an older one is stale.
     pub version: Version,
-    /// For an open chunk, as much as is committed. That reads as 0 if the primary doesn't answer.
+    /// How many bytes it stores. For an open chunk, that is as much as is committed, or 0 if the primary doesn't
+    /// answer.
     pub length: u32,
+    /// The server and disk of each replica.
     pub holders: Vec<Holder>,
+    /// Whether it is still being written.
     pub state: ChunkState,
 }
 
+/// How far a chunk is from being open for appends to being recorded by the coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChunkState {
-    /// In the coordinator's table. A provisional chunk's seal is yet to be confirmed by three holders (S13).
-    Recorded { digest: ChunkDigest, provisional: bool },
-    /// Full, but not in the table yet.
+    /// The coordinator has recorded the chunk's length in its catalog.
+    Recorded {
+        /// Its length and checksum, among other totals.
+        digest: ChunkDigest,
+        /// Its seal isn't yet confirmed by three replicas, so a second seal could still truncate records that were
+        /// never acknowledged (S13).
+        provisional: bool,
+    },
+    /// The chunk is full, but the coordinator hasn't recorded it yet.
     Finished,
-    /// Where the next append goes.
-    Open { primary: Addr },
-    /// Its lease has ended, and the end isn't known yet. Its length and holders are what witnesses have verified.
+    /// The next append goes to this chunk.
+    Open {
+        /// The replica that orders the appends.
+        primary: Addr,
+    },
+    /// The chunk's lease has ended, and isn't sealed yet. Its length and holders are what restarted replicas have
+    /// verified so far.
     Unsealed,
 }
 
 impl Location {
+    /// The chunk's position in its file. Indices rise, but may skip (S12).
     pub fn index(&self) -> ChunkIndex {
         self.handle.index
     }
 
-    /// `None` unless the chunk is open.
+    /// The chunk's primary, or `None` unless the chunk is open.
     pub fn primary(&self) -> Option<&Addr> {
         match &self.state {
             ChunkState::Open { primary } => Some(primary),
@@ -50,7 +68,8 @@ impl Location {
 }
 
 impl Client {
-    /// All of a file's chunks, in order. If it has a lease, the last is open, even if it is still empty.
+    /// Lists all of a file's chunks, in order. If the file has a lease, the last chunk is open, even if it is still
+    /// empty.
     pub async fn locate(&self, path: &str) -> Result<Vec<Location>, Error> {
         let opened = self.open(path, false).await?;
         let mut request =
@@ -113,7 +132,8 @@ impl Client {
         locations
     }
 
-    /// A chunk is padded because a record didn't fit, so it ends within one record of full (S7).
+    /// Finds the length of a full chunk that isn't recorded yet, by reading its end. A chunk is padded because a
+    /// record didn't fit, so it ends within one record of the chunk size (S7).
     async fn measure_finished(&self, lease: &Lease, index: ChunkIndex, chunk_size: ChunkSize) -> Option<u32> {
         let length = chunk_size.bytes().min((MAX_RECORD_BYTES + 2 * HEADER_BYTES) as u32);
         let (replica, position) = (lease.primary(), chunk_size.bytes() - length);

@@ -71,9 +71,11 @@ pub struct TokenKey {
     pub secret: Secret,
 }
 
-/// All that a client needs, both to be let in and to know the cluster from an impostor.
+/// A client's credential for a secured cluster: all that it needs, both to be let in and to tell the cluster from an
+/// impostor. Parse one from the text that `tallyfs token create` prints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Token {
+    /// The token's id and secret, which the client presents.
     pub key: TokenKey,
     /// The fingerprint of the authority that signed the nodes' certificates.
     pub authority: Fingerprint,

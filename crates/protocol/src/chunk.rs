@@ -25,8 +25,10 @@ impl TryFrom<u32> for ChunkSize {
 }
 
 impl ChunkSize {
+    /// 64 MiB.
     pub const DEFAULT: Self = Self(64 << 20);
 
+    /// The chunk size in bytes.
     pub fn bytes(self) -> u32 {
         self.0
     }
@@ -36,15 +38,18 @@ impl ChunkSize {
         MAX_RECORD_BYTES.min(self.0 as usize - 2 * HEADER_BYTES)
     }
 
-    /// An offset beyond any that a file can reach falls in the last chunk.
+    /// The index of the chunk that `offset` is in. An offset beyond any that a file can reach falls in the last
+    /// chunk.
     pub fn index_of(self, offset: Offset) -> ChunkIndex {
         ChunkIndex((offset.0 / u64::from(self.0)).try_into().unwrap_or(u32::MAX))
     }
 
+    /// How far into its chunk `offset` is.
     pub fn position_of(self, offset: Offset) -> u32 {
         (offset.0 % u64::from(self.0)) as u32
     }
 
+    /// The offset of a chunk's first byte.
     pub fn start_of(self, index: ChunkIndex) -> Offset {
         Offset(u64::from(index.0) * u64::from(self.0))
     }

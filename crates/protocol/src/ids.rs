@@ -63,7 +63,8 @@ counter! {
     ChunkIndex(u32)
 }
 counter! {
-    /// Chunk index × chunk size + position in the chunk.
+    /// A position in a file: chunk index × chunk size + position in the chunk. Offsets rise but have gaps, from
+    /// padding and failovers, so the difference of two is not a count of bytes.
     Offset(u64)
 }
 counter! {
@@ -88,7 +89,7 @@ random_id! {
     Incarnation
 }
 random_id! {
-    /// One file's appender in one process (S8).
+    /// Identifies one writer: one appender of one file, in one process (S8).
     WriterId
 }
 random_id! {

@@ -1,4 +1,4 @@
-//! Appending.
+//! The Python `Appender` and `Ack`.
 
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
@@ -46,7 +46,8 @@ impl Appender {
         writer.as_ref().and_then(|writer| Some((writer.runtime, writer.get()?.clone())))
     }
 
-    /// A child that went on with its parent's writer would reuse its sequence numbers (S8).
+    /// This process's writer, which is opened anew in a forked child. A child that went on with its parent's writer
+    /// would reuse its sequence numbers (S8).
     fn writer(&self, py: Python<'_>) -> PyResult<(ProcessRuntime, Arc<client::Appender>)> {
         loop {
             if let Some(existing) = self.existing() {
@@ -72,7 +73,7 @@ impl Appender {
 
 #[pymethods]
 impl Appender {
-    /// Queues a record, waiting only for room. If this raises, the record was not queued.
+    /// Queues a record, waiting only while the queue is full. If this raises, the record was not queued.
     fn append(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<Ack> {
         let data = payload(data)?;
         let (runtime, writer) = self.writer(py)?;
@@ -99,7 +100,8 @@ impl Appender {
         this
     }
 
-    /// Ctrl-C doesn't wait for a cluster that may be the reason for it.
+    /// Closes the appender. After Ctrl-C it doesn't flush, since an unresponsive cluster may be why the user pressed
+    /// it.
     fn __exit__(
         &self,
         py: Python<'_>,
@@ -128,7 +130,7 @@ fn payload(data: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     }
 }
 
-/// What becomes of one record. Dropping it doesn't stop the append.
+/// The outcome of one append. Dropping it doesn't stop the append.
 #[pyclass(frozen, module = "tallyfs")]
 pub struct Ack(ProcessLocal<Mutex<AckState>>);
 

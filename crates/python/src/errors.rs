@@ -45,7 +45,7 @@ pub fn raise_outcome(error: AppendError) -> PyErr {
     }
 }
 
-/// Infinity is allowed, and stands for a time that never comes.
+/// Converts a timeout from Python's seconds. Infinity is allowed, and is cut to a century.
 pub fn seconds(seconds: f64) -> PyResult<Duration> {
     const CENTURY: f64 = 100.0 * 366.0 * 24.0 * 3600.0;
     Duration::try_from_secs_f64(seconds.clamp(0.0, CENTURY))

@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Runtime};
 /// How long a wait goes without looking for Ctrl-C.
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The client's runtime in one process. It lasts until the process ends.
+/// The tokio runtime that the client runs on in one process. It lasts until the process ends.
 #[derive(Clone, Copy)]
 pub struct ProcessRuntime {
     pid: u32,
@@ -49,8 +49,8 @@ impl ProcessRuntime {
         self.poll_until(py, None, |context| work.as_mut().poll(context))
     }
 
-    /// Sleeps without the GIL between polls. Signals are handled before a poll, never after, so that Ctrl-C can't
-    /// throw away a result.
+    /// Calls `poll` until it is ready or `timeout` passes, and sleeps without the GIL in between. Signals are handled
+    /// before a poll, never after, so that Ctrl-C can't throw away a result.
     pub fn poll_until<T>(
         self,
         py: Python<'_>,
@@ -100,7 +100,7 @@ impl<T> ProcessLocal<T> {
         Self { runtime, value: Some(value) }
     }
 
-    /// `None` after a fork.
+    /// The value, or `None` in a forked child.
     pub fn get(&self) -> Option<&T> {
         self.value.as_ref().filter(|_| self.runtime.is_current())
     }
@@ -128,7 +128,7 @@ impl<T> Drop for ProcessLocal<T> {
     }
 }
 
-/// For locks that are held only along with the GIL, which are thus always free, even in a child.
+/// Locks a mutex that is only ever held along with the GIL. Such a mutex is always free, even in a forked child.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

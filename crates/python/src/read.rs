@@ -1,4 +1,4 @@
-//! Reading, a record at a time.
+//! The Python `Reader` and `Record`.
 
 use std::pin::pin;
 use std::sync::Mutex;
@@ -32,7 +32,7 @@ impl Reader {
         Ok(next.map_err(raise)?.map(|record| Record::of(py, &record)))
     }
 
-    /// The place after the last record that was returned, to resume from. Save it only once every record returned
+    /// The position after the last record that was returned, to resume from. Save it only once every record returned
     /// so far has been dealt with.
     #[getter]
     fn cursor(&self, py: Python<'_>) -> PyResult<String> {

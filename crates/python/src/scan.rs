@@ -17,7 +17,8 @@ use crate::process::{ProcessLocal, ProcessRuntime, lock};
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_RECORDS: usize = 65_536;
 
-/// `Ok(None)` is the end, so that a task that has died can't pass for one.
+/// A message from the reading task. The end is an explicit `Ok(None)`, so that a task that has died isn't taken for
+/// it.
 type BatchResult = Result<Option<RecordBatch>, Error>;
 
 /// Reads nothing until a batch is asked for, since engines open a stream just to see its schema.
@@ -84,7 +85,7 @@ struct BatchReceiver {
     start: Option<tokio::sync::oneshot::Sender<()>>,
 }
 
-/// Engines call this from any thread, with or without the GIL.
+/// The iterator behind the Arrow stream. Engines call it from any thread, with or without the GIL.
 struct Batches {
     receiver: ProcessLocal<Mutex<BatchReceiver>>,
     ended: bool,

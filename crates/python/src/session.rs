@@ -1,4 +1,5 @@
-//! One cluster, from whichever process this finds itself in.
+//! The native half of the Python `FileSystem`: a cluster's address and token, and a client for it in each process
+//! that uses it.
 
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
@@ -13,7 +14,7 @@ use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::read::{Reader, Record};
 use crate::scan;
 
-/// Where the command line would look, given no address.
+/// The address of this machine's `tallyfs dev` cluster, which the command line also uses when given none.
 #[pyfunction]
 pub fn dev_cluster(py: Python<'_>) -> PyResult<String> {
     let latest = py.detach(|| local::registry::await_latest(|_| ()));
@@ -114,7 +115,7 @@ impl Session {
         Ok(Record::of(py, &self.run(py, async |client| client.read_at(path, Offset(offset)).await)?))
     }
 
-    /// Each as JSON.
+    /// The file's splits, each as JSON.
     fn splits(&self, py: Python<'_>, path: &str, target_bytes: u64) -> PyResult<Vec<String>> {
         let splits = self.run(py, async |client| client.splits(path, target_bytes).await)?;
         Ok(splits.iter().map(|split| serde_json::to_string(split).expect("it is plain data")).collect())

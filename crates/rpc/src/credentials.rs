@@ -10,6 +10,7 @@ use runtime::net::Stream;
 /// How a node or a client proves who it is, and knows the cluster's nodes from impostors.
 #[derive(Clone)]
 pub struct Credentials {
+    /// Encrypts each connection, and authenticates the node at its other end.
     pub transport: Arc<dyn TransportSecurity>,
     /// A client's token. Nodes and operators have certificates instead, which `transport` presents.
     pub token: Option<TokenKey>,

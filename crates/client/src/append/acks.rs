@@ -1,4 +1,4 @@
-//! Telling the application what became of its records.
+//! Acknowledgements: delivering each record's outcome to the application, and completing flushes.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -11,7 +11,8 @@ use tokio::sync::{Semaphore, oneshot};
 use super::writer::Outcome;
 use crate::{AppendError, Error};
 
-/// Resolves to the record's offset, once it is synced on three disks. Dropping this doesn't stop the append.
+/// The outcome of one append. It resolves to the record's offset once the record is synced on three disks, or to an
+/// [`AppendError`]. Dropping it doesn't stop the append.
 #[derive(Debug)]
 pub struct Ack {
     pub(super) sequence: Sequence,
@@ -19,6 +20,8 @@ pub struct Ack {
 }
 
 impl Ack {
+    /// The record's number among its writer's, from 0. Readers see it as
+    /// [`Record::sequence`](crate::Record::sequence).
     pub fn sequence(&self) -> Sequence {
         self.sequence
     }
@@ -32,25 +35,27 @@ impl Future for Ack {
     }
 }
 
+/// The outcome of a record whose [`AckSender`] was dropped, which happens only when the runtime shuts down.
 pub fn stopped() -> AppendError {
     AppendError::Unknown(Error::Unavailable("the runtime that the client ran on has shut down".to_owned()))
 }
 
-/// The other end of an [`Ack`].
+/// The sending half of an [`Ack`].
 pub struct AckSender {
     pub outcome: oneshot::Sender<Result<Offset, AppendError>>,
-    /// What the record took of its appender's room.
+    /// The permits that the record holds of its appender's limit on outstanding bytes.
     pub room: u32,
 }
 
-/// Settles one writer's receipts, in order.
+/// Completes one writer's acks in order, and the flushes that wait for them.
 pub struct PendingAcks {
     room: Arc<Semaphore>,
+    /// Permits of completed records that have yet to be returned to `room`.
     freed: usize,
     completed: u64,
-    /// Each waits until that many records are settled.
+    /// Waiting flushes, each with the number of records that must be completed first.
     flushes: VecDeque<(u64, oneshot::Sender<Result<(), AppendError>>)>,
-    /// The worst that no flush has reported yet.
+    /// The worst failure that no flush has reported yet. `Unknown` is worse than `Refused`.
     failure: Option<AppendError>,
 }
 
@@ -59,7 +64,7 @@ impl PendingAcks {
         Self { room, freed: 0, completed: 0, flushes: VecDeque::new(), failure: None }
     }
 
-    /// Anything but an acknowledgement needs a `cause`.
+    /// Gives a record its outcome. Any outcome but an acknowledgement needs a `cause`.
     pub fn complete(&mut self, ack: AckSender, outcome: Outcome, cause: Option<&Error>) {
         let cause = || cause.expect("a failure has a cause").clone();
         let outcome = match outcome {
@@ -79,7 +84,8 @@ impl PendingAcks {
         self.finish_flushes();
     }
 
-    /// Done once for a whole answer, or a full appender would be woken for every record.
+    /// Returns the permits of completed records. It is called once for a whole reply, or a blocked appender would be
+    /// woken for every record.
     pub fn give_back_room(&mut self) {
         self.room.add_permits(std::mem::take(&mut self.freed));
     }

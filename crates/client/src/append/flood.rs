@@ -1,7 +1,7 @@
-//! Whether a file is being held back because it is busy.
+//! Detects a busy file that is under backpressure.
 //!
-//! A server pushes back by not reading a connection, which holds up every file on it. So a file that is both busy and
-//! slow moves to another connection, and leaves the usual one to the quiet files.
+//! A server applies backpressure by not reading a connection, which delays every file on that connection. So a file
+//! that is both busy and slow moves to another connection, and leaves the usual one to the quiet files.
 
 use std::time::Duration;
 
@@ -11,12 +11,14 @@ use runtime::Instant;
 use crate::Config;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// Each move waits for the file's requests to be answered, so moves are kept rare.
+/// How long a file stays on the other connection. Each move waits for the file's requests to be answered, so moves
+/// are kept rare.
 const STAY_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Flood {
-    /// The commit mark shows what all of the file's writers are sending, in any client.
+    /// The commit mark and the time at the start of this sample. The mark's growth shows what all of the file's
+    /// writers are sending, in any client.
     sample_began: Option<(Offset, Instant)>,
     grew_fast: bool,
     last_seen: Option<Instant>,
@@ -27,7 +29,7 @@ impl Flood {
         self.last_seen.is_some_and(|seen| now - seen < STAY_DURATION)
     }
 
-    /// The gap between two leases isn't growth.
+    /// Starts a new sample, since the gap in offsets between two leases isn't growth.
     pub fn handle_lease(&mut self) {
         self.sample_began = None;
     }

@@ -1,4 +1,8 @@
-//! Appending. [`writer`] and [`route`] decide, [`sender`] moves the bytes, and [`supervisor`] keeps the time.
+//! The append path.
+//!
+//! [`writer`] is the state machine for one writer's records, and [`route`] the one for a file's lease. [`sender`]
+//! drives both and sends the requests, [`acks`] gives the application its outcomes, and [`supervisor`] handles
+//! timeouts and failover. [`flood`] moves a busy file to a separate connection.
 
 mod acks;
 mod flood;
@@ -24,16 +28,19 @@ use self::sender::FileSender;
 pub(crate) use self::sender::FileSenders;
 use crate::{AppendError, Client, Error};
 
-/// What a record counts for beyond its payload, so that the number of tiny ones is bounded too.
+/// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
+/// of tiny records is bounded too.
 const RECORD_OVERHEAD_BYTES: usize = 256;
 
+/// The settings of one [`Appender`], for [`Client::appender_with`].
 #[derive(Clone, Debug)]
 pub struct AppendOptions {
-    /// Create the file, and the directories above it, if they are missing.
+    /// Create the file, and the directories above it, if they are missing. The default is `true`.
     pub create: bool,
-    /// How long a record is retried before its [`Ack`] fails.
+    /// The delivery timeout: how long a record is retried before its [`Ack`] fails. The default is 60 s.
     pub give_up_after: Duration,
-    /// [`Appender::append`] waits while this much has no outcome yet.
+    /// The limit for backpressure: [`Appender::append`] waits while records of this many bytes have no outcome yet.
+    /// The default is 16 MiB.
     pub max_outstanding_bytes: usize,
 }
 
@@ -45,11 +52,14 @@ impl Default for AppendOptions {
 
 /// One writer of one file. Its records reach the file in the order appended, through any failure (S8).
 ///
-/// It is bound to the file, not to its name. Records that are outstanding when it is dropped are still sent.
+/// It batches, retries and fails over by itself. It is bound to the file, not to its name, and so follows a rename.
+/// Records that are outstanding when it is dropped are still sent, but call [`flush`](Self::flush) before the program
+/// exits.
 pub struct Appender {
     sender: Arc<FileSender>,
-    /// The id that it sends, and the one that the primary stores for that, which differ under a token.
+    /// The writer id that it sends in requests.
     sent_writer: WriterId,
+    /// The writer id that the primary stores. Under a token, it is derived from `sent_writer` and the token.
     writer: WriterId,
     chunk_size: ChunkSize,
     give_up_after: Duration,
@@ -63,6 +73,7 @@ impl Client {
         self.appender_with(path, AppendOptions::default()).await
     }
 
+    /// Opens a file for appending, with the given options. Each call makes a new writer, with an id of its own.
     pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
         let opened = self.open(path, options.create).await?;
         let writer = WriterId(runtime::random());
@@ -92,9 +103,14 @@ impl Client {
 }
 
 impl Appender {
-    /// Queues a record, waiting only for room. The [`Ack`] tells what became of it.
+    /// Queues a record, waiting only while the queue is full. The [`Ack`] resolves to the record's outcome.
     ///
     /// If this fails or is cancelled, the record was not queued.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::EmptyRecord`] or [`Error::RecordTooLarge`] for a bad length, and the reason for closing once the
+    /// appender [is closed](Self::is_closed).
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<Ack, Error> {
         let data = data.into();
         Error::check_record(data.len(), self.max_record_bytes())?;
@@ -107,36 +123,45 @@ impl Appender {
         Ok(Ack { sequence, outcome })
     }
 
-    /// Waits for the outcome of every record queued so far. Fails if any since the last flush did, and with
-    /// [`AppendError::Unknown`] if any of those is in doubt.
+    /// Waits for the outcome of every record queued so far.
+    ///
+    /// # Errors
+    ///
+    /// Fails if any record since the last flush did, and with [`AppendError::Unknown`] if any of those may be in the
+    /// file.
     pub async fn flush(&self) -> Result<(), AppendError> {
         self.sender.flush(self.sent_writer).await.unwrap_or_else(|_| Err(acks::stopped()))
     }
 
-    /// Whether it has learned that its file was removed, or is beyond its token's reach. It then takes no more
-    /// records, even if that is undone, so that none follows a gap unnoticed. A new appender starts afresh.
+    /// Whether the appender has learned that its file was removed, or that its token no longer allows appending. It
+    /// then takes no more records, even if that is undone, so that no record follows a gap unnoticed. A new appender
+    /// starts afresh.
     pub fn is_closed(&self) -> bool {
         self.sender.has_fatal_error()
     }
 
-    /// The error that an outstanding record would fail with if its time ran out now.
+    /// The error that an outstanding record would fail with if it timed out now.
     pub fn timeout_cause(&self) -> Error {
         self.sender.timeout_cause()
     }
 
-    /// The id that readers see on its records.
+    /// The id that readers see on this appender's records, as [`Record::writer`](crate::Record::writer).
     pub fn writer(&self) -> WriterId {
         self.writer
     }
 
+    /// The id of the file that it appends to, which a rename doesn't change.
     pub fn file(&self) -> FileId {
         self.sender.file
     }
 
+    /// The cluster's chunk size.
     pub fn chunk_size(&self) -> ChunkSize {
         self.chunk_size
     }
 
+    /// The length of the longest record that [`append`](Self::append) takes: 256 KiB, unless chunks are too small for
+    /// that.
     pub fn max_record_bytes(&self) -> usize {
         self.chunk_size.max_record_bytes()
     }

@@ -1,4 +1,5 @@
-//! Where a file's appends go, and when to doubt that. Shared by all of a client's writers on the file.
+//! The lease that a file's appends go to, with the back-off after failures and the detection of stalls. All of a
+//! client's writers on the file share it.
 
 use protocol::{ChunkSize, Lease, Offset, Version};
 use runtime::Instant;
@@ -9,23 +10,27 @@ use crate::Config;
 pub struct Route {
     chunk_size: ChunkSize,
     lease: Option<Lease>,
+    /// The highest commit mark that this client has heard for the file.
     mark: Offset,
-    /// `None` after a failure, so that an empty request finds out whether the primary is back.
+    /// When a commit mark last arrived. It is `None` after a failure, so that an empty request finds out whether the
+    /// primary is back.
     mark_received_at: Option<Instant>,
     /// Nothing is sent before this.
     backoff_until: Option<Instant>,
-    /// Since the last acknowledgement.
+    /// Failures since the last acknowledgement.
     failures: u32,
-    /// The last acknowledgement, or when there came to be something to wait for.
+    /// When the last acknowledgement came, or when the file went from idle to having records outstanding.
     last_progress: Instant,
 }
 
-/// What to do for a file that has records outstanding.
+/// The checks that the supervisor should be running for a file that has records outstanding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StallChecks {
     /// Long-poll the coordinator for a newer lease, while still trying this one.
     pub await_lease: bool,
+    /// Ping the primary.
     pub check_primary: bool,
+    /// When to call [`Route::stall_checks`] again.
     pub next_check: Instant,
 }
 
@@ -50,7 +55,8 @@ impl Route {
         self.lease.as_ref().map_or(Version(0), |lease| lease.id.version)
     }
 
-    /// The lease to send under, unless it is better to wait.
+    /// The lease to send under, and the commit mark to send with. `None` if there is no lease yet, or during
+    /// back-off.
     pub fn poll_lease(&self, now: Instant, config: &Config) -> Option<(&Lease, KnownCommitMark)> {
         let is_fresh = self.mark_received_at.is_some_and(|heard| now - heard <= config.commit_mark_max_age);
         let lease = self.lease.as_ref().filter(|_| !self.is_backing_off(now))?;
@@ -76,7 +82,8 @@ impl Route {
         (self.last_progress, self.failures) = (now, 0);
     }
 
-    /// Returns whether this is news: many requests fail together, and count once.
+    /// Starts a back-off, unless one is running, and returns whether it did. Many requests fail together, and they
+    /// count as one failure.
     pub fn handle_failure(&mut self, now: Instant, config: &Config) -> bool {
         self.mark_received_at = None;
         let is_new = !self.is_backing_off(now);

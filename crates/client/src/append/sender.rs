@@ -1,7 +1,8 @@
-//! Everything that one client is appending to one file.
+//! The sender for one file: it batches and sends the records of all of a client's writers on that file, and handles
+//! the replies.
 //!
-//! A record is sent by the task that appends it, and acknowledged by the connection's task. Nothing else runs
-//! for it, and no timer is set, unless something goes wrong. That is the [`supervisor`](super::supervisor)'s job.
+//! A record is sent by the task that appends it, and acknowledged by the connection's task. No other task runs for
+//! it, and no timer is set. Timeouts and failover are the [`supervisor`](super::supervisor)'s job.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -25,48 +26,49 @@ use super::supervisor::supervise;
 use super::writer::{Reply, RequestId, Writer};
 use crate::{AppendError, Client, Error};
 
-/// A client's outlets. Each is here for as long as it has a writer.
+/// A client's senders, by file. Each is here for as long as it has a writer.
 #[derive(Default)]
 pub struct FileSenders(Mutex<FxHashMap<FileId, Weak<FileSender>>>);
 
 pub struct FileSender {
     pub client: Client,
     pub file: FileId,
-    /// Wakes the supervisor.
     pub wake_supervisor: Notify,
     state: Mutex<State>,
 }
 
 struct State {
     route: Route,
-    /// To the route's primary.
+    /// The connection to the route's primary.
     connection: Option<Connection>,
     flood: Flood,
-    /// `connection` is the one for floods.
+    /// `connection` is from the pool for busy files, and not the usual one.
     set_apart: bool,
     writers: FxHashMap<WriterId, WriterEntry>,
-    /// Writers that take turns to send, a batch each.
+    /// Writers that have a batch to send. They are served round-robin, a batch each.
     send_queue: VecDeque<WriterId>,
     outstanding_records: u64,
+    /// Bytes in flight, over all writers.
     wire_bytes: usize,
-    /// The supervisor has no timer set.
+    /// The supervisor has no timer set, so the next append must wake it.
     is_supervisor_asleep: bool,
-    /// What each last said that was wrong, to explain a record that is given up on.
+    /// The latest errors from the coordinator and the primary, kept to explain a record that times out.
     last_coordinator_error: Option<Error>,
     last_primary_error: Option<Error>,
-    /// Why nothing more can be appended, and since when: the file is removed, or the token no longer reaches it.
+    /// Why nothing more can be appended, and since when: the file is removed, or the token no longer allows it.
     fatal_error: Option<(Error, Instant)>,
 }
 
 struct WriterEntry {
     writer: Writer<AckSender>,
     acks: PendingAcks,
+    /// It is in `send_queue`.
     is_queued: bool,
-    /// Its appender is gone. The slot stays until its records have their outcomes.
+    /// Its appender has been dropped. The entry stays until its records have their outcomes.
     detached: bool,
 }
 
-/// A request that awaits its answer.
+/// An append request that awaits its reply.
 #[derive(Clone, Copy)]
 struct SentRequest {
     writer: WriterId,
@@ -74,17 +76,21 @@ struct SentRequest {
     at: Instant,
 }
 
+/// What the supervisor does after a [`FileSender::tick`].
 pub enum NextAction {
+    /// Records are outstanding: run these checks.
     Monitor(StallChecks),
+    /// Nothing is outstanding: wait to be woken.
     Sleep,
+    /// No writer is left, or there is a fatal error.
     Exit,
 }
 
 impl FileSender {
-    /// Adds a writer to the file's outlet, which is started if need be.
+    /// Adds a writer to the file's sender, and starts the sender if there is none.
     pub fn attach(client: &Client, opened: &Opened, id: WriterId, room: Arc<Semaphore>) -> Arc<Self> {
         let mut senders = client.shared.senders.0.lock();
-        // A removed file can be restored, and its new appenders must not inherit the verdict.
+        // A removed file can be restored, and its new appenders must not inherit the fatal error.
         let running =
             senders.get(&opened.file).and_then(Weak::upgrade).filter(|sender| !sender.has_fatal_error());
         let sender = running.unwrap_or_else(|| {
@@ -136,13 +142,13 @@ impl FileSender {
             state.with_writer(id, |entry| entry.writer.push(payload, checksum, now + give_up_after, ack));
         self.enqueue_if_ready(&mut state, id);
         self.send(&mut state, now);
-        Ok(sequence.expect("a slot outlives its appender"))
+        Ok(sequence.expect("a writer's entry outlives its appender"))
     }
 
     pub fn flush(&self, id: WriterId) -> oneshot::Receiver<Result<(), AppendError>> {
         let flushed =
             self.state.lock().with_writer(id, |entry| entry.acks.flush(entry.writer.outstanding().end));
-        flushed.expect("a slot outlives its appender")
+        flushed.expect("a writer's entry outlives its appender")
     }
 
     fn enqueue_if_ready(&self, state: &mut State, id: WriterId) {
@@ -155,7 +161,8 @@ impl FileSender {
         }
     }
 
-    /// Sends batches until there are none, or the file has had its share of the connection.
+    /// Sends batches until there are none, or the file has [`Config::wire_bytes`](crate::Config::wire_bytes) in
+    /// flight.
     fn send(self: &Arc<Self>, state: &mut State, now: Instant) {
         let config = self.client.config();
         if state.flood.is_on(now) != state.set_apart {
@@ -227,7 +234,7 @@ impl FileSender {
                 if state.route.handle_failure(now, self.client.config()) {
                     state.last_primary_error = Some(match error {
                         CallError::Refused(refusal) => refusal.into(),
-                        // The cluster isn't out of reach unless its coordinators are.
+                        // Not `Unreachable`, which is for a cluster whose coordinators don't answer.
                         lost => Error::Unavailable(format!("the file has no working primary: {lost}")),
                     });
                     self.wake_supervisor.notify_one();
@@ -241,7 +248,8 @@ impl FileSender {
         self.enqueue_if_ready(state, id);
     }
 
-    /// Takes in the coordinator's answer to `AwaitLease`. Returns whether requests were left unanswered.
+    /// Handles the coordinator's reply to `AwaitLease`. A newer lease makes every writer resend its outstanding
+    /// records. Returns whether that abandoned any requests in flight.
     pub fn handle_lease(&self, reply: Result<Option<Lease>, Error>) -> bool {
         let mut state = self.state.lock();
         if let Err(cause @ (Error::Removed | Error::Unauthenticated(_) | Error::Forbidden(_))) = &reply {
@@ -260,7 +268,8 @@ impl FileSender {
         abandons_requests
     }
 
-    /// Does whatever the passing of time calls for, and says what the supervisor should do next.
+    /// Fails the records that have timed out, sends what a back-off had delayed, and says what the supervisor should
+    /// do next.
     pub fn tick(self: &Arc<Self>) -> NextAction {
         let now = runtime::now();
         let mut state = self.state.lock();
@@ -268,7 +277,7 @@ impl FileSender {
             (state.fatal_error.as_ref().map(|(_, since)| now - *since), state.timeout_cause());
         for id in state.writer_ids() {
             state.with_writer(id, |WriterEntry { writer, acks, .. }| {
-                // An answer that is on its way is worth a short wait, since without it the outcome is unknown.
+                // After a fatal error, requests in flight get a short wait, since without a reply the outcome is unknown.
                 let is_abandoned = fatal_error_age.is_some_and(|time| {
                     writer.wire_bytes() == 0 || time >= self.client.config().connect_timeout
                 });
@@ -343,7 +352,8 @@ impl State {
         self.writers.keys().copied().collect()
     }
 
-    /// Changes a slot, keeps the file's totals in step with it, and drops it once it is done with.
+    /// Changes a writer's entry and keeps the file's totals in step. It drops a detached entry that has no records
+    /// left.
     fn with_writer<T>(&mut self, id: WriterId, change: impl FnOnce(&mut WriterEntry) -> T) -> Option<T> {
         let entry = self.writers.get_mut(&id)?;
         let count = |entry: &WriterEntry| entry.writer.outstanding().end - entry.writer.outstanding().start;

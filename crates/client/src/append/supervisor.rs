@@ -1,4 +1,4 @@
-//! The one task behind an outlet. It finds leases, notices stalls, and gives up on records that are overdue.
+//! The background task of a [`FileSender`]. It gets leases, detects stalls, and fails the records that time out.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use runtime::Instant;
 use super::sender::{FileSender, NextAction};
 
 pub async fn supervise(sender: Arc<FileSender>) {
-    // Boxed, so that an outlet with no troubles stays small.
+    // These futures are boxed, so that the task of a healthy file stays small.
     let (mut awaiting_lease, mut checking_primary) = (Fuse::terminated(), Fuse::terminated());
     loop {
         let checks = match sender.tick() {
@@ -39,7 +39,8 @@ pub async fn supervise(sender: Arc<FileSender>) {
     }
 }
 
-/// One long poll, for all of the file's writers. They carry on with the lease they have meanwhile.
+/// Long-polls the coordinator once for a newer lease, on behalf of all the file's writers. Meanwhile they carry on
+/// with the lease that they have.
 async fn await_lease(sender: &FileSender) {
     let (client, config) = (&sender.client, sender.client.config());
     let (past, began) = (sender.version(), runtime::now());
@@ -59,8 +60,9 @@ async fn await_lease(sender: &FileSender) {
     }
 }
 
-/// Closes a former primary's connection, on which requests were left, if it has brought no further answer by `deadline`.
-/// After a partition, TCP's back-off would keep it dead long after a later lease could use it.
+/// Closes the connection to a former primary, on which requests were abandoned, unless another reply comes by
+/// `deadline`. After a partition, TCP's back-off would keep the connection dead long after a later lease could use
+/// it.
 async fn close_if_silent(connection: Connection, answered: u64, deadline: Instant) {
     runtime::sleep_until(deadline).await;
     if connection.answered() == answered {
@@ -69,8 +71,8 @@ async fn close_if_silent(connection: Connection, answered: u64, deadline: Instan
     }
 }
 
-/// A primary answers everything before it hands over, but news of its successor can overtake the answers. A record
-/// that was sent again without waiting for them would be stored twice.
+/// Waits briefly for the replies of a primary that has handed over. It replies to every request first, but the new
+/// lease can reach the client before those replies do, and a record that was resent then would be stored twice.
 async fn drain_replies(sender: &FileSender) {
     let config = sender.client.config();
     let deadline = runtime::now() + config.ping_interval;
@@ -80,7 +82,8 @@ async fn drain_replies(sender: &FileSender) {
     }
 }
 
-/// Tells a primary that is pushing back from one that is out of reach, or a connection that has died quietly.
+/// Pings the primary, to tell backpressure from an unreachable server or a dead connection. It closes the connection
+/// if that has brought no reply and either the ping fails or `silence_timeout` passes.
 async fn check_primary(sender: &FileSender) {
     let (client, config) = (&sender.client, sender.client.config());
     let Some(lease) = sender.lease() else { return };

@@ -19,7 +19,7 @@ fn at(milliseconds: u64) -> Instant {
     Instant::BOOT + Duration::from_millis(milliseconds)
 }
 
-/// A writer whose records are known by their sequence numbers, and fall due at that many milliseconds.
+/// A writer under test. Each record's deadline, in milliseconds, is its sequence number.
 struct Harness {
     writer: Writer<u64>,
     config: Config,
@@ -113,9 +113,9 @@ fn a_stale_mark_is_refreshed_by_one_empty_request() {
     let (mut harness, stale) =
         (Harness::new(Config::default()), KnownCommitMark { offset: Offset(0), is_fresh: false });
     harness.push(1);
-    let question = harness.send_with(stale).unwrap();
-    assert!(question.headers.is_empty() && harness.send_with(stale).is_none());
-    harness.reply(&question, stored(&[]));
+    let empty_request = harness.send_with(stale).unwrap();
+    assert!(empty_request.headers.is_empty() && harness.send_with(stale).is_none());
+    harness.reply(&empty_request, stored(&[]));
     assert_eq!(harness.send(700).unwrap().records(), [(0, Kind::Record)]);
 }
 
@@ -218,12 +218,12 @@ impl Primaries {
 }
 
 proptest! {
-    /// Requests and answers are delayed, reordered and lost, leases change, and records are given up on.
+    /// Requests and replies are delayed, reordered and lost, leases change, and records are given up on.
     #[test]
     fn outcomes_are_honest_and_order_holds(steps in prop::collection::vec((0..12u8, 0..64usize), 0..300)) {
         let mut harness = Harness::new(Config { eager_requests: 3, batch_bytes: 100, ..Config::default() });
         let mut primaries = Primaries::default();
-        // A request whose connection was lost can still arrive, and its answer goes nowhere.
+        // A request whose connection was lost can still arrive, and its reply goes nowhere.
         let (mut requests, mut replies) = (Vec::<(Sent, bool)>::new(), Vec::<(Sent, Reply)>::new());
         let fault_free = [(2, 0), (4, 0), (6, 0)].into_iter().cycle().take(3000);
         for (step, pick) in steps.into_iter().chain(fault_free) {

@@ -1,4 +1,5 @@
-//! One writer's records: which are outstanding, what to send next, and what each answer means (S8, S9).
+//! The state machine for one writer's records: which are outstanding, what to send next, and what each reply means
+//! (S8, S9). It does no IO.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -11,20 +12,22 @@ use runtime::Instant;
 
 use crate::Config;
 
-/// Each record carries a `T`, which comes back with its [`Outcome`]. Outcomes come in the records' order.
+/// One writer's queue of outstanding records. Each record carries a `T`, which comes back with its [`Outcome`].
+/// Outcomes come in the records' order.
 pub struct Writer<T> {
     id: WriterId,
-    /// A request is taken whole or not at all, so one that spanned many chunks might fit in no lease.
+    /// The limit on one request. A primary takes a request whole or not at all, so one that spanned many chunks might
+    /// fit in no lease.
     request_bytes_max: usize,
-    /// Consecutive, from `oldest` on.
+    /// The outstanding records, with consecutive sequence numbers from `oldest` on.
     records: VecDeque<OutstandingRecord<T>>,
     oldest: u64,
     next_to_send: u64,
     unsent_bytes: usize,
-    /// Consecutive, from `first_request_id` on. All are under one lease.
+    /// The requests in flight, with consecutive ids from `first_request_id` on. All are under one lease.
     inflight: VecDeque<InflightRequest>,
     first_request_id: u64,
-    /// A flight has failed. Once the rest are answered, the writer starts again from its oldest record.
+    /// A request has failed. Once the rest have their replies, the writer resends from its oldest record.
     has_failed_request: bool,
     wire_bytes: usize,
 }
@@ -46,7 +49,7 @@ impl<T> OutstandingRecord<T> {
     }
 }
 
-/// A request on its way.
+/// A request that has been sent. It keeps its reply until all earlier requests have theirs.
 struct InflightRequest {
     sequences: Range<u64>,
     bytes: usize,
@@ -56,14 +59,18 @@ struct InflightRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestId(u64);
 
+/// The result of one append request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
+    /// The records are committed, at these offsets.
     Stored(Vec<Offset>),
-    /// This send changed nothing.
+    /// The primary stored none of the records.
     Refused,
+    /// The records may or may not be stored, as when the connection is lost.
     InDoubt,
 }
 
+/// The final result of one record, over all the requests that carried it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Acknowledged(Offset),
@@ -75,7 +82,7 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KnownCommitMark {
     pub offset: Offset,
-    /// If not, an empty request goes ahead of any records, to bring back a newer one.
+    /// Whether it is recent. If not, an empty request goes ahead of any records, to bring back a newer mark.
     pub is_fresh: bool,
 }
 
@@ -86,7 +93,7 @@ pub struct Batch<'a, T> {
     pub bytes: usize,
     writer: &'a Writer<T>,
     sequences: Range<u64>,
-    /// Those before this have been sent before.
+    /// The first sequence number that is being sent for the first time. Earlier records are marked as resent.
     first_new: u64,
 }
 
@@ -132,7 +139,7 @@ impl<T> Writer<T> {
         self.oldest..self.oldest + self.records.len() as u64
     }
 
-    /// What has been sent and not answered.
+    /// The bytes that have been sent and have no reply yet.
     pub fn wire_bytes(&self) -> usize {
         self.wire_bytes
     }
@@ -152,7 +159,8 @@ impl<T> Writer<T> {
         sequence
     }
 
-    /// Nothing ever waits on a timer for company. Records gather only while earlier requests are unanswered.
+    /// Whether a batch should be sent now. There is no linger timer: records accumulate into larger batches only
+    /// while earlier requests are in flight.
     pub fn wants_to_send(&self, config: &Config) -> bool {
         let should_send =
             self.inflight.len() < config.eager_requests || self.unsent_bytes >= config.batch_bytes;
@@ -187,12 +195,14 @@ impl<T> Writer<T> {
         Some(Batch { request_id, oldest_outstanding, bytes, writer: self, sequences, first_new })
     }
 
-    /// Whether the answer to `request` would still be listened to.
+    /// Whether the reply to this request still matters. It doesn't once [`Self::resend_outstanding`] has abandoned
+    /// it.
     pub fn awaits(&self, request_id: RequestId) -> bool {
         request_id.0 >= self.first_request_id
     }
 
-    /// Answers take effect in the order of their requests, so that a writer's offsets only ever rise.
+    /// Records a reply. Replies take effect in the order of their requests, so that a writer's offsets only ever
+    /// rise.
     pub fn handle_reply(
         &mut self,
         request_id: RequestId,
@@ -225,8 +235,8 @@ impl<T> Writer<T> {
         }
     }
 
-    /// Stops listening for answers, and sends everything outstanding once more. This is for a new lease, under
-    /// which a record is appended again even if the old one has it (S9).
+    /// Abandons the requests in flight, and queues every outstanding record to be sent again. Under a new lease, a
+    /// record is appended again even if the old lease stored it (S9).
     pub fn resend_outstanding(&mut self) {
         while let Some(request) = self.inflight.pop_front() {
             self.first_request_id += 1;
@@ -254,7 +264,7 @@ impl<T> Writer<T> {
     }
 
     fn pop(&mut self) -> OutstandingRecord<T> {
-        let record = self.records.pop_front().expect("only outstanding records are settled");
+        let record = self.records.pop_front().expect("only outstanding records are completed");
         if self.next_to_send == self.oldest {
             self.next_to_send += 1;
             self.unsent_bytes -= record.frame_bytes();

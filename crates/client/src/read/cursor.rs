@@ -1,4 +1,4 @@
-//! A reader's place, in a form that outlives it.
+//! The cursor: a reader's position, which can be saved and resumed from.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,17 +9,19 @@ use serde::{Deserialize, Serialize};
 use super::dedup::provisional::ProvisionalDeliveries;
 use crate::Error;
 
-/// Where a reader has got to. A reader that starts from it gives exactly the records that follow (S16).
+/// A saved position of a [`Reader`](crate::Reader). A reader that starts from it returns exactly the records that
+/// follow (S16).
 ///
-/// It is bound to one file, not to a name. Its text is opaque.
+/// It is bound to one file, not to a name. Store it as text, with [`Display`](fmt::Display) and [`FromStr`]. The text
+/// is opaque, and has a checksum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub(super) file: FileId,
     pub(super) offset: Offset,
-    /// If not, `offset` is a number that a user gave, and may be in the middle of a frame.
+    /// Whether a frame is known to start at `offset`. If not, `offset` is a number that a user gave.
     pub(super) is_boundary: bool,
-    /// The first record that this reader gave, or the readers that it took over from. They have passed every
-    /// frame from there to `offset`.
+    /// The offset of the first record that this reader returned, or the readers that it was resumed from. They have
+    /// scanned every frame from there to `offset`.
     pub(super) origin: Option<Offset>,
     /// The key is part of the format of cursors that callers have stored through serde.
     #[serde(rename = "doubts")]
@@ -27,6 +29,7 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// The file that this cursor is for.
     pub fn file(&self) -> FileId {
         self.file
     }
@@ -50,7 +53,7 @@ impl Cursor {
         }
     }
 
-    /// What has been delivered, as the text has it after the offset.
+    /// The origin and the provisional deliveries, as the numbers that follow the offset in the text.
     fn history(&self) -> impl Iterator<Item = u64> {
         self.origin
             .into_iter()

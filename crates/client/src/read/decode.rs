@@ -1,4 +1,4 @@
-//! Cutting a chunk's bytes, however they arrive, into verified frames.
+//! Decoding a chunk's bytes into verified frames, however the bytes are divided as they arrive.
 
 use std::mem;
 
@@ -16,9 +16,9 @@ pub struct Frame {
 pub struct FrameDecoder {
     pub handle: Handle,
     chunk_start: Offset,
-    /// Of the next frame.
+    /// The position of the next frame in the chunk.
     position: u32,
-    /// The start of the next frame, if the last bytes ended inside it. Only such frames are copied.
+    /// The start of the next frame, if the last input ended inside it. Only such frames are copied.
     partial_frame: BytesMut,
     padded: bool,
 }
@@ -28,7 +28,7 @@ impl FrameDecoder {
         Self { handle, chunk_start, position, partial_frame: BytesMut::new(), padded: false }
     }
 
-    /// Where the frames so far end.
+    /// Where the frames that have been decoded so far end.
     pub fn offset(&self) -> Offset {
         self.chunk_start + u64::from(self.position)
     }
@@ -41,7 +41,7 @@ impl FrameDecoder {
         !self.partial_frame.is_empty()
     }
 
-    /// Takes the chunk's next bytes. On an error, `frames` has all those before the one at fault.
+    /// Decodes the chunk's next bytes into `frames`. On an error, `frames` has all those before the bad one.
     pub fn decode(&mut self, mut bytes: Bytes, frames: &mut Vec<Frame>) -> Result<(), BadFrame> {
         while self.is_mid_frame() && !bytes.is_empty() {
             let header = Header::decode_at(&self.partial_frame, self.handle, self.position);
@@ -62,7 +62,7 @@ impl FrameDecoder {
         Ok(())
     }
 
-    /// `None` if there are too few bytes to tell.
+    /// Verifies the frame at the start of `bytes`. `None` if the frame is incomplete.
     fn verify(&self, bytes: &[u8]) -> Result<Option<Header>, BadFrame> {
         match frame::verify(bytes, self.handle, self.position) {
             Err(BadFrame::Incomplete) => Ok(None),

@@ -1,4 +1,4 @@
-//! Getting bytes from whichever replica has them soonest (S14).
+//! Fetching bytes from a chunk's replicas, with replica selection and hedged reads (S14).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,12 +16,13 @@ use rustc_hash::FxHashMap;
 
 use crate::{Client, Error};
 
-/// Enough for most records, so that reading one usually takes one trip.
+/// How much is read at first for a frame of unknown length. It is enough for most records, so one round trip usually
+/// does.
 const FIRST_READ_BYTES: u32 = 16 << 10;
-/// A read is hedged once it has taken this many times as long as is usual.
+/// A read is hedged once it has taken this many times the average latency.
 const HEDGE_FACTOR: u32 = 4;
 
-/// Where to read one chunk.
+/// The replicas of one chunk, and the version to ask them for.
 #[derive(Debug, PartialEq, Eq)]
 pub struct ChunkReplicas {
     pub handle: Handle,
@@ -32,7 +33,7 @@ pub struct ChunkReplicas {
     pub holders: Vec<Holder>,
 }
 
-/// What a client has learned about the servers that it reads from.
+/// What a client uses to choose among replicas: the servers to try last, and the average latency of a read.
 #[derive(Default)]
 pub struct ReplicaSelector(Mutex<SelectorState>);
 
@@ -49,7 +50,8 @@ enum FetchFailure {
 }
 
 impl Client {
-    /// Unverified bytes, and who gave them. They may stop short.
+    /// Fetches a range of a chunk, and says which replica gave it. The bytes are unverified, and may be fewer than
+    /// `length`.
     pub(super) async fn fetch_bytes(
         self,
         replicas: Arc<ChunkReplicas>,
@@ -63,7 +65,8 @@ impl Client {
         self.hedged_read(&replicas, position, attempt).await
     }
 
-    /// One whole frame, all from one replica, so that there is no doubt whom to blame if it is bad.
+    /// Fetches and verifies one whole frame from a single replica, so that a bad frame shows which replica is
+    /// damaged.
     pub(super) async fn fetch_frame(
         &self,
         replicas: &Arc<ChunkReplicas>,
@@ -104,7 +107,8 @@ impl Client {
         Ok(bytes)
     }
 
-    /// Tries one holder after another, moving on as soon as one fails or is slow. The first success wins.
+    /// Runs `attempt` on one holder after another, starting the next as soon as one fails or is slow. The first
+    /// success wins.
     async fn hedged_read<T, F>(
         &self,
         replicas: &ChunkReplicas,
@@ -130,7 +134,7 @@ impl Client {
                 Ok(Some((winner, Ok(found)))) => {
                     self.penalize_replicas(replicas.handle, &holders, winner, &failures);
                     if !running.is_empty() {
-                        // Their time limits are what closes a connection that has died quietly.
+                        // The other reads run on, because their timeouts are what closes a dead connection.
                         runtime::spawn(running.for_each(|_| async {}));
                     }
                     return Ok(found);
@@ -139,7 +143,7 @@ impl Client {
         }
     }
 
-    /// Puts shunned servers last, and says how long to give each before asking the next as well.
+    /// Sorts deprioritized servers last, and returns the delay before a read is hedged.
     fn rank(&self, holders: &[Holder]) -> (Vec<Holder>, Duration) {
         let (now, config) = (runtime::now(), self.config());
         let state = self.shared.replica_selector.0.lock();
@@ -150,6 +154,7 @@ impl Client {
         (holders, (state.average_latency * HEDGE_FACTOR).min(config.read_timeout / 4).max(config.hedge_delay))
     }
 
+    /// Reports the replicas that gave bad bytes, and deprioritizes the servers that were tried before the winner.
     fn penalize_replicas(
         &self,
         handle: Handle,
@@ -175,7 +180,8 @@ impl Client {
         state.deprioritized_until.insert(addr.clone(), now + self.config().deprioritize_duration);
     }
 
-    /// The server checks for itself, so a mistaken report costs only that.
+    /// Tells a server that its replica gave bad bytes. The server verifies the replica itself, so a mistaken report
+    /// costs only that scan.
     pub(super) fn report_damage(&self, handle: Handle, holder: &Holder) {
         runtime::cover("a reader reports damage");
         tracing::warn!(%handle, server = %holder.addr, "a replica's bytes didn't verify; reading another");

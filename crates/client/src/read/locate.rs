@@ -1,4 +1,5 @@
-//! Finding out what comes next in a file: from the coordinator's table, and then from the primary (S15).
+//! Locating the next part of a file: recorded chunks from the coordinator, and then the commit mark from the primary
+//! (S15).
 
 use std::time::Duration;
 
@@ -14,24 +15,27 @@ use super::source_file::SourceFile;
 use super::visibility::{ReadMode, StopReason, Visibility};
 use crate::{Client, Error};
 
+/// Makes one [`ReadPlan`] after another as a reader advances, and backs off after failures.
 pub struct Locator {
     pub source: SourceFile,
     pub mode: ReadMode,
+    /// Spreads readers over the replicas.
     seed: u32,
     /// The file's version when the read began.
     first_version: Option<Version>,
+    /// The newest version of the file that has been seen.
     version: Version,
-    /// The lease that the reader has reached. While it stands, the coordinator isn't needed.
+    /// The open lease that the reader has reached. While it lasts, the coordinator isn't needed.
     open: Option<Lease>,
-    /// Ends when the file is past `version`.
+    /// A long poll that ends when the file's version is past `version`.
     watch: Option<Task<Version>>,
     /// A lease whose primary didn't answer, and when. Its commit mark is asked for through the leader for a while.
     unreachable_primary: Option<(LeaseId, Instant)>,
-    /// Since when there has been no progress, and how many failures.
+    /// When the failures since the last progress began, and how many there have been.
     failing_since: Option<(Instant, u32)>,
-    /// A look-back that allows repeats has waited long enough for provisional chunks, and now goes round them.
+    /// A look-back that allows repeats has waited long enough for provisional chunks, and now skips them.
     skips_provisional: bool,
-    /// Since when a follower has been waiting for a seal to settle.
+    /// When a follower began waiting for a seal to be finalized.
     held_back_since: Option<Instant>,
 }
 
@@ -52,7 +56,7 @@ impl Locator {
         }
     }
 
-    /// One try at what lies from `at` on. A follower that is at the end waits here for a while.
+    /// Plans what to read from `at` on, with no retries. For a follower at the end of the file, this long-polls.
     pub async fn next(&mut self, at: Offset, until: Offset) -> Result<ReadPlan, Error> {
         let chunk_size = self.source.chunk_size;
         let mut plan = ReadPlan::new(chunk_size, at, self.seed);
@@ -116,7 +120,8 @@ impl Locator {
         self.tail(lease, &mut plan, false).await.map(|()| plan.end)
     }
 
-    /// Asks the primary for its commit mark. A paused one never answers, so the coordinator is watched too.
+    /// Asks the primary for its commit mark, and extends `plan` up to it. A paused primary never answers, so this
+    /// also watches the coordinator for a new lease.
     async fn tail(&mut self, lease: &Lease, plan: &mut ReadPlan, wait: bool) -> Result<(), Error> {
         let client = self.source.client.clone();
         let (config, primary) = (client.config(), lease.primary());
@@ -157,7 +162,7 @@ impl Locator {
         Ok(())
     }
 
-    /// The next try goes the other way: through the leader if the primary was silent, and otherwise straight to it.
+    /// Chooses the route for the next tail read: through the leader if the primary was silent, and otherwise direct.
     fn tail_failed(&mut self, lease: &Lease, was_via_leader: bool, error: CallError) -> Error {
         let is_silent = !was_via_leader && !matches!(error, CallError::Refused(_));
         self.unreachable_primary = is_silent.then(|| (lease.id, runtime::now()));
@@ -175,7 +180,8 @@ impl Locator {
         self.failing_since = None;
     }
 
-    /// Waits until it is worth trying again, with a fresh layout, or gives the error back.
+    /// Backs off before a retry with a fresh layout. It returns the error instead if that is permanent, or the reader
+    /// has timed out.
     pub async fn handle_failure(&mut self, error: Error) -> Result<(), Error> {
         self.open = None;
         let (since, failures) = self.failing_since.take().unwrap_or((runtime::now(), 0));
@@ -217,7 +223,8 @@ async fn tail_via_leader(
     Ok((client.shared.coordinators.call(&request, client.config().ping_interval).await?, Bytes::new()))
 }
 
-/// Ends early, with `past`, on news that the next look at the layout will explain, such as a removal.
+/// Long-polls until the file's version is above `past`. On a permanent error, such as a removal, it returns `past`,
+/// and the next `Locate` reports the error.
 async fn watch(source: SourceFile, past: Version) -> Version {
     loop {
         let pause = runtime::sleep(source.client.config().stall_timeout);

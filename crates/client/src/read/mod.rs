@@ -1,6 +1,9 @@
-//! Reading, in layers. [`locator`] asks what the file holds, and [`visibility`] decides how much of that may be read.
-//! [`fetch`] gets bytes from a replica, [`scan`] reads ahead and has them [cut](cutter) into verified frames, and
-//! [`dedup`] drops padding and [`filter`].
+//! The read path, as a pipeline.
+//!
+//! [`locate`] asks the coordinator and the primary where the file's bytes are. [`visibility`] decides how much of
+//! that a reader may see, and the result is a [`plan`]. [`fetch`] gets a planned range from the best replica, and
+//! [`decode`] turns bytes into verified frames. [`scan`] drives those steps, with read-ahead. [`dedup`] then drops
+//! padding and duplicates, and [`Reader`] gives out the records and keeps the [`cursor`].
 
 mod cursor;
 mod decode;
@@ -37,6 +40,7 @@ pub use self::split::Split;
 use self::visibility::ReadMode;
 use crate::{Client, Error};
 
+/// Where a [`Reader`] starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Start {
     /// The oldest record that hasn't been trimmed.
@@ -44,6 +48,7 @@ pub enum Start {
     Beginning,
     /// The first record at or after this offset, which may be any number.
     Offset(Offset),
+    /// Just after the last record that an earlier reader of the same file returned. See [`Reader::cursor`].
     Cursor(Cursor),
     /// After every record that has been acknowledged when the reader is opened.
     End,
@@ -51,23 +56,28 @@ pub enum Start {
     Last(u64),
 }
 
+/// The settings of one [`Reader`], for [`Client::reader`]. The default reads the whole file, and stops at its end.
 #[derive(Clone, Debug)]
 pub struct ReadOptions {
+    /// Where to start.
     pub from: Start,
     /// Stop before the first record at or after this offset.
     pub to: Option<Offset>,
-    /// At the end of the file, wait for more. A follower also waits out any failure that can pass.
+    /// At the end of the file, wait for more records. A follower also retries any transient failure without limit.
     pub follow: bool,
-    /// Show duplicates and padding too.
+    /// Return duplicates and padding too. [`Record::kind`] tells them apart.
     pub frames: bool,
-    /// How long to keep trying without progress.
+    /// How long to retry without progress before returning an error, unless `follow` is set. The default is 30 s.
     pub give_up_after: Duration,
-    /// How long a follower waits for a failover's seal to settle before it gives that chunk's records. It spares
-    /// repeats to one that will be resumed from a bare offset. A cursor has no need of it.
+    /// How long a follower waits for a failover's seal to be finalized before it returns that chunk's records. This
+    /// avoids repeats for a follower that will be resumed from a bare offset. One that is resumed from a [`Cursor`]
+    /// doesn't need it, and the default is zero.
     pub hold_back_for: Duration,
-    /// A resent record's first copy may be just before the reader's start, where a failover has yet to settle. This
-    /// gives the record after a brief wait, in place of [`Error::Unfinalized`]. [`Start::End`] and [`Start::Last`]
-    /// imply it, since they carry on from no other reader.
+    /// Prefer a possible repeat to [`Error::Unfinalized`].
+    ///
+    /// A resent record's first copy may be just before the reader's start, in a chunk whose seal isn't finalized.
+    /// With this set, the reader waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) and then returns
+    /// the record. [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader.
     pub allow_repeats: bool,
 }
 
@@ -85,21 +95,30 @@ impl Default for ReadOptions {
     }
 }
 
-/// Gives a file's records in order, each once and verified, including all that were acknowledged before it was
-/// opened (S15, S16).
+/// Returns a file's records in order, each once and with its checksum verified. It sees every record that was
+/// acknowledged before it was opened (S15, S16).
+///
+/// [`Client::reader`] and [`Client::read_split`] make one. It is bound to the file, not to its name.
 pub struct Reader {
-    /// Holds the work in progress, which is what makes [`next`](Self::next) safe to cancel.
+    /// The pipeline, as a stream. The stream holds the work in progress, which makes [`next`](Self::next) safe to
+    /// cancel.
     batches: BoxStream<'static, Result<Option<RecordBatch>, Error>>,
+    /// The rest of the current batch.
     ready: vec::IntoIter<Record>,
     is_ready_provisional: bool,
-    /// The place after `ready`, and the history before it.
+    /// Its offset is the end of the current batch. Its other fields cover only the records that have been returned.
     cursor: Cursor,
     source: SourceFile,
-    /// Asks what has become of the chunks that the cursor has doubts about.
+    /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
     pruning: Option<Task<Vec<Chunk>>>,
 }
 
 impl Client {
+    /// Opens a file for reading.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::NotFound`] if there is no such file, and [`Error::Invalid`] for a cursor from another file.
     pub async fn reader(&self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
         let opened = self.open(path, false).await?;
         let (file, source) = (opened.file, self.source(opened, options.give_up_after));
@@ -139,7 +158,8 @@ impl Client {
 }
 
 impl Reader {
-    /// `delivered_mode` is how to read what others deliver, from the cursor's origin to its place.
+    /// `delivered_mode` is how a look-back reads the range from the cursor's origin to its offset, which other
+    /// readers deliver.
     fn new(
         source: &SourceFile,
         cursor: Cursor,
@@ -161,7 +181,7 @@ impl Reader {
         reader
     }
 
-    /// The next record. `None` is the true end of the file or range, never a failure to see further.
+    /// Waits for the next record. `None` is the true end of the file or range, never a failure to see further.
     ///
     /// Cancelling this loses nothing, and after an error it can be called again.
     pub async fn next(&mut self) -> Result<Option<Record>, Error> {
@@ -182,7 +202,8 @@ impl Reader {
         }
     }
 
-    /// The next record, if it has already arrived. When there is none is a good time to flush output.
+    /// Returns the next record if it is already buffered, without waiting. `None` is not the end of the file, but it
+    /// is a good time for the caller to flush its output.
     pub fn next_ready(&mut self) -> Option<Record> {
         let record = self.ready.next()?;
         self.cursor.origin.get_or_insert(record.offset);
@@ -192,14 +213,15 @@ impl Reader {
         Some(record)
     }
 
-    /// The place after the last record that was returned, whether or not the caller has dealt with it. Save it only
-    /// once every record returned so far has been.
+    /// The position after the last record that was returned, to resume from with [`Start::Cursor`]. Save it only once
+    /// every record returned so far has been processed.
     pub fn cursor(&self) -> Cursor {
         let next = self.ready.as_slice().first();
         Cursor { offset: next.map_or(self.cursor.offset, |record| record.offset), ..self.cursor.clone() }
     }
 
-    /// Keeps the cursor short once seals have settled. No record waits for this.
+    /// Drops the cursor's provisional deliveries whose chunks have been finalized, to keep the cursor short. The
+    /// look-up runs in the background, so no record waits for it.
     fn prune_provisional_deliveries(&mut self, delay: Duration) {
         if let Some(chunks) = self.pruning.as_mut().and_then(FutureExt::now_or_never) {
             self.cursor.provisional_deliveries.handle_chunks(&chunks, self.source.chunk_size);

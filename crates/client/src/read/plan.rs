@@ -1,4 +1,5 @@
-//! Turning what the coordinator and a primary say into byte ranges that are safe to read (S14, S15).
+//! The read plan: the byte ranges of chunks that are safe to read, built from what the coordinator and a primary say
+//! (S14, S15).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,25 +12,27 @@ use super::fetch::ChunkReplicas;
 
 pub const MAX_FRAME_BYTES: u32 = (HEADER_BYTES + MAX_RECORD_BYTES) as u32;
 
-/// Part of a chunk.
+/// A range of bytes in one chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub replicas: Arc<ChunkReplicas>,
     pub from: u32,
-    /// Unless a pad comes first. An open lease's earlier chunks are known only to end with one.
+    /// The end of the range, unless a pad comes first. Of an open lease's full chunks, it is known only that they end
+    /// with a pad.
     pub to: u32,
     pub ending: ExtentEnd,
-    /// Its chunk is provisional, or not yet sealed (S13).
+    /// Its chunk is provisional or not yet sealed, so a later seal could truncate it (S13).
     pub is_provisional: bool,
 }
 
+/// What is known about the end of an [`Extent`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExtentEnd {
     /// Nothing can follow in this chunk.
     EndOfChunk,
     /// A frame ends here, and more may follow.
     FrameBoundary,
-    /// Perhaps in the middle of a frame.
+    /// It may be in the middle of a frame.
     Unaligned,
 }
 
@@ -48,15 +51,15 @@ impl Extent {
     }
 }
 
-/// All that a file holds from where a reader is up to `end`.
+/// The extents that hold all of a file's data from a reader's position up to `end`.
 pub struct ReadPlan {
     chunk_size: ChunkSize,
     /// Decides which replica of each chunk is tried first.
     seed: u32,
     pub extents: VecDeque<Extent>,
-    /// The first extent's first bytes, if a primary sent them along.
+    /// The first extent's first bytes, if the primary sent them with its commit mark.
     pub inline_bytes: Option<(Bytes, Holder)>,
-    /// A frame boundary.
+    /// Where the plan ends. It is a frame boundary.
     pub end: Offset,
     /// Nothing that had been acknowledged when the read began is past `end`.
     pub is_last: bool,
@@ -67,7 +70,7 @@ impl ReadPlan {
         Self { chunk_size, seed, extents: VecDeque::new(), inline_bytes: None, end: from, is_last: false }
     }
 
-    /// There is nothing before chunk `index`, and never will be.
+    /// Moves `end` to the start of chunk `index`, over a gap or a chunk that the reader is to skip.
     pub fn skip_to(&mut self, index: ChunkIndex) {
         self.end = self.end.max(self.chunk_size.start_of(index));
     }
@@ -77,7 +80,8 @@ impl ReadPlan {
         self.add(handle, version, holders, digest.length, ExtentEnd::EndOfChunk, provisional);
     }
 
-    /// The seal may yet keep more of the first chunk that isn't whole, so nothing after that is read.
+    /// Adds what restarted replicas have verified of an unsealed lease. It stops after the first chunk that isn't
+    /// padded, since the seal may yet keep more of that one.
     pub fn add_verified(&mut self, chunks: Vec<Chunk>) {
         for Chunk { handle, version, holders, digest, .. } in chunks {
             let ending = if digest.padded { ExtentEnd::EndOfChunk } else { ExtentEnd::FrameBoundary };
@@ -88,7 +92,7 @@ impl ReadPlan {
         }
     }
 
-    /// All three replicas have everything below the commit mark.
+    /// Adds an open lease's chunks up to its commit mark. All three replicas have everything below that.
     pub fn add_open(&mut self, lease: &Lease, commit: Offset) {
         while self.end < commit {
             let index = self.chunk_size.index_of(self.end);

@@ -1,4 +1,5 @@
-//! Every frame of a range, verified and in order, with reads kept under way ahead of the one being cut.
+//! Scanning a range of a file: it follows read plans, keeps fetches in flight ahead of the decoder, and yields every
+//! frame, verified and in order.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -16,16 +17,18 @@ use crate::Error;
 
 pub struct FrameScanner {
     locator: Locator,
-    /// A frame boundary. All the frames before it have been given out.
+    /// The scanner's position, a frame boundary. All the frames before it have been returned.
     at: Offset,
     /// Frames that start here or later aren't wanted.
     until: Offset,
-    /// Being read, and then still to be read. With the cutter's bytes, they are all that is in `at..planned_to`.
+    /// The extents that are being fetched. With the decoder's partial frame and `extents`, they cover
+    /// `at..planned_to`.
     fetches: VecDeque<(Extent, Fetch)>,
+    /// The extents that are still to be fetched.
     extents: VecDeque<Extent>,
     planned_to: Offset,
     decoder: Option<FrameDecoder>,
-    /// Some replica gave bad bytes for the next frame, so it is to be fetched on its own.
+    /// Some replica gave bad bytes for the next frame, so that frame is to be fetched whole from a single replica.
     refetches_frame: bool,
     is_provisional: bool,
 }
@@ -55,7 +58,7 @@ impl FrameScanner {
         self.at
     }
 
-    /// Whether the frames that were given out last could yet be cut off by a second seal (S13).
+    /// Whether the frames that were returned last could yet be truncated by a second seal (S13).
     pub fn is_provisional(&self) -> bool {
         self.is_provisional
     }
@@ -91,7 +94,7 @@ impl FrameScanner {
         Ok(None)
     }
 
-    /// Once one part of a layout has proved stale, none of the rest is trusted.
+    /// Discards the plan and its fetches. Once one part of a layout has proved stale, none of the rest is trusted.
     fn drop_plan(&mut self) {
         self.fetches.clear();
         self.extents.clear();
@@ -162,7 +165,7 @@ impl FrameScanner {
         }
     }
 
-    /// Adds the frames that `bytes` complete. Returns whether they were all that `piece` should hold.
+    /// Decodes the bytes that were fetched for `piece` into `frames`. Returns false if they were damaged or too few.
     fn decode(&mut self, piece: &Extent, bytes: Bytes, frames: &mut Vec<Frame>) -> bool {
         let (handle, start) = (piece.replicas.handle, piece.replicas.start);
         let continued = mem::take(&mut self.decoder).filter(|decoder| decoder.handle == handle);

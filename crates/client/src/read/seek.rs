@@ -1,4 +1,4 @@
-//! Finding places in a file without reading all of it: its end, its last records, and one record.
+//! Seeking without reading the whole file: to its end, to its last records, and to one record.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -15,17 +15,17 @@ use super::visibility::ReadMode;
 use super::{Cursor, Record, RecordKind};
 use crate::{Client, Error};
 
-/// A file's last records, as they were when counted. A seal may settle, or be made again, before they are read.
+/// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
 #[derive(Default)]
 pub struct LastRecords {
     pub start: Offset,
     pub records: u64,
-    /// Those that were resent, and were taken for first copies.
+    /// Those that were resent, and were counted as first copies.
     pub resent: BTreeSet<(WriterId, Sequence)>,
 }
 
 impl SourceFile {
-    /// A frame boundary after every record that has been acknowledged.
+    /// Finds a frame boundary that is after every acknowledged record.
     pub async fn find_end(&self) -> Result<Offset, Error> {
         let mut locator = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
@@ -55,7 +55,7 @@ impl SourceFile {
                 FrameScanner::new(self, ReadMode::Snapshot, from, Some(until)),
                 &Cursor::at_boundary(self.file, from),
             );
-            // Each has its offset, and its name too if it was resent.
+            // Each has its offset, and its writer and sequence too if it was resent.
             let mut last = VecDeque::new();
             loop {
                 let RecordBatch { records, resent, .. } = match dedup.next().await {
@@ -64,15 +64,15 @@ impl SourceFile {
                     Err(Error::Trimmed { .. }) => return Ok(found),
                     Err(error) => return Err(error),
                 };
-                let named = records.iter().map(|record| (record.offset, (record.writer, record.sequence)));
-                for (offset, name) in named.filter(|(_, name)| !found.resent.contains(name)) {
-                    last.push_back((offset, resent.binary_search(&offset).is_ok().then_some(name)));
+                let with_ids = records.iter().map(|record| (record.offset, (record.writer, record.sequence)));
+                for (offset, id) in with_ids.filter(|(_, id)| !found.resent.contains(id)) {
+                    last.push_back((offset, resent.binary_search(&offset).is_ok().then_some(id)));
                 }
                 last.drain(..(last.len() as u64).saturating_sub(count - found.records) as usize);
             }
             found.records += last.len() as u64;
             (found.start, until) = (last.front().map_or(found.start, |(offset, _)| *offset), from);
-            found.resent.extend(last.into_iter().filter_map(|(_, name)| name));
+            found.resent.extend(last.into_iter().filter_map(|(_, id)| id));
         }
         Ok(found)
     }
@@ -91,7 +91,7 @@ impl SourceFile {
                 (LayoutTail::Open(lease), _) if lease.unrecorded <= last => {
                     break Ok(Some(self.chunk_size.start_of(last)));
                 }
-                // Reading from there says what is wrong.
+                // Reading from the unsealed lease gives the caller the right error.
                 (LayoutTail::Unsealed { indices, .. }, _) if indices.start <= last => {
                     break Ok(Some(self.chunk_size.start_of(indices.start)));
                 }
@@ -103,7 +103,7 @@ impl SourceFile {
         }
     }
 
-    /// One try at one frame, which fails if none starts exactly at `offset`.
+    /// Fetches the frame at `offset`, with no retries. It fails if no frame starts exactly there.
     async fn fetch_at(&self, offset: Offset) -> Result<Option<Frame>, Error> {
         let plan = Locator::new(self.clone(), ReadMode::Snapshot).next(offset, offset + 1).await?;
         let Some(extent) = plan.extents.front().filter(|extent| extent.start() == offset) else {
@@ -117,7 +117,8 @@ impl SourceFile {
         Ok(frames.pop())
     }
 
-    /// Only a walk from the chunk's start can tell a wrong offset from a damaged frame.
+    /// Finds the frame at `offset` by scanning from the start of its chunk. Only that can tell a wrong offset from a
+    /// damaged frame.
     async fn walk_to(&self, offset: Offset) -> Result<Option<Frame>, Error> {
         let mut scan =
             FrameScanner::new(self, ReadMode::Snapshot, self.chunk_start(offset), Some(offset + 1));
@@ -130,7 +131,13 @@ impl SourceFile {
 }
 
 impl Client {
-    /// The record that starts at `offset`, such as one that was acknowledged there, even if it is a later copy.
+    /// Reads the one record that starts at `offset`, such as an offset that an [`Ack`](crate::Ack) gave. It returns
+    /// the record even if that is a duplicate of an earlier copy.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::NoRecord`] if no record starts exactly there, and [`Error::Trimmed`] if that part of the file is
+    /// gone.
     pub async fn read_at(&self, path: &str, offset: Offset) -> Result<Record, Error> {
         let source = self.source(self.open(path, false).await?, self.config().timeout);
         if source.chunk_size.index_of(offset) == ChunkIndex(u32::MAX) {

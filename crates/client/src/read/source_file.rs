@@ -1,4 +1,4 @@
-//! A file to read, and how patiently.
+//! The file that a reader reads, with the reader's timeouts, and the queries on the file's layout.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,9 +14,9 @@ pub struct SourceFile {
     pub file: FileId,
     pub chunk_size: ChunkSize,
     pub give_up_after: Duration,
-    /// How long a follower waits for a seal to settle before it reads the chunk as it is.
+    /// How long a follower waits for a seal to be finalized before it reads the provisional chunk.
     pub hold_back_for: Duration,
-    /// A look-back waits only briefly for a seal to settle, and then goes round it.
+    /// A look-back waits only briefly for a seal to be finalized, and then skips the provisional chunk.
     pub allows_repeats: bool,
 }
 

@@ -10,27 +10,35 @@ use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions, Reader, Start};
 use crate::{Client, Error};
 
-/// A range of a file. Between them, a file's splits give each of its records once, or one of them fails (S16).
+/// A range of a file, for one worker of a batch job. Between them, a file's splits give each of its records once, or
+/// one of them fails (S16).
+///
+/// [`Client::splits`] makes them, and [`Client::read_split`] reads one. They can be serialized and sent to other
+/// processes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
+    /// The file that it is part of.
     pub file: FileId,
+    /// The cluster's chunk size.
     pub chunk_size: ChunkSize,
-    /// Always the start of a chunk.
+    /// Where the range starts, which is always the start of a chunk.
     pub from: Offset,
+    /// Where the range ends. A record at this offset is not in it.
     pub to: Offset,
     /// Where the first of the file's splits starts.
     pub origin: Offset,
-    /// About how much is stored in it.
+    /// About how many bytes are stored in it.
     pub bytes: u64,
-    /// Those that held its first chunk, for a scheduler that cares about locality.
+    /// The servers that held its first chunk, for a scheduler that cares about locality.
     pub servers: Vec<Addr>,
 }
 
 impl Client {
     /// Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each.
     ///
-    /// A copy in a chunk that could yet shrink (S13) might be delivered by one split and not found by the next. So
-    /// this waits briefly for such a chunk to settle, and otherwise makes one split of it and all that follows.
+    /// A record in a provisional chunk (S13) might be delivered by one split, truncated, and then not found by the
+    /// next split's look-back. So this waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) for such a
+    /// chunk to be finalized, and otherwise makes one split of it and all that follows.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
         let opened @ Opened { file, chunk_size } = self.open(path, false).await?;
         let mut locator = Locator::new(self.source(opened, self.config().timeout), ReadMode::Snapshot);
@@ -87,6 +95,7 @@ impl Client {
         }
     }
 
+    /// Opens a reader for the records of one split. It leaves out duplicates of records that earlier splits deliver.
     pub async fn read_split(&self, split: &Split) -> Result<Reader, Error> {
         let options =
             ReadOptions { from: Start::Offset(split.from), to: Some(split.to), ..ReadOptions::default() };

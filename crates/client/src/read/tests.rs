@@ -107,7 +107,7 @@ fn deliver(
             filter.handle_look_back(found);
             classification = filter.classify(offset, header);
         }
-        assert!(!matches!(classification, Classification::LookBack(_)), "one look-back settles a record");
+        assert!(!matches!(classification, Classification::LookBack(_)), "one look-back classifies a record");
         assert!(filter.remembered_writers() <= 2 * limit + 2);
         delivered.extend((classification == Classification::First).then_some(place));
     }

@@ -1,41 +1,45 @@
-//! How much of a layout a reader may use, given what it is reading for (S14, S16). Values in, values out.
+//! The rules for how much of a file's layout a reader may see, given its [`ReadMode`] (S14, S16). They are pure
+//! functions.
 
 use protocol::messages::layout::{Layout, LayoutTail};
 use protocol::{Chunk, Lease, LeaseId, Offset, Version};
 
 use super::plan::ReadPlan;
 
+/// What a scan is for, which decides how it treats provisional chunks and newer leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
     /// What the file held when the read began, and perhaps a little more.
     Snapshot,
+    /// Everything, including what is appended later.
     Follow,
-    /// Only frames that can no longer drop out (S16).
+    /// A search for a record's first copy. It sees only frames that can no longer be truncated (S16).
     LookBack,
-    /// Frames that a cursor has passed. They were delivered, so they count even if they could drop out.
+    /// A look-back over frames that a cursor's readers have delivered. They count even if they are provisional.
     Delivered,
-    /// Frames that a job's earlier splits deliver. None can drop out, and none may be passed over.
+    /// A look-back over frames that a job's earlier splits deliver. None is provisional, and none may be skipped.
     OtherSplits,
 }
 
+/// The reader's state, as far as it decides what is visible.
 pub struct Visibility {
     pub mode: ReadMode,
-    /// Where the reader is.
+    /// The reader's position.
     pub at: Offset,
     pub until: Offset,
     /// The file's version when the read began. No later lease holds anything that a snapshot must see.
     pub first_version: Version,
-    /// It allows repeats, has waited long enough for provisional chunks, and now goes round them.
+    /// The reader allows repeats, has waited long enough for provisional chunks, and now skips them.
     pub skips_provisional: bool,
-    /// A follower is still waiting for a seal to settle.
+    /// A follower is still waiting for a seal to be finalized.
     pub holds_back: bool,
 }
 
-/// Why a stretch goes no further.
+/// Why a plan goes no further.
 pub enum StopReason {
     /// That is all that was wanted, or all that the layout has.
     Done,
-    /// What comes next has to be sealed first, or its seal confirmed.
+    /// What comes next has to be sealed first, or its seal finalized.
     Unfinalized,
     /// Only this lease's primary knows what comes next (S15).
     Open(Lease),
@@ -48,7 +52,7 @@ impl Visibility {
         self.plan_chunks(layout.chunks, plan).unwrap_or_else(|| self.plan_tail(layout.tail, plan))
     }
 
-    /// `None` if the stretch gets past all of them.
+    /// Adds the visible recorded chunks to `plan`. `None` if the plan gets past all of them.
     fn plan_chunks(&self, chunks: Vec<Chunk>, plan: &mut ReadPlan) -> Option<StopReason> {
         for chunk in chunks {
             plan.is_last = self.is_too_new(chunk.handle.lease);
@@ -58,7 +62,7 @@ impl Visibility {
                 _ if plan.is_last || plan.end >= self.until => return Some(StopReason::Done),
                 _ if chunk.provisional && self.skips_provisional => plan.skip_to(next),
                 ReadMode::LookBack if chunk.provisional => return Some(StopReason::Unfinalized),
-                // Until it is sealed again, its bytes may be missing and yet not lost.
+                // A provisional chunk with no holder isn't lost yet: a second seal may find its bytes.
                 ReadMode::Delivered if chunk.provisional && has_no_holder => {
                     return Some(StopReason::Unfinalized);
                 }
@@ -96,7 +100,7 @@ impl Visibility {
             LayoutTail::Unsealed { indices, verified, .. } => {
                 plan.skip_to(indices.start);
                 if self.mode != ReadMode::LookBack && !self.holds_back && !verified.is_empty() {
-                    runtime::cover("a reader reads what witnesses have verified");
+                    runtime::cover("a reader reads what restarted replicas have verified");
                     plan.add_verified(verified);
                 }
                 return StopReason::Unfinalized;

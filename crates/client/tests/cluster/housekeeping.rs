@@ -1,4 +1,4 @@
-//! Running out of space, and orders to a disk that cross.
+//! Running out of space, undeleting and trimming, and commands that reach a disk out of order.
 
 use protocol::messages::commands::{Adopt, Discard, DiscardMode};
 use protocol::messages::data::{Check, Ping};

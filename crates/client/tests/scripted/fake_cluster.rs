@@ -1,4 +1,5 @@
-//! A coordinator and three servers that say what a test tells them to, for states that are hard to reach.
+//! A fake coordinator and three fake chunkservers that answer from a test's script, for states that are hard to reach
+//! on a real cluster.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -39,11 +40,12 @@ pub fn on_fake_cluster(test: impl AsyncFn(FakeCluster) + Copy + 'static) {
     }
 }
 
-/// Record `sequence` of the one writer, which is 100 bytes long.
+/// The first send of record `sequence` of the one writer. Its payload is 100 bytes.
 pub fn first(sequence: u64) -> (u64, Kind) {
     (sequence, Kind::Record)
 }
 
+/// A later send of that record.
 pub fn resent(sequence: u64) -> (u64, Kind) {
     (sequence, Kind::Resent { look_back_to: Offset(0) })
 }

@@ -5,7 +5,7 @@ use protocol::{Sequence, WriterId};
 
 use super::*;
 
-/// Each is the only record of a writer of its own, so that none is judged by what another's look-back found.
+/// Each is the only record of a writer of its own, so that none is classified by what another's look-back found.
 fn resent_from(bounds: impl IntoIterator<Item = Offset>) -> Vec<(WriterId, u64, Kind, Vec<u8>)> {
     let frame = |(writer, look_back_to)| (WriterId(writer), 99, Kind::Resent { look_back_to }, vec![99; 100]);
     (100..).zip(bounds).map(frame).collect()

@@ -1,4 +1,4 @@
-//! What a reader makes of bad replicas, unsettled seals and trims.
+//! What a reader makes of bad replicas, provisional seals and trims.
 
 mod fake_cluster;
 mod look_backs;

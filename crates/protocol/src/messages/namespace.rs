@@ -24,9 +24,12 @@ pub struct Open {
     pub create: Option<Nonce>,
 }
 
+/// What a client needs to append to a file or read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opened {
+    /// The file's id, which a rename doesn't change.
     pub file: FileId,
+    /// The cluster's chunk size, which maps offsets to chunks.
     pub chunk_size: ChunkSize,
 }
 
@@ -35,25 +38,34 @@ pub struct Stat {
     pub path: FilePath,
 }
 
+/// A file or directory, as `stat` and `list` describe it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    /// The last part of its path.
     pub name: String,
+    /// When it was created, by the coordinator's clock.
     pub created: SystemTime,
-    /// `None` for a directory.
+    /// The file's size and state, or `None` for a directory.
     pub file: Option<FileInfo>,
 }
 
-/// The counts include duplicates, and an open lease's data only as far as its last heartbeat.
+/// A file's size and state. The counts include duplicates, and an open lease's data only as far as its last
+/// heartbeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileInfo {
+    /// The file's id, which a rename doesn't change.
     pub id: FileId,
-    /// Everything before this has been trimmed.
+    /// The file's first offset. Everything before this has been trimmed.
     pub start: Offset,
+    /// The offset after its last known record. Offsets can skip, so `end - start` is not its size.
     pub end: Offset,
+    /// How many chunks it has.
     pub chunks: u64,
+    /// How many records it stores.
     pub records: u64,
+    /// The total length of those records, without frame headers or padding.
     pub payload_bytes: u64,
-    /// It has a lease.
+    /// Whether it has a lease, and so is being appended to or was lately.
     pub open: bool,
 }
 

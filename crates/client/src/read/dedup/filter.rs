@@ -1,8 +1,8 @@
-//! Telling a record's first copy from its later ones (S16).
+//! The duplicate filter, which tells a record's first copy from its later ones (S16). It does no IO.
 //!
-//! A primary takes a writer's records only in order, a seal keeps a prefix of what it took, and a writer resends
-//! from its oldest outstanding record (S8). So when a copy of record n is in the file, each earlier record that
-//! could still be resent is there before it, and one sequence number a writer says all that a reader needs.
+//! A primary takes a writer's records only in order, a seal keeps a prefix of what it took, and a writer resends from
+//! its oldest outstanding record (S8). So when a copy of record n is in the file, each earlier record that could
+//! still be resent is there before it, and the filter needs only a few sequence numbers for each writer.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -12,49 +12,57 @@ use protocol::{Offset, Sequence, WriterId};
 use super::provisional::ProvisionalDeliveries;
 use crate::Record;
 
-/// Its hash is seeded, since clients choose the ids and could make them collide.
+/// The table of writers. Its hash is seeded, since clients choose the ids and could make them collide.
 #[expect(clippy::disallowed_types, reason = "nothing here depends on the order of its entries")]
 type Writers = std::collections::HashMap<WriterId, WriterHistory>;
 
 /// How much more a reader whose table of writers is full may read in look-backs than it reads going forward.
 const LOOK_BACK_CREDIT_BYTES: i64 = 256 << 20;
 
+/// What the filter makes of one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Classification {
+    /// It is the record's first copy, and is to be delivered.
     First,
+    /// It is a later copy.
     Duplicate,
-    /// Scan this range into a [`LookBack`], hand that in, and ask again.
+    /// The filter can't tell yet. Scan this range into a [`LookBack`], pass that to
+    /// [`DuplicateFilter::handle_look_back`], and classify the record again.
     LookBack(Range<Offset>),
 }
 
+/// Classifies a reader's records, in file order, in bounded memory.
 pub struct DuplicateFilter {
     writers: Writers,
-    /// Where the reader started, or the first of those that it took over from.
+    /// Where the reader started, or the first of the readers that it was resumed from.
     start: Offset,
-    /// What it or those delivered that a look-back may not find.
+    /// What those readers delivered from provisional chunks, which a look-back may not find.
     provisional_deliveries: ProvisionalDeliveries,
-    /// Every frame from here up to the reader's place is accounted for in `writers`.
+    /// Every frame from here up to the reader's position is accounted for in `writers`.
     covered_from: Offset,
+    /// Above this many writers, the half that were seen longest ago are evicted.
     writers_limit: usize,
     /// What a look-back that finds many writers may raise `writers_limit` to.
     writers_limit_max: usize,
-    /// A full table can't keep what a look-back finds, so every resent record could ask for the same one again. Such
-    /// look-backs spend this, and frames passed earn it. While it is negative, there are none.
+    /// The budget for look-backs once the table is full. A full table can't keep what a look-back finds, so every
+    /// resent record could ask for the same one again. Those look-backs spend credit, reading forward earns it, and
+    /// while it is negative there are no look-backs.
     credit_bytes: i64,
 }
 
+/// The sequence numbers of one writer that the filter has seen.
 #[derive(Default)]
 struct WriterHistory {
-    /// What the reader has passed itself. That says nothing of the records before these: their copies are
-    /// behind the reader's start, and might yet drop out (S13).
+    /// The records that the reader has scanned itself. That says nothing of the records before these: their copies
+    /// are before the reader's start, and might yet be truncated (S13).
     scanned: Option<RangeInclusive<Sequence>>,
-    /// Where the first of those is.
+    /// The offset of the first record in `scanned`.
     scanned_from: Offset,
-    /// Up to here, the records before `scanned` have a copy that will stay, or have been delivered.
+    /// Up to this number, the records before `scanned` have a finalized copy, or have been delivered.
     earlier: Option<Sequence>,
-    /// Its last frame is no later than this.
+    /// The writer's last frame is no later than this.
     last_offset: Offset,
-    /// Its own frames are accounted for from here, which may be further back than everyone's are.
+    /// This writer's frames are accounted for from here, which may be before the filter's own `covered_from`.
     covered_from: Option<Offset>,
 }
 
@@ -97,11 +105,11 @@ impl WriterHistory {
     }
 }
 
-/// What a scan of earlier frames found. It is to be shown, in order, the frames that the reader has passed
-/// itself, and of those before its start only the ones that can no longer drop out.
+/// What a scan of earlier frames found. The caller shows it, in order, the frames that the reader has scanned itself,
+/// and of those before the reader's start only the ones that can no longer be truncated.
 pub struct LookBack {
     range: Range<Offset>,
-    /// The writer that it is made for, who is kept even if there is no room.
+    /// The writer whose resent record caused the look-back. It is kept even if the table is full.
     resender: WriterId,
     start: Offset,
     writers: Writers,
@@ -115,6 +123,7 @@ impl LookBack {
         self.scanned_bytes == 0
     }
 
+    /// Notes the next frame of the scan.
     pub fn observe(&mut self, offset: Offset, header: &Header) {
         self.scanned_bytes += header.frame_bytes() as i64;
         if header.kind == Kind::Pad {
@@ -151,17 +160,17 @@ impl DuplicateFilter {
         }
     }
 
-    /// Lets look-backs keep up to `writers_limit_max` writers, since one that runs out of room has to be made again.
+    /// Lets look-backs keep up to `writers_limit_max` writers, since a look-back that overflows has to be made again.
     pub(crate) fn growing_to(self, writers_limit_max: usize) -> Self {
         Self { writers_limit_max: writers_limit_max.max(self.writers_limit), ..self }
     }
 
-    /// Takes over from readers that had passed every frame from `origin` to this one's start.
+    /// Resumes from readers that had scanned every frame from `origin` to this one's start.
     pub(crate) fn inherit(&mut self, origin: Offset, provisional_deliveries: ProvisionalDeliveries) {
         (self.start, self.provisional_deliveries) = (origin, provisional_deliveries);
     }
 
-    /// Judges the next record. Unless the verdict is to look back, the reader has then passed it.
+    /// Classifies the next record. Unless the result is a look-back, the filter then counts the record as scanned.
     pub fn classify(&mut self, offset: Offset, header: &Header) -> Classification {
         let history = self.writers.entry(header.writer).or_default();
         let covered_from = history.extend_coverage(self.covered_from);
@@ -173,7 +182,7 @@ impl DuplicateFilter {
             Kind::Resent { look_back_to } if look_back_to < covered_from && self.credit_bytes >= 0 => {
                 return Classification::LookBack(look_back_to..self.covered_from);
             }
-            // A record goes out unmarked only once, under the first lease that it is ever sent to.
+            // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
             _ => Classification::First,
         };
         history.add_scanned(header.sequence, offset);
@@ -184,11 +193,13 @@ impl DuplicateFilter {
         classification
     }
 
-    /// Forgetting a writer relies on a look-back to find its records again, and one that drops out can't be found.
+    /// Notes a record that was delivered. Evicting a writer relies on a look-back to find its records again, so
+    /// provisional records, which may be truncated before then, are remembered separately.
     pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool) {
         self.provisional_deliveries.handle_delivery(record, is_provisional);
     }
 
+    /// Starts a look-back over `range`, for a record that `resender` has resent.
     pub fn begin_look_back(&self, range: Range<Offset>, resender: WriterId) -> LookBack {
         let capacity = self.writers_limit_max.saturating_sub(self.writers.len());
         LookBack {
@@ -202,7 +213,7 @@ impl DuplicateFilter {
         }
     }
 
-    /// Even one that ran out of room missed nothing of the writers that it kept.
+    /// Merges what a look-back found. Even one that overflowed missed nothing of the writers that it kept.
     pub fn handle_look_back(&mut self, mut found: LookBack) {
         found.writers.entry(found.resender).or_default();
         for (writer, history) in found.writers {
@@ -225,7 +236,7 @@ impl DuplicateFilter {
         }
     }
 
-    /// Forgets the writers heard from longest ago, and with them that part of the covered range.
+    /// Evicts the writers that were seen longest ago, and shrinks the covered range to match.
     fn evict_half(&mut self) {
         runtime::cover("a reader forgets writers");
         let mut offsets: Vec<_> = self.writers.values().map(|history| history.last_offset).collect();
@@ -235,6 +246,7 @@ impl DuplicateFilter {
         self.covered_from = self.covered_from.max(evicted_to + 1);
     }
 
+    /// How many writers are in the table.
     #[cfg(test)]
     pub fn remembered_writers(&self) -> usize {
         self.writers.len()

@@ -1,4 +1,7 @@
-//! From frames to records: sorts out padding and duplicates, and looks back when it has to (S16).
+//! Deduplication: turning frames into records, without padding or duplicates (S16).
+//!
+//! [`filter`] classifies each frame. When it can't without seeing earlier frames, [`DedupReader`] scans those for it,
+//! which is a look-back. [`provisional`] covers the delivered records that a look-back might not find.
 
 pub mod filter;
 pub(super) mod provisional;
@@ -18,41 +21,46 @@ use super::visibility::ReadMode;
 use super::{Cursor, Record, RecordKind};
 use crate::Error;
 
-/// A reader whose look-backs find many writers may come to remember this many times the usual number of writers.
+/// If look-backs find many writers, the filter may grow to this many times `Config::remembered_writers`.
 const WRITERS_GROWTH_FACTOR_MAX: usize = 16;
 /// After this many look-backs that found no frame, the next goes to the horizon. Otherwise a writer could lead a reader
 /// back through a trimmed part of the file, one chunk for each record.
 const EMPTY_LOOK_BACKS_MAX: usize = 8;
 
-/// Some records, and the frame boundary after them.
+/// Some deduplicated records, and the frame boundary after them.
 pub struct RecordBatch {
     pub records: Vec<Record>,
-    /// The offsets of those that had been sent before.
+    /// The offsets of the records that their writers had resent.
     pub resent: Vec<Offset>,
     pub end: Offset,
-    /// They are from a provisional chunk or an unsealed lease (S13).
+    /// The records are from a provisional chunk or an unsealed lease (S13).
     pub is_provisional: bool,
 }
 
+/// Reads frames from a [`FrameScanner`] through a [`DuplicateFilter`], and runs the look-backs that the filter asks
+/// for.
 pub struct DedupReader {
     source: SourceFile,
     scan: FrameScanner,
     /// Frames before this are scanned only to find where the next one starts.
     from: Offset,
-    /// The frames from here to `from` are passed by readers that this one took over from, or by earlier splits.
+    /// The frames from here to `from` are delivered by the readers that this one was resumed from, or by earlier
+    /// splits.
     origin: Offset,
+    /// How a look-back reads `origin..from`.
     pub delivered_mode: ReadMode,
-    /// The first frame at or after `from`.
+    /// The offset of the first frame at or after `from`.
     first_scanned: Option<Offset>,
     unclassified: VecDeque<Frame>,
     filter: DuplicateFilter,
-    /// A look-back to before this would read more than is allowed.
+    /// The limit on look-backs: one to before this offset would read more than `Config::look_back_bytes_max`.
     horizon: Offset,
     empty_look_backs: usize,
     /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
     pub from_beginning: bool,
     pub keeps_all_frames: bool,
-    /// What has been counted, and has yet to be given, whatever a look-back would find by now.
+    /// The records that `Start::Last` counted and that have yet to be returned. They are delivered even if a
+    /// look-back would now find an earlier copy.
     pub expected: LastRecords,
 }
 
@@ -79,7 +87,7 @@ impl DedupReader {
         }
     }
 
-    /// `None` is the end. After an error, it can be asked again.
+    /// The next batch of records. `None` is the end. After an error, it can be called again.
     pub async fn next(&mut self) -> Result<Option<RecordBatch>, Error> {
         if self.unclassified.is_empty() {
             match self.scan.next().await {
@@ -112,7 +120,7 @@ impl DedupReader {
                     }
                 },
             };
-            let frame = self.unclassified.pop_front().expect("it was just judged");
+            let frame = self.unclassified.pop_front().expect("it was just classified");
             if let Some(kind) = kind.filter(|kind| self.keeps_all_frames || *kind == RecordKind::Record) {
                 resent.extend(matches!(frame.header.kind, Kind::Resent { .. }).then_some(frame.offset));
                 let record = Record::new(frame, kind);
@@ -127,7 +135,8 @@ impl DedupReader {
         Ok(Some(RecordBatch { records, resent, end, is_provisional: self.scan.is_provisional() }))
     }
 
-    /// Records that were counted may have dropped out since (S13). A short answer mustn't pass for the whole.
+    /// Fails if records that `Start::Last` counted have since been truncated (S13), so that a short answer isn't
+    /// taken for the whole.
     async fn check_expected_were_delivered(&mut self) -> Result<(), Error> {
         if self.expected.records == 0
             || self.source.locate(Default::default(), 1).await?.start > self.expected.start
@@ -138,7 +147,8 @@ impl DedupReader {
         Err(Error::Unavailable(reason.to_owned()))
     }
 
-    /// Has a record that was first sent beyond the horizon judged by what the filter knows already.
+    /// Clears the look-back of a record that was first sent before the horizon, so that the filter classifies it by
+    /// what it knows already.
     fn within_horizon(&self, header: Header) -> Header {
         match header.kind {
             Kind::Resent { look_back_to } if look_back_to < self.horizon => {
@@ -165,14 +175,14 @@ impl DedupReader {
         Ok(is_near.then_some(start.min(horizon)))
     }
 
-    /// Where to scan from, for the frames at `offset` and after. A writer's word is no proof that a frame starts
-    /// there: it may be in a payload that the writer has made to look like another's frame.
+    /// A known frame boundary at or before `offset`, to scan from. A writer's `look_back_to` can't be trusted to be
+    /// one: it may point into a payload that the writer has made to look like another writer's frame.
     fn boundary_before(&self, offset: Offset) -> Offset {
         let known = [self.origin, self.from].into_iter().filter(|known| *known <= offset);
         known.fold(self.source.chunk_start(offset), Offset::max)
     }
 
-    /// Shows the filter the frames in `range`, so that it can judge a record that `writer` has resent at `at`. If
+    /// Shows the filter the frames in `range`, so that it can classify a record that `writer` has resent at `at`. If
     /// that is too much to read, it moves the horizon instead.
     async fn look_back(&mut self, range: Range<Offset>, at: Offset, writer: WriterId) -> Result<(), Error> {
         runtime::cover("a reader looks back");
@@ -186,7 +196,7 @@ impl DedupReader {
             Err(error) => return Err(error),
         };
         let mut found = self.filter.begin_look_back(range.clone(), writer);
-        // What this reader has delivered itself counts, even if it could yet drop out.
+        // What this reader has delivered itself counts, even if it is provisional.
         let own = self.first_scanned.expect("it is at or before this frame");
         for (mode, part) in [
             (ReadMode::LookBack, range.start..range.end.min(self.origin)),
@@ -201,8 +211,11 @@ impl DedupReader {
     }
 }
 
-/// A copy that is gone for good is no reason to hold a record back. One that is out of reach, or whose fate is
-/// open, is. So is one that another split may have delivered before it went.
+/// Scans `range` into a look-back.
+///
+/// Data that is trimmed or damaged on every replica is skipped, since a copy that is gone for good is no reason to
+/// withhold a record. Data that is unreachable or not finalized is waited for, or is an error. In another split's
+/// range nothing is skipped, because that split may have delivered the copy before it went.
 async fn scan_into(
     source: &SourceFile,
     mode: ReadMode,

@@ -1,9 +1,9 @@
-//! The records that a reader has delivered from chunks that could still shrink (S13).
+//! The records that a reader has delivered from provisional chunks, which a second seal could still truncate (S13).
 //!
-//! A look-back can't find a copy that has dropped out of the file, so a cursor carries these itself (S16).
+//! A look-back can't find a copy that has been truncated, so a cursor carries these itself (S16).
 //!
-//! A reader has two sets. The filter's takes in a batch as that is sifted. The cursor's follows a record at a time,
-//! since a cursor that named a record not yet given would lose it.
+//! A reader has two such sets. The duplicate filter's is updated as each batch is classified. The cursor's is updated
+//! as each record is returned, since a cursor that named a record not yet returned would lose it.
 
 use std::collections::BTreeMap;
 
@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Record;
 
-/// Past this, the writers heard from longest ago are left out, and their records may be repeated.
+/// Above this many writers, those seen longest ago are evicted, and their records may be repeated.
 const WRITERS_MAX: usize = 1024;
 
+/// For each writer, the range of sequence numbers that was delivered from provisional chunks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProvisionalDeliveries(BTreeMap<WriterId, SequenceRange>);
 
@@ -37,10 +38,10 @@ impl ProvisionalDeliveries {
     pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool) {
         let (last, last_offset) = (record.sequence, record.offset);
         match self.0.get_mut(&record.writer) {
-            // A run never grows downwards, since the records in between may be still to come.
+            // A range never grows downwards, since the records in between may be still to come.
             Some(range) if last <= range.last => {}
             Some(range) if is_provisional => *range = SequenceRange { last, last_offset, ..*range },
-            // Whatever could be resent has a copy before this one, which will stay (S8).
+            // This record is finalized, and any earlier one that could be resent has a copy before it (S8).
             Some(_) => drop(self.0.remove(&record.writer)),
             None if is_provisional => {
                 if self.0.len() >= WRITERS_MAX {
@@ -52,7 +53,7 @@ impl ProvisionalDeliveries {
         }
     }
 
-    /// Forgets the runs that these chunks have kept for good.
+    /// Drops the ranges whose last record is in one of these chunks, if that chunk is finalized.
     pub fn handle_chunks(&mut self, chunks: &[Chunk], chunk_size: ChunkSize) {
         for chunk in chunks.iter().filter(|chunk| !chunk.provisional) {
             let start = chunk_size.start_of(chunk.handle.index);
@@ -61,7 +62,8 @@ impl ProvisionalDeliveries {
         }
     }
 
-    /// A place worth asking about. It is drawn at random, so that a run that did drop out hides no others.
+    /// The last offset of some range, to look up its chunk. The range is drawn at random, so that one that was
+    /// truncated, and is never finalized, doesn't keep the others from being pruned.
     pub fn random_offset(&self) -> Option<Offset> {
         let draw = runtime::random() as usize % self.0.len().max(1);
         self.0.values().nth(draw).map(|range| range.last_offset)
