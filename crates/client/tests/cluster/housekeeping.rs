@@ -4,7 +4,8 @@ use protocol::messages::commands::{Adopt, Discard, DiscardMode};
 use protocol::messages::data::{Check, Ping};
 use protocol::messages::heartbeat::Heartbeat;
 use protocol::messages::housekeeping::{EmptyTrash, Keep, Trim, Undelete};
-use protocol::{FilePath, Incarnation, LogIndex, LogPosition, Nonce, Offset};
+use protocol::messages::layout::AwaitLease;
+use protocol::{FilePath, Incarnation, LogIndex, LogPosition, Nonce, Offset, Version};
 use tallyfs_client::*;
 
 use crate::cluster::{FILE, SECOND, append, on_cluster, queue};
@@ -128,5 +129,25 @@ fn a_cursor_that_had_read_all_of_a_trimmed_chunk_has_missed_nothing() {
         let options = ReadOptions { from: Start::Cursor(behind), ..ReadOptions::default() };
         let reading = async { cluster.client.reader(FILE, options).await?.next().await };
         assert!(matches!(reading.await, Err(Error::Trimmed { .. })));
+    });
+}
+
+#[test]
+fn replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit() {
+    on_cluster(async |cluster| {
+        let appender = cluster.appender(20 * SECOND).await;
+        let request = AwaitLease { file: appender.file(), past: Version(0) };
+        let lease = cluster.client.call(&request).await.unwrap().unwrap();
+        cluster.world.machine(lease.replicas[1].addr.trim_end_matches(":1")).disk().fail_writes(1);
+        append(&appender, 1).await;
+
+        let orphan = format!("/data/chunks/{}.", lease.id.handle(lease.first));
+        let files = || cluster.servers.iter().flat_map(|server| server.disk().files());
+        let orphans = || files().filter(|(path, _)| path.to_string_lossy().starts_with(&orphan)).count();
+        let chunks = cluster.client.locate(FILE).await.unwrap();
+        assert!(chunks.iter().all(|chunk| chunk.handle.lease != lease.id), "the seal kept the chunk");
+        assert!(orphans() > 0);
+        runtime::sleep(2 * SECOND).await;
+        assert_eq!(orphans(), 0);
     });
 }

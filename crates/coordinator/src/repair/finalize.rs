@@ -86,8 +86,7 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
             Err(stuck_reason) => Some(stuck_reason),
         };
         if stuck_reason.is_none() {
-            // The lease's disks may have stale replicas, which are no longer needed.
-            lease_disks.into_iter().for_each(|disk| leader.repair.audits.lock().request_audit(disk));
+            leader.repair.request_audits(lease_disks);
             break;
         }
         leader.repair.pending_seals.lock().0.insert(lease, stuck_reason);

@@ -51,7 +51,7 @@ use self::disk_snapshot::{DiskSnapshot, LivenessClocks};
 use self::finalize::PendingSeals;
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
-use crate::catalog::{Answer, Catalog, Command, Housekeeping};
+use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
 use crate::service::Leader;
 
 /// After scanning the chunk table, a task pauses for this many times as long as the scan took.
@@ -90,6 +90,11 @@ impl Repair {
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }
+    }
+
+    /// Has a sealed lease's disks audited soon, to collect the replicas that the seal left out.
+    pub fn request_audits(&self, disks: [DiskNumber; 3]) {
+        disks.into_iter().for_each(|disk| self.audits.lock().request_audit(disk));
     }
 
     /// The catalog and the disks' status as they are now.

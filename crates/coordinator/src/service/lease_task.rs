@@ -67,6 +67,10 @@ impl Leader {
                 () = self.until_sealed_or(id, moved_on) => {}
                 () = work => {}
             }
+            // A seal at a chunk's edge has nothing to finalize, but may leave replicas of the chunk beyond it.
+            if !grant.stage.is_open() && self.read(|catalog| catalog.provisional(id).is_none()) {
+                self.repair.request_audits(grant.disks);
+            }
         }
     }
 
