@@ -108,7 +108,7 @@ The figures are the CPU that small took, as a share of what it took without the 
 
 **Callbacks.** A batch had a task at each secondary, a channel at each disk and each call, and a boxed future for each of its three answers, and every answer woke the pipeline.
 Now the store and the connection call straight into the primary, and only a commit or a failure wakes the pipeline. That made one thing harder: a failed sync fences the replica a
-moment before the primary hears of it. A pipeline that stopped on meeting the fence would accuse nobody, so it waits to be told why.
+moment before the primary hears of it. A pipeline that stopped on meeting the fence would report nobody, so it waits to be told why.
 
 **Alone, or in company.** The time since the last write was the wrong sign of load. Under small each of the 192 client connections is written only every 2 ms or so, so the first message of
 every burst looked lone, and went by itself. The right sign is whether the connection has another call under way. If it has, the task gives way and then writes. If it

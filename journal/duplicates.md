@@ -49,7 +49,7 @@ only once a copy is found would serve the first writer, and leave the other writ
 
 An independent check flagged 20 records that two reads from an offset gave although their first copies lay before it. We had put that down
 to the 3 s above, wrongly: its history shows that the reads took under 2.8 and 2.1 s. Both overlapped the restart, on an old disk image, of a server
-that had been cut off so as to be a seal's only witness. That leaves one path: a look-back took a provisional chunk with no holder for lost, and passed over it at once,
+that had been cut off so as to be the only replica to answer a fence. That leaves one path: a look-back took a provisional chunk with no holder for lost, and passed over it at once,
 though the other replicas still had the copies.
 
 The simulator had excused any repeat by a reader that had been shown such a seal. With that excuse taken away, 7 of seeds 0 to 999 failed, and two

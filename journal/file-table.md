@@ -1,6 +1,6 @@
 # A rush of connections stalls on the kernel's table of files
 
-**The problem.** When 3,000 writers started at once on a busy machine, chunkservers with nothing wrong were accused of
+**The problem.** When 3,000 writers started at once on a busy machine, chunkservers with nothing wrong were suspected of
 silence. A failover is the same rush in small: hundreds of clients connect to the new primary in one millisecond.
 
 **The suspect.** Linux doubles a process's table of open files as it fills. If the process has several threads, each doubling
@@ -19,5 +19,5 @@ shrinks, and it costs 128 KiB a process.
 | Before | 219 ms | 146 ms | 54 ms |
 | After | 107 ms | 20 ms | 18 ms |
 
-Those runs are noisy, and they don't show that this was the whole cause of the false accusations. A server with more than
+Those runs are noisy, and they don't show that this was the whole cause of the false failure reports. A server with more than
 16,384 open files still meets a doubling. A program that embeds the client sizes its own table.

@@ -87,7 +87,7 @@ the allocator every 10 s, which helps less than we hoped: 30 MiB became 27 in ha
 A lease's servers exchanged four pings every 100 ms for the minute that it outlives its last append. Nearly all of the cost is waking up: `strace` shows a timer of 100 ms
 waking a process twice, and a wake-up costs about 65 µs on a VM.
 
-Slowing all four down would hide a frozen primary, since only its secondaries can accuse it, and they don't see the append that waits for it. So one secondary keeps the pace. The
+Slowing all four down would hide a frozen primary, since only its secondaries can report it, and they don't see the append that waits for it. So one secondary keeps the pace. The
 other three slow down after a second, and the first append or read sends a ping at once. `an_append_to_an_idle_lease_waits_no_longer_for_a_paused_server` fails without that.
 
 | 1,000 servers with 300 unused leases, in cores | 8-core VM | 32-core VM |

@@ -16,7 +16,7 @@ These were argued, not measured: two of them are unsafe.
 
 | | Outcome |
 |---|---|
-| The primary's first batch tells the secondaries of the lease | No extra round trip. But a secondary can never forget a fence: a delayed first batch would take the lease up again, and if that secondary was the seal's only witness, the old primary can acknowledge past the end |
+| The primary's first batch tells the secondaries of the lease | No extra round trip. But a secondary can never forget a fence: a delayed first batch would take the lease up again, and if that secondary was the only one to answer the fence, the old primary can acknowledge past the end |
 | The coordinator pushes grants and seals, and fences expire on a timer | Safety then rests on a bound on message delay, which a paused process breaks |
 | The coordinator pushes grants stamped with their log position | Safe, but there are two ways to learn of a lease, and the first term has to be counted from the echo of some earlier heartbeat |
 | A heartbeat's reply lists *all* the server's unsealed leases as of a log position, and nothing else adds or removes one | One path. A fence needs remembering only until a heartbeat reply at or past its position arrives. The primary always has asked |

@@ -13,16 +13,16 @@ eight other things.
 | `tail --cursor` took an empty file for none, and skipped records | It is an error | `a_cursor_that_is_garbage…` |
 | `member add` failed for a coordinator that had just been started | It waits up to 2.5 s. The first guess, a stale connection, was wrong: a starting member turns callers away | `a_member_that_is_still_starting…` |
 | After an `rm` that timed out, a second succeeded while appends were still being acknowledged | Every removal waits for the leases of whatever was removed from under its path (S3) | `partitions::a_second_removal_waits…` |
-| A tail resumed after SIGTERM repeated records, when a lease was sealed on one witness that was then wiped | Fixed, at the second try: see below | `a_cursor_repeats_and_loses_nothing…` |
+| A tail resumed after SIGTERM repeated records, when a lease was sealed on the report of one replica, which was then wiped | Fixed, at the second try: see below | `a_cursor_repeats_and_loses_nothing…` |
 
 ## Sealing from pieces
 
 A copy had always taken each frame from whichever replica had it, but a seal with no live replica took the longest prefix of any
-*one*. Now the leader has the witnesses carry that prefix on in turn, until none can (`service/merge_replicas.rs`), and sealing again does the
+*one*. Now the leader has the replicas carry that prefix on in turn, until none can (`service/merge_replicas.rs`), and sealing again does the
 same. The chunk may then have no holder at all, so it is provisional, and is mended by a copy from the pieces. Mending the replicas
 *before* the seal would have left the rule alone, but a deposed leader's late order could then cut one (S11).
 
-The price is one more round of calls in such a seal, and that a witness which falls silent during it is waited for.
+The price is one more round of calls in such a seal, and that a replica which falls silent during it is waited for.
 
 ## Why a lost lease isn't just sealed
 
@@ -104,7 +104,7 @@ A small append is acknowledged once the journal is synced, when its replica's ow
 |---|---|
 | Only give up the reserve | It is 256 KiB, and the journal can hold 256 MiB. It is the first step, though |
 | A reserve as large as the journal | Every disk would pay, and whatever filled the disk could take the room as it was freed |
-| Open without the entries | The disk would testify short, and a seal could drop acknowledged records (S10) |
+| Open without the entries | The disk would report a short replica, and a seal could drop acknowledged records (S10) |
 | Read through the journal, as an overlay | A second read path for a rare case. A seal renames the file, so the replay would still have to come first |
 | **Open as full, keep the segments, and withhold only the replicas that they name** | Chosen. Everything else is served, deletions make room, and the replay is tried again |
 

@@ -51,7 +51,7 @@ Reading the code for what else assumed one history found four things, all fixed 
    now remembered.
 2. Quarantine drops files after 7 days, or beyond a twentieth of the disk. Lost chunks get a name that no sweep takes.
 3. A lease that was open in the backup could never be sealed: its servers had seen it sealed and forgotten it, and a live
-   witness that reports nothing is below the commit mark. Its replicas are now asked as restarted ones are, from their disks.
+   replica that reports nothing is below the commit mark. Its replicas are now asked as restarted ones are, from their disks.
    That also recovers the records that it took after the backup.
 4. If the new group's log began at term 0, an old member started by mistake would look newer, and its entries could be applied
    on top of the restored snapshot. The new group's term is the time in seconds. No test starts an old member afterwards.

@@ -217,7 +217,7 @@ repair back for up to several seconds. That isn't mended.
 
 ## Three racks, after false alarms
 
-Two of the tests in `e2e/crowds.rs` failed together, on a machine with a load average near 100. They have no faults, and found a chunk in two racks. Starved servers had been accused and excluded, so some leases were
+Two of the tests in `e2e/crowds.rs` failed together, on a machine with a load average near 100. They have no faults, and found a chunk in two racks. Starved servers had been suspected and excluded, so some leases were
 placed in two racks, as they are meant to be, and the test looked before those chunks had been spread. It already allowed for a false alarm's third holder. Half the silence for a busy peer probably makes such alarms likelier; that wasn't measured.
 
 With no failover the test is as it was. After one, it wants three identical replicas in at least two racks, and then, once repair is done, in three. With eight at a time on three cores, all 16 runs

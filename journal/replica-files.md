@@ -48,7 +48,7 @@ Linux marks the pages clean, so they read back, and a second sync succeeds witho
 - In the process that saw it fail, the replica's length stays at its last good sync, and nothing counts past that.
 - A later process can't know that it happened. So for a file that it didn't write, a sync is never the evidence. It
   syncs, evicts, and then believes what it reads.
-- A read that fails is an error, never a short replica. A witness that says "shorter" can shorten a seal (S10).
+- A read that fails is an error, never a short replica. A replica that says "shorter" can shorten a seal (S10).
 
 The first version listed a replica as damaged for good after one failed read. On review, that let a disk that was away
 for a moment condemn every replica that was asked for meanwhile. Now each is tried once more after the disk has passed

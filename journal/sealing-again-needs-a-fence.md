@@ -14,11 +14,11 @@ The first run of [the model](../docs/internals/model.md) broke that in twelve st
 5. The slow batches arrive. **Nobody has ever fenced the secondaries**, so they sync, and answer.
 6. All three have now answered, and record 0 is acknowledged at an offset that is no longer in the file.
 
-The first seal is safe with one fenced witness because that witness *caps* what can still be acknowledged. A second seal
+The first seal is safe with one fenced replica because that replica *caps* what can still be acknowledged. A second seal
 that ends below the cap has thrown away the very thing that made it safe.
 
-Our primary stops answering as soon as it is fenced, so this exact run needs the lone witness to be a secondary, and the
-primary to be cut off from the coordinator. Then the witness's answer to the batch is already on its way, and the rest is
+Our primary stops answering as soon as it is fenced, so this exact run needs the one fenced replica to be a secondary, and the
+primary to be cut off from the coordinator. Then the replica's answer to the batch is already on its way, and the rest is
 the same.
 
 ## Options

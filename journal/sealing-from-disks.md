@@ -25,7 +25,7 @@ gives up on it is dropped. Audits read no disk. Merging reads only beyond what o
 
 ## Bad sectors
 
-One unreadable sector made its witness fail for good, so a lease with no live replica was never sealed. Merging had the opposite fault: it took
+One unreadable sector made its replica's report fail for good, so a lease with no live replica was never sealed. Merging had the opposite fault: it took
 a read error for the end of the replica, which could have cut off acknowledged records.
 
 The hard case is a frame that one replica can't read and neither other has. Either it was never acknowledged, or both others are old images.

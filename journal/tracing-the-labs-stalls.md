@@ -19,7 +19,7 @@ The new primary had been cut off from 1 to 2.55 s. TCP sends again after 0.2, 0.
 The appender did close such a connection, but only if finding the successor took `stall_timeout`. If the successor was ready, the dead connection stayed in the pool, and pings, which have
 their own, said that all was well. It now waits out `stall_timeout` in the background, and closes the connection if nothing came. No packets were captured, but a story in the simulator has the same stall without the fix.
 
-**Not fixed:** the fault at 8 s stalled one file for 1,926 ms in that run, and 2,422 ms, over the limit, in a starved one. A server that hears nothing accuses its peers, and if its accusation comes first, a sound
+**Not fixed:** the fault at 8 s stalled one file for 1,926 ms in that run, and 2,422 ms, over the limit, in a starved one. A server that hears nothing reports its peers, and if its report comes first, a sound
 server is left out and the deaf one is in the next lease. That file has had three leases end for lateness, so its back-off then holds the next failover for a second, into the election at 9 s.
 
 ## Three misses of `hostile-clients`
