@@ -37,7 +37,7 @@ async fn report_live_replica(server: &Server, command: &Fence) -> Result<FenceRe
 }
 
 async fn report_restarted_replica(server: &Server, command: &Fence) -> Result<FenceReply, Refusal> {
-    runtime::cover("a restarted witness testifies");
+    runtime::cover("a restarted replica reports from its disk");
     let store = server.disk(command.replica.disk)?;
     // After lost history, even the process that had the replica is asked in this way (S19).
     server.quiesce_lease(command.lease).await;

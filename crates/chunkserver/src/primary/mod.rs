@@ -260,7 +260,7 @@ impl Primary {
             let took_nothing = state.sequencer.end() == self.replica.chunk_size.start_of(lease.first);
             let idle = took_nothing || state.last_append.elapsed() >= self.successor_idle_timeout;
             if idle && !took_nothing {
-                runtime::cover("a hand-over comes in a lull");
+                runtime::cover("a hand-over comes while the file is idle");
             }
             state.hand_over(idle);
             self.work.notify_one();

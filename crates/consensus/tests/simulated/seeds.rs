@@ -34,8 +34,8 @@ fn nothing_committed_is_lost_and_no_confirmed_read_is_stale() {
     let (remaining, reached) = (Mutex::new(seeds.clone()), Mutex::new(BTreeSet::new()));
     let run_some = || {
         for seed in std::iter::from_fn(|| remaining.lock().next()) {
-            let probes = sim_runtime::run(seed, run).coverage();
-            reached.lock().extend(probes.into_keys());
+            let coverage = sim_runtime::run(seed, run).coverage();
+            reached.lock().extend(coverage.into_keys());
         }
     };
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
