@@ -9,7 +9,7 @@ five is the default. Working it through for five, and with changes of membership
 ## Where the rule lives
 
 The choice was between gating each of a running Raft's messages, and not starting Raft. We don't start it. A restarted
-member answers surveys from what it loaded, asks the others, writes the highest ballot it heard into its own vote, and only
+member answers status polls from what it loaded, asks the others, writes the highest ballot it heard into its own vote, and only
 then creates its openraft instance. "Counts toward no quorum" is then true by construction, and "refuses older terms" is
 Raft's own rule. One gate is left: no vote for a log older than the newest heard of, and no candidacy with one.
 
@@ -25,11 +25,11 @@ without the entry. Three members can't do this, because there M must hear from L
 | Option | Why not |
 |---|---|
 | Always hear from everyone | Five members would stall as three do |
-| Have the survey fence the silent leader's term | Doesn't stop a candidate with a higher term that nobody surveyed has heard of |
+| Have the status poll fence the silent leader's term | Doesn't stop a candidate with a higher term that nobody polled has heard of |
 | Crash vectors in every reply, as in diskless Viewstamped Replication | Needs no clock, but the leader has to retract an acknowledgement, and openraft can't be asked to |
 | **Answers expire** | Chosen. It rests on clock rate, as leases do |
 
-A leader that would add an answer to one more than 4 s old gives up its term instead (`answers.rs`). A member that does
+A leader that would add an answer to one more than 4 s old gives up its term instead (`reply_expiry.rs`). A member that does
 without some voter first waits 4.5 s from its start. When everyone answers there is no wait. The first three were only
 thought through.
 
@@ -60,7 +60,7 @@ it has all of it anyway.
 Three failed, each for its own reason. Each now has a test that needs no luck.
 
 - **A lone voter asks nobody.** An image taken while a member was briefly the only voter elected itself, and lost committed
-  commands. The floor was a gate on vote *requests*, and it sent none. Elections are now off altogether until the log reaches the floor.
+  commands. The recovery bound was checked only on vote *requests*, and it sent none. Elections are now off altogether until the log reaches the bound.
 - **Zeros that were never written.** After a failed sync a file's length can be in memory only. A block that happened to end
   in zeros read back whole, even after an eviction, and was short after the next power cut. Recovery now writes the last block again.
 - **A failure that nobody waited for.** A member whose unawaited write had failed went on until its next write. It now stops at once.
@@ -70,7 +70,7 @@ In those runs one member at a time forgets, so two old images at once rest on th
 
 ## Smaller things
 
-- The floor ignores learners' logs. One may hold the only copy of an uncommitted entry, and can never stand for election.
+- The recovery bound ignores learners' logs. One may hold the only copy of an uncommitted entry, and can never stand for election.
 - The newest membership that anyone reports decides who must be heard, since an old image has an old membership. Every change of
   voters goes through a joint membership, so the newest is enough.
 - `init` writes to one member, which takes in the rest as it would wiped ones. Writing to all would leave a half-made cluster if cut short.
@@ -81,12 +81,12 @@ Each shortcut was planted by hand, and `cargo test -p tallyfs-consensus --test s
 
 | Planted | Scripted tests that failed | 200 random seeds |
 |---|---|---|
-| No survey after a restart | 3 | caught |
-| No floor on the log | 1 | caught |
-| No floor on the ballot | 1 | missed |
+| No status poll after a restart | 3 | caught |
+| No recovery bound on the log | 1 | caught |
+| No recovery bound on the ballot | 1 | missed |
 | Answers never expire | 1 | missed |
 | No wait for them to expire | none at first; 1 since | missed |
-| No standing in | 1 | caught |
+| No proxies for a voter whose disk is gone | 1 | caught |
 | `confirm` without a round | 2 | caught |
 | The log isn't synced | 8 | caught |
 

@@ -8,7 +8,7 @@ as any timeout that meets that goal.
 ## What openraft does
 
 It waits out the leader's lease, which is the longest election timeout, and *then* a random timeout. So 250 to 450 ms means
-that a follower stands after 700 to 900 ms of silence. Heartbeats go every 100 ms.
+that a follower campaigns after 700 to 900 ms of silence. Heartbeats go every 100 ms.
 
 It awaits a vote, a truncation or a purge in its one core task, where heartbeats wait too. Our log queues the last two behind
 the appends and returns at once, since nothing is promised on them. It also doesn't wait to record that a ballot has won, which takes two

@@ -20,7 +20,7 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
 const OPEN_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 /// An attempt to open a disk. It is never abandoned for another, or a hung disk would gather threads.
-type Opening = Task<Result<Store, OpenError>>;
+type OpenAttempt = Task<Result<Store, OpenError>>;
 
 pub(crate) struct Disks(Vec<Disk>);
 
@@ -37,7 +37,7 @@ impl Disk {
         Self { dir, store: OnceLock::new(), open_failure }
     }
 
-    fn open(&self, config: &store::Config) -> Opening {
+    fn open(&self, config: &store::Config) -> OpenAttempt {
         let (dir, config) = (self.dir.clone(), config.clone());
         Task::spawn(async move { Store::open(&dir, config).await })
     }
@@ -48,7 +48,7 @@ impl Disks {
     pub async fn open(
         options: &StartOptions,
         identity: &Identity,
-    ) -> Result<(Self, Vec<Option<Opening>>), StartError> {
+    ) -> Result<(Self, Vec<Option<OpenAttempt>>), StartError> {
         let disks = Self(options.disks.iter().cloned().map(Disk::new).collect());
         let mut openings: Vec<_> =
             disks.0.iter().map(|disk| Some(disk.open(&options.config.store))).collect();
@@ -122,10 +122,10 @@ impl Disks {
 }
 
 /// Retries a disk until it opens, and from then on tells the leader at once whenever it stalls, hangs or answers again.
-pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<Opening>) {
+pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<OpenAttempt>) {
     let disk = &server.disks.0[nth];
     if disk.store.get().is_none() {
-        match server.disks.admit(nth, keep_opening(&server, disk, opening).await, &server.identity) {
+        match server.disks.admit(nth, retry_open(&server, disk, opening).await, &server.identity) {
             Ok(store) => {
                 runtime::cover("a disk that failed to open comes back");
                 tracing::info!(dir = %disk.dir.display(), "this disk works again");
@@ -144,7 +144,7 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<O
 }
 
 /// Retries for ever, since the seal of a failed lease may be waiting for this disk's report (S10).
-async fn keep_opening(server: &Server, disk: &Disk, mut opening: Option<Opening>) -> Store {
+async fn retry_open(server: &Server, disk: &Disk, mut opening: Option<OpenAttempt>) -> Store {
     if opening.is_some() {
         tracing::error!(dir = %disk.dir.display(), "carrying on without this disk, until it has opened");
     }

@@ -6,14 +6,14 @@ use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 
 /// A prefix of a lease's data. Chunks that the coordinator has recorded can be forgotten.
 #[derive(Clone, Debug)]
-pub(crate) struct Prefix {
+pub(crate) struct LeasePrefix {
     chunk_size: ChunkSize,
     first: ChunkIndex,
     /// All but the last are padded.
     chunks: VecDeque<ChunkDigest>,
 }
 
-impl Prefix {
+impl LeasePrefix {
     pub fn new(chunk_size: ChunkSize, first: ChunkIndex) -> Self {
         Self { chunk_size, first, chunks: VecDeque::new() }
     }

@@ -33,7 +33,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How far the saved log position may fall behind the leader's. It is well within the margin that a coordinator adds
 /// when it accepts a loss.
-const LAG_ENTRIES: u64 = 1 << 16;
+const LOG_POSITION_LAG_MAX: u64 = 1 << 16;
 
 const OVERLOAD_HALF_LIFE: Duration = Duration::from_secs(1);
 
@@ -152,7 +152,9 @@ impl Server {
     /// Follows the leader's log from a distance, so that even an idle server can say about how far a lost history went
     /// (S19).
     pub fn note_log_position_if_far_behind(&self, log_position: LogPosition) {
-        if log_position.index >= self.newest_log_position().map_or(LogIndex(0), |it| it.index) + LAG_ENTRIES {
+        if log_position.index
+            >= self.newest_log_position().map_or(LogIndex(0), |it| it.index) + LOG_POSITION_LAG_MAX
+        {
             self.note_log_position(log_position);
         }
     }

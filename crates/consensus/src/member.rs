@@ -143,7 +143,7 @@ impl<M: StateMachine> Member<M> {
         let raft = self.raft.get_or_init(|| raft);
         tokio::select! {
             biased;
-            reason = halted(raft) => Err(self.stopped_by(reason)),
+            reason = until_raft_stops(raft) => Err(self.stopped_by(reason)),
             never = self.lead_when_elected(raft) => match never {},
             never = self.watch_for_hangs() => match never {},
             never = self.compact(raft) => match never {},
@@ -368,7 +368,7 @@ fn check_identity(identity: &MemberIdentity, options: &StartOptions) -> Result<(
 }
 
 /// Waits for openraft to stop, and says why it did.
-async fn halted<M: StateMachine>(raft: &Raft<M>) -> String {
+async fn until_raft_stops<M: StateMachine>(raft: &Raft<M>) -> String {
     let mut changes = raft.server_metrics();
     loop {
         let ended = changes.changed().await.is_err();

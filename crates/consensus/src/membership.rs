@@ -22,7 +22,7 @@ pub fn quorum(voters: &MemberIds) -> usize {
 }
 
 /// The fewest voters that are sure to include one from every quorum: n − quorum + 1.
-pub fn overlap(voters: &MemberIds) -> usize {
+pub fn min_quorum_overlap(voters: &MemberIds) -> usize {
     voters.len() + 1 - quorum(voters)
 }
 
@@ -50,10 +50,9 @@ impl Membership {
     pub fn proxies(&self, gone: &MemberIds, loss_accepted: &MemberIds) -> Option<MemberIds> {
         let surviving = |voters: &MemberIds| voters.difference(gone).count();
         let stuck = self.voter_sets.iter().any(|voters| surviving(voters) < quorum(voters));
-        let enough = self
-            .voter_sets
-            .iter()
-            .all(|voters| surviving(voters) + voters.intersection(loss_accepted).count() >= overlap(voters));
+        let enough = self.voter_sets.iter().all(|voters| {
+            surviving(voters) + voters.intersection(loss_accepted).count() >= min_quorum_overlap(voters)
+        });
         (stuck && enough).then(|| &self.voters() - gone)
     }
 }

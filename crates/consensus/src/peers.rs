@@ -31,7 +31,7 @@ pub enum Channel {
     Entries,
 }
 
-pub struct Target {
+pub struct PeerAddress {
     pub id: RaftId,
     pub addr: Addr,
 }
@@ -131,7 +131,7 @@ impl Peers {
 
     pub async fn request_vote(
         &self,
-        target: &Target,
+        target: &PeerAddress,
         vote_request: RequestVote,
     ) -> Result<VoteReply, PeerError> {
         if let Some(reason) = self.reason_to_refuse_vote(&vote_request) {
@@ -148,7 +148,7 @@ impl Peers {
 
     async fn send_request_vote(
         &self,
-        target: &Target,
+        target: &PeerAddress,
         vote_request: &RequestVote,
     ) -> Result<VoteReply, PeerError> {
         let quorum_reply = QuorumReply { asked: runtime::now(), up_to: Some(u64::MAX) };
@@ -162,19 +162,20 @@ impl Peers {
         Ok(reply)
     }
 
-    pub async fn append(
+    pub async fn append_entries(
         &self,
-        target: &Target,
+        target: &PeerAddress,
         channel: Channel,
         append: AppendEntries,
     ) -> Result<AppendEntriesReply, PeerError> {
         let Some(proxies) = self.proxies_for(target.id) else {
-            return self.send_entries(target, channel, append).await;
+            return self.send_append_entries(target, channel, append).await;
         };
         runtime::cover("the surviving coordinators act as proxies for one whose disk is gone");
-        let replies =
-            try_join_all(proxies.iter().map(|voter| self.send_entries(voter, channel, append.clone())))
-                .await?;
+        let replies = try_join_all(
+            proxies.iter().map(|voter| self.send_append_entries(voter, channel, append.clone())),
+        )
+        .await?;
         for reply in replies {
             let vote = reply.vote_after(append.vote)?;
             if vote != append.vote {
@@ -184,9 +185,9 @@ impl Peers {
         Ok(AppendEntriesReply::Matched(append.entries.last().map(|entry| entry.id).or(append.previous)))
     }
 
-    async fn send_entries(
+    async fn send_append_entries(
         &self,
-        target: &Target,
+        target: &PeerAddress,
         channel: Channel,
         append: AppendEntries,
     ) -> Result<AppendEntriesReply, PeerError> {
@@ -214,13 +215,13 @@ impl Peers {
     }
 
     /// The other voters that act as proxies for `member`, if it is gone and there is no quorum without it.
-    pub fn proxies_for(&self, member: RaftId) -> Option<Vec<Target>> {
+    pub fn proxies_for(&self, member: RaftId) -> Option<Vec<PeerAddress>> {
         let gone = Some(self.gone.lock()).filter(|gone| gone.contains(&member))?.clone();
         let membership = self.log.membership()?.membership;
         let proxies =
             membership.proxies(&gone, &self.loss_accepted.lock()).filter(|_| membership.is_voter(member))?;
         let others = membership.members.into_iter().filter(|(id, _)| proxies.contains(id) && *id != self.me);
-        Some(others.map(|(id, addr)| Target { id, addr }).collect())
+        Some(others.map(|(id, addr)| PeerAddress { id, addr }).collect())
     }
 
     pub fn call_timeout(&self) -> Duration {
@@ -229,7 +230,7 @@ impl Peers {
 
     pub async fn call<T: RaftMessage>(
         &self,
-        target: &Target,
+        target: &PeerAddress,
         channel: Channel,
         message: T,
     ) -> Result<T::Reply, PeerError> {
@@ -238,7 +239,7 @@ impl Peers {
 
     pub async fn call_within<T: RaftMessage>(
         &self,
-        target: &Target,
+        target: &PeerAddress,
         channel: Channel,
         message: T,
         timeout: Duration,

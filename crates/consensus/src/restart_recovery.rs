@@ -10,7 +10,7 @@ use std::time::Duration;
 use protocol::ClusterId;
 
 use crate::member::Member;
-use crate::membership::{MemberIds, overlap};
+use crate::membership::{MemberIds, min_quorum_overlap};
 use crate::messages::MemberStatus;
 use crate::raft_types::{Ballot, EntryId, RaftId, Vote};
 use crate::status::MemberStatuses;
@@ -48,7 +48,7 @@ pub fn recovery_bound(
         let others = || voters.iter().filter(|id| **id != me).filter_map(|id| statuses.of(*id));
         let unrecovered = others().filter(|other| !other.is_recovered).count();
         let answered = others().count() - unrecovered.min(old_images_tolerated.saturating_sub(1));
-        if voters.iter().any(is_silent) && !(expired && answered >= overlap(voters)) {
+        if voters.iter().any(is_silent) && !(expired && answered >= min_quorum_overlap(voters)) {
             return None;
         }
     }

@@ -22,11 +22,11 @@ pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
         .call(member, bootstrap)
         .call(member, join_cluster)
         .call(member, disk_destroyed);
-    add_raft(member, router, append);
+    add_raft(member, router, append_entries);
     add_raft(member, router, request_vote);
     add_raft(member, router, transfer_leader);
-    add_raft(member, router, snapshot_piece);
-    add_raft(member, router, snapshot_end);
+    add_raft(member, router, install_snapshot_piece);
+    add_raft(member, router, install_snapshot_end);
 }
 
 /// Adds a route that passes a message to Raft only if it is for this member's Raft id (S17), and only after restart
@@ -50,7 +50,7 @@ fn add_raft<
     });
 }
 
-async fn append<M: StateMachine>(
+async fn append_entries<M: StateMachine>(
     _: Arc<Member<M>>,
     raft: Raft<M>,
     append: AppendEntries,
@@ -83,7 +83,7 @@ async fn transfer_leader<M: StateMachine>(
     outcome.map_err(|error| Refusal::Unavailable(error.to_string()))
 }
 
-async fn snapshot_piece<M: StateMachine>(
+async fn install_snapshot_piece<M: StateMachine>(
     member: Arc<Member<M>>,
     _: Raft<M>,
     piece: InstallSnapshotPiece,
@@ -91,7 +91,7 @@ async fn snapshot_piece<M: StateMachine>(
     member.disk()?.receiver.piece(piece).await
 }
 
-async fn snapshot_end<M: StateMachine>(
+async fn install_snapshot_end<M: StateMachine>(
     member: Arc<Member<M>>,
     raft: Raft<M>,
     end: InstallSnapshotEnd,

@@ -25,7 +25,7 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) async fn open(dir: &Path, config: Config) -> Result<Arc<Shared>, OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     disk::create_dir_all(dir).await.map_err(failed)?;
-    check_ours(dir, &disk::list(dir).await.map_err(failed)?)?;
+    check_is_formatted_or_empty(dir, &disk::list(dir).await.map_err(failed)?)?;
     let lock = lock(dir, config.lock_timeout).await.map_err(|error| match error.kind() {
         io::ErrorKind::WouldBlock => OpenError::Locked(dir.to_owned()),
         _ => failed(error),
@@ -43,7 +43,7 @@ pub(crate) async fn open(dir: &Path, config: Config) -> Result<Arc<Shared>, Open
     let shared = Arc::new(Shared::new(dir, config, lock, identity, disk::space(dir).await.map_err(failed)?));
     shared.find_replicas().await.map_err(failed)?;
     if shared.is_replay_postponed() {
-        shared.withhold_unreplayed().await.map_err(failed)?;
+        shared.mark_unreplayed().await.map_err(failed)?;
     }
     shared.mark_incomplete().await.map_err(failed)?;
     shared.verify_holes().await.map_err(failed)?;
@@ -59,7 +59,7 @@ pub(crate) async fn open(dir: &Path, config: Config) -> Result<Arc<Shared>, Open
     Ok(shared)
 }
 
-fn check_ours(dir: &Path, entries: &[Entry]) -> Result<(), OpenError> {
+fn check_is_formatted_or_empty(dir: &Path, entries: &[Entry]) -> Result<(), OpenError> {
     let is_formatted = entries.iter().any(|entry| entry.name == IDENTITY);
     match entries.iter().find(|entry| !is_formatted && !BLANK_NAMES.contains(&entry.name.as_str())) {
         Some(entry) => Err(OpenError::NotOurs { dir: dir.to_owned(), found: entry.name.clone() }),

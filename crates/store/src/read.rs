@@ -9,7 +9,7 @@ use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
 use crate::replica_table::Replica;
-use crate::sectors::{Readable, read_until_error};
+use crate::sectors::{PartialRead, read_until_error};
 use crate::store::Shared;
 
 impl Shared {
@@ -30,7 +30,7 @@ impl Shared {
                 return Err(StoreError::Unreplayed(handle));
             }
             match self.read_file(handle, replica, position, length).await {
-                Ok(Readable { bytes, error }) => {
+                Ok(PartialRead { bytes, error }) => {
                     return Ok((bytes, error.map(|it| self.read_failed(handle, &it))));
                 }
                 // Its name may be changing. Under the replica's lock, the table and the directory agree.
@@ -49,9 +49,9 @@ impl Shared {
         replica: Replica,
         position: u32,
         length: u32,
-    ) -> io::Result<Readable> {
+    ) -> io::Result<PartialRead> {
         if length == 0 {
-            return Ok(Readable { bytes: Bytes::new(), error: None });
+            return Ok(PartialRead { bytes: Bytes::new(), error: None });
         }
         let permit = self.read_permits.clone().acquire_owned().await.expect("it is never closed");
         let shared = self.clone();

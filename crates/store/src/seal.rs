@@ -9,7 +9,7 @@ use runtime::disk::{self, Mode};
 use crate::StoreError;
 use crate::replica_table::{Damage, RecentScan, Replica};
 use crate::store::Shared;
-use crate::verify::Source;
+use crate::verify::ScanSource;
 
 impl Shared {
     /// The name changes last, so a crash leaves either the old version, with all that the seal keeps, or the new
@@ -79,13 +79,13 @@ impl Shared {
         if let Some(RecentScan { verified, .. }) = recent.filter(|it| it.verified.length >= sealed.length) {
             // Each step of a digest can be undone. So if the frames past the seal lead from it to what the scan
             // found, the frames before it add up to the seal.
-            if self.scan_replica(handle, replica, sealed, verified.length, Source::Cache).await?.digest
+            if self.scan_replica(handle, replica, sealed, verified.length, ScanSource::Cache).await?.digest
                 == verified
             {
                 return Ok(true);
             }
         }
-        let source = if self.table.lock().is_damaged(handle) { Source::Disk } else { Source::Cache };
+        let source = if self.table.lock().is_damaged(handle) { ScanSource::Disk } else { ScanSource::Cache };
         let scan = self.scan_replica(handle, replica, ChunkDigest::default(), sealed.length, source).await?;
         match scan.read_error {
             Some(error)

@@ -14,15 +14,15 @@ const TRIES: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The start of a range, and the error that stopped it short, if one did.
-pub(crate) struct Readable {
+pub(crate) struct PartialRead {
     pub bytes: Bytes,
     pub error: Option<io::Error>,
 }
 
 /// One bad sector fails a whole read. So a read that fails is made again sector by sector, up to the first that fails.
-pub(crate) async fn read_until_error(file: &dyn File, position: u64, length: usize) -> Readable {
+pub(crate) async fn read_until_error(file: &dyn File, position: u64, length: usize) -> PartialRead {
     let error = match file.read_at(position, length).await {
-        Ok(bytes) => return Readable { bytes, error: None },
+        Ok(bytes) => return PartialRead { bytes, error: None },
         Err(error) => Some(error),
     };
     let mut bytes = BytesMut::new();
@@ -34,7 +34,7 @@ pub(crate) async fn read_until_error(file: &dyn File, position: u64, length: usi
             _ => break,
         }
     }
-    Readable { bytes: bytes.freeze(), error }
+    PartialRead { bytes: bytes.freeze(), error }
 }
 
 impl Shared {
@@ -48,7 +48,7 @@ impl Shared {
     ) -> io::Result<Option<Bytes>> {
         let mut readable = Bytes::new();
         for _ in 0..TRIES {
-            let Readable { bytes, error: Some(_) } = read_until_error(file, position, length).await else {
+            let PartialRead { bytes, error: Some(_) } = read_until_error(file, position, length).await else {
                 return Ok(None);
             };
             readable = bytes;

@@ -118,7 +118,7 @@ pub(crate) async fn scan(
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Source {
+pub(crate) enum ScanSource {
     /// Whatever a reader would get.
     Cache,
     /// What would be there after a power cut.
@@ -130,7 +130,8 @@ impl Shared {
         let Some((_guard, replica)) = self.lock_replica(handle).await else {
             return Ok(ChunkDigest::default());
         };
-        let scan = self.scan_replica(handle, replica, ChunkDigest::default(), at_most, Source::Disk).await?;
+        let scan =
+            self.scan_replica(handle, replica, ChunkDigest::default(), at_most, ScanSource::Disk).await?;
         Ok(scan.unless_unreadable()?.digest)
     }
 
@@ -149,8 +150,10 @@ impl Shared {
             runtime::cover("a seal shares an earlier scan");
             return Ok(recent.verified);
         }
-        let verified =
-            self.scan_replica(handle, replica, ChunkDigest::default(), at_most, Source::Disk).await?.digest;
+        let verified = self
+            .scan_replica(handle, replica, ChunkDigest::default(), at_most, ScanSource::Disk)
+            .await?
+            .digest;
         let expires = runtime::now() + SEAL_SCAN_LIFETIME;
         self.table.lock().note_scan(handle, RecentScan { verified, disk_bytes, expires });
         Ok(verified)
@@ -164,12 +167,12 @@ impl Shared {
         at_most: u32,
     ) -> Result<ChunkDigest, StoreError> {
         let Some((_guard, replica)) = self.lock_replica(handle).await else { return Ok(after) };
-        let mut scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
+        let mut scan = self.scan_replica(handle, replica, after, at_most, ScanSource::Cache).await?;
         let may_be_short = replica.incomplete && replica.name_version == handle.lease.version;
         if may_be_short && scan.digest == after && after.length < at_most {
             let unreplayed = self.replay_again(handle, after.length).await?;
             let replica = self.table.lock().get(handle).expect("a replica stays while it is locked");
-            scan = self.scan_replica(handle, replica, after, at_most, Source::Cache).await?;
+            scan = self.scan_replica(handle, replica, after, at_most, ScanSource::Cache).await?;
             if scan.digest == after && unreplayed.is_some() {
                 self.note_unreadable_frame(handle, after.length);
                 scan.read_error = unreplayed;
@@ -187,11 +190,11 @@ impl Shared {
     pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<ChunkDigest, StoreError> {
         let (_guard, replica) = self.lock_replica(handle).await.ok_or(StoreError::NoReplica)?;
         let is_damaged = self.table.lock().is_damaged(handle);
-        let source = if self.is_hot(handle) && !is_damaged { Source::Cache } else { Source::Disk };
+        let source = if self.is_hot(handle) && !is_damaged { ScanSource::Cache } else { ScanSource::Disk };
         let scan = self.scan_replica(handle, replica, ChunkDigest::default(), u32::MAX, source).await?;
         let Scan { digest, fault, .. } = scan.unless_unreadable()?;
         let Some(fault) = fault else {
-            if source == Source::Disk {
+            if source == ScanSource::Disk {
                 self.table.lock().clear_damage(handle, Damage::Unverifiable);
             }
             return Ok(digest);
@@ -216,7 +219,7 @@ impl Shared {
         replica: Replica,
         after: ChunkDigest,
         at_most: u32,
-        source: Source,
+        source: ScanSource,
     ) -> Result<Scan<StoreError>, StoreError> {
         replica.check_replayed(handle)?;
         let length = at_most.min(replica.length);
@@ -236,7 +239,7 @@ impl Shared {
         replica: Replica,
         after: ChunkDigest,
         length: u32,
-        source: Source,
+        source: ScanSource,
     ) -> Result<Scan<StoreError>, StoreError> {
         let unreadable = |error| self.read_failed(handle, &error);
         let file =
@@ -246,7 +249,7 @@ impl Shared {
             // clean. It only lets all pages be evicted, so that the bytes which verify came from the disk.
             self.watchdog.write(file.sync()).await.map_err(|error| self.write_failed(&error))?;
         }
-        let is_from_drive = !replica.is_cache_trusted || source == Source::Disk;
+        let is_from_drive = !replica.is_cache_trusted || source == ScanSource::Disk;
         if is_from_drive {
             file.disable_readahead().await.map_err(unreadable)?;
             file.evict().await.map_err(unreadable)?;
@@ -260,7 +263,7 @@ impl Shared {
         if read_error.as_ref().is_some_and(|error| !is_resource_exhaustion(error)) {
             self.note_unreadable_frame(handle, digest.length);
         }
-        if source == Source::Disk && !self.is_hot(handle) {
+        if source == ScanSource::Disk && !self.is_hot(handle) {
             // Otherwise a scrub would push everything that is wanted out of the cache.
             file.evict().await.map_err(unreadable)?;
         }

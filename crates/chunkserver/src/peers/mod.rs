@@ -26,7 +26,7 @@ use crate::server::Server;
 const LANES: usize = 4;
 
 /// The half-life of the slowest recent keepalive reply, by which the timeout is lengthened.
-const HALF_LIFE: Duration = Duration::from_secs(5);
+const SLOW_REPLY_HALF_LIFE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Peers {
     identity: Identity,
@@ -86,8 +86,10 @@ impl FailureDetector {
 
 impl Peers {
     pub fn new(identity: Identity, config: &Config) -> Self {
-        let detector =
-            FailureDetector { timeout_min: config.silence_timeout, slowest_reply: Peak::new(HALF_LIFE) };
+        let detector = FailureDetector {
+            timeout_min: config.silence_timeout,
+            slowest_reply: Peak::new(SLOW_REPLY_HALF_LIFE),
+        };
         let detector = Arc::new(Mutex::new(detector));
         Self { identity, keepalive_interval: config.keepalive_interval, detector, peers: Mutex::default() }
     }

@@ -9,7 +9,7 @@ use runtime::Instant;
 
 use crate::Config;
 use crate::peak::Peak;
-use crate::prefix::Prefix;
+use crate::prefix::LeasePrefix;
 use crate::replica::Batch;
 
 /// A replica lags if it takes this many times as long as the slower of the other two, plus `LAG_FLOOR`.
@@ -57,7 +57,7 @@ impl Flight {
 #[derive(Debug)]
 pub(super) struct Flights {
     flights: VecDeque<Flight>,
-    pub committed: Prefix,
+    pub committed: LeasePrefix,
     pub last_begun: Round,
     pub last_confirmed: Round,
     /// How long batches have waited for a laggard, since the last that had none.
@@ -72,7 +72,7 @@ impl Flights {
     pub fn new(chunk_size: ChunkSize, first: ChunkIndex) -> Self {
         Self {
             flights: VecDeque::new(),
-            committed: Prefix::new(chunk_size, first),
+            committed: LeasePrefix::new(chunk_size, first),
             last_begun: Round::default(),
             last_confirmed: Round::default(),
             lagged: Duration::ZERO,

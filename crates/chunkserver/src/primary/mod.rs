@@ -29,7 +29,7 @@ use self::flights::{Flights, Round};
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
 pub(crate) use self::tail::tail;
-use self::writers::Writers;
+use self::writers::DedupTable;
 use crate::replica::{Batch, Replica};
 use crate::server::Server;
 
@@ -123,7 +123,7 @@ impl InOrder<Append> for Server {
 impl Primary {
     /// It accepts nothing until it is first [renewed](Self::renew).
     pub fn start(server: &Arc<Server>, lease: &Lease, replica: Arc<Replica>) -> (Arc<Self>, Task) {
-        let writers = Writers::new(&server.config, server.writer_table_pool.clone());
+        let writers = DedupTable::new(&server.config, server.writer_table_pool.clone());
         let state = State {
             stage: Stage::Serving,
             live_until: Instant::BOOT,

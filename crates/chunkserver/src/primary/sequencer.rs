@@ -7,7 +7,7 @@ use protocol::frame::{BadFrame, HEADER_BYTES, Header, Kind};
 use protocol::messages::data::{Append, MAX_APPEND_BYTES};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, WriterId};
 
-use super::writers::Writers;
+use super::writers::DedupTable;
 use crate::Config;
 use crate::replica::Batch;
 
@@ -72,7 +72,7 @@ pub(super) struct Sequencer {
     batch_bytes: usize,
     batches_in_flight: usize,
     eager_bytes: usize,
-    writers: Writers,
+    writers: DedupTable,
     /// The open chunk.
     index: ChunkIndex,
     chunk: ChunkDigest,
@@ -80,7 +80,7 @@ pub(super) struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(lease: &Lease, chunk_size: ChunkSize, config: &Config, writers: Writers) -> Self {
+    pub fn new(lease: &Lease, chunk_size: ChunkSize, config: &Config, writers: DedupTable) -> Self {
         Self {
             lease: lease.id,
             chunk_size,

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 
 use super::flights::Flights;
 use super::sequencer::{Records, Rejection, Sequencer};
-use super::writers::Writers;
+use super::writers::DedupTable;
 use crate::Config;
 use crate::peak::Peak;
 use crate::replica::Batch;
@@ -44,7 +44,7 @@ fn sequencer_sharing(limit: u32, config: &Config, pool: &Arc<Semaphore>) -> Sequ
         limit: ChunkIndex(limit),
         follows_hand_over: false,
     };
-    Sequencer::new(&lease, chunk_size(), config, Writers::new(config, pool.clone()))
+    Sequencer::new(&lease, chunk_size(), config, DedupTable::new(config, pool.clone()))
 }
 
 /// Sends records from `first` on, whose frames have the given sizes, and gives their offsets.

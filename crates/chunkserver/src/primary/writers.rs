@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::Config;
 
 #[derive(Debug)]
-pub(super) struct Writers {
+pub(super) struct DedupTable {
     /// Not a hash map, since clients choose the ids and could make them collide.
     writers: BTreeMap<WriterId, Writer>,
     records: usize,
@@ -38,7 +38,7 @@ struct Taken {
     payload_checksum: u32,
 }
 
-impl Writers {
+impl DedupTable {
     pub fn new(config: &Config, pool: Arc<Semaphore>) -> Self {
         let (entries_max, own_entries) = (config.writer_table_entries, config.own_writer_table_entries);
         Self { writers: BTreeMap::new(), records: 0, entries_max, own_entries, pool, borrowed: Vec::new() }
@@ -107,7 +107,7 @@ impl Writers {
 /// A search tree has no hash for a client's ids to collide in, and only a search tree lists them in order.
 #[test]
 fn the_table_of_writers_is_a_search_tree() {
-    let mut table = Writers::new(&Config::default(), Arc::new(Semaphore::new(0)));
+    let mut table = DedupTable::new(&Config::default(), Arc::new(Semaphore::new(0)));
     table.writers.extend((0..100).rev().map(|id| (WriterId(id), Writer::default())));
     assert!(table.writers.keys().is_sorted());
 }

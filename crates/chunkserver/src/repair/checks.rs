@@ -15,7 +15,7 @@ use tokio::sync::SetOnce;
 use crate::server::Server;
 
 #[derive(Default)]
-pub struct Checks {
+pub struct CheckQueue {
     checks: Waiting<Checked>,
     reports: Waiting<()>,
     turns: Mutex<BTreeMap<DiskId, Arc<FairMutex<Principal>>>>,
@@ -24,7 +24,7 @@ pub struct Checks {
 /// The outcomes of scans that have yet to begin.
 type Waiting<T> = WeakMap<(DiskId, Handle), SetOnce<Result<T, Refusal>>>;
 
-impl Checks {
+impl CheckQueue {
     async fn share<T: Clone + Send + Sync + 'static>(
         &self,
         waiting: &Waiting<T>,

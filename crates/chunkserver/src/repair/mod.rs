@@ -19,13 +19,13 @@ use protocol::{ChunkDigest, DiskId, Handle, Refusal};
 use rpc::{Call, Identity, Pool, Router};
 use tokio::sync::Semaphore;
 
-use self::checks::Checks;
+use self::checks::CheckQueue;
 use self::chunk_locks::{ChunkGuard, ChunkLocks};
 use crate::Config;
 use crate::server::Server;
 
 /// Enough concurrent removals for them to share their directory syncs.
-const DISCARDS_AT_ONCE: usize = 16;
+const CONCURRENT_DISCARDS: usize = 16;
 
 pub(crate) struct RepairState {
     chunk_locks: ChunkLocks,
@@ -36,7 +36,7 @@ pub(crate) struct RepairState {
     urgent_copy_permits: Semaphore,
     /// The last replica scrubbed on each disk, locked for as long as a scrub of it is under way.
     scrubbed_to: Mutex<BTreeMap<DiskId, Arc<tokio::sync::Mutex<Option<Handle>>>>>,
-    checks: Checks,
+    checks: CheckQueue,
 }
 
 impl RepairState {
@@ -47,7 +47,7 @@ impl RepairState {
             paced_copy_permits: Semaphore::new(config.copies_at_once),
             urgent_copy_permits: Semaphore::new(config.copies_at_once),
             scrubbed_to: Mutex::default(),
-            checks: Checks::default(),
+            checks: CheckQueue::default(),
         }
     }
 }
@@ -124,7 +124,7 @@ async fn discard(server: Arc<Server>, command: Discard) -> Result<(), Refusal> {
             DiscardMode::Preserve => store.preserve(handle).await,
         }
     };
-    let discarding = stream::iter(command.replicas).map(discard_one).buffer_unordered(DISCARDS_AT_ONCE);
+    let discarding = stream::iter(command.replicas).map(discard_one).buffer_unordered(CONCURRENT_DISCARDS);
     // A discard that fails mustn't stop the others, which may free the space that it needs.
     Ok(discarding.fold(Ok(()), |so_far, outcome| std::future::ready(so_far.and(outcome))).await?)
 }

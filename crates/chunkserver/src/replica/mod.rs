@@ -11,7 +11,7 @@ use store::Store;
 use tokio::sync::Notify;
 
 pub(crate) use state::Batch;
-use state::{ReplicaState, Ticket};
+use state::{ReplicaState, SyncTicket};
 
 pub(crate) struct Replica {
     pub lease: LeaseId,
@@ -26,7 +26,7 @@ pub(crate) struct Replica {
 pub(crate) struct Taken<'a> {
     replica: &'a Arc<Replica>,
     batch: Batch,
-    ticket: Ticket,
+    ticket: SyncTicket,
     _locked: MutexGuard<'a, ReplicaState>,
 }
 
@@ -94,7 +94,7 @@ impl Replica {
     }
 
     /// Returns whether the batch counts as synced.
-    fn sync_returned(&self, ticket: Ticket, succeeded: bool) -> bool {
+    fn sync_returned(&self, ticket: SyncTicket, succeeded: bool) -> bool {
         let counts = self.state.lock().sync_returned(ticket, succeeded);
         self.sync_returned.notify_waiters();
         counts

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use protocol::messages::commands::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset, Refusal};
 
-use crate::prefix::Prefix;
+use crate::prefix::LeasePrefix;
 
 const SMALL_FRAME_BYTES: usize = 2 << 10;
 
@@ -40,7 +40,7 @@ impl Batch {
 
 /// Names a batch that was taken, until its sync returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Ticket {
+pub(crate) struct SyncTicket {
     index: ChunkIndex,
     digest: ChunkDigest,
 }
@@ -54,10 +54,10 @@ enum Sync {
 
 #[derive(Debug)]
 pub(crate) struct ReplicaState {
-    taken: Prefix,
+    taken: LeasePrefix,
     /// The batches between `synced` and `taken`. Syncs of different chunks can return in either order.
-    syncs: VecDeque<(Ticket, Sync)>,
-    synced: Prefix,
+    syncs: VecDeque<(SyncTicket, Sync)>,
+    synced: LeasePrefix,
     /// The highest commit mark heard of, which lags the primary's.
     commit: Offset,
     fenced: bool,
@@ -65,7 +65,7 @@ pub(crate) struct ReplicaState {
 
 impl ReplicaState {
     pub fn new(chunk_size: ChunkSize, first: ChunkIndex) -> Self {
-        let empty = Prefix::new(chunk_size, first);
+        let empty = LeasePrefix::new(chunk_size, first);
         Self {
             commit: empty.end(),
             taken: empty.clone(),
@@ -81,21 +81,21 @@ impl ReplicaState {
     }
 
     /// Takes a batch only at the next offset, and only while not fenced (S4).
-    pub fn take(&mut self, batch: &Batch) -> Result<Ticket, Refusal> {
+    pub fn take(&mut self, batch: &Batch) -> Result<SyncTicket, Refusal> {
         self.check_not_fenced()?;
         let (index, so_far) = self.open_chunk();
         if (batch.index, batch.position) != (index, so_far.length) {
             return Err(Refusal::OutOfOrder);
         }
         self.taken.grow(index, batch.digest);
-        let ticket = Ticket { index, digest: batch.digest };
+        let ticket = SyncTicket { index, digest: batch.digest };
         self.syncs.push_back((ticket, Sync::Running));
         Ok(ticket)
     }
 
     /// A failed sync ends this replica's part in the lease, and nothing from it on ever counts as synced (S6). Returns
     /// whether the batch may be acknowledged.
-    pub fn sync_returned(&mut self, ticket: Ticket, succeeded: bool) -> bool {
+    pub fn sync_returned(&mut self, ticket: SyncTicket, succeeded: bool) -> bool {
         let (_, sync) =
             self.syncs.iter_mut().find(|(taken, _)| *taken == ticket).expect("a ticket is used once");
         let succeeded = succeeded && *sync == Sync::Running;

@@ -16,7 +16,7 @@ use super::apply::SnapshotSource;
 use super::{Types, snapshot_transfer};
 use crate::StateMachine;
 use crate::messages::{AppendEntries, RequestVote, TransferLeader};
-use crate::peers::{Channel, Peers, Target};
+use crate::peers::{Channel, PeerAddress, Peers};
 use crate::raft_types::{RaftId, SnapshotMeta};
 
 pub struct Network<M> {
@@ -26,7 +26,7 @@ pub struct Network<M> {
 
 pub struct PeerClient<M> {
     peers: Arc<Peers>,
-    target: Target,
+    target: PeerAddress,
     /// The connections that this client's `AppendEntries` use.
     channel: Channel,
     machine: PhantomData<fn() -> M>,
@@ -37,10 +37,10 @@ impl<M> Network<M> {
         Self { peers, machine: PhantomData }
     }
 
-    fn link(&self, id: RaftId, addr: &str, channel: Channel) -> PeerClient<M> {
+    fn client(&self, id: RaftId, addr: &str, channel: Channel) -> PeerClient<M> {
         PeerClient {
             peers: self.peers.clone(),
-            target: Target { id, addr: addr.into() },
+            target: PeerAddress { id, addr: addr.into() },
             channel,
             machine: PhantomData,
         }
@@ -51,11 +51,11 @@ impl<M: StateMachine> RaftNetworkFactory<Types> for Network<M> {
     type Network = PeerClient<M>;
 
     async fn new_client(&mut self, id: RaftId, addr: &String) -> PeerClient<M> {
-        self.link(id, addr, Channel::Entries)
+        self.client(id, addr, Channel::Entries)
     }
 
     async fn new_heartbeat_client(&mut self, id: RaftId, addr: &String) -> PeerClient<M> {
-        self.link(id, addr, Channel::Control)
+        self.client(id, addr, Channel::Control)
     }
 }
 
@@ -78,7 +78,7 @@ impl<M: StateMachine> RaftNetworkV2<Types> for PeerClient<M> {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let appended = self.peers.append(&self.target, self.channel, request.into()).await;
+        let appended = self.peers.append_entries(&self.target, self.channel, request.into()).await;
         Ok(appended.map_err(Unreachable::from_string)?.into())
     }
 
@@ -125,7 +125,7 @@ impl<M: StateMachine> RaftNetworkV2<Types> for PeerClient<M> {
             // The proxies need only show that they have what the snapshot covers.
             let check =
                 AppendEntries { vote: ours, previous: meta.last, entries: Vec::new(), committed: None };
-            self.peers.append(&self.target, Channel::Entries, check).await?.vote_after(ours)
+            self.peers.append_entries(&self.target, Channel::Entries, check).await?.vote_after(ours)
         };
         tokio::select! {
             biased;

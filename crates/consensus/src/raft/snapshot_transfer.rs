@@ -16,7 +16,7 @@ use super::Raft;
 use super::apply::SnapshotSource;
 use crate::StateMachine;
 use crate::messages::{InstallSnapshotEnd, InstallSnapshotPiece};
-use crate::peers::{Channel, PeerError, Peers, Target};
+use crate::peers::{Channel, PeerAddress, PeerError, Peers};
 use crate::raft_types::{SnapshotMeta, Vote};
 use crate::storage::{LayerWriter, Part, Snapshots, pieces, slices};
 
@@ -28,7 +28,7 @@ const LOAD_TIMEOUT_PER_PIECE: Duration = Duration::from_millis(30);
 /// Sends a whole snapshot, and returns the receiver's vote.
 pub async fn send<M: StateMachine>(
     peers: &Peers,
-    target: &Target,
+    target: &PeerAddress,
     vote: Vote,
     meta: SnapshotMeta,
     machine: M,

@@ -28,14 +28,14 @@ pub async fn scrub<M: StateMachine>(
 ) -> io::Result<()> {
     let start_of = |file| BlockAddress::start_of(identity.id, file);
     if !is_sound(&directory.path().join(IDENTITY), BlockAddress::default(), None).await {
-        report(IDENTITY);
+        warn_of_damage(IDENTITY);
         directory.write_identity(identity).await?;
     }
     for (number, length) in log.extents() {
         let sound = is_sound(&directory.numbered(SEGMENT, number), start_of(number), Some(length)).await;
         // One that has been purged meanwhile is merely missing.
         if !sound && log.extents().contains_key(&number) {
-            report("log");
+            warn_of_damage("log");
             log.rewrite().await?;
             break;
         }
@@ -50,12 +50,12 @@ pub async fn scrub<M: StateMachine>(
     if sound {
         return Ok(());
     }
-    report(MANIFEST);
+    warn_of_damage(MANIFEST);
     let snapshots = snapshots.clone();
     runtime::on_disk_thread(async move { snapshots.rewrite().await }).await
 }
 
-fn report(what: &str) {
+fn warn_of_damage(what: &str) {
     runtime::cover("a coordinator rewrites a rotten file from memory");
     tracing::warn!(
         what,

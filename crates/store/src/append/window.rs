@@ -16,7 +16,7 @@ use crate::Config;
 /// Syncs end in bursts. A window that remembered only the last would be as large as that was, however long it took.
 const MEMORY: f64 = 8.0;
 /// A disk that takes long over even a lone sync is kept busy only by many. It gets one more for each of these.
-const TIME_PER_SYNC: Duration = Duration::from_micros(250);
+const LATENCY_PER_SYNC: Duration = Duration::from_micros(250);
 /// The quickest sync is taken to grow by a factor of e in this time, in case the disk has become slower.
 const QUICKEST_FADES_IN: Duration = Duration::from_secs(60);
 
@@ -29,7 +29,7 @@ pub(super) struct Window {
     syncing_bytes: usize,
     /// Fades by a factor of e in `MEMORY` times `time`, so at a steady rate it is what one `time` brings.
     synced_bytes: f64,
-    /// In units of `TIME_PER_SYNC`. It stands for a sync that met no queue.
+    /// In units of `LATENCY_PER_SYNC`. It stands for a sync that met no queue.
     quickest: f64,
     as_of: Instant,
 }
@@ -81,7 +81,7 @@ impl Window {
     }
 
     pub fn note_sync(&mut self, took: Duration) {
-        self.quickest = self.quickest.min(took.div_duration_f64(TIME_PER_SYNC).max(0.5));
+        self.quickest = self.quickest.min(took.div_duration_f64(LATENCY_PER_SYNC).max(0.5));
     }
 
     fn fade(&mut self, now: Instant) {

@@ -96,11 +96,11 @@ impl Shared {
                 let mut head = self.journal.head.lock().await;
                 self.journal.close_head(&mut head);
             }
-            let Some(ends) = self.journal.state.lock().owed_by_oldest() else { return Ok(()) };
+            let Some(ends) = self.journal.state.lock().ends_of_oldest() else { return Ok(()) };
             // All at once, these syncs would hold up appends for as long as the disk takes to write a segment.
             let count = ends.len() as f64;
             let paced = stream::iter(ends.into_iter().enumerate()).then(move |(done, owed)| async move {
-                while self.share_due() < done as f64 / count {
+                while self.checkpoint_share_due() < done as f64 / count {
                     runtime::sleep(PACE_INTERVAL).await;
                 }
                 owed
@@ -121,7 +121,7 @@ impl Shared {
     }
 
     /// How much of the oldest segment's checkpoint should be done by now.
-    fn share_due(&self) -> f64 {
+    fn checkpoint_share_due(&self) -> f64 {
         let segment_bytes = self.segment_bytes();
         let state = self.journal.state.lock();
         match state.live.get(1) {
@@ -147,7 +147,7 @@ impl Shared {
 
     async fn retire_oldest(self: &Arc<Self>) -> Result<(), StoreError> {
         let _retiring = self.journal.retiring.lock().await;
-        let Some(ends) = self.journal.state.lock().owed_by_oldest() else { return Ok(()) };
+        let Some(ends) = self.journal.state.lock().ends_of_oldest() else { return Ok(()) };
         self.sync_all_journaled(stream::iter(ends).boxed()).await?;
         let file = self.journal.state.lock().live[0].file.file.clone();
         let blanking = async {
@@ -180,7 +180,7 @@ impl Shared {
 
 impl State {
     /// How far each replica must be synced before the oldest segment can go, if that takes no more bundles.
-    fn owed_by_oldest(&self) -> Option<Vec<(Handle, u32)>> {
+    fn ends_of_oldest(&self) -> Option<Vec<(Handle, u32)>> {
         let oldest = self.live.front().filter(|oldest| oldest.closed)?;
         Some(oldest.ends.iter().map(|(handle, end)| (*handle, *end)).collect())
     }

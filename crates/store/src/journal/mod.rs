@@ -35,7 +35,7 @@ use crate::store::Shared;
 /// latency, writes zeros for the next few to land on if it has to lengthen its file.
 const SMALL_BUNDLE_BYTES: usize = 32 << 10;
 const ZEROS_AHEAD_BYTES: usize = 256 << 10;
-const LEAST_SHARE_BYTES: u64 = 64 << 10;
+const SEGMENT_BYTES_MIN: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Journal {
@@ -212,7 +212,7 @@ impl Shared {
     }
 
     fn segment_bytes(&self) -> u64 {
-        let share = (self.health.lock().space.total_bytes / 200).max(LEAST_SHARE_BYTES);
+        let share = (self.health.lock().space.total_bytes / 200).max(SEGMENT_BYTES_MIN);
         self.config.journal_segment_bytes.min(share)
     }
 }

@@ -53,7 +53,7 @@ impl Shared {
 
     /// Marks the replicas that a replay would write to. Each is listed at the length that it will then have, or an
     /// audit would take it for lost.
-    pub async fn withhold_unreplayed(&self) -> io::Result<()> {
+    pub async fn mark_unreplayed(&self) -> io::Result<()> {
         for (handle, ranges) in self.journaled_ranges().await? {
             let mut table = self.table.lock();
             if table.get(handle).is_some_and(|replica| replica.name_version == handle.lease.version) {

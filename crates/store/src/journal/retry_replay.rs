@@ -15,7 +15,7 @@ use super::format::is_cut_short;
 use super::{Journal, journal_entries};
 use crate::StoreError;
 use crate::health::{is_out_of_space, is_resource_exhaustion};
-use crate::sectors::{Readable, read_until_error};
+use crate::sectors::{PartialRead, read_until_error};
 use crate::store::Shared;
 
 /// What one reading of the kept segments found. It is shared, since a failing read is slow and every seal needs it.
@@ -86,7 +86,8 @@ impl Shared {
         let mut kept = KeptEntries::default();
         for path in self.kept_segments().await? {
             let file = disk::open(&path, Mode::Read).await?;
-            let Readable { bytes, error } = read_until_error(&*file, 0, file.length().await? as usize).await;
+            let PartialRead { bytes, error } =
+                read_until_error(&*file, 0, file.length().await? as usize).await;
             for entry in journal_entries(&bytes) {
                 let of_replica = kept.entries.entry(entry.handle).or_default();
                 of_replica.push((entry.position, bytes.slice_ref(entry.bytes)));
