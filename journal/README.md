@@ -45,7 +45,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Raft's timing](raft-timing.md): quick elections on slow disks.
 - [Old images](raft-old-images.md): a member whose disk forgets, and three holes in S18.
 - [Lost history](lost-history.md): noticing that all the coordinators have gone back in time, and carrying on.
-- [Rereading the coordinator](rereading-the-coordinator.md): five faults that no storm had reached.
+- [Rereading the coordinator](rereading-the-coordinator.md): five faults that no seed had reached.
 
 ## Repair and retention
 

@@ -15,7 +15,7 @@ only the moment of asking moves. A least gap between all rounds was rejected on 
 | The coordinators at rest, in cores | Before | After |
 |---|---|---|
 | 1,000 real servers | 0.69 to 0.74 | 0.16 |
-| 4,000 stand-ins | 0.69 | 0.28 to 0.35 |
+| 4,000 fake chunkservers | 0.69 | 0.28 to 0.35 |
 
 ## Loading the table
 

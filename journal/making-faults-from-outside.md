@@ -59,10 +59,10 @@ Clean-up code doesn't run after SIGKILL, so almost none is needed: nodes die wit
 devices with their mounts. Files are removed by a janitor process, when a pipe from the lab closes. At first that left Ctrl-C returning before the files
 had gone, so the run moved into a child process, and the command now outlives it.
 
-## Ballast
+## Synthetic chunks
 
 Loading 47 million chunks through a back door would need a switch in the product, or a second writer of its snapshot format. Instead 4,000
-stand-ins take real leases, which are released 512 chunks at a time. That took 153 s on a busy machine, and tests the path that real chunks take.
+fake chunkservers take real leases, which are released 512 chunks at a time. That took 153 s on a busy machine, and tests the path that real chunks take.
 
-The first plan kept new chunks off the stand-ins by having them report full disks. But a new leader assumes that a disk has room until it hears otherwise, so for
-a second after each election nearly every lease would have gone to a stand-in. They are put in maintenance instead, which is replicated.
+The first plan kept new chunks off the fake chunkservers by having them report full disks. But a new leader assumes that a disk has room until it hears otherwise, so for
+a second after each election nearly every lease would have gone to a fake chunkserver. They are put in maintenance instead, which is replicated.

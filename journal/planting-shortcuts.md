@@ -6,7 +6,7 @@ Thousands of passing seeds mean little unless a wrong system would have failed t
 hand. It couldn't be repeated, missed one shortcut, and caught two only as "recovery never finished", which names no promise.
 [docs/internals/simulator.md](../docs/internals/simulator.md#the-checkers-can-fail) has the command.
 
-## How to plant
+## How to make a mutant
 
 | Option | |
 |---|---|
@@ -35,17 +35,17 @@ had caught. It needs a deposed leader that still thinks it leads, and 600 seeds 
 
 **Reading after the lease has run out** had been caught by 4 seeds in 424, and now by none in 600. One in a hundred is no guard, so it has a story.
 
-**A restarted secondary answering a read's round** is caught by seed 12, but the plant is wider than its name: a server can't tell a lease
+**A restarted secondary answering a read's round** is caught by seed 12, but the mutant is wider than its name: a server can't tell a lease
 that it forgot by restarting from one that it forgot at the seal. The story has the restart and nothing else.
 
 ## Traps go stale
 
-A later full run missed two plants, though every anchor still found its place and every story passed.
+A later full run missed two mutants, though every anchor still found its place and every story passed.
 
 - **The second seal.** Merging a chunk's replicas (b8ba7c7) uses the connection that fences use. The first fence was still queued on it, waiting to connect,
   and so arrived after all. The story now waits 6 s, until that attempt has been given up.
 - **The restarted coordinator.** A leader that is out of reach now gives way (7fa30d1), so the planted member took over, and S19's alarm went off before
-  the story could ask its question. That only stalled the calm, since stories never judged the alarm. The traps now do, so `one_history` catches it.
+  the story could ask its question. That only stalled the liveness phase, since stories never judged the alarm. The traps now do, so `one_history` catches it.
 
 So run all of `cargo xtask mutants` after a change to failover or repair, and not only `--check`.
 
@@ -58,15 +58,15 @@ the catalog each refuse twice.
 
 ## A story that lost its teeth
 
-When leases began to change lanes, the story of a batch that arrives after a second seal still passed, but so did its plant. Its batch now needed a new connection, which
-the story's partition prevented, so it never arrived at all. A lease now starts on the lane that small records use, and the plant is caught again. Only `cargo xtask mutants` could have shown that.
+When leases began to change lanes, the story of a batch that arrives after a second seal still passed, but so did its mutant. Its batch now needed a new connection, which
+the story's partition prevented, so it never arrived at all. A lease now starts on the lane that small records use, and the mutant is caught again. Only `cargo xtask mutants` could have shown that.
 
 ## What this says of the seeds
 
 Three of sixteen shortcuts get past 600 random seeds. So a bug of that depth would likely get past the seeds of `cargo xtask test` too, and is
 left to long sweeps, the model and the stories.
 
-## A story for every plant
+## A story for every mutant
 
 Twelve shortcuts used to be left to whichever seed caught them first, so the full run took CPU-minutes, its result moved with every commit, and CI left it out.
 Now each has a story, and `cargo xtask test` runs them all. Seven new stories were enough, since one trap can catch several shortcuts.

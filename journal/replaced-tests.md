@@ -44,7 +44,7 @@ remember, and isn't a small change. As shipped a reader remembers 131,072 writer
 It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The other four cases are unchanged. The gap is real, and
 [documented](../docs/guide/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream might close it, and hasn't been tried.
 
-**What the nemesis may destroy of the coordinators** (`losses.rs`). It had destroyed a minority of the *members*, and the promise is of *voters*, so it was
+**What the nemesis may destroy of the coordinators** (`loss_budget.rs`). It had destroyed a minority of the *members*, and the promise is of *voters*, so it was
 wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all
 five vote. Two losses are tried only with demotion off, so two losses *during* demotions are promised and untested.
 

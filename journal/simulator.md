@@ -74,7 +74,7 @@ No seed lost, tore or falsely acknowledged a record through the append, fence an
 | Appends were refused by lease after lease, for ever | One request needed more chunks than a new lease covers, and is taken whole or not at all. It needs a reach smaller than the shipped one | A request carries at most a chunk's worth |
 | An idle file moved from lease to lease for ever | Each hand-over granted a successor, whose idle time started afresh. It needs a rotation interval shorter than the shipped one | A lease that took nothing has no successor |
 
-We nearly missed the first. The run passed every checker; what gave it away was the probe "a server shows a decision that
+We nearly missed the first. The run passed every checker; what gave it away was the coverage mark "a server shows a decision that
 the leader never made", counted once in 4,000 runs, where it should have been never. It is now a checker.
 
 ### S18 survived only one old image
@@ -114,22 +114,22 @@ look-backs that were repeated for every record. Seed 54711 found a mistake in a 
 Seeds 400,000 to 499,999, which had never been run, pass at 320f680, with that day's write path: 483 simulated hours. A sweep from 500,000 found seed 507225
 ([duplicates.md](duplicates.md)), and was stopped. Seeds 800,000 to 899,999 pass at 3f3bf5f, and 900,000 to 999,999 at 5a665a4. Each range was fresh, and made 483 simulated hours and 24 million acknowledged records.
 
-Five probes never ran in the first sweep, and no seed shortened a chunkserver's `successor_idle_timeout`. Now half do, and one seed in 16 is secured. In seeds 0 to 19,999,
-which pass at 6e169d5, a hand-over came in a lull in 2,005, and the two probes of secured clusters ran in 451 and 1,235. "A copy arrived damaged" is
-gone: a server verifies each frame before its store sees it, so only the store's own test can get there. Three are left that no storm reaches:
+Five coverage marks never ran in the first sweep, and no seed shortened a chunkserver's `successor_idle_timeout`. Now half do, and one seed in 16 is secured. In seeds 0 to 19,999,
+which pass at 6e169d5, a hand-over came in a lull in 2,005, and the two coverage marks of secured clusters ran in 451 and 1,235. "A copy arrived damaged" is
+gone: a server verifies each frame before its store sees it, so only the store's own test can get there. Three are left that no seed reaches:
 
-| Probe | Why not | What does |
+| Coverage mark | Why not | What does |
 |---|---|---|
-| A server shows a decision that the leader never made | It is S19's alarm, and a storm that raises it fails | The story of coordinators restored from a backup |
+| A server shows a decision that the leader never made | It is S19's alarm, and a seed that raises it fails | The story of coordinators restored from a backup |
 | A look-back passes over a damaged chunk | One frame would have to be bad on all three holders, which is more than is promised | `a_copy_that_is_damaged_or_lost_or_trimmed…` |
 | A replay leaves a hole in a replica | No fault cuts synced bytes off a file and leaves the journal | `a_replay_does_not_hide_that_a_file_was_cut_short`, `a_hole_is_not_forgotten…` |
 
 ## Each bug has a scripted test
 
 Seeds that had failed used to be kept in a list, and run again. But a seed does something else after nearly any change, so the list soon guarded nothing.
-Each bug now has a scripted test, and a plant that undoes its fix, so `cargo xtask mutants` sees the test fail. Six of the tests had to be written.
+Each bug now has a scripted test, and a mutant that undoes its fix, so `cargo xtask mutants` sees the test fail. Six of the tests had to be written.
 
-| Bug | Seeds, at the time | Plant | Test |
+| Bug | Seeds, at the time | Mutant | Test |
 |---|---|---|---|
 | A late retry of a creation brings a removed file back | 591 | `create-without-a-nonce` | `a_late_retry_of_a_creation_does_not_bring_a_removed_file_back` |
 | Two coordinators on old images vouch for each other (S18) | 1122 | `count-every-restarted-member` | `four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_image` |
@@ -146,5 +146,5 @@ Each bug now has a scripted test, and a plant that undoes its fix, so `cargo xta
 | A reader whose table of writers is full looks back for each of a writer's resent records | 5310 | `look-back-for-each-record` | `a_reader_whose_table_is_full_looks_back_once_a_writer_and_not_once_a_record` |
 | A look-back has only the room that the reader has so far, and is made again and again | 507225 | `look-back-with-little-room` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
 
-Two fixes now stand between a rotten holder and a stuck seal, so that plant undoes both. Seeds 572, 2144, 5302 and 54711 found mistakes in the
+Two fixes now stand between a rotten holder and a stuck seal, so that mutant undoes both. Seeds 572, 2144, 5302 and 54711 found mistakes in the
 simulator itself, which are described above and in [replaced-tests.md](replaced-tests.md), and have no test.

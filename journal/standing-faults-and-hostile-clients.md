@@ -1,7 +1,7 @@
 # Faults that never end, and a hostile client
 
-Some seeds of the simulator run a second round after the calm: the workload starts again on a cluster that is whole, under a fault that never ends or under
-a hostile client, and a second calm judges it. [docs/internals/simulator.md](../docs/internals/simulator.md#faults-that-never-end) lists the faults and attacks.
+Some seeds of the simulator run a second round after the liveness phase: the workload starts again on a cluster that is whole, under a fault that never ends or under
+a hostile client, and a second liveness phase judges it. [docs/internals/simulator.md](../docs/internals/simulator.md#permanent-faults) lists the faults and attacks.
 
 ## The problem
 
@@ -14,11 +14,11 @@ Only the last of these was built.
 
 | Option | |
 |---|---|
-| Leave one of the storm's faults standing | By design, a silent server blocks the seal of a lease whose other two have restarted (S10). The calm would need a model of which stalls are excused, and a mistake in it would hide real ones |
-| Attack during the storm | The storm causes elections and stalls of its own, so no bound on them could be tight |
-| **A second round** | Any stall is a bug, and the bound on elections is zero. The storm is as it was. The price is that an attack never meets a fault |
+| Leave one of the safety phase's faults standing | By design, a silent server blocks the seal of a lease whose other two have restarted (S10). The liveness phase would need a model of which stalls are excused, and a mistake in it would hide real ones |
+| Attack during the safety phase | The safety phase causes elections and stalls of its own, so no bound on them could be tight |
+| **A second round** | Any stall is a bug, and the bound on elections is zero. The safety phase is as it was. The price is that an attack never meets a fault |
 
-Bad sectors do stand through the first calm, since they count as losses, just as rot does.
+Bad sectors do last through the first liveness phase, since they count as losses, just as rot does.
 
 ## Do they bite?
 
@@ -44,7 +44,7 @@ by the few readers that happened to start just before it, so `no_denial` now rea
 
 A coordinator that couldn't read a sector of its data failed at every start, until someone emptied its directory. It now sets the data aside and rejoins blank, as it does after rot.
 Doing that for any failed read would be simpler, but a fault that fails every read for a minute on all members would then cost the whole catalog. So the read must fail five more times, a second
-apart, and before each the disk must write and read back another sector. The plants `never-start-on-a-bad-sector` and `take-any-failed-read-for-damage` show the two tests failing.
+apart, and before each the disk must write and read back another sector. The mutants `never-start-on-a-bad-sector` and `take-any-failed-read-for-damage` show the two tests failing.
 
 ## Fresh seeds, and one that still fails
 
@@ -53,8 +53,8 @@ apart, and before each the disk must write and read back another sector. The pla
 | dc30ebd | 2,000,000 to 2,003,999, and 1,002,000,000 to 1,002,000,999, which are secured | None |
 | 837e3bd | 2,010,000 to 2,012,999, and 2,020,000 to 2,020,999 | 2020957 |
 
-Of the first 4,000, 725 had a standing fault, 998 a hung disk, 914 a bad sector and 486 a starved process. Each attack ran in 148 to 183, but for the forged writer, which needs a secured cluster and ran in 35.
+Of the first 4,000, 725 had a permanent fault, 998 a hung disk, 914 a bad sector and 486 a starved process. Each attack ran in 148 to 183, but for the forged writer, which needs a secured cluster and ran in 35.
 
 **Seed 2020957 isn't fixed.** A coordinator starves for good, at 31 steps in each 100 ms. A reader that locates one chunk at a time and remembers one writer is still scanning
-after the calm's 120 s. No promise is broken. The likely cause is that a starved leader keeps its place for as long as its quorum answers, so every look-up stays slow: nothing has it hand over, as it does when its disk hangs.
+after the liveness phase's 120 s. No promise is broken. The likely cause is that a starved leader keeps its place for as long as its quorum answers, so every look-up stays slow: nothing has it hand over, as it does when its disk hangs.
 The test is as it was, so about one seed in several thousand fails in this way.

@@ -8,7 +8,7 @@ silent connection however soon it learns of the successor.** The machine was sha
 Only tokens had that limit, so the crowd tests' saturated clients caused 143 to 652 failovers. With it, on two cores, they caused 104 and 105. A follower now relays the whole principal,
 so relayed calls count against their caller's address, and each address has its own share of the relay. Clients behind one NAT share both.
 
-The scale probes forced seals with `CannotReach`. They now send `FailOver`, which takes the admin right. A chunkserver's failure report wouldn't do, since it gets the suspect excluded.
+The scale measurements forced seals with `CannotReach`. They now send `FailOver`, which takes the admin right. A chunkserver's failure report wouldn't do, since it gets the suspect excluded.
 Moving the lease by a hand-over, when its primary is committing for others, wasn't built: a writer waits a second for the old primary's answers after one.
 
 ## A stall of 1,137 ms in `partitions`

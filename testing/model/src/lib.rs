@@ -3,7 +3,7 @@
 //! One writer's records go to one lease of several chunks. Its three replicas sync, crash, and lose data in every
 //! order, while the coordinator fences them, seals, and repairs. The writer then resends under a second lease,
 //! which never fails. The seal is the real [`coordinator::lease::seal::choose_end`], and readers are the real
-//! [`client::duplicates`].
+//! [`client::duplicate_filter`].
 
 mod log;
 mod promises;
