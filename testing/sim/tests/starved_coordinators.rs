@@ -1,0 +1,39 @@
+//! Look-ups while one coordinator is starved of CPU for good.
+
+use std::time::Duration;
+
+use protocol::ChunkIndex;
+use protocol::messages::layout::Locate;
+use sim_runtime::CpuQuota;
+use tallyfs_sim::{Cluster, Settings};
+
+/// Makes look-ups one after another, as a reader of many chunks does, within the liveness phase's limit.
+fn look_ups_finish(starves_leader: bool) {
+    sim_runtime::run(0, move |world| async move {
+        let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+        runtime::sleep(Duration::from_secs(3)).await;
+        let leader = cluster.leader().addr.clone();
+        let starved = cluster.coordinators.iter().find(|it| (it.addr == leader) == starves_leader).unwrap();
+        starved.machine.set_cpu_quota(Some(CpuQuota { steps: 31, period: Duration::from_millis(100) }));
+
+        let operator = cluster.operator.clone();
+        let looking_up = operator.run(async move {
+            let (client, file) = (cluster.operator_client(), cluster.files()[0].id);
+            for _ in 0..2000 {
+                client.call(&Locate { file, from: ChunkIndex(0), limit: 1 }).await.unwrap();
+            }
+        });
+        runtime::timeout(Duration::from_secs(120), looking_up).await.expect("the look-ups are still going");
+    });
+}
+
+#[test]
+fn a_starved_follower_does_not_hold_up_look_ups() {
+    look_ups_finish(false);
+}
+
+#[test]
+#[ignore = "known to fail: a starved leader doesn't hand over (journal/standing-faults-and-hostile-clients.md)"]
+fn a_starved_leader_does_not_hold_up_look_ups_for_good() {
+    look_ups_finish(true);
+}
