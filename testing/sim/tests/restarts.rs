@@ -373,9 +373,12 @@ fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
             let other = client.appender("/queues/1").await.unwrap();
             cluster.append(&other, "x".into()).await.unwrap().await.unwrap();
             assert!(restarted.elapsed() <= 5 * SECOND);
-            assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT / 2).await);
+            // The file itself goes on once its lease has run out, without waiting for the seal.
+            append(cluster, &client, "f").await;
+            assert!(restarted.elapsed() <= 15 * SECOND);
+            assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT - SECOND - restarted.elapsed()).await);
             assert!(is_sealed_within(&client, BAD_SECTOR_TIMEOUT + 5 * SECOND - restarted.elapsed()).await);
-            assert_eq!(read(&client).await, "abcde");
+            assert_eq!(read(&client).await, "abcdef");
             cluster.run_liveness_phase().await;
         });
     }
