@@ -35,6 +35,9 @@ deleted on its word, and each strike is followed by another audit.
 - A spare waits for its three holders to be audited in full, and an audit stopped at one page. Two disks with more than a page of
   spares each waited for the other. An audit now reads every page.
 - Trimming to an offset at the end of a short chunk moved the file's start past that offset.
+- Only finalizing a seal asked for its disks to be audited, and a seal that ends at a chunk's edge has nothing to finalize. So replicas of the chunk beyond it,
+  which no row names and so no purge deletes, waited for the periodic audit: 30 s to 80 minutes. That failed `a_full_cluster_says_so…` in 4 seeds of 200 at 6d43693, where
+  a full disk refused a chunk's first record. Such a seal now asks for the audits itself. That test is unchanged and passes all 200, and `replicas_beyond_a_seal…` scripts the case.
 
 ## Planning at 47 million chunks
 

@@ -315,7 +315,7 @@ The rest stand:
 
 ## A journal's bad sector is silence first
 
-These have yet to be checked independently. All are in `testing/sim/tests`.
+These were checked in [the last reading](#an-independent-reading-of-7899bf1-to-6d43693). All are in `testing/sim/tests`.
 
 | Test | What was wrong | Now |
 |---|---|---|
@@ -326,7 +326,7 @@ These have yet to be checked independently. All are in `testing/sim/tests`.
 ## The crowds' false failovers
 
 The crowd tests' allowance grew with starvation, without end. It is now the lesser of that and what one address may move: 100 leases, and two for each second. So it is nowhere looser.
-This has yet to be checked independently.
+This was checked in [the last reading](#an-independent-reading-of-7899bf1-to-6d43693).
 
 ## Two runs that were "repaired too late"
 
@@ -334,7 +334,7 @@ This has yet to be checked independently.
 its looser limit. The slow disk only magnified a queue that any disk had: eight scans, each with the kernel's readahead. With [that mended](rereading-after-a-restart.md) the stall is
 12.2 to 12.4 s. The scenario is back in `testing/lab/scenarios/`, with its first load, faults, seed and limits, and takes about 75 s. CI runs it at a quarter of the load, and so judges its safety but not its stall.
 
-**`mix 7`: the lab's census was wrong.** This change has yet to be checked independently. The lab knows a bad sector by inode and position, and the census called a replica damaged if its
+**`mix 7`: the lab's census was wrong.** This change was checked in [the last reading](#an-independent-reading-of-7899bf1-to-6d43693). The lab knows a bad sector by inode and position, and the census called a replica damaged if its
 inode had one *anywhere*. Repair replaces a damaged file, ext4 gives the inode to the next new chunk, and if that is sealed short of the sector, no read of it can fail. So the census
 counted a sound replica as lacking for ever, while the final comparison of bytes found it whole: together, "repaired too late".
 
@@ -344,3 +344,19 @@ created after the fault, was adopted without an error, and never failed a read. 
 
 Now a sector counts only if it begins within the file, which is exactly when the shim fails a read of it. `a_file_counts_as_damaged_exactly_when_reading_it_fails` checks both sides of that edge.
 No limit, load or seed changed. One more false alarm is possible, and hasn't been seen: the census reads the table and then the disks, and a move for balance could fall between the two.
+
+## An independent reading of 7899bf1 to 6d43693
+
+The reader wrote none of these changes. It ran `restarts.rs`, and judged the rest from the code: it reran neither the lab's scenarios nor the crowd tests.
+
+| Change | Verdict |
+|---|---|
+| `a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening` | **Justified, but it was weaker in two ways, and is tightened.** The seal within 5 s demanded a rule that could lose acknowledged records, so the later limit is right, and promise 46 states the wait. But the old limit also showed that the file itself went on, and the new test appended only to another. It also let the sector be given up on after half of its timeout. Now the same file must take an append within 15 s, its lease and 5 s, and there must be no seal until the timeout's last second. The system passed both as it was. These two assertions are the reader's own, and have had no second reading |
+| `a_replica_that_lost_part_of_its_journal…` | **Stricter**: twice as long, and on both sides of the timeout |
+| `a_disk_that_is_slow_to_open…` | **As strict**: the same story and assertions. No test of the store's own changed |
+| The lab's count of bad sectors | **The old one was wrong, and the new one is exact.** The shim fails a read only if the bytes actually read reach the sector, so one at or past the end of the file harms nothing. The final comparison of bytes already ignored those. That this caused the failure of `mix 7` remains an inference |
+| The crowds' allowance | **Nowhere looser.** The cap is a client's, but the count includes failovers that servers and the leader began, so a badly starved machine could fail it with no limit broken. It is left as strict as it is |
+| `endless-faults.toml` | **Stricter**: it pauses the leader, so there is one more election under the same limit of 2 s |
+| `restart-with-open-chunks.toml` | **As strict as its draft**: 14 s again, with the same load, faults and seed. CI doesn't judge that stall, so there only `rereading_after_a_restart_queues_one_piece_at_a_time` guards the fix |
+| The simulator's rot of an identity, 037ba16 | **As strict as before the copies moved**: any of the first copy's 52 bytes, as often. It never rots the second copy, and never did; the store's own test rots every byte of both |
+| The access matrix, the wire's round trips, and `one_history` (not listed above) | **Stricter**: they gain `FailOver` and `RegisterPartial`. Posing as a follower is still tried for an operator and for a root token |
