@@ -60,7 +60,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Slips](slips.md): units, dry runs, a cursor behind a pipe, and lines that aren't records.
 - [Python](python.md): a Rust client in a process that forks and expects Ctrl-C.
 - [What those two cost](edge-costs.md), beside the Rust client.
-- [TLS and tokens](tls-and-tokens.md): certificates name roles, and chunkservers check passes.
+- [TLS and tokens](tls-and-tokens.md): certificates name roles, and chunkservers check file tokens.
 - [Fair shares of a node](fair-shares.md): connections, memory and work are counted against a token, and the largest holder gives way.
 - [Monitoring](monitoring.md): HTTP on a node's own port, and metrics that cost nothing until asked for.
 
@@ -80,3 +80,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
 - [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the two bugs that were found.
 - [Rereading after a restart](rereading-after-a-restart.md): one piece on the drive at a time, and no scrubbing during a seal.
+- [What the limits cost](cost-of-the-limits.md): alternating runs against the start of round 2.
+
+## The code itself
+
+- [The field's own words](names.md): the old words and the new, and one command in place of nine scripts.

@@ -118,7 +118,7 @@ struct Pieces {
     shared: Arc<Shared>,
     reader: Reader,
     format: Format,
-    /// Each piece ends with the place after it.
+    /// Each piece ends with the cursor after it.
     cursors: bool,
     _claims: [Claim; 2],
 }

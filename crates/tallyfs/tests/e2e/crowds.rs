@@ -159,10 +159,10 @@ async fn a_reader_that_starts_after_an_acknowledgement_sees_that_record() {
         for round in 0..40 {
             let data = [writer, round].repeat(1 + usize::from(round) * 2000);
             let offset = appender.append(data.clone()).await.unwrap().await.unwrap();
-            let stranger = cluster.client();
-            assert!(stranger.read_at("/fresh", offset).await.unwrap().data == data);
+            let newcomer = cluster.client();
+            assert!(newcomer.read_at("/fresh", offset).await.unwrap().data == data);
             let options = ReadOptions { from: Start::Offset(offset), frames: true, ..ReadOptions::default() };
-            let first = stranger.reader("/fresh", options).await.unwrap().next().await.unwrap().unwrap();
+            let first = newcomer.reader("/fresh", options).await.unwrap().next().await.unwrap().unwrap();
             assert!(first.offset == offset && first.data == data);
         }
     });

@@ -42,7 +42,7 @@ fn every_end_of_a_lease_is_logged_once_with_its_cause_and_stays_counted_through_
 
     let (ends, status) = (cluster.logged_lease_ends(), cluster.any_status());
     let count = |words: &[&str]| ends.iter().filter(|end| words.iter().all(|it| end.contains(it))).count();
-    assert!(count(&["failover, because", &format!("accused={}", primaries[0])]) > 0, "{ends:#?}");
+    assert!(count(&["failover, because", &format!("suspect={}", primaries[0])]) > 0, "{ends:#?}");
     assert!(count(&["hand-over, because a server is stopping", &primaries[1]]) > 0, "{ends:#?}");
     assert_eq!(status["failover_count"], count(&["failover, because"]), "{ends:#?}");
     assert_eq!(status["lease_move_count"], count(&["file=\"/log\"", "servers="]), "{ends:#?}");

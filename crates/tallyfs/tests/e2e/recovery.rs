@@ -202,8 +202,8 @@ fn coordinators_on_old_images_stop_until_enough_servers_are_heard_and_the_loss_i
     assert!(std::process::Command::new("cp").arg("-r").args([&live, &image]).status().unwrap().success());
     cluster.restart(0).unwrap();
     cluster.tallyfs("append /later").feed("lost\n").ok();
-    let witness = cluster.index_of(chunks(&cluster, "/later")[0]["replicas"][0].as_str().unwrap()).unwrap();
-    let others: Vec<_> = (1..=6).filter(|index| *index != witness).collect();
+    let survivor = cluster.index_of(chunks(&cluster, "/later")[0]["replicas"][0].as_str().unwrap()).unwrap();
+    let others: Vec<_> = (1..=6).filter(|index| *index != survivor).collect();
 
     cluster.kill(0);
     cluster.kill_together(&others);

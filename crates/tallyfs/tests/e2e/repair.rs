@@ -182,7 +182,7 @@ fn repair_carries_on_when_the_leader_and_then_another_server_fail() {
     let leader = cluster.index_of(cluster.json("status")["leader"].as_str().unwrap()).unwrap();
     let first = cluster.fullest();
     cluster.kill_and_await_silence(&[first]);
-    cluster.await_repair("the failovers are mended", |it| it["provisional_seals"] == 0);
+    cluster.await_repair("the seals are finalized", |it| it["provisional_seals"] == 0);
     let lacking = |status: &Value| status["under_replicated"].as_u64().unwrap();
     let most = Cell::new(0);
     cluster.await_repair("copying is under way", |it| {
@@ -232,7 +232,7 @@ fn rot_reaches_no_reader_and_fsck_names_it() {
     );
     cluster.assert_readable();
     cluster.run("repair limit --reset");
-    eventually("it is mended", || (cluster.tallyfs("fsck").run().code == Some(0)).then_some(()));
+    eventually("it is repaired", || (cluster.tallyfs("fsck").run().code == Some(0)).then_some(()));
     cluster.assert_heals();
 }
 

@@ -311,7 +311,7 @@ fn every_node_refuses_a_node_from_another_cluster() {
     let theirs = Authority::generate().unwrap();
     for role in [Role::Coordinator, Role::Chunkserver, Role::Operator] {
         let pem = theirs.issue(role, &[]).unwrap();
-        // An honest stranger hangs up first. This one trusts us, and it is for us to hang up.
+        // An honest outsider hangs up first. This one trusts us, and it is for us to hang up.
         let pushy = tls::impostor(&pem, &ours).unwrap();
         let honest = Certificate::from_pem(&pem).unwrap().credentials;
         for kind in [Kind::Coordinator, Kind::Chunkserver] {

@@ -289,7 +289,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
     }
 }
 
-fn check_http(secured: &Secured, file: protocol::FileId, root: &Token, strangers: [Option<&Token>; 3]) {
+fn check_http(secured: &Secured, file: protocol::FileId, root: &Token, outsiders: [Option<&Token>; 3]) {
     let status = |addr: &Addr, path: &str, token: Option<&Token>| {
         let mut curl = Command::new("curl");
         // The certificate isn't checked, since a chunkserver's names no host.
@@ -311,7 +311,7 @@ fn check_http(secured: &Secured, file: protocol::FileId, root: &Token, strangers
     cases.extend([(gateway, "/metrics"), (server, "/metrics")]);
     cases.extend(["/", "/metrics", "/api/overview", "/api/files?path=/"].map(|path| (&leader, path)));
     for (addr, path) in cases {
-        for token in strangers {
+        for token in outsiders {
             let what = format!("{addr}{path} is refused to {:?}", token.map(|token| token.key.id));
             let status = eventually(&what, || Some(status(addr, path, token)).filter(|it| it != "503"));
             assert!(["400", "401", "403"].contains(&status.as_str()), "it isn't so that {what}: {status}");
