@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Refusal;
-use protocol::messages::commands::{Fence, FenceReply};
+use protocol::messages::chunkserver_control::{Fence, FenceReply};
 use store::Store;
 
 use crate::server::Server;
@@ -12,39 +12,39 @@ use crate::server::Server;
 /// A disk that takes longer than this to finish its syncs leaves the coordinator to ask again.
 const QUIESCE_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) async fn handle_fence(server: Arc<Server>, command: Fence) -> Result<FenceReply, Refusal> {
-    server.note_log_position(command.log_position);
-    if server.disk(command.replica.disk).is_ok_and(Store::is_stalled) {
+pub(crate) async fn handle_fence(server: Arc<Server>, request: Fence) -> Result<FenceReply, Refusal> {
+    server.note_log_position(request.log_position);
+    if server.disk(request.replica.disk).is_ok_and(Store::is_stalled) {
         // The answer will be late, and the leader gives a suspect no lease until its next heartbeat.
         server.heartbeat.send_now();
     }
-    if command.replica.incarnation == server.incarnation {
-        report_live_replica(&server, &command).await
+    if request.replica.incarnation == server.incarnation {
+        report_live_replica(&server, &request).await
     } else {
-        report_restarted_replica(&server, &command).await
+        report_restarted_replica(&server, &request).await
     }
 }
 
-async fn report_live_replica(server: &Server, command: &Fence) -> Result<FenceReply, Refusal> {
-    let Some(active) = server.leases.fence(command.lease, command.log_position.index)? else {
+async fn report_live_replica(server: &Server, request: &Fence) -> Result<FenceReply, Refusal> {
+    let Some(active) = server.leases.fence(request.lease, request.log_position.index)? else {
         runtime::cover("a lease is fenced before it was heard of");
         return Ok(FenceReply::Live { commit: Default::default(), chunks: Vec::new() });
     };
-    let fence_reply = runtime::timeout(QUIESCE_TIMEOUT, active.replica.handle_fence(command.from)).await;
+    let fence_reply = runtime::timeout(QUIESCE_TIMEOUT, active.replica.handle_fence(request.from)).await;
     let fence_reply =
         fence_reply.map_err(|_| Refusal::Unavailable("the disk is still syncing".to_owned()))?;
     fence_reply.ok_or(Refusal::NoLease)
 }
 
-async fn report_restarted_replica(server: &Server, command: &Fence) -> Result<FenceReply, Refusal> {
+async fn report_restarted_replica(server: &Server, request: &Fence) -> Result<FenceReply, Refusal> {
     runtime::cover("a restarted replica reports from its disk");
-    let store = server.disk(command.replica.disk)?;
+    let store = server.disk(request.replica.disk)?;
     // After lost history, even the process that had the replica is asked in this way (S19).
-    server.quiesce_lease(command.lease).await;
-    let last = store.replicas_of(command.lease).iter().map(|replica| replica.handle.index).max();
-    let (mut index, mut chunks) = (command.from, Vec::new());
+    server.quiesce_lease(request.lease).await;
+    let last = store.replicas_of(request.lease).iter().map(|replica| replica.handle.index).max();
+    let (mut index, mut chunks) = (request.from, Vec::new());
     while Some(index) <= last {
-        chunks.push(store.examine_for_seal(command.lease.handle(index), u32::MAX).await?);
+        chunks.push(store.examine_for_seal(request.lease.handle(index), u32::MAX).await?);
         index = index + 1;
     }
     Ok(FenceReply::Restarted { chunks })

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::messages::commands::NotifyLease;
+use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial, Registered};
 use protocol::{ChunkSize, LeaderEpoch, Refusal};
@@ -61,7 +61,7 @@ impl HeartbeatState {
         *self.trusted.lock() == Some(epoch)
     }
 
-    /// Waits for a heartbeat reply from the leader of `epoch`, whose first command can arrive before our first
+    /// Waits for a heartbeat reply from the leader of `epoch`, whose first request can arrive before our first
     /// heartbeat to it.
     pub async fn until_trusted(&self, epoch: LeaderEpoch) -> Result<(), Refusal> {
         for _ in 0..2 {
@@ -177,11 +177,11 @@ fn build_heartbeat(server: &Server) -> Heartbeat {
     }
 }
 
-pub(crate) async fn notify_lease(server: Arc<Server>, command: NotifyLease) -> Result<(), Refusal> {
+pub(crate) async fn notify_lease(server: Arc<Server>, request: NotifyLease) -> Result<(), Refusal> {
     // The second reply, at the latest, answers a heartbeat that was sent after the notification.
     for _ in 0..2 {
         let followed = runtime::timeout(COORDINATOR_TIMEOUT, server.heartbeat.next_reply()).await;
-        if server.holds(command.lease) {
+        if server.holds(request.lease) {
             return Ok(());
         }
         followed.map_err(|_| Refusal::Unavailable("this server can't reach the coordinator".to_owned()))?;

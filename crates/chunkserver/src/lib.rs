@@ -3,7 +3,7 @@
 //! A record arrives at a [`primary`], which gives it an offset and sends it in a batch to three [`replica`]s: its own,
 //! and those of two [`secondary`] servers. [`leases`] are granted and ended by [`heartbeat`] replies. When a server
 //! fails, its [`peers`] report the failure, and each replica answers a [`fence`] with how far its data goes. From then
-//! on a replica is only adopted, copied, scrubbed or discarded, by the commands in [`repair`].
+//! on a replica is only adopted, copied, scrubbed or discarded, by the requests in [`repair`].
 
 mod authorizer;
 mod config;

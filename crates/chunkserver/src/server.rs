@@ -159,7 +159,7 @@ impl Server {
         }
     }
 
-    /// Checks that a command's log position is from a trusted leader, and saves it on a disk. It comes before any
+    /// Checks that a request's log position is from a trusted leader, and saves it on a disk. It comes before any
     /// change to that disk that can't be undone.
     pub async fn persist_log_position(
         &self,

@@ -8,7 +8,7 @@ use protocol::messages::layout::Locate;
 use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce};
 use tallyfs_coordinator::catalog::{Catalog, Command, LeaseTerms, Proposal};
 use tallyfs_coordinator::repair::ReplicationScan;
-use tallyfs_coordinator::repair::disk_snapshot::{DiskSnapshot, Liveness, LivenessClocks};
+use tallyfs_coordinator::repair::disk_status::{DiskStatusTable, Liveness, LivenessClocks};
 use tallyfs_coordinator::servers::ServerRegistry;
 use tallyfs_coordinator::{Config, Settings};
 
@@ -68,15 +68,16 @@ fn scan_after_losing_a_rack(catalog: &Catalog, registry: &ServerRegistry) {
     let (now, config) = (runtime::now(), Config::default().repair);
     let clocks =
         LivenessClocks { now, wall: runtime::wall_time(), rediscovery_timeout: config.rediscovery_timeout };
-    let mut snapshot = timed("a snapshot of the disks", || DiskSnapshot::new(catalog, registry, &clocks));
-    let rack = snapshot.statuses.last().unwrap().location.rack;
-    snapshot
+    let mut status_table =
+        timed("the status of the disks", || DiskStatusTable::new(catalog, registry, &clocks));
+    let rack = status_table.statuses.last().unwrap().location.rack;
+    status_table
         .statuses
         .iter_mut()
         .filter(|status| status.location.rack == rack)
         .for_each(|status| status.liveness = Liveness::Lost);
     let scan = timed("a replication scan after the loss of a rack", || {
-        ReplicationScan::run(catalog, &snapshot, config.queued_chunks_max)
+        ReplicationScan::run(catalog, &status_table, config.queued_chunks_max)
     });
     println!("which finds {} chunks to copy", scan.replication.under_replicated);
 }

@@ -1,7 +1,7 @@
 //! Where a failed lease ends (S10), and each tempting shortcut that would lose an acknowledged record.
 
 use proptest::prelude::*;
-use protocol::messages::commands::FenceReply;
+use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use tallyfs_coordinator::lease::seal::ReplicaReport::{Destroyed, Silent};
 use tallyfs_coordinator::lease::seal::{

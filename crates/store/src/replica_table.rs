@@ -61,7 +61,7 @@ pub(crate) enum Damage {
     Mismatched,
 }
 
-/// What a scan found in a closed replica. The commands that follow it, and their retries, needn't read the replica
+/// What a scan found in a closed replica. The requests that follow it, and their retries, needn't read the replica
 /// again.
 #[derive(Clone, Copy)]
 pub(crate) struct RecentScan {

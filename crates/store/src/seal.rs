@@ -56,7 +56,7 @@ impl Shared {
         let mut table = self.table.lock();
         table.update(handle, |replica| replica.version = version);
         table.clear_damage(handle, Damage::Mismatched);
-        // The scan is kept for retries of this command only. Asking again and again doesn't keep an old scan alive.
+        // The scan is kept for retries of this request only. Asking again and again doesn't keep an old scan alive.
         let expires = runtime::now() + self.config.idle_file_timeout;
         let expires = table.recent_scan(handle).map_or(expires, |recent| recent.expires.min(expires));
         table.note_scan(handle, RecentScan { verified: sealed, disk_bytes: 0, expires });

@@ -249,7 +249,7 @@ impl Store {
     }
 
     /// Deletes a replica if `should_remove` says so, and returns whether it did. The replica can't be adopted or
-    /// replaced between the two, so a late command can't hit a newer copy (S20).
+    /// replaced between the two, so a late request can't hit a newer copy (S20).
     pub async fn delete_if(
         &self,
         handle: Handle,

@@ -1,7 +1,7 @@
 //! The model's transitions. Each returns `None` in a state where it can't happen.
 
 use coordinator::lease::seal::{Continuation, ReplicaReport, SealInput, choose_end, extend};
-use protocol::messages::commands::FenceReply;
+use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, Offset};
 
 use crate::Shortcut::*;

@@ -142,7 +142,7 @@ impl ConfigRandomizer<'_> {
         // Small replicas count as 64 KiB each, and scrubbing them at the usual pace would be most of a run.
         config.scrub_bytes_per_second = self.0.spread(4 << 20..=64 << 20) as u64;
         self.vary_ms(&mut config.tick_interval, 100, 1000);
-        self.vary_ms(&mut config.command_timeout, 1000, 20_000);
+        self.vary_ms(&mut config.request_timeout, 1000, 20_000);
         self.vary_ms(&mut config.finalize_delay, 1, 300);
         self.vary_ms(&mut config.adopt_timeout, 1, 1000);
         self.vary_ms(&mut config.retry_interval, 1000, 4000);

@@ -8,7 +8,7 @@ use client::{Client, ErrorKind, ReadOptions, RecordKind};
 use futures::future::join_all;
 use protocol::frame::{Header, Kind};
 use protocol::messages::admin::Status;
-use protocol::messages::commands::{Adopt, MakeCopy, Pace};
+use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
 use protocol::messages::data::{Append, Tail};
 use protocol::{
     ChunkDigest, ChunkIndex, FileId, LeaderEpoch, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal,

@@ -121,7 +121,7 @@ impl Pipeline {
         batch.compact();
         let (frames, bytes) = (batch.frames.clone(), batch.bytes());
 
-        // Whatever fenced the replica, a command or a failed sync, is about to end the pipeline too.
+        // Whatever fenced the replica, a request or a failed sync, is about to end the pipeline too.
         let Ok(taken) = replica.take(batch, commit) else { return };
         let own = self.listener(round, OWN);
         taken.write(|synced| own(synced.map_err(Into::into)));

@@ -1,6 +1,6 @@
 //! A lock on each replica, which also keeps a delayed `Discard` from undoing a later `Adopt` or copy (S20).
 //!
-//! Commands can be delayed for any time, and come from leaders long deposed. So they are ordered here by the log index
+//! Requests can be delayed for any time, and come from leaders long deposed. So they are ordered here by the log index
 //! that they carry, and not by when they arrive.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +31,7 @@ impl ChunkLocks {
         Self { state: Mutex::default(), unlocked: Notify::new(), adopts_max }
     }
 
-    /// Waits until no other command is at work on this replica.
+    /// Waits until no other request is at work on this replica.
     pub async fn lock(&self, disk: DiskId, handle: Handle) -> ChunkGuard<'_> {
         loop {
             let unlocked = self.unlocked.notified();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use protocol::frame::{self, BadFrame};
-use protocol::messages::commands::{Adopt, MakeCopy, Pace};
+use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
 use protocol::messages::data::{MAX_READ_BYTES, ReportDamage};
 use protocol::messages::replication::Fetch;
 use protocol::{ChunkDigest, Holder, Refusal};
@@ -27,15 +27,15 @@ pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), R
     Ok(((), server.disk(disk)?.salvage(handle, position, length.min(MAX_READ_BYTES)).await?))
 }
 
-pub async fn make_copy(server: Arc<Server>, command: MakeCopy) -> Result<(), Refusal> {
+pub async fn make_copy(server: Arc<Server>, request: MakeCopy) -> Result<(), Refusal> {
     // The permits for copies are shared by the whole server, so a hung disk mustn't keep any.
-    server.disk(command.adopt.disk)?.unless_hung(copy(&server, &command)).await
+    server.disk(request.adopt.disk)?.unless_hung(copy(&server, &request)).await
 }
 
-async fn copy(server: &Server, command: &MakeCopy) -> Result<(), Refusal> {
-    let (began, chunk) = (runtime::now(), &command.adopt);
+async fn copy(server: &Server, request: &MakeCopy) -> Result<(), Refusal> {
+    let (began, chunk) = (runtime::now(), &request.adopt);
     let store = server.disk(chunk.disk)?;
-    let deadline = began + QUEUE_TIMEOUT + command.pace.delay();
+    let deadline = began + QUEUE_TIMEOUT + request.pace.delay();
     let busy = |_| Refusal::Unavailable("the server is busy with earlier copies".to_owned());
     let guard = server.repair.chunk_locks.lock(chunk.disk, chunk.handle);
     let guard = runtime::timeout_at(deadline, guard).await.map_err(busy)?;
@@ -49,17 +49,17 @@ async fn copy(server: &Server, command: &MakeCopy) -> Result<(), Refusal> {
         Err(refusal) => return Err(refusal),
     }
     let RepairState { paced_copy_permits, urgent_copy_permits, .. } = &server.repair;
-    let permits = if command.pace == Pace::UNTHROTTLED { urgent_copy_permits } else { paced_copy_permits };
+    let permits = if request.pace == Pace::UNTHROTTLED { urgent_copy_permits } else { paced_copy_permits };
     let _permit =
         runtime::timeout_at(deadline, permits.acquire()).await.map_err(busy)?.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
-    let mut fetcher = FrameFetcher::new(server, command);
+    let mut fetcher = FrameFetcher::new(server, request);
     while incoming.written_bytes() < chunk.digest.length as usize {
         let frames = fetcher.next_frames().await?;
         // Both kinds of pace are needed. A long repair is throttled by the coordinator's budget, which is set from
         // latencies that are a second old. The copies after a failover are over sooner than that, so only this disk can
         // time them.
-        match command.pace {
+        match request.pace {
             Pace::SpreadOver(time) => write_paced(&mut incoming, frames, chunk.digest, began, time).await?,
             Pace::YieldFor(time) => incoming.write_between_appends(frames, began + time).await?,
         }
@@ -108,9 +108,9 @@ struct FrameFetcher<'a> {
 }
 
 impl<'a> FrameFetcher<'a> {
-    fn new(server: &'a Server, command: &'a MakeCopy) -> Self {
+    fn new(server: &'a Server, request: &'a MakeCopy) -> Self {
         let (verified, unverified) = (ChunkDigest::default(), BytesMut::new());
-        Self { server, chunk: &command.adopt, sources: &command.sources, current: 0, verified, unverified }
+        Self { server, chunk: &request.adopt, sources: &request.sources, current: 0, verified, unverified }
     }
 
     async fn next_frames(&mut self) -> Result<Bytes, Refusal> {

@@ -1,4 +1,4 @@
-//! The coordinator's commands for replicas that are no longer written: adopt, examine, copy, scrub, audit and discard.
+//! The coordinator's requests for replicas that are no longer written: adopt, examine, copy, scrub, audit and discard.
 //!
 //! The coordinator decides what is done, and how fast. Nothing here acts unasked.
 
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::commands::{Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest};
+use protocol::messages::chunkserver_control::{Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest};
 use protocol::{ChunkDigest, DiskId, Handle, Refusal};
 use rpc::{Call, Identity, Pool, Router};
 use tokio::sync::Semaphore;
@@ -70,50 +70,50 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
         });
 }
 
-async fn adopt(server: Arc<Server>, command: Adopt) -> Result<bool, Refusal> {
+async fn adopt(server: Arc<Server>, request: Adopt) -> Result<bool, Refusal> {
     let adopting = async {
-        let guard = server.repair.chunk_locks.lock(command.disk, command.handle).await;
-        adopt_locked(&server, &command, &guard).await
+        let guard = server.repair.chunk_locks.lock(request.disk, request.handle).await;
+        adopt_locked(&server, &request, &guard).await
     };
-    server.disk(command.disk)?.unless_hung(adopting).await
+    server.disk(request.disk)?.unless_hung(adopting).await
 }
 
 /// Has a replica take a seal's version if it matches the seal's digest, and returns whether it did (S11).
-async fn adopt_locked(server: &Server, command: &Adopt, guard: &ChunkGuard<'_>) -> Result<bool, Refusal> {
-    let store = server.disk(command.disk)?;
-    guard.note_adopt(command.log_position.index);
-    server.quiesce_chunk(command.handle).await;
-    if store.replica(command.handle).is_none() {
-        server.note_log_position(command.log_position);
+async fn adopt_locked(server: &Server, request: &Adopt, guard: &ChunkGuard<'_>) -> Result<bool, Refusal> {
+    let store = server.disk(request.disk)?;
+    guard.note_adopt(request.log_position.index);
+    server.quiesce_chunk(request.handle).await;
+    if store.replica(request.handle).is_none() {
+        server.note_log_position(request.log_position);
         return Ok(false);
     }
-    server.persist_log_position(command.log_position, store).await?;
-    Ok(store.adopt(command.handle, command.version, command.digest).await?)
+    server.persist_log_position(request.log_position, store).await?;
+    Ok(store.adopt(request.handle, request.version, request.digest).await?)
 }
 
-async fn examine(server: Arc<Server>, command: Examine) -> Result<ChunkDigest, Refusal> {
-    let store = server.disk(command.disk)?;
-    server.note_log_position(command.log_position);
+async fn examine(server: Arc<Server>, request: Examine) -> Result<ChunkDigest, Refusal> {
+    let store = server.disk(request.disk)?;
+    server.note_log_position(request.log_position);
     // The first seal may have been made without us. A batch that we took after this answer could then be
     // acknowledged, beyond the new end (S13).
-    let _ = server.leases.fence(command.handle.lease, command.log_position.index);
-    Ok(store.examine_for_seal(command.handle, command.at_most).await?)
+    let _ = server.leases.fence(request.handle.lease, request.log_position.index);
+    Ok(store.examine_for_seal(request.handle, request.at_most).await?)
 }
 
-async fn examine_rest(server: Arc<Server>, command: ExamineRest) -> Result<ChunkDigest, Refusal> {
-    Ok(server.disk(command.disk)?.examine_rest(command.handle, command.after, command.at_most).await?)
+async fn examine_rest(server: Arc<Server>, request: ExamineRest) -> Result<ChunkDigest, Refusal> {
+    Ok(server.disk(request.disk)?.examine_rest(request.handle, request.after, request.at_most).await?)
 }
 
-async fn discard(server: Arc<Server>, command: Discard) -> Result<(), Refusal> {
-    if command.incarnation != server.incarnation {
+async fn discard(server: Arc<Server>, request: Discard) -> Result<(), Refusal> {
+    if request.incarnation != server.incarnation {
         runtime::cover("a discard reached a later process");
         return Err(Refusal::Unavailable("the command is for another process at this address".to_owned()));
     }
-    let (server, store) = (&server, server.disk(command.disk)?);
-    store.unless_hung(server.persist_log_position(command.log_position, store)).await?;
+    let (server, store) = (&server, server.disk(request.disk)?);
+    store.unless_hung(server.persist_log_position(request.log_position, store)).await?;
     let discard_one = |(handle, mode)| async move {
-        let guard = server.repair.chunk_locks.lock(command.disk, handle).await;
-        if !guard.may_discard(command.log_position.index) {
+        let guard = server.repair.chunk_locks.lock(request.disk, handle).await;
+        if !guard.may_discard(request.log_position.index) {
             runtime::cover("a late discard spared a newer copy");
             return Ok(());
         }
@@ -124,19 +124,19 @@ async fn discard(server: Arc<Server>, command: Discard) -> Result<(), Refusal> {
             DiscardMode::Preserve => store.preserve(handle).await,
         }
     };
-    let discarding = stream::iter(command.replicas).map(discard_one).buffer_unordered(CONCURRENT_DISCARDS);
+    let discarding = stream::iter(request.replicas).map(discard_one).buffer_unordered(CONCURRENT_DISCARDS);
     // A discard that fails mustn't stop the others, which may free the space that it needs.
     Ok(discarding.fold(Ok(()), |so_far, outcome| std::future::ready(so_far.and(outcome))).await?)
 }
 
-async fn audit(server: Arc<Server>, command: Audit) -> Result<Listing, Refusal> {
-    let store = server.disk(command.disk)?.clone();
+async fn audit(server: Arc<Server>, request: Audit) -> Result<Listing, Refusal> {
+    let store = server.disk(request.disk)?.clone();
     let (first, items_max) = (Bucket(runtime::random() as u8), server.config.listing_items);
     let comparing = runtime::on_disk_thread(async move {
         let replicas = store.replicas().into_iter();
         let held: Vec<_> =
             replicas.map(|it| Item { handle: it.handle, version: it.version, length: it.length }).collect();
-        Listing::of_differences(&held, &command.expected, first, items_max)
+        Listing::of_differences(&held, &request.expected, first, items_max)
     });
     Ok(comparing.await)
 }

@@ -4,16 +4,16 @@
 use std::sync::Arc;
 
 use protocol::Refusal;
-use protocol::messages::commands::{Scrub, Scrubbed};
+use protocol::messages::chunkserver_control::{Scrub, Scrubbed};
 
 use crate::server::Server;
 
 /// Opening a file costs about as much as reading this many bytes of it.
 const BYTES_PER_REPLICA_MIN: u32 = 64 << 10;
 
-pub async fn scrub(server: Arc<Server>, command: Scrub) -> Result<Scrubbed, Refusal> {
-    let store = server.disk(command.disk)?;
-    let scrubbed_to = server.repair.scrubbed_to.lock().entry(command.disk).or_default().clone();
+pub async fn scrub(server: Arc<Server>, request: Scrub) -> Result<Scrubbed, Refusal> {
+    let store = server.disk(request.disk)?;
+    let scrubbed_to = server.repair.scrubbed_to.lock().entry(request.disk).or_default().clone();
     let Ok(mut last) = scrubbed_to.try_lock() else {
         return Err(Refusal::Unavailable("an earlier scrub of this disk is still under way".to_owned()));
     };
@@ -37,7 +37,7 @@ pub async fn scrub(server: Arc<Server>, command: Scrub) -> Result<Scrubbed, Refu
         scrubbed.bytes += u64::from(replica.length.max(BYTES_PER_REPLICA_MIN));
         *last = Some(replica.handle);
         scrubbed.finished_pass |= nth + 1 == replicas.len();
-        if scrubbed.bytes >= command.bytes {
+        if scrubbed.bytes >= request.bytes {
             break;
         }
     }

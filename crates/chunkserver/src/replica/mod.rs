@@ -5,7 +5,7 @@ mod state;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use protocol::messages::commands::FenceReply;
+use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal};
 use store::Store;
 use tokio::sync::Notify;

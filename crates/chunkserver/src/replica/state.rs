@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use protocol::messages::commands::FenceReply;
+use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset, Refusal};
 
 use crate::prefix::LeasePrefix;

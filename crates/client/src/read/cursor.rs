@@ -54,7 +54,7 @@ impl Cursor {
     }
 
     /// The origin and the provisional deliveries, as the numbers that follow the offset in the text.
-    fn history(&self) -> impl Iterator<Item = u64> {
+    fn dedup_state(&self) -> impl Iterator<Item = u64> {
         self.origin
             .into_iter()
             .flat_map(|origin| [origin.0].into_iter().chain(self.provisional_deliveries.to_numbers()))
@@ -63,7 +63,7 @@ impl Cursor {
     /// Catches a cursor that was cut short or edited, whose offset could no longer be trusted.
     fn checksum(&self) -> u32 {
         let fields = [self.file.0, self.offset.0, self.is_boundary.into()];
-        let bytes: Vec<_> = fields.into_iter().chain(self.history()).flat_map(u64::to_le_bytes).collect();
+        let bytes: Vec<_> = fields.into_iter().chain(self.dedup_state()).flat_map(u64::to_le_bytes).collect();
         protocol::frame::crc(&bytes)
     }
 }
@@ -71,7 +71,7 @@ impl Cursor {
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.file, self.offset)?;
-        self.history().try_for_each(|number| write!(f, "-{number:x}"))?;
+        self.dedup_state().try_for_each(|number| write!(f, "-{number:x}"))?;
         write!(f, "-{:08x}", self.checksum())
     }
 }
@@ -84,11 +84,11 @@ impl FromStr for Cursor {
             let (fields, checksum) = text.trim().rsplit_once('-')?;
             let mut fields = fields.split('-');
             let (file, offset) = (FileId(fields.next()?.parse().ok()?), Offset(fields.next()?.parse().ok()?));
-            let history: Vec<_> =
+            let dedup_state: Vec<_> =
                 fields.map(|field| u64::from_str_radix(field, 16).ok()).collect::<Option<_>>()?;
-            let origin = history.first().copied().map(Offset);
+            let origin = dedup_state.first().copied().map(Offset);
             let provisional_deliveries =
-                ProvisionalDeliveries::from_numbers(history.get(1..).unwrap_or_default())?;
+                ProvisionalDeliveries::from_numbers(dedup_state.get(1..).unwrap_or_default())?;
             let candidates = [true, false].map(|is_boundary| Self {
                 file,
                 offset,

@@ -92,7 +92,7 @@ impl Locator {
             until,
             first_version: *self.first_version.get_or_insert(layout.version),
             skips_provisional: self.skips_provisional,
-            holds_back: self.holds_back(&layout),
+            awaits_finalization: self.awaits_finalization(&layout),
         };
         match visibility.extend_plan(layout, plan) {
             StopReason::Unfinalized if plan.end <= at => return Err(Error::Unsealed { offset: plan.end }),
@@ -105,7 +105,7 @@ impl Locator {
         Ok(())
     }
 
-    fn holds_back(&mut self, layout: &Layout) -> bool {
+    fn awaits_finalization(&mut self, layout: &Layout) -> bool {
         let is_unfinalized = layout.chunks.iter().any(|chunk| chunk.provisional)
             || matches!(layout.tail, LayoutTail::Unsealed { .. });
         let waits = is_unfinalized && self.mode == ReadMode::Follow;

@@ -28,7 +28,7 @@ impl SourceFile {
     }
 
     /// Whether at most `limit` bytes are stored in `range`. Offsets don't tell, since a failover can skip many (S12).
-    pub async fn holds_at_most(&self, range: Range<Offset>, limit: u64) -> Result<bool, Error> {
+    pub async fn stores_at_most(&self, range: Range<Offset>, limit: u64) -> Result<bool, Error> {
         let bytes_from = |start: Offset| range.end.0.saturating_sub(start.0);
         let (mut at, mut stored) = (range.start, 0);
         while stored <= limit && stored.saturating_add(bytes_from(at)) > limit {
@@ -56,11 +56,11 @@ impl SourceFile {
     }
 
     /// The start of the earliest chunk from which at most `limit` bytes are stored before `end`.
-    pub async fn horizon(&self, end: Offset, limit: u64) -> Result<Offset, Error> {
+    pub async fn look_back_horizon(&self, end: Offset, limit: u64) -> Result<Offset, Error> {
         let (mut low, mut high) = (0, self.chunk_size.index_of(end).0);
         while low < high {
             let middle = low.midpoint(high);
-            if self.holds_at_most(self.chunk_size.start_of(ChunkIndex(middle))..end, limit).await? {
+            if self.stores_at_most(self.chunk_size.start_of(ChunkIndex(middle))..end, limit).await? {
                 high = middle;
             } else {
                 low = middle + 1;

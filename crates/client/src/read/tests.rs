@@ -41,7 +41,7 @@ fn a_record_within_one_read_is_not_copied() {
 
 #[test]
 fn one_look_back_serves_more_writers_than_a_reader_usually_remembers() {
-    let mut filter = DuplicateFilter::new(Offset(10), 2).growing_to(32);
+    let mut filter = DuplicateFilter::new(Offset(10), 2).with_writers_limit_max(32);
     let Classification::LookBack(range) = filter.classify(Offset(10), &header(0, 0, Some(0))) else {
         panic!("its first copy may be before the reader's start");
     };

@@ -32,7 +32,7 @@ pub struct Visibility {
     /// The reader allows repeats, has waited long enough for provisional chunks, and now skips them.
     pub skips_provisional: bool,
     /// A follower is still waiting for a seal to be finalized.
-    pub holds_back: bool,
+    pub awaits_finalization: bool,
 }
 
 /// Why a plan goes no further.
@@ -67,7 +67,7 @@ impl Visibility {
                     return Some(StopReason::Unfinalized);
                 }
                 ReadMode::LookBack | ReadMode::Delivered if has_no_holder => plan.skip_to(next),
-                ReadMode::Follow if chunk.provisional && self.holds_back => {
+                ReadMode::Follow if chunk.provisional && self.awaits_finalization => {
                     return Some(StopReason::Unfinalized);
                 }
                 _ => plan.add_recorded(chunk),
@@ -99,7 +99,7 @@ impl Visibility {
             }
             LayoutTail::Unsealed { indices, verified, .. } => {
                 plan.skip_to(indices.start);
-                if self.mode != ReadMode::LookBack && !self.holds_back && !verified.is_empty() {
+                if self.mode != ReadMode::LookBack && !self.awaits_finalization && !verified.is_empty() {
                     runtime::cover("a reader reads what restarted replicas have verified");
                     plan.add_verified(verified);
                 }

@@ -1,6 +1,6 @@
 //! A power cut on full disks, which then have no room to replay their journals.
 
-use protocol::messages::commands::{Discard, DiscardMode};
+use protocol::messages::chunkserver_control::{Discard, DiscardMode};
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Heartbeat;
 use protocol::messages::housekeeping::EmptyTrash;

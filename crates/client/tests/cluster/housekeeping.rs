@@ -1,6 +1,6 @@
 //! Running out of space, undeleting and trimming, and commands that reach a disk out of order.
 
-use protocol::messages::commands::{Adopt, Discard, DiscardMode};
+use protocol::messages::chunkserver_control::{Adopt, Discard, DiscardMode};
 use protocol::messages::data::{Check, Ping};
 use protocol::messages::heartbeat::Heartbeat;
 use protocol::messages::housekeeping::{EmptyTrash, Keep, Trim, Undelete};

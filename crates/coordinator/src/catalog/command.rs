@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use protocol::messages::admin::Reason;
-use protocol::messages::commands::Discard;
+use protocol::messages::chunkserver_control::Discard;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::namespace::{Remove, Rename};
 use protocol::messages::quotas::SetQuota;

@@ -128,7 +128,8 @@ impl Catalog {
         if self.current_lease(file).is_some() {
             return Err(Refusal::Unavailable("the file has a lease already".to_owned()));
         }
-        let [Some(a), Some(b), Some(c)] = replicas.each_ref().map(|replica| self.disk_in(replica)) else {
+        let [Some(a), Some(b), Some(c)] = replicas.each_ref().map(|replica| self.disk_of_replica(replica))
+        else {
             return Err(Refusal::Unavailable("a server restarted as it was given a lease".to_owned()));
         };
         let [x, y, z] = replicas.each_ref().map(|replica| replica.incarnation);
@@ -169,15 +170,15 @@ impl Catalog {
     }
 
     /// The replica's disk, if the replica's process still runs it (S1).
-    fn disk_in(&self, replica: &ReplicaSlot) -> Option<DiskNumber> {
+    fn disk_of_replica(&self, replica: &ReplicaSlot) -> Option<DiskNumber> {
         let number = self.disk_number(replica.disk)?;
         let disk = self.disk(number);
-        let runs_it = self.server_run_by(replica.incarnation) == Some(disk.server);
+        let runs_it = self.server_of_incarnation(replica.incarnation) == Some(disk.server);
         (runs_it && disk.state == DiskState::Present).then_some(number)
     }
 
     pub(super) fn record_progress(&mut self, progress: &Progress, chunk_allowance: u32) {
-        let Some((grant, unrecorded)) = self.unrecorded_in(progress) else { return };
+        let Some((grant, unrecorded)) = self.unrecorded_chunks(progress) else { return };
         if progress.commit < grant.commit {
             return;
         }
@@ -193,7 +194,7 @@ impl Catalog {
     }
 
     /// The part of a report that isn't in the table, if it follows on from what is, and makes sense.
-    fn unrecorded_in<'a>(&self, progress: &'a Progress) -> Option<(&Grant, &'a [ChunkDigest])> {
+    fn unrecorded_chunks<'a>(&self, progress: &'a Progress) -> Option<(&Grant, &'a [ChunkDigest])> {
         let (grant, size) = (self.lease(progress.lease)?, self.chunk_size());
         let recorded = grant.lease.unrecorded.0.checked_sub(progress.first.0)?;
         let chunks = progress.chunks.get(recorded as usize..)?;
@@ -227,7 +228,7 @@ impl Catalog {
             let end = self.chunk_size().start_of(index_after(grant.lease.unrecorded, chunks.len() as u32));
             chunks.iter().all(|chunk| chunk.padded) && end == progress.commit && end >= known
         };
-        let Some((_, chunks)) = self.unrecorded_in(progress).filter(is_complete) else {
+        let Some((_, chunks)) = self.unrecorded_chunks(progress).filter(is_complete) else {
             return Err(Refusal::Invalid(format!(
                 "the release of {} leaves a chunk unfinished",
                 progress.lease

@@ -5,7 +5,8 @@
 mod chunk_table;
 mod chunks;
 mod command;
-mod history;
+mod epochs;
+mod failover_stats;
 mod housekeeping;
 mod leases;
 mod lost_history;
@@ -13,6 +14,7 @@ mod namespace;
 mod page_format;
 mod path_limits;
 mod quotas;
+mod request_dedup;
 mod servers;
 mod snapshot;
 mod tokens;

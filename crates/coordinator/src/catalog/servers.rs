@@ -80,7 +80,7 @@ impl Catalog {
     }
 
     /// `None` unless this is the latest process to have registered at its address.
-    pub fn server_run_by(&self, incarnation: Incarnation) -> Option<ServerNumber> {
+    pub fn server_of_incarnation(&self, incarnation: Incarnation) -> Option<ServerNumber> {
         self.indices.incarnations.get(&incarnation).copied()
     }
 
@@ -120,7 +120,7 @@ impl Catalog {
 
     /// Whether `register` has nothing new to say.
     pub fn is_registered(&self, register: &Register) -> bool {
-        let Some(number) = self.server_run_by(register.incarnation) else { return false };
+        let Some(number) = self.server_of_incarnation(register.incarnation) else { return false };
         let is_here = |id: &DiskId| {
             let disk = self.disk_number(*id).map(|disk| self.disk(disk));
             disk.is_some_and(|disk| disk.server == number && disk.state == DiskState::Present)
@@ -178,7 +178,10 @@ impl Catalog {
             "it needs 1 to 256 disks"
         } else if (1..disks.len()).any(|nth| disks[..nth].contains(&disks[nth])) {
             "two of its directories are copies of one disk; empty one of them"
-        } else if self.server_run_by(*incarnation).is_some_and(|known| self.servers[&known].addr != *addr) {
+        } else if self
+            .server_of_incarnation(*incarnation)
+            .is_some_and(|known| self.servers[&known].addr != *addr)
+        {
             "the same process is registered at another address"
         } else {
             return Ok(());

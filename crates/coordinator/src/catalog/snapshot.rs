@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk_table::PageId;
-use super::history::answer_units;
+use super::request_dedup::answer_quota_units;
 use super::{Catalog, Disk, DiskNumber, Indices, Outcome, Proposal, Row, ServerNumber, page_format};
 
 const HEAD: u8 = 0;
@@ -116,7 +116,7 @@ impl StateMachine for Catalog {
         indices.disk_ids.extend(self.disks().map(|(number, disk)| (disk.id, number)));
         indices.nonces.extend(self.answers.iter().map(|(index, (nonce, _))| (*nonce, *index)));
         for (index, (_, answer)) in &self.answers {
-            self.ledgers.answers.recharge(index, answer_units(answer));
+            self.ledgers.answers.recharge(index, answer_quota_units(answer));
             indices.answers_by_owner.insert((self.ledgers.answers.owner(index), *index));
         }
         self.nodes.iter().for_each(|(id, node)| self.ledgers.names.recharge(id, node.location.quota_units()));

@@ -1,5 +1,5 @@
 //! The decisions about leases that need no IO: where a failed lease's data ends, and how often leases may fail over.
 
 pub(crate) mod failover_limiter;
-pub(crate) mod failover_rate;
+pub(crate) mod failover_storm;
 pub mod seal;

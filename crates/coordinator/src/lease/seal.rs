@@ -1,6 +1,6 @@
 //! Where a failed lease's data ends, and who holds it (S10). No IO.
 
-use protocol::messages::commands::FenceReply;
+use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use serde::{Deserialize, Serialize};
 
@@ -75,8 +75,9 @@ pub struct SealedChunk {
 pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
     let reports = &input.reports;
     let live = || reports.iter().filter_map(ReplicaReport::live);
-    let shortest_live =
-        live().map(|(_, chunks)| unbroken(chunks.iter().copied())).min_by_key(|chunks| input.end_of(chunks));
+    let shortest_live = live()
+        .map(|(_, chunks)| contiguous_prefix(chunks.iter().copied()))
+        .min_by_key(|chunks| input.end_of(chunks));
     let chunks = shortest_live.or_else(|| input.all_restarted_or_destroyed().then(|| longest(input)))?;
 
     let commit = live().map(|(commit, _)| commit).fold(input.commit, Offset::max);
@@ -116,12 +117,12 @@ pub fn verified(input: &SealInput) -> Vec<SealedChunk> {
 }
 
 fn longest(input: &SealInput) -> Vec<ChunkDigest> {
-    unbroken((0..).map_while(|nth| input.longest_of(nth)))
+    contiguous_prefix((0..).map_while(|nth| input.longest_of(nth)))
 }
 
 /// Stops at the first chunk that isn't whole. Keeping a later one would put a hole in a writer's order, and
 /// readers would then drop the resent record as a duplicate.
-fn unbroken(chunks: impl Iterator<Item = ChunkDigest>) -> Vec<ChunkDigest> {
+fn contiguous_prefix(chunks: impl Iterator<Item = ChunkDigest>) -> Vec<ChunkDigest> {
     let mut whole_so_far = true;
     chunks
         .take_while(|chunk| std::mem::replace(&mut whole_so_far, chunk.padded) && chunk.length > 0)

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::inventory::{Bucket, BucketHashes, Item, Listing};
-use protocol::messages::commands::Audit;
+use protocol::messages::chunkserver_control::Audit;
 use protocol::{FileId, Handle, Incarnation};
 use runtime::Instant;
 
-use super::disk_snapshot::DiskSnapshot;
+use super::disk_status::DiskStatusTable;
 use super::reconcile::{self, Differences};
-use super::{Config, SCAN_PAUSE_FACTOR, commands};
+use super::{Config, SCAN_PAUSE_FACTOR, chunkserver_calls};
 use crate::catalog::{Catalog, DiskNumber, ReplicaState, Row};
 use crate::service::Leader;
 
@@ -66,8 +66,8 @@ impl Audits {
     }
 
     /// Tracks the disks that are up. One that leaves, or restarts, loses its audit state.
-    pub fn sync_with_disks(&mut self, catalog: &Catalog, snapshot: &DiskSnapshot) {
-        let is_up = |disk| snapshot.status(disk).liveness.is_up();
+    pub fn sync_with_disks(&mut self, catalog: &Catalog, status_table: &DiskStatusTable) {
+        let is_up = |disk| status_table.status(disk).liveness.is_up();
         let is_same = |disk, incarnation| is_up(disk) && catalog.incarnation_of(disk) == Some(incarnation);
         self.0.retain(|disk, audit| {
             let is_same = is_same(*disk, audit.incarnation);
@@ -114,7 +114,7 @@ impl Audits {
 pub async fn audit_loop(leader: Arc<Leader>) {
     let config = &leader.config.repair;
     loop {
-        let (catalog, _) = leader.repair.cached_snapshot(&leader);
+        let (catalog, _) = leader.repair.cached_disk_status(&leader);
         let routine_interval =
             INTERVAL_PER_CHUNK.mul_f64(catalog.table().total().chunks as f64).max(config.audit_interval);
         let due = leader.repair.audits.lock().take_due(routine_interval, config, runtime::now());
@@ -193,8 +193,8 @@ async fn fetch_listing(
     // each had more than a page of them would otherwise wait for each other.
     let mut listing = Listing { more: true, ..Listing::default() };
     for _ in 0..LISTING_PAGES_MAX {
-        let command = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
-        let asking = commands::call(leader, &holder.addr, disk, &command, Duration::ZERO);
+        let request = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
+        let asking = chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO);
         // The whole cycle waits for this, and listing takes no disk access.
         listing.extend(runtime::timeout(leader.config.heartbeat_timeout, asking).await.ok()?.ok()?);
         if !listing.more {

@@ -11,7 +11,7 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::Config;
-use super::disk_snapshot::NetworkLocation;
+use super::disk_status::NetworkLocation;
 use crate::catalog::ServerNumber;
 
 /// How much unused budget is carried forward.

@@ -6,8 +6,8 @@ use std::time::Duration;
 pub struct Config {
     /// How often repair's tasks look for work.
     pub tick_interval: Duration,
-    /// How long a server has to carry out a command, beyond any time that it is told to take.
-    pub command_timeout: Duration,
+    /// How long a server has to carry out a request, beyond any time that it is told to take.
+    pub request_timeout: Duration,
     /// How long a failed lease's writers have the disks to themselves, before finalizing its seal begins.
     pub finalize_delay: Duration,
     /// How long the other disks are waited for once one has adopted a sealed chunk, before it is copied instead.
@@ -44,7 +44,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             tick_interval: Duration::from_millis(250),
-            command_timeout: Duration::from_secs(20),
+            request_timeout: Duration::from_secs(20),
             finalize_delay: Duration::from_millis(100),
             adopt_timeout: Duration::from_millis(200),
             retry_interval: Duration::from_secs(2),

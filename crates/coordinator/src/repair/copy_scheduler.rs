@@ -8,16 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Handle;
-use protocol::messages::commands::Pace;
+use protocol::messages::chunkserver_control::Pace;
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::budget::{Budget, Transfer};
-use super::disk_snapshot::DiskSnapshot;
+use super::disk_status::DiskStatusTable;
 use super::plan::{self, Move};
 use super::priority::{ChunkHealth, Priority};
 use super::scan::Queues;
-use super::{commands, gc};
+use super::{chunkserver_calls, gc};
 use crate::catalog::{Catalog, DiskNumber, Row};
 use crate::service::Leader;
 
@@ -71,7 +71,7 @@ enum NextAction {
 struct CycleContext<'a> {
     leader: &'a Leader,
     catalog: &'a Catalog,
-    snapshot: &'a DiskSnapshot,
+    status_table: &'a DiskStatusTable,
     budget: &'a mut Budget,
     now: Instant,
 }
@@ -137,11 +137,11 @@ impl CopyScheduler {
     }
 
     fn next_action(&self, cycle: &mut CycleContext, handle: Handle, queued_as: Priority) -> NextAction {
-        let CycleContext { leader, catalog, snapshot, now, .. } = *cycle;
+        let CycleContext { leader, catalog, status_table, now, .. } = *cycle;
         let Some(row) = catalog.row_of(handle).filter(|_| !self.is_copying(handle)) else {
             return NextAction::Dequeue;
         };
-        let health = ChunkHealth { snapshot, handle, holders: row.holders };
+        let health = ChunkHealth { status_table, handle, holders: row.holders };
         let priority = match health.priority() {
             Some(priority) if priority != queued_as => return NextAction::Reclassify(priority),
             None if queued_as != Priority::Rebalance => return NextAction::Dequeue,
@@ -172,10 +172,11 @@ impl CopyScheduler {
                 retry.map(|it| it.target),
             )
         };
-        let Some(to) = to else { return NextAction::Stuck(commands::NO_TARGET.to_owned()) };
+        let Some(to) = to else { return NextAction::Stuck(chunkserver_calls::NO_TARGET.to_owned()) };
 
         let sources = plan::sources(&health);
-        let (from, into) = (snapshot.status(sources[0]).location, snapshot.status(to.target).location);
+        let (from, into) =
+            (status_table.status(sources[0]).location, status_table.status(to.target).location);
         let transfer = Transfer { from, to: Some(into), urgent: priority == Priority::LastCopy };
         if !has_capacity(sources[0]) || !has_capacity(to.target) || !cycle.budget.allows(&transfer, now) {
             return NextAction::Wait;
@@ -212,7 +213,8 @@ impl CopyJob {
 
     async fn run(self, leader: Arc<Leader>) {
         let Self { handle, row, to, .. } = self;
-        let outcome = commands::copy(&leader, handle, row.version, to, &self.sources, self.pace).await;
+        let outcome =
+            chunkserver_calls::copy(&leader, handle, row.version, to, &self.sources, self.pace).await;
         if let (Ok(()), Some(replaced)) = (&outcome, to.replaces) {
             gc::discard_replicas(&leader, replaced, &[handle]).await;
         }
@@ -229,15 +231,15 @@ pub async fn scheduler_loop(leader: Arc<Leader>) {
             repair.scheduler_changed.notified().await;
             continue;
         }
-        let (catalog, snapshot) = repair.cached_snapshot(&leader);
+        let (catalog, status_table) = repair.cached_disk_status(&leader);
         // A returning disk may have the very replica that a chunk would be copied for.
         let may_rebalance = !repair.audits.lock().has_first_pass_pending();
         let jobs = {
             let (mut work, mut budget) = (repair.scheduler.lock(), repair.budget.lock());
             budget.limits = catalog.limits();
-            let (leader, catalog, snapshot, now) = (&*leader, &catalog, &*snapshot, runtime::now());
+            let (leader, catalog, status_table, now) = (&*leader, &catalog, &*status_table, runtime::now());
             work.choose_jobs(
-                &mut CycleContext { leader, catalog, snapshot, budget: &mut budget, now },
+                &mut CycleContext { leader, catalog, status_table, budget: &mut budget, now },
                 may_rebalance,
             )
         };

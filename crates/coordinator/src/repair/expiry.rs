@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::housekeeping::Mode;
 use protocol::{FileId, Refusal};
 
-use super::{SCAN_PAUSE_FACTOR, commands, propose};
+use super::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
 use crate::catalog::{Catalog, Housekeeping, Uptime};
 use crate::service::Leader;
 
@@ -41,7 +41,8 @@ async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), R
     for batch in past_retention.chunks(chunks_max as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_CYCLE {
-            commands::discard(leader, Housekeeping::Expire { files: files.clone(), chunks_max }).await?;
+            chunkserver_calls::discard(leader, Housekeeping::Expire { files: files.clone(), chunks_max })
+                .await?;
             leader.read(|catalog| files.retain(|file| catalog.is_past_retention(*file, now)));
             if files.is_empty() {
                 break;
@@ -55,13 +56,13 @@ async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), R
 pub async fn purge(leader: &Arc<Leader>, trash: Vec<(Uptime, FileId)>) -> Result<(), Refusal> {
     let chunks_max = leader.config.repair.chunks_per_entry;
     for batch in trash.chunks(chunks_max as usize) {
-        commands::discard(leader, Housekeeping::Purge { trash: batch.to_vec(), chunks_max }).await?;
+        chunkserver_calls::discard(leader, Housekeeping::Purge { trash: batch.to_vec(), chunks_max }).await?;
     }
     for _ in 0..ENTRIES_PER_CYCLE {
         if !leader.read(Catalog::can_purge) {
             break;
         }
-        commands::discard(leader, Housekeeping::Purge { trash: Vec::new(), chunks_max }).await?;
+        chunkserver_calls::discard(leader, Housekeeping::Purge { trash: Vec::new(), chunks_max }).await?;
     }
     Ok(())
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use protocol::Handle;
 
 use super::budget::Transfer;
-use super::commands;
-use super::disk_snapshot::{DiskSnapshot, Liveness};
+use super::chunkserver_calls;
+use super::disk_status::{DiskStatusTable, Liveness};
 use super::priority::ChunkHealth;
 use crate::catalog::{Catalog, DiskNumber, Housekeeping, ReplicaState};
 use crate::service::Leader;
@@ -19,9 +19,9 @@ const DELETIONS_PER_COPY: u64 = 3;
 /// Charges deletions to the budget while it is throttled. Freeing blocks holds up a disk's syncs, and a server that
 /// returns after its chunks were re-replicated has all its replicas to delete.
 pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Handle]) {
-    let (catalog, snapshot) = leader.repair.cached_snapshot(leader);
+    let (catalog, status_table) = leader.repair.cached_disk_status(leader);
     let excess_bytes = |handle: &Handle| match catalog.classify_replica(disk, *handle) {
-        ReplicaState::Excess(row) if can_discard(leader, &catalog, &snapshot, disk, *handle) => {
+        ReplicaState::Excess(row) if can_discard(leader, &catalog, &status_table, disk, *handle) => {
             row.digest().length.into()
         }
         _ => 0,
@@ -30,7 +30,7 @@ pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Ha
     drop(catalog);
     // A full cluster has no appends and so no throttle, and this never keeps it full.
     if bytes > 0 && leader.repair.budget.lock().yielded_to().is_some() {
-        let transfer = Transfer { from: snapshot.status(disk).location, to: None, urgent: false };
+        let transfer = Transfer { from: status_table.status(disk).location, to: None, urgent: false };
         leader.repair.wait_for_budget(leader, &transfer, bytes / DELETIONS_PER_COPY).await;
     }
 }
@@ -40,15 +40,18 @@ pub async fn discard_replicas(leader: &Arc<Leader>, disk: DiskNumber, unwanted: 
     if unwanted.is_empty() {
         return true;
     }
-    let (catalog, snapshot) = leader.repair.cached_snapshot(leader);
+    let (catalog, status_table) = leader.repair.cached_disk_status(leader);
     let can_discard = |handle: &Handle| {
-        snapshot.status(disk).liveness.is_up() && can_discard(leader, &catalog, &snapshot, disk, *handle)
+        status_table.status(disk).liveness.is_up()
+            && can_discard(leader, &catalog, &status_table, disk, *handle)
     };
     let handles: Vec<_> = unwanted.iter().copied().filter(can_discard).collect();
     drop(catalog);
     let is_all = handles.len() == unwanted.len();
     let is_done = !handles.is_empty()
-        && commands::discard(leader, Housekeeping::InvalidateReplicas { disk, handles }).await.is_ok();
+        && chunkserver_calls::discard(leader, Housekeeping::InvalidateReplicas { disk, handles })
+            .await
+            .is_ok();
     if !(is_all && is_done) {
         leader.repair.audits.lock().request_audit(disk);
     }
@@ -61,7 +64,7 @@ pub async fn discard_replicas(leader: &Arc<Leader>, disk: DiskNumber, unwanted: 
 fn can_discard(
     leader: &Leader,
     catalog: &Catalog,
-    snapshot: &DiskSnapshot,
+    status_table: &DiskStatusTable,
     disk: DiskNumber,
     handle: Handle,
 ) -> bool {
@@ -70,7 +73,8 @@ fn can_discard(
         ReplicaState::Undecided | ReplicaState::Counted(_) => false,
         ReplicaState::Excess(row) => {
             let audits = leader.repair.audits.lock();
-            ChunkHealth { snapshot, handle, holders: row.holders }.holder_liveness()[2] <= Liveness::Draining
+            ChunkHealth { status_table, handle, holders: row.holders }.holder_liveness()[2]
+                <= Liveness::Draining
                 && row.holders.iter().all(|holder| audits.is_verified(holder, catalog.incarnation_of(holder)))
         }
     }

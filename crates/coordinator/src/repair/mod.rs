@@ -2,13 +2,13 @@
 //!
 //! | Task | Does |
 //! |---|---|
-//! | [`finalize`] | Brings a chunk that was just sealed to three holders, at once |
+//! | [`finalize_seals`] | Brings a chunk that was just sealed to three holders, at once |
 //! | [`scan`], [`copy_scheduler`] | Find the chunks that need a copy, and copy them by [`priority`] within the [`budget`] |
 //! | [`append_latency`] | Cuts that budget while appends are slowed |
 //! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
 //! | [`gc`] | Discards orphan and excess replicas |
 //! | [`scrub`] | Has every replica read now and then |
-//! | [`expiry`] | Applies retention, and empties the trash |
+//! | [`expiry`] | Applies retention, empties the trash, and ends maintenance windows |
 //!
 //! No promise depends on these tasks. They only propose log entries, and the catalog's `housekeeping` checks each
 //! against the safety rules.
@@ -18,12 +18,12 @@
 mod append_latency;
 mod audit;
 mod budget;
-mod commands;
+mod chunkserver_calls;
 mod config;
 mod copy_scheduler;
-pub mod disk_snapshot;
+pub mod disk_status;
 mod expiry;
-mod finalize;
+mod finalize_seals;
 mod gc;
 pub(crate) mod operator;
 mod plan;
@@ -47,8 +47,8 @@ use self::audit::Audits;
 use self::budget::{Budget, Transfer};
 pub use self::config::Config;
 use self::copy_scheduler::CopyScheduler;
-use self::disk_snapshot::{DiskSnapshot, LivenessClocks};
-use self::finalize::PendingSeals;
+use self::disk_status::{DiskStatusTable, LivenessClocks};
+use self::finalize_seals::PendingSeals;
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
@@ -60,7 +60,7 @@ const SCAN_PAUSE_FACTOR: u32 = 4;
 /// What repair keeps in memory for one leader epoch.
 pub(crate) struct Repair {
     pub connections: Pool,
-    snapshot: Mutex<Option<(Instant, Arc<DiskSnapshot>)>>,
+    status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     pending_seals: Mutex<PendingSeals>,
     scheduler: Mutex<CopyScheduler>,
     scheduler_changed: Notify,
@@ -79,7 +79,7 @@ impl Repair {
     pub fn new(identity: Identity, limits: Limits, config: &Config) -> Self {
         Self {
             connections: Pool::new(identity),
-            snapshot: Mutex::default(),
+            status_table: Mutex::default(),
             pending_seals: Mutex::default(),
             scheduler: Mutex::default(),
             scheduler_changed: Notify::new(),
@@ -98,26 +98,26 @@ impl Repair {
     }
 
     /// The catalog and the disks' status as they are now.
-    fn fresh_snapshot(&self, leader: &Leader) -> (Catalog, Arc<DiskSnapshot>) {
+    fn fresh_disk_status(&self, leader: &Leader) -> (Catalog, Arc<DiskStatusTable>) {
         let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
         let rediscovery_timeout = leader.config.repair.rediscovery_timeout;
         let clocks = LivenessClocks { now, wall: runtime::wall_time(), rediscovery_timeout };
-        let snapshot = Arc::new(DiskSnapshot::new(&catalog, &leader.registry.read(), &clocks));
-        *self.snapshot.lock() = Some((now, snapshot.clone()));
-        self.audits.lock().sync_with_disks(&catalog, &snapshot);
-        (catalog, snapshot)
+        let status_table = Arc::new(DiskStatusTable::new(&catalog, &leader.registry.read(), &clocks));
+        *self.status_table.lock() = Some((now, status_table.clone()));
+        self.audits.lock().sync_with_disks(&catalog, &status_table);
+        (catalog, status_table)
     }
 
-    /// Like [`fresh_snapshot`](Self::fresh_snapshot), but the disks' status may be a tick old.
-    fn cached_snapshot(&self, leader: &Leader) -> (Catalog, Arc<DiskSnapshot>) {
+    /// Like [`fresh_disk_status`](Self::fresh_disk_status), but the disks' status may be a tick old.
+    fn cached_disk_status(&self, leader: &Leader) -> (Catalog, Arc<DiskStatusTable>) {
         let recent = self
-            .snapshot
+            .status_table
             .lock()
             .clone()
             .filter(|(made, _)| made.elapsed() < leader.config.repair.tick_interval);
         recent.map_or_else(
-            || self.fresh_snapshot(leader),
-            |(_, snapshot)| (leader.read(Catalog::clone), snapshot),
+            || self.fresh_disk_status(leader),
+            |(_, status_table)| (leader.read(Catalog::clone), status_table),
         )
     }
 
@@ -130,10 +130,10 @@ impl Repair {
         is_allowed
     }
 
-    /// Spends `bytes` once the budget allows it. Returns `false` if it hasn't within the command timeout.
+    /// Spends `bytes` once the budget allows it. Returns `false` if it hasn't within the request timeout.
     async fn wait_for_budget(&self, leader: &Leader, transfer: &Transfer, bytes: u64) -> bool {
         let config = &leader.config.repair;
-        let deadline = runtime::now() + config.command_timeout;
+        let deadline = runtime::now() + config.request_timeout;
         while !self.try_spend(transfer, bytes) {
             if runtime::now() >= deadline {
                 return false;
@@ -146,7 +146,7 @@ impl Repair {
 
 /// Starts repair's tasks, which end with the leader epoch.
 pub(crate) fn start(leader: &Arc<Leader>) {
-    leader.spawn(finalize::finalize_loop(leader.clone()));
+    leader.spawn(finalize_seals::finalize_loop(leader.clone()));
     leader.spawn(scan::scan_loop(leader.clone()));
     leader.spawn(copy_scheduler::scheduler_loop(leader.clone()));
     leader.spawn(append_latency::throttle_loop(leader.clone()));

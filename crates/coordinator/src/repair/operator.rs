@@ -11,7 +11,7 @@ use protocol::messages::housekeeping::{
 };
 use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
-use super::{commands, expiry, propose, replication_stats};
+use super::{chunkserver_calls, expiry, propose, replication_stats};
 use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping};
 use crate::service::Leader;
 
@@ -111,10 +111,13 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
         .map(drop)
 }
 
-pub async fn ask_repair(leader: Arc<Leader>, GetRepairInfo: GetRepairInfo) -> Result<RepairInfo, Refusal> {
+pub async fn get_repair_info(
+    leader: Arc<Leader>,
+    GetRepairInfo: GetRepairInfo,
+) -> Result<RepairInfo, Refusal> {
     leader.confirm().await?;
     let (repair, replication) = (&leader.repair, replication_stats(&leader).await);
-    let (catalog, snapshot) = repair.cached_snapshot(&leader);
+    let (catalog, status_table) = repair.cached_disk_status(&leader);
     let limits = catalog.limits();
 
     let mut stuck = stuck_reasons(&leader, &replication);
@@ -133,7 +136,7 @@ pub async fn ask_repair(leader: Arc<Leader>, GetRepairInfo: GetRepairInfo) -> Re
         copies_under_way,
         disks_to_reconcile,
         rebalancing: catalog.disks().any(|(disk, _)| catalog.is_awaiting_rebalance(disk))
-            || (!snapshot.underfilled.is_empty() && copies_under_way > 0),
+            || (!status_table.underfilled.is_empty() && copies_under_way > 0),
         limits,
         yielded_to,
         totals: *repair.totals.lock(),
@@ -203,7 +206,7 @@ pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offs
         |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
     for _ in 0..leader.read(count)?.div_ceil(chunks_max.into()) {
         if leader.read(|catalog| catalog.can_trim(file, keep, leader.clock.uptime())) {
-            commands::discard(&leader, Housekeeping::Trim { file, keep, chunks_max }).await?;
+            chunkserver_calls::discard(&leader, Housekeeping::Trim { file, keep, chunks_max }).await?;
         }
     }
     leader.read(|catalog| Ok(catalog.live_file(file)?.start))
@@ -216,9 +219,12 @@ pub async fn set_retention(
     propose(&leader, Housekeeping::SetRetention { path, retention }).await.map(drop)
 }
 
-pub async fn ask_retention(leader: Arc<Leader>, ask: GetRetention) -> Result<Option<RetentionInfo>, Refusal> {
+pub async fn get_retention(
+    leader: Arc<Leader>,
+    request: GetRetention,
+) -> Result<Option<RetentionInfo>, Refusal> {
     let catalog = current_catalog(&leader).await?;
-    Ok(catalog.retention_of(catalog.resolve(&ask.path)?).map(|(node, retention)| RetentionInfo {
+    Ok(catalog.retention_of(catalog.resolve(&request.path)?).map(|(node, retention)| RetentionInfo {
         retention,
         set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
     }))

@@ -1,6 +1,6 @@
 //! Where the next copy of a chunk should go, and where it should come from.
 
-use super::disk_snapshot::Liveness;
+use super::disk_status::Liveness;
 use super::priority::{ChunkHealth, Priority};
 use crate::catalog::{Catalog, DiskNumber, Row};
 use crate::servers::ServerRegistry;
@@ -24,12 +24,12 @@ pub fn choose_repair_move(
     priority: Priority,
     excluded: Option<DiskNumber>,
 ) -> Option<Move> {
-    let ChunkHealth { snapshot, handle, holders } = *health;
+    let ChunkHealth { status_table, handle, holders } = *health;
     let choose = |excluded| {
-        let is_eligible = |disk| snapshot.status(disk).accepts_copies && Some(disk) != excluded;
+        let is_eligible = |disk| status_table.status(disk).accepts_copies && Some(disk) != excluded;
         // Replacing a damaged replica in place keeps the chunk's copyset, and works with only three servers.
         if let Some(target) =
-            holders.iter().find(|disk| snapshot.is_damaged(handle, *disk) && is_eligible(*disk))
+            holders.iter().find(|disk| status_table.is_damaged(handle, *disk) && is_eligible(*disk))
         {
             return Some(Move { target, replaces: None });
         }
@@ -55,7 +55,7 @@ pub fn find_rebalance_move(
     row: &Row,
     is_free: impl Fn(DiskNumber) -> bool,
 ) -> Option<Move> {
-    let underfilled = &health.snapshot.underfilled;
+    let underfilled = &health.status_table.underfilled;
     let (before, after) = underfilled.split_at(runtime::random_below(underfilled.len() as u64) as usize);
     after.iter().chain(before).take(TARGETS_TRIED_MAX).filter(|target| is_free(**target)).find_map(
         |&target| {
@@ -68,11 +68,15 @@ pub fn find_rebalance_move(
 
 /// The holders that may have some of the bytes, likeliest first, and at random among equals.
 pub fn sources(health: &ChunkHealth) -> Vec<DiskNumber> {
-    let ChunkHealth { snapshot, handle, holders } = *health;
+    let ChunkHealth { status_table, handle, holders } = *health;
     let mut sources: Vec<_> =
-        holders.iter().filter(|it| snapshot.status(*it).liveness != Liveness::Destroyed).collect();
+        holders.iter().filter(|it| status_table.status(*it).liveness != Liveness::Destroyed).collect();
     sources.sort_by_cached_key(|disk| {
-        (!snapshot.status(*disk).liveness.is_up(), snapshot.is_damaged(handle, *disk), runtime::random())
+        (
+            !status_table.status(*disk).liveness.is_up(),
+            status_table.is_damaged(handle, *disk),
+            runtime::random(),
+        )
     });
     sources
 }

@@ -2,7 +2,7 @@
 
 use protocol::Handle;
 
-use super::disk_snapshot::{DiskSnapshot, Liveness};
+use super::disk_status::{DiskStatusTable, Liveness};
 use crate::catalog::{DiskNumber, Holders};
 
 /// A rebalancing move must leave the source fuller than the target by this factor, so that no move is ever undone.
@@ -28,7 +28,7 @@ impl Priority {
 /// A chunk's holders, together with the status of their disks.
 #[derive(Clone, Copy)]
 pub struct ChunkHealth<'a> {
-    pub snapshot: &'a DiskSnapshot,
+    pub status_table: &'a DiskStatusTable,
     pub handle: Handle,
     pub holders: Holders,
 }
@@ -36,8 +36,8 @@ pub struct ChunkHealth<'a> {
 impl ChunkHealth<'_> {
     /// A holder's liveness for this chunk. A damaged replica counts as lost.
     pub fn liveness(&self, disk: DiskNumber) -> Liveness {
-        let liveness = self.snapshot.status(disk).liveness;
-        if self.snapshot.is_damaged(self.handle, disk) { liveness.max(Liveness::Lost) } else { liveness }
+        let liveness = self.status_table.status(disk).liveness;
+        if self.status_table.is_damaged(self.handle, disk) { liveness.max(Liveness::Lost) } else { liveness }
     }
 
     /// The three holders' liveness, best first. A missing holder counts as a destroyed one.
@@ -51,7 +51,7 @@ impl ChunkHealth<'_> {
     pub fn priority(&self) -> Option<Priority> {
         use Liveness::{Draining, InGrace, Lost, Unknown, Up};
         match self.holder_liveness() {
-            [Up, Up, Up] => (count_racks(self.snapshot, self.holders.iter()) < self.snapshot.racks)
+            [Up, Up, Up] => (count_racks(self.status_table, self.holders.iter()) < self.status_table.racks)
                 .then_some(Priority::RackSpread),
             [Up | Draining, second, third] if second >= InGrace && third >= InGrace => {
                 Some(Priority::LastCopy)
@@ -65,7 +65,7 @@ impl ChunkHealth<'_> {
             _ => self
                 .holders
                 .iter()
-                .any(|disk| self.snapshot.status(disk).liveness.is_up())
+                .any(|disk| self.status_table.status(disk).liveness.is_up())
                 .then_some(Priority::LastCopy),
         }
     }
@@ -83,7 +83,7 @@ impl ChunkHealth<'_> {
                 liveness >= Liveness::Lost,
                 must_go,
                 liveness,
-                count_racks(self.snapshot, self.remaining_holders(Some(*disk))),
+                count_racks(self.status_table, self.remaining_holders(Some(*disk))),
             )
         };
         self.holders.iter().max_by_key(rank)
@@ -95,20 +95,20 @@ impl ChunkHealth<'_> {
         replaced: Option<DiskNumber>,
     ) -> impl Iterator<Item = DiskNumber> + Clone + use<'_> {
         let stays = move |disk: &DiskNumber| {
-            Some(*disk) != replaced && self.snapshot.status(*disk).liveness != Liveness::Destroyed
+            Some(*disk) != replaced && self.status_table.status(*disk).liveness != Liveness::Destroyed
         };
         self.holders.iter().filter(stays)
     }
 
     /// The racks that the chunk would be in after a swap, or `None` if two holders would share a server.
     fn racks_after(&self, replaced: Option<DiskNumber>, incoming: DiskNumber) -> Option<usize> {
-        let server = |disk| self.snapshot.status(disk).location.server;
+        let server = |disk| self.status_table.status(disk).location.server;
         let is_apart = self.remaining_holders(replaced).all(|disk| server(disk) != server(incoming));
-        is_apart.then(|| count_racks(self.snapshot, self.remaining_holders(replaced).chain([incoming])))
+        is_apart.then(|| count_racks(self.status_table, self.remaining_holders(replaced).chain([incoming])))
     }
 
     pub fn gains_rack(&self, replaced: Option<DiskNumber>, incoming: DiskNumber) -> bool {
-        self.racks_after(replaced, incoming) > Some(count_racks(self.snapshot, self.holders.iter()))
+        self.racks_after(replaced, incoming) > Some(count_racks(self.status_table, self.holders.iter()))
     }
 
     /// Whether a replica found on `disk` would leave the chunk better off, in place of `replaced`.
@@ -127,15 +127,16 @@ impl ChunkHealth<'_> {
         bytes: u32,
         held: impl Fn(DiskNumber) -> u64,
     ) -> Option<DiskNumber> {
-        let fullness =
-            |disk, change: f64| (held(disk) as f64 + change) / self.snapshot.status(disk).total_bytes as f64;
+        let fullness = |disk, change: f64| {
+            (held(disk) as f64 + change) / self.status_table.status(disk).total_bytes as f64
+        };
         let can_move_from = |source: &DiskNumber| {
-            self.snapshot.status(*source).total_bytes > 0
-                && !self.snapshot.status(*source).in_maintenance
+            self.status_table.status(*source).total_bytes > 0
+                && !self.status_table.status(*source).in_maintenance
                 && fullness(*source, -f64::from(bytes))
                     >= fullness(target, bytes.into()) * REBALANCE_HYSTERESIS
                 && self.racks_after(Some(*source), target)
-                    >= Some(count_racks(self.snapshot, self.holders.iter()))
+                    >= Some(count_racks(self.status_table, self.holders.iter()))
         };
         let is_movable = self.holder_liveness() == [Liveness::Up; 3] && !self.holders.contains(target);
         let sources = self.holders.iter().filter(|source| is_movable && can_move_from(source));
@@ -143,7 +144,7 @@ impl ChunkHealth<'_> {
     }
 }
 
-fn count_racks(snapshot: &DiskSnapshot, disks: impl Iterator<Item = DiskNumber> + Clone) -> usize {
-    let racks = disks.map(|disk| snapshot.status(disk).location.rack);
+fn count_racks(status_table: &DiskStatusTable, disks: impl Iterator<Item = DiskNumber> + Clone) -> usize {
+    let racks = disks.map(|disk| status_table.status(disk).location.rack);
     racks.clone().enumerate().filter(|(nth, rack)| !racks.clone().take(*nth).any(|it| it == *rack)).count()
 }

@@ -10,7 +10,7 @@ use protocol::Handle;
 use protocol::inventory::Item;
 
 use super::budget::Transfer;
-use super::commands::AdoptRequest;
+use super::chunkserver_calls::AdoptRequest;
 use super::priority::ChunkHealth;
 use super::{gc, propose};
 use crate::catalog::{Catalog, DiskNumber, HolderChange, Housekeeping, ReplicaState, Row};
@@ -128,11 +128,11 @@ async fn verify_holder(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, r
 /// Makes the disk a holder if its excess replica improves the chunk. Verifying it costs one read, where a copy would
 /// cost a read, a transfer and a write.
 async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, row: &Row) -> Resolution {
-    let (_, snapshot) = leader.repair.cached_snapshot(leader);
-    let health = ChunkHealth { snapshot: &snapshot, handle, holders: row.holders };
+    let (_, status_table) = leader.repair.cached_disk_status(leader);
+    let health = ChunkHealth { status_table: &status_table, handle, holders: row.holders };
     let same_server = health
         .remaining_holders(None)
-        .find(|it| snapshot.status(*it).location.server == snapshot.status(disk).location.server);
+        .find(|it| status_table.status(*it).location.server == status_table.status(disk).location.server);
     let replaces = same_server.or(health.holder_to_replace());
     if !health.is_improved_by(disk, replaces) {
         return Resolution::Discard;
@@ -140,8 +140,8 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle
     if health.holder_liveness()[1].is_up() {
         // The read takes the place of a copy, so it is charged as one, which lets a throttled budget grow.
         let transfer = Transfer {
-            from: snapshot.status(disk).location,
-            to: Some(snapshot.status(disk).location),
+            from: status_table.status(disk).location,
+            to: Some(status_table.status(disk).location),
             urgent: false,
         };
         if !leader.repair.wait_for_budget(leader, &transfer, row.digest().length.into()).await {

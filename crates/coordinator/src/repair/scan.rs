@@ -8,7 +8,7 @@ use std::time::Duration;
 use protocol::Handle;
 use protocol::messages::housekeeping::ReplicationStats;
 
-use super::disk_snapshot::{DiskSnapshot, DiskStatus, Liveness};
+use super::disk_status::{DiskStatus, DiskStatusTable, Liveness};
 use super::priority::{ChunkHealth, Priority};
 use super::{SCAN_PAUSE_FACTOR, plan, propose};
 use crate::catalog::{Catalog, Housekeeping, Row};
@@ -32,7 +32,7 @@ pub struct ReplicationScan {
 }
 
 impl ReplicationScan {
-    pub fn run(catalog: &Catalog, snapshot: &DiskSnapshot, queued_max: usize) -> Self {
+    pub fn run(catalog: &Catalog, status_table: &DiskStatusTable, queued_max: usize) -> Self {
         let mut scan = Self::default();
         let mut offered = [0; Priority::ALL.len()];
         let stride = catalog.table().total().chunks.div_ceil(REBALANCE_SAMPLE_CHUNKS).max(1);
@@ -40,16 +40,16 @@ impl ReplicationScan {
         let healthy_rack = |status: &DiskStatus| {
             (status.liveness == Liveness::Up && !status.has_damage).then_some(status.location.rack)
         };
-        let healthy_racks: Vec<_> = snapshot.statuses.iter().map(healthy_rack).collect();
+        let healthy_racks: Vec<_> = status_table.statuses.iter().map(healthy_rack).collect();
         for (file, rows) in catalog.table().pages() {
             for row in rows {
                 scan.replication.chunks += 1;
                 let is_sampled =
-                    !snapshot.underfilled.is_empty() && scan.replication.chunks % stride == phase;
+                    !status_table.underfilled.is_empty() && scan.replication.chunks % stride == phase;
                 if !is_sampled && is_healthy_fast_path(&healthy_racks, row) {
                     continue;
                 }
-                let health = ChunkHealth { snapshot, handle: row.handle(file), holders: row.holders };
+                let health = ChunkHealth { status_table, handle: row.handle(file), holders: row.holders };
                 let mut priority = health.priority();
                 scan.count(&health, priority);
                 if priority.is_none() && is_sampled {
@@ -108,10 +108,10 @@ pub async fn scan_loop(leader: Arc<Leader>) {
     let mut idle_with_racks = None;
     for cycle in 0.. {
         let (began, asked) = (runtime::now(), *repair.scan_requests.borrow());
-        let (catalog, snapshot) = repair.fresh_snapshot(&leader);
-        let is_fully_replicated = is_fully_replicated(&catalog, &snapshot);
+        let (catalog, status_table) = repair.fresh_disk_status(&leader);
+        let is_fully_replicated = is_fully_replicated(&catalog, &status_table);
         let scan = if is_fully_replicated
-            && idle_with_racks == Some(snapshot.racks)
+            && idle_with_racks == Some(status_table.racks)
             && cycle % IDLE_CYCLES_PER_SCAN != 0
         {
             let replication =
@@ -129,22 +129,23 @@ pub async fn scan_loop(leader: Arc<Leader>) {
                     .replication
                     .send_if_modified(|last| last.is_none() && last.replace((0, replication)).is_none());
             }
-            let (catalog, snapshot, queued_max) =
-                (catalog.clone(), snapshot.clone(), config.queued_chunks_max);
-            runtime::on_disk_thread(async move { ReplicationScan::run(&catalog, &snapshot, queued_max) })
+            let (catalog, status_table, queued_max) =
+                (catalog.clone(), status_table.clone(), config.queued_chunks_max);
+            runtime::on_disk_thread(async move { ReplicationScan::run(&catalog, &status_table, queued_max) })
                 .await
         };
         let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
-        idle_with_racks = (is_fully_replicated && scan.replication.to_spread == 0).then_some(snapshot.racks);
+        idle_with_racks =
+            (is_fully_replicated && scan.replication.to_spread == 0).then_some(status_table.racks);
         let is_balanced =
             scan.replication.under_replicated == 0 && scan.queues.iter().all(VecDeque::is_empty);
         repair.scheduler.lock().replace_queues(scan.queues);
         repair.scheduler_changed.notify_one();
         repair.replication.send_replace(Some((asked, scan.replication)));
         if is_balanced {
-            finish_rebalance(&leader, &catalog, &snapshot).await;
+            finish_rebalance(&leader, &catalog, &status_table).await;
         }
-        drop((catalog, snapshot));
+        drop((catalog, status_table));
 
         runtime::sleep(pause).await;
         let mut asking = repair.scan_requests.subscribe();
@@ -155,21 +156,22 @@ pub async fn scan_loop(leader: Arc<Leader>) {
 
 /// Whether every chunk can be seen to have three good holders, and no lease is adding any that need spreading,
 /// without looking at the table.
-fn is_fully_replicated(catalog: &Catalog, snapshot: &DiskSnapshot) -> bool {
-    let is_fine =
-        |disk| snapshot.status(disk).liveness == Liveness::Up || catalog.table().usage_of(disk).chunks == 0;
+fn is_fully_replicated(catalog: &Catalog, status_table: &DiskStatusTable) -> bool {
+    let is_fine = |disk| {
+        status_table.status(disk).liveness == Liveness::Up || catalog.table().usage_of(disk).chunks == 0
+    };
     catalog.table().short_of_holders().is_empty()
-        && catalog.leases().all(|grant| catalog.rack_count(grant) >= snapshot.racks)
-        && snapshot.damaged.is_empty()
-        && snapshot.underfilled.is_empty()
+        && catalog.leases().all(|grant| catalog.rack_count(grant) >= status_table.racks)
+        && status_table.damaged.is_empty()
+        && status_table.underfilled.is_empty()
         && catalog.disks().all(|(disk, _)| is_fine(disk))
 }
 
-async fn finish_rebalance(leader: &Arc<Leader>, catalog: &Catalog, snapshot: &DiskSnapshot) {
+async fn finish_rebalance(leader: &Arc<Leader>, catalog: &Catalog, status_table: &DiskStatusTable) {
     let new_disks: Vec<_> =
         catalog.disks().map(|(disk, _)| disk).filter(|it| catalog.is_awaiting_rebalance(*it)).collect();
     let was_considered = |disk: &_| {
-        let status = snapshot.status(*disk);
+        let status = status_table.status(*disk);
         status.total_bytes > 0 || status.liveness >= Liveness::InGrace
     };
     if let Some(last) = new_disks.last().filter(|_| new_disks.iter().all(was_considered)) {

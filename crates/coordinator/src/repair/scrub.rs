@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::messages::commands::Scrub;
+use protocol::messages::chunkserver_control::Scrub;
 use runtime::Instant;
 
 use super::budget::Transfer;
-use super::disk_snapshot::DiskSnapshot;
-use super::{Config, commands};
+use super::disk_status::DiskStatusTable;
+use super::{Config, chunkserver_calls};
 use crate::catalog::{Catalog, DiskNumber, Usage};
 use crate::service::Leader;
 
@@ -37,14 +37,14 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
     let (mut last_damage, mut damaged) = (runtime::now(), 0);
     loop {
         runtime::sleep(config.tick_interval).await;
-        let ((catalog, snapshot), now) = (leader.repair.cached_snapshot(&leader), runtime::now());
-        if std::mem::replace(&mut damaged, snapshot.damaged.len()) < damaged {
+        let ((catalog, status_table), now) = (leader.repair.cached_disk_status(&leader), runtime::now());
+        if std::mem::replace(&mut damaged, status_table.damaged.len()) < damaged {
             last_damage = now;
         }
         if leader.repair.scheduler.lock().has_under_replicated() {
             continue;
         }
-        let scrub_rates = scrub_rates(&catalog, &snapshot, config);
+        let scrub_rates = scrub_rates(&catalog, &status_table, config);
         let pause_min = (config.retry_interval / 2).max(PAUSE_PER_DISK * scrub_rates.len() as u32);
         let pause = ((now - last_damage) / PAUSE_DIVISOR).max(pause_min).min(config.scrub_interval / 8);
         let mut due = Vec::new();
@@ -64,7 +64,7 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
         // When the budget is short, it goes to those that have waited longest.
         due.sort_by_key(|(since, ..)| *since);
         for (_, disk, rate) in due {
-            let transfer = Transfer { from: snapshot.status(disk).location, to: None, urgent: false };
+            let transfer = Transfer { from: status_table.status(disk).location, to: None, urgent: false };
             let bytes = (rate * config.tick_interval.as_secs_f64() * 2.0) as u64;
             if leader.repair.try_spend(&transfer, bytes) {
                 states.lock().insert(disk, ScrubState::Running);
@@ -79,7 +79,11 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
 }
 
 /// What each disk that is up holds, if anything, and the bytes a second at which it is to be scrubbed.
-fn scrub_rates(catalog: &Catalog, snapshot: &DiskSnapshot, config: &Config) -> Vec<(DiskNumber, Usage, f64)> {
+fn scrub_rates(
+    catalog: &Catalog,
+    status_table: &DiskStatusTable,
+    config: &Config,
+) -> Vec<(DiskNumber, Usage, f64)> {
     let open = open_chunks(catalog);
     let all_bytes = 3 * catalog.table().total().bytes + open.values().map(|it| it.bytes).sum::<u64>();
     let overall = (all_bytes as f64 / (config.scrub_interval * 7 / 8).as_secs_f64())
@@ -90,7 +94,7 @@ fn scrub_rates(catalog: &Catalog, snapshot: &DiskSnapshot, config: &Config) -> V
         (held.bytes > 0).then(|| (disk, held, (overall * held.bytes as f64 / all_bytes as f64).max(1.0)))
     };
     let disks = catalog.disks().map(|(disk, _)| disk);
-    disks.filter(|disk| snapshot.status(*disk).liveness.is_up()).filter_map(share).collect()
+    disks.filter(|disk| status_table.status(*disk).liveness.is_up()).filter_map(share).collect()
 }
 
 /// What each disk holds that isn't in the table yet.
@@ -113,8 +117,9 @@ async fn scrub(leader: &Leader, disk: DiskNumber, transfer: Transfer, bytes: u64
     let Some(holder) = leader.read(|catalog| catalog.holder(disk)) else {
         return ScrubState::PausedSince(began);
     };
-    let command = Scrub { disk: holder.disk, bytes };
-    let Ok(scrubbed) = commands::call(leader, &holder.addr, disk, &command, Duration::ZERO).await else {
+    let request = Scrub { disk: holder.disk, bytes };
+    let Ok(scrubbed) = chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await
+    else {
         return ScrubState::DueAt(runtime::now() + leader.config.repair.retry_interval);
     };
     leader.repair.budget.lock().spend(&transfer, scrubbed.bytes.saturating_sub(bytes), runtime::now());

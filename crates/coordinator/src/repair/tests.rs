@@ -7,8 +7,8 @@ use runtime::Instant;
 
 use super::Config;
 use super::budget::{Budget, Transfer};
-use super::disk_snapshot::Liveness::{self, Destroyed, Draining, InGrace, Lost, Unknown, Up};
-use super::disk_snapshot::{DiskSnapshot, DiskStatus, NetworkLocation};
+use super::disk_status::Liveness::{self, Destroyed, Draining, InGrace, Lost, Unknown, Up};
+use super::disk_status::{DiskStatus, DiskStatusTable, NetworkLocation};
 use super::priority::{ChunkHealth, Priority};
 use crate::catalog::{DiskNumber, ServerNumber};
 
@@ -25,7 +25,7 @@ fn location(server: u32) -> NetworkLocation {
 }
 
 /// Disks 1 to 3 have the given liveness, and 4 to 6 are up. Disks `n` and `n + 3` share a rack.
-fn snapshot(holder_liveness: [Liveness; 3]) -> DiskSnapshot {
+fn status_table(holder_liveness: [Liveness; 3]) -> DiskStatusTable {
     let holder_liveness = [Destroyed].into_iter().chain(holder_liveness).chain([Up; 3]);
     let status = |(number, liveness)| DiskStatus {
         liveness,
@@ -33,15 +33,15 @@ fn snapshot(holder_liveness: [Liveness; 3]) -> DiskSnapshot {
         total_bytes: 1000,
         ..DiskStatus::default()
     };
-    DiskSnapshot {
+    DiskStatusTable {
         statuses: (0..).zip(holder_liveness).map(status).collect(),
         racks: 3,
-        ..DiskSnapshot::default()
+        ..DiskStatusTable::default()
     }
 }
 
-fn held_by(snapshot: &DiskSnapshot, disks: [u32; 3]) -> ChunkHealth<'_> {
-    ChunkHealth { snapshot, handle: HANDLE, holders: disks.into_iter().map(disk).collect() }
+fn held_by(status_table: &DiskStatusTable, disks: [u32; 3]) -> ChunkHealth<'_> {
+    ChunkHealth { status_table, handle: HANDLE, holders: disks.into_iter().map(disk).collect() }
 }
 
 #[test]
@@ -58,7 +58,7 @@ fn a_chunk_waits_out_the_grace_period_unless_it_is_down_to_one_copy() {
         ([InGrace, Lost, Lost], None),
     ] {
         assert_eq!(
-            held_by(&snapshot(holder_liveness), [1, 2, 3]).priority(),
+            held_by(&status_table(holder_liveness), [1, 2, 3]).priority(),
             priority,
             "{holder_liveness:?}"
         );
@@ -67,12 +67,12 @@ fn a_chunk_waits_out_the_grace_period_unless_it_is_down_to_one_copy() {
 
 #[test]
 fn a_chunk_that_is_damaged_everywhere_is_still_worth_a_try() {
-    let mut snapshot = snapshot([Up; 3]);
+    let mut status_table = status_table([Up; 3]);
     for number in 1..=3 {
-        snapshot.statuses[number as usize].has_damage = true;
-        snapshot.damaged.insert((HANDLE, disk(number)));
+        status_table.statuses[number as usize].has_damage = true;
+        status_table.damaged.insert((HANDLE, disk(number)));
     }
-    assert_eq!(held_by(&snapshot, [1, 2, 3]).priority(), Some(Priority::LastCopy));
+    assert_eq!(held_by(&status_table, [1, 2, 3]).priority(), Some(Priority::LastCopy));
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn the_worst_holder_is_replaced() {
         ([Lost, Destroyed, Up], None),
     ] {
         assert_eq!(
-            held_by(&snapshot(holder_liveness), [1, 2, 3]).holder_to_replace(),
+            held_by(&status_table(holder_liveness), [1, 2, 3]).holder_to_replace(),
             replaced.map(disk),
             "{holder_liveness:?}"
         );
@@ -93,8 +93,8 @@ fn the_worst_holder_is_replaced() {
 
 #[test]
 fn a_returning_rack_takes_its_replica_back_from_the_rack_that_has_two() {
-    let snapshot = snapshot([Up; 3]);
-    let doubled = held_by(&snapshot, [1, 4, 2]);
+    let status_table = status_table([Up; 3]);
+    let doubled = held_by(&status_table, [1, 4, 2]);
     assert_eq!(
         (doubled.priority(), doubled.holder_to_replace()),
         (Some(Priority::RackSpread), Some(disk(4)))
@@ -105,9 +105,9 @@ fn a_returning_rack_takes_its_replica_back_from_the_rack_that_has_two() {
 
 #[test]
 fn rebalancing_costs_no_rack_and_is_never_undone() {
-    let snapshot = snapshot([Up; 3]);
+    let status_table = status_table([Up; 3]);
     let source = |held: [u64; 5]| {
-        held_by(&snapshot, [1, 2, 3]).rebalance_source(disk(4), 10, |disk| held[disk.index()])
+        held_by(&status_table, [1, 2, 3]).rebalance_source(disk(4), 10, |disk| held[disk.index()])
     };
     assert_eq!(source([0, 100, 900, 900, 0]), Some(disk(1)));
     assert_eq!(source([0, 100, 900, 900, 85]), None);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use protocol::messages::commands::{Fence, FenceReply};
+use protocol::messages::chunkserver_control::{Fence, FenceReply};
 use protocol::{Chunk, ChunkIndex, Incarnation};
 use runtime::Instant;
 
@@ -21,7 +21,7 @@ const FENCE_BACKOFF_MAX: Duration = Duration::from_millis(250);
 const FENCE_BACKOFF: runtime::Backoff = runtime::Backoff::new(Duration::from_millis(5), FENCE_BACKOFF_MAX);
 
 /// The replies to a lease's fence so far, by slot.
-struct Recovery {
+struct FenceReplies {
     replies: [Option<FenceReply>; 3],
     /// The process that ran each disk when its reply came.
     replied_by: [Option<Incarnation>; 3],
@@ -31,7 +31,7 @@ struct Recovery {
     wait_deadline: Option<Instant>,
 }
 
-impl Recovery {
+impl FenceReplies {
     fn is_waiting(&self, now: Instant) -> bool {
         self.expected.contains(&true) && self.wait_deadline.is_none_or(|end| now < end)
     }
@@ -77,42 +77,47 @@ impl Leader {
                 && self.registry.read().is_responsive(grant.disks[slot])
         });
         let (replies, replied_by) = Default::default();
-        let mut recovery = Recovery { replies, replied_by, expected, wait_deadline: None };
+        let mut fence_replies = FenceReplies { replies, replied_by, expected, wait_deadline: None };
         let run_by = |slot: usize| self.read(|catalog| catalog.incarnation_of(grant.disks[slot]));
         let mut fences: FuturesUnordered<_> = (0..3).map(|slot| self.fence(grant, slot, 0)).collect();
         loop {
             tokio::select! {
                 biased;
                 Some((slot, failures, reply)) = fences.next() => {
-                    recovery.expected[slot] = false;
+                    fence_replies.expected[slot] = false;
                     if reply.is_some() {
-                        (recovery.replies[slot], recovery.replied_by[slot]) = (reply, run_by(slot));
-                        recovery.wait_deadline.get_or_insert(runtime::now() + self.config.seal_delay_max);
+                        (fence_replies.replies[slot], fence_replies.replied_by[slot]) = (reply, run_by(slot));
+                        fence_replies.wait_deadline.get_or_insert(runtime::now() + self.config.seal_delay_max);
                     } else {
                         fences.push(self.fence(grant, slot, failures + 1));
                     }
                 }
-                () = runtime::sleep_until(recovery.next_check_at(runtime::now())) => {}
+                () = runtime::sleep_until(fence_replies.next_check_at(runtime::now())) => {}
             }
-            for slot in (0..3).filter(|slot| recovery.withdraw_if_outdated(*slot, run_by(*slot))) {
+            for slot in (0..3).filter(|slot| fence_replies.withdraw_if_outdated(*slot, run_by(*slot))) {
                 runtime::cover("a replica that restarts again is asked again");
                 fences.push(self.fence(grant, slot, 0));
             }
-            if self.try_to_seal(grant, &recovery, expiry).await {
+            if self.try_to_seal(grant, &fence_replies, expiry).await {
                 return;
             }
         }
     }
 
     /// Does what the replies so far allow, and says whether the lease is now sealed.
-    async fn try_to_seal(self: &Arc<Self>, grant: &Grant, recovery: &Recovery, expiry: Instant) -> bool {
+    async fn try_to_seal(
+        self: &Arc<Self>,
+        grant: &Grant,
+        fence_replies: &FenceReplies,
+        expiry: Instant,
+    ) -> bool {
         let id = grant.lease.id;
-        let Some((stage, mut input)) = self.read(|catalog| recovery.seal_input(catalog, grant)) else {
+        let Some((stage, mut input)) = self.read(|catalog| fence_replies.seal_input(catalog, grant)) else {
             return true;
         };
         let is_complete = self.merge_chunks(grant, &mut input).await.is_some();
         match seal::choose_end(&input).filter(|_| is_complete) {
-            Some(_) if recovery.is_waiting(runtime::now()) => {}
+            Some(_) if fence_replies.is_waiting(runtime::now()) => {}
             Some(decision) => {
                 let seal = Command::Seal { lease: id, decision, next: self.place_successor(id) };
                 return self.propose_placed(id.file, seal).await.is_ok();
@@ -138,7 +143,7 @@ impl Leader {
             && let Some(prefix) = input.longest_of(input.merged.len())
         {
             let handle = grant.lease.id.handle(input.index(input.merged.len()));
-            input.merged.push(self.merge_replicas(handle, &disks, prefix, u32::MAX).await?);
+            input.merged.push(self.combined_prefix(handle, &disks, prefix, u32::MAX).await?);
         }
         Some(())
     }
@@ -164,7 +169,7 @@ impl Leader {
     fn expiry_of(&self, grant: &Grant) -> Instant {
         self.read(|catalog| {
             let (registry, primary) =
-                (self.registry.read(), catalog.server_run_by(grant.lease.primary().incarnation));
+                (self.registry.read(), catalog.server_of_incarnation(grant.lease.primary().incarnation));
             let renewed = match primary.and_then(|primary| registry.state_of(primary)) {
                 Some(state) => state.last_heard.unwrap_or(self.began),
                 None => runtime::now(),

@@ -73,7 +73,7 @@ impl Leader {
             Cause::Slow => config.backoff_max / 2,
         };
         // When most servers are reported slow, the cause is load, and moving the lease gains nothing.
-        let server = self.read(|catalog| catalog.server_run_by(*suspect));
+        let server = self.read(|catalog| catalog.server_of_incarnation(*suspect));
         let is_futile =
             *cause == Cause::Slow && server.is_some_and(|it| self.registry.read().is_indispensable(it));
         let is_young = self.lease_states.lock().get(lease).is_none_or(|state| now - state.since < delay_max);
@@ -91,7 +91,7 @@ impl Leader {
         }
         let primary = self.read(|catalog| {
             let grant = catalog.lease(lease).filter(|grant| grant.stage.is_open())?;
-            catalog.server_run_by(grant.lease.primary().incarnation)
+            catalog.server_of_incarnation(grant.lease.primary().incarnation)
         });
         let is_allowed = |it| {
             self.failover_limiter.lock().try_move_for_client(
@@ -153,7 +153,7 @@ impl Leader {
         self.read(|catalog| {
             let incarnations = grant.lease.replicas.iter().map(|replica| replica.incarnation);
             let replicas =
-                incarnations.filter_map(|it| Some((catalog.server_run_by(it)?, Some(it) == suspect)));
+                incarnations.filter_map(|it| Some((catalog.server_of_incarnation(it)?, Some(it) == suspect)));
             self.registry.write().penalize(&replicas.collect::<Vec<_>>(), granted, runtime::now());
         });
     }

@@ -10,14 +10,14 @@ use super::{HandOverCause, Leader};
 use crate::catalog::{Catalog, Command, Grant, ServerNumber, Stage};
 
 /// Routine heartbeats share this many quorum rounds in each interval, however many servers there are.
-const ROUTINE_ROUNDS: u32 = 50;
+const QUORUM_ROUNDS_PER_INTERVAL: u32 = 50;
 
 impl Leader {
     /// Answers after one quorum round. What the heartbeat calls for is committed in the background.
     pub async fn heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         // The time is noted before the reply is made, since a lease is taken to run out from then (S3).
         let is_known = self.read(|catalog| {
-            let number = catalog.server_run_by(heartbeat.incarnation);
+            let number = catalog.server_of_incarnation(heartbeat.incarnation);
             number.is_some_and(|number| {
                 let mut registry = self.registry.write();
                 if let Some(state) = registry.state_of(number).filter(|state| state.missing) {
@@ -30,9 +30,9 @@ impl Leader {
             self.traffic_history.lock().record(appends, self.began.elapsed());
         }
         let server_addr =
-            |it: &Catalog| Some(it.server(it.server_run_by(heartbeat.incarnation)?)?.addr.clone());
+            |it: &Catalog| Some(it.server(it.server_of_incarnation(heartbeat.incarnation)?)?.addr.clone());
         let confirmed = if is_known && self.is_routine(&heartbeat) {
-            self.leadership.confirm_batched(self.config.heartbeat_interval / ROUTINE_ROUNDS).await
+            self.leadership.confirm_batched(self.config.heartbeat_interval / QUORUM_ROUNDS_PER_INTERVAL).await
         } else {
             self.leadership.confirm().await
         };
@@ -42,7 +42,7 @@ impl Leader {
             checked?;
         }
         self.read(|catalog| {
-            if !is_known || catalog.server_run_by(heartbeat.incarnation).is_none() {
+            if !is_known || catalog.server_of_incarnation(heartbeat.incarnation).is_none() {
                 return Err(Refusal::NotRegistered);
             }
             let leases = catalog.leases_on(heartbeat.incarnation);

@@ -15,7 +15,7 @@ use rpc::Pool;
 use super::Leader;
 
 /// A caller is turned away once on its way to the leader, so only several calls, over several intervals, mean anything.
-const TURNED_AWAY_MIN: u64 = 3;
+const REDIRECTED_CALLS_MIN: u64 = 3;
 const INTERVALS_MIN: u32 = 3;
 
 /// Counts calls over the consecutive intervals in which servers have mostly failed to reach this leader.
@@ -34,7 +34,7 @@ impl ReachabilityCheck {
         let (member, most) = self.turned_away.iter().max_by_key(|(_, calls)| **calls)?;
         if *most <= 2 * self.arrived {
             *self = Self::default();
-        } else if *most >= TURNED_AWAY_MIN && self.intervals >= INTERVALS_MIN {
+        } else if *most >= REDIRECTED_CALLS_MIN && self.intervals >= INTERVALS_MIN {
             let member = member.clone();
             *self = Self::default();
             return Some(member);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use protocol::messages::admin::Reason;
-use protocol::messages::commands::NotifyLease;
+use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::{Incarnation, Lease, LeaseId, ReplicaSlot};
 
 use super::{HandOverCause, Leader, LeaseState};
@@ -133,7 +133,7 @@ impl Leader {
     /// A server learns of a lease through heartbeats, whose replies wait for this leader's quorum. One that is still
     /// sending them, or still waiting for us, is only busy, and suspecting it would exclude a healthy server.
     async fn until_silent(&self, replica: &ReplicaSlot, timeout: Duration) {
-        let server = self.read(|catalog| catalog.server_run_by(replica.incarnation));
+        let server = self.read(|catalog| catalog.server_of_incarnation(replica.incarnation));
         let last_heard = || self.registry.read().state_of(server?)?.last_heard;
         loop {
             let before = last_heard();

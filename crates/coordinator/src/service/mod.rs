@@ -9,18 +9,18 @@
 
 mod alarms;
 mod backups;
+mod combined_prefix;
 mod failover;
 mod failure_reports;
 mod file_watchers;
 mod heartbeats;
-mod history_loss;
+mod history_alarm;
 mod layout;
 mod leadership_transfer;
-mod lease_ends;
+mod lease_end_log;
 mod lease_grants;
 mod lease_progress;
 mod lease_task;
-mod merge_replicas;
 mod namespace;
 mod registration;
 mod relay;
@@ -44,14 +44,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot};
 
 use self::file_watchers::FileWatchers;
-use self::lease_ends::HandOverCause;
+use self::lease_end_log::HandOverCause;
 use self::relay::Relay;
 pub(crate) use self::routes::CoordinatorService;
 use self::uptime::UptimeClock;
 use crate::Config;
 use crate::catalog::{Answer, Catalog, Change, Command};
 use crate::lease::failover_limiter::FailoverLimiter;
-use crate::lease::failover_rate::FailoverRate;
+use crate::lease::failover_storm::FailoverStormDetector;
 use crate::repair::{self, Repair};
 use crate::servers::ServerRegistry;
 use crate::traffic::TrafficHistory;
@@ -73,7 +73,7 @@ pub(crate) struct Leader {
     leadership: Leadership<Catalog>,
     stepped_down: SetOnce<()>,
     /// Set while history is known to be lost (S19).
-    history_alarm: Mutex<Option<history_loss::HistoryAlarm>>,
+    history_alarm: Mutex<Option<history_alarm::HistoryAlarm>>,
     /// When a server was last refused for having a copy of another's disk, and what it was told.
     last_cloned_disk: Mutex<Option<(Instant, String)>>,
     accepting_loss: tokio::sync::Mutex<()>,
@@ -86,7 +86,7 @@ pub(crate) struct Leader {
     /// The files for which a grant is being proposed.
     granting: Mutex<FxHashSet<FileId>>,
     failover_limiter: Mutex<FailoverLimiter>,
-    failover_rate: Mutex<FailoverRate>,
+    failover_storm: Mutex<FailoverStormDetector>,
     pending_progress: Mutex<BTreeMap<LeaseId, Progress>>,
     progress_arrived: Notify,
     traffic_history: Mutex<TrafficHistory>,
@@ -137,7 +137,7 @@ impl Leader {
             consensus,
             leadership,
             stepped_down: SetOnce::new(),
-            history_alarm: Mutex::new(history_loss::HistoryAlarm::from_catalog(&catalog)),
+            history_alarm: Mutex::new(history_alarm::HistoryAlarm::from_catalog(&catalog)),
             last_cloned_disk: Mutex::default(),
             accepting_loss: Default::default(),
             backup: Default::default(),
@@ -146,7 +146,7 @@ impl Leader {
             lease_states: Mutex::default(),
             granting: Mutex::default(),
             failover_limiter: Mutex::default(),
-            failover_rate: Mutex::new(FailoverRate::from_catalog(&catalog, runtime::wall_time())),
+            failover_storm: Mutex::new(FailoverStormDetector::from_catalog(&catalog, runtime::wall_time())),
             pending_progress: Mutex::default(),
             progress_arrived: Notify::new(),
             traffic_history: Mutex::default(),

@@ -47,12 +47,15 @@ impl Leader {
     }
 
     pub async fn rename(self: Arc<Self>, rename: Rename, token: Option<TokenId>) -> Result<(), Refusal> {
-        self.change_once(rename.nonce, Command::Rename(rename).by(token)).await
+        self.propose_once_and_await_lease_ends(rename.nonce, Command::Rename(rename).by(token)).await
     }
 
     pub async fn remove(self: Arc<Self>, remove: Remove, token: Option<TokenId>) -> Result<(), Refusal> {
         let path = remove.path.clone();
-        let outcome = self.clone().change_once(remove.nonce, Command::Remove(remove).by(token)).await;
+        let outcome = self
+            .clone()
+            .propose_once_and_await_lease_ends(remove.nonce, Command::Remove(remove).by(token))
+            .await;
         if let Ok(()) | Err(Refusal::NotFound(_)) = outcome {
             // An earlier removal may have been given up on, and this caller will take the files to be gone (S3).
             self.wait_for_lease_ends(self.read(|catalog| leases_removed_from(catalog, &path))).await?;
@@ -61,7 +64,11 @@ impl Leader {
     }
 
     /// Succeeds only once no file that the change removed can take another append (S3).
-    async fn change_once(self: Arc<Self>, nonce: Nonce, command: Command) -> Result<(), Refusal> {
+    async fn propose_once_and_await_lease_ends(
+        self: Arc<Self>,
+        nonce: Nonce,
+        command: Command,
+    ) -> Result<(), Refusal> {
         let answer = match self.read(|catalog| catalog.answer_to(nonce).cloned()) {
             Some(answer) => answer?,
             None => self.propose(command).await?,

@@ -40,7 +40,7 @@ impl Leader {
             self.propose(command(register)).await?;
         }
         self.read(|catalog| {
-            if let Some(number) = catalog.server_run_by(incarnation) {
+            if let Some(number) = catalog.server_of_incarnation(incarnation) {
                 self.registry.write().mark_alive(number, runtime::now());
             }
             Ok(Registered { cluster: self.cluster(), chunk_size: catalog.chunk_size() })

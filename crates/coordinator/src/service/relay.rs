@@ -17,7 +17,7 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a relayed call checks whether this member still follows that leader.
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The most that one principal's calls may take of the connections that all relayed calls share.
-const SHARE_BYTES: usize = 4 << 20;
+const BYTES_PER_PRINCIPAL_MAX: usize = 4 << 20;
 /// What a call counts for beyond its reply, so that the number of long polls is bounded too.
 const CALL_BYTES: usize = 2 << 10;
 
@@ -44,9 +44,12 @@ impl Relay {
         let share = {
             let mut shares = self.shares.lock();
             shares.retain(|_, share| Arc::strong_count(share) > 1);
-            shares.entry(principal).or_insert_with(|| Arc::new(Semaphore::new(SHARE_BYTES))).clone()
+            shares
+                .entry(principal)
+                .or_insert_with(|| Arc::new(Semaphore::new(BYTES_PER_PRINCIPAL_MAX)))
+                .clone()
         };
-        let bytes = (request.reply_bytes() + CALL_BYTES).min(SHARE_BYTES);
+        let bytes = (request.reply_bytes() + CALL_BYTES).min(BYTES_PER_PRINCIPAL_MAX);
         let permit = share.acquire_many_owned(bytes as u32).await.expect("it is never closed");
         let (connection, (reply, outcome)) = (self.pool.get(addr), oneshot::channel());
         runtime::spawn(async move {

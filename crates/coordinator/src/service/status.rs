@@ -13,7 +13,7 @@ use protocol::messages::traffic::{GetTraffic, Traffic};
 use super::Leader;
 use super::alarms::{Alarms, first_few};
 use crate::catalog::{Catalog, Stage};
-use crate::lease::failover_rate;
+use crate::lease::failover_storm;
 use crate::repair;
 use crate::servers::ServerRegistry;
 
@@ -103,8 +103,8 @@ impl Leader {
         alarms.add_failed_disks(registry);
         alarms.add_coordinators(members);
         alarms.warnings.extend(self.cloned_disk_alarm());
-        if let Some(count) = self.failover_rate.lock().excess(self.clock.uptime(), open_leases) {
-            let window = failover_rate::WINDOW.as_secs();
+        if let Some(count) = self.failover_storm.lock().excess(self.clock.uptime(), open_leases) {
+            let window = failover_storm::WINDOW.as_secs();
             alarms.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
         }
         alarms

@@ -1,6 +1,6 @@
 //! Who counts as a holder, when a replica may go, and sealing again (S13, S20, S21).
 
-use protocol::messages::commands::{Discard, DiscardMode};
+use protocol::messages::chunkserver_control::{Discard, DiscardMode};
 use protocol::{Handle, Version};
 use tallyfs_coordinator::catalog::{
     AdoptReceipt, DiskNumber, HolderChange, Housekeeping, ReplicaState, Reseal,

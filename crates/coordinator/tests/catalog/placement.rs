@@ -30,7 +30,7 @@ fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + '
 
 impl Harness {
     fn number(&self, server: u64) -> ServerNumber {
-        self.log.server_run_by(Incarnation(server)).unwrap()
+        self.log.server_of_incarnation(Incarnation(server)).unwrap()
     }
 
     fn heartbeat(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>) {

@@ -112,7 +112,7 @@ fn an_excess_replica_is_not_deleted_on_the_strength_of_a_holder_whose_replica_wa
         replicas[0].crash();
         replicas[0].disk().restore(&old);
         cluster.restart(&replicas[0]);
-        cluster.until_catalog(|it| it.server_run_by(lease.replicas[0].incarnation).is_none()).await;
+        cluster.until_catalog(|it| it.server_of_incarnation(lease.replicas[0].incarnation).is_none()).await;
         replicas[0]
             .disk()
             .set_latency(DiskLatency { sync: 2 * SECOND..=2 * SECOND, ..DiskLatency::default() });

@@ -7,7 +7,7 @@
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
-//! | [`commands`] | coordinator | chunkserver | 600… |
+//! | [`chunkserver_control`] | coordinator | chunkserver | 600… |
 //! | [`admin`] | operator | coordinator | 700… |
 //! | [`traffic`] | operator | coordinator | 701 |
 //! | [`recovery`] | operator | coordinator | 702… |
@@ -49,7 +49,7 @@ macro_rules! requests {
 }
 
 pub mod admin;
-pub mod commands;
+pub mod chunkserver_control;
 pub mod data;
 pub mod heartbeat;
 pub mod housekeeping;
@@ -89,7 +89,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     layout::visit(visitor);
     members::visit(visitor);
     namespace::visit(visitor);
-    commands::visit(visitor);
+    chunkserver_control::visit(visitor);
     quotas::visit(visitor);
     recovery::visit(visitor);
     replication::visit(visitor);

@@ -4,7 +4,7 @@ use bytes::BytesMut;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tallyfs_protocol::messages::{
-    admin, commands, data, heartbeat, housekeeping, layout, namespace, replication, tokens,
+    admin, chunkserver_control, data, heartbeat, housekeeping, layout, namespace, replication, tokens,
 };
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
@@ -132,7 +132,7 @@ proptest! {
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial;
-            commands: NotifyLease Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
+            chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;
             admin: Status FailOver;
             housekeeping: ListServers SetMode Forget GetRepairInfo SetLimits Trim SetRetention GetRetention ListTrash Undelete

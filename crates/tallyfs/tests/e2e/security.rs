@@ -9,7 +9,7 @@ use std::time::Duration;
 use client::{AppendError, Client, Config, Error, ReadOptions};
 use local::{Role as Kind, Shape};
 use protocol::frame::Header;
-use protocol::messages::commands::NotifyLease;
+use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::Register;
 use protocol::messages::layout::AwaitLease;

@@ -12,7 +12,7 @@ use anyhow::Result;
 use coordinator_client::CoordinatorClient;
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::commands::{
+use protocol::messages::chunkserver_control::{
     Adopt, Audit, Discard, Fence, FenceReply, MakeCopy, NotifyLease, Pace, Scrub, Scrubbed,
 };
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply, Register};

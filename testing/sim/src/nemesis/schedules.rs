@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::Request;
-use protocol::messages::commands::{Adopt, Discard, Examine, Fence, MakeCopy, NotifyLease};
+use protocol::messages::chunkserver_control::{Adopt, Discard, Examine, Fence, MakeCopy, NotifyLease};
 use protocol::messages::data::{Append, Tail};
 use protocol::messages::heartbeat::{Register, Release, ReportFailure};
 use protocol::messages::replication::{Fetch, Replicate};

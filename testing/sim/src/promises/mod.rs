@@ -29,7 +29,7 @@ use std::collections::BTreeMap;
 
 use protocol::Offset;
 use protocol::frame::Header;
-use protocol::messages::commands::{Adopt, Discard};
+use protocol::messages::chunkserver_control::{Adopt, Discard};
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::messages::layout::Locate;

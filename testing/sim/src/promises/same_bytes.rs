@@ -1,7 +1,7 @@
 //! "Every reader of a chunk sees the same bytes for acknowledged regions, and replicas with a stale version are
 //! never served."
 
-use protocol::messages::commands::Adopt;
+use protocol::messages::chunkserver_control::Adopt;
 use protocol::messages::data::Read;
 use protocol::messages::layout::{Layout, LayoutTail, Locate};
 use protocol::{FileId, LeaseId, Offset};

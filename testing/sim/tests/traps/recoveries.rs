@@ -1,6 +1,6 @@
 //! States that the cluster was once stuck in. The liveness phase fails if it doesn't get out of them by itself.
 
-use protocol::messages::commands::{Adopt, MakeCopy, Pace};
+use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
 use protocol::messages::housekeeping::ListServers;
 use protocol::{LeaderEpoch, LogIndex, LogPosition};
 use sim_runtime::Hang;

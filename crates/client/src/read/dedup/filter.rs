@@ -161,7 +161,7 @@ impl DuplicateFilter {
     }
 
     /// Lets look-backs keep up to `writers_limit_max` writers, since a look-back that overflows has to be made again.
-    pub(crate) fn growing_to(self, writers_limit_max: usize) -> Self {
+    pub(crate) fn with_writers_limit_max(self, writers_limit_max: usize) -> Self {
         Self { writers_limit_max: writers_limit_max.max(self.writers_limit), ..self }
     }
 

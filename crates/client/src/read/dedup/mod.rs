@@ -68,7 +68,8 @@ impl DedupReader {
     pub fn new(source: &SourceFile, scan: FrameScanner, cursor: &Cursor) -> Self {
         let (from, origin) = (cursor.offset, cursor.origin.unwrap_or(cursor.offset));
         let limit = source.client.config().remembered_writers;
-        let mut filter = DuplicateFilter::new(from, limit).growing_to(WRITERS_GROWTH_FACTOR_MAX * limit);
+        let mut filter =
+            DuplicateFilter::new(from, limit).with_writers_limit_max(WRITERS_GROWTH_FACTOR_MAX * limit);
         filter.inherit(origin, cursor.provisional_deliveries.clone());
         Self {
             source: source.clone(),
@@ -161,11 +162,11 @@ impl DedupReader {
     /// Where a look-back to `wanted`, for the record at `at`, is to start. `None` if that is beyond the horizon.
     async fn plan_look_back(&mut self, wanted: Offset, at: Offset) -> Result<Option<Offset>, Error> {
         let (start, limit) = (self.boundary_before(wanted), self.source.client.config().look_back_bytes_max);
-        let is_near = self.source.holds_at_most(start..at, limit).await?;
+        let is_near = self.source.stores_at_most(start..at, limit).await?;
         if is_near && self.empty_look_backs < EMPTY_LOOK_BACKS_MAX {
             return Ok(Some(start));
         }
-        let horizon = self.source.horizon(at, limit).await?;
+        let horizon = self.source.look_back_horizon(at, limit).await?;
         self.horizon = self.horizon.max(horizon);
         if !is_near {
             tracing::warn!(%at, limit, "a record was first sent too far back to look; it may be a repeat");

@@ -1,12 +1,12 @@
 //! Which disks hold a chunk, and when a disk may let go of a replica (S20, S21).
 //!
-//! The commands to adopt a replica and to discard it can cross on their way to a disk. Both cite a log position, and
+//! The requests to adopt a replica and to discard it can cross on their way to a disk. Both cite a log position, and
 //! the later one wins: the server keeps a replica that it was asked to adopt since, and the catalog refuses an
 //! [`AdoptReceipt`] that was requested before.
 
 use std::collections::BTreeMap;
 
-use protocol::messages::commands::{Discard, DiscardMode};
+use protocol::messages::chunkserver_control::{Discard, DiscardMode};
 use protocol::{Handle, Incarnation, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
@@ -158,11 +158,11 @@ impl Catalog {
             };
             discards.push((disk, handle, mode));
         }
-        self.discard_commands(discards)
+        self.discard_requests(discards)
     }
 
-    /// Makes the `Discard` commands, as nothing else does. A disk that misses one is put right by its next audit.
-    pub(super) fn discard_commands(
+    /// Makes the `Discard` requests, as nothing else does. A disk that misses one is put right by its next audit.
+    pub(super) fn discard_requests(
         &self,
         replicas: impl IntoIterator<Item = (DiskNumber, Handle, DiscardMode)>,
     ) -> Answer {
@@ -170,13 +170,13 @@ impl Catalog {
         for (disk, handle, mode) in replicas {
             by_disk.entry(disk).or_default().push((handle, mode));
         }
-        let command = |(disk, replicas)| {
+        let request = |(disk, replicas)| {
             let (holder, incarnation) = (self.holder(disk)?, self.incarnation_of(disk)?);
             Some((
                 holder.addr,
                 Discard { log_position: self.log_position(), incarnation, disk: holder.disk, replicas },
             ))
         };
-        Answer::Discard(by_disk.into_iter().filter_map(command).collect())
+        Answer::Discard(by_disk.into_iter().filter_map(request).collect())
     }
 }

@@ -1,8 +1,8 @@
 //! The commands of repair, retention and the operator: all that happens to a chunk after it is recorded.
 
 mod decommission;
+mod drop_preview;
 mod holders;
-mod preview;
 mod provisional_seals;
 mod retention;
 mod trash;

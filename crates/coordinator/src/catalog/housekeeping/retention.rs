@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::frame::HEADER_BYTES;
-use protocol::messages::commands::DiscardMode;
+use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::housekeeping::{Keep, Retention};
 use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, Handle, Refusal};
 
@@ -103,7 +103,7 @@ impl Catalog {
         self.live_file(file)?;
         let mut dropped = DroppedChunks::with_limit(chunks_max);
         self.drop_oldest(file, keep, &mut dropped);
-        Ok(self.discard_commands(dropped.replicas))
+        Ok(self.discard_requests(dropped.replicas))
     }
 
     pub(super) fn expire(&mut self, files: &[FileId], chunks_max: u32) -> Answer {
@@ -113,7 +113,7 @@ impl Catalog {
                 self.drop_oldest(file, Keep::Within(retention), &mut dropped);
             }
         }
-        self.discard_commands(dropped.replicas)
+        self.discard_requests(dropped.replicas)
     }
 
     pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut DroppedChunks) {

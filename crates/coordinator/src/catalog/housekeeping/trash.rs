@@ -80,7 +80,7 @@ impl Catalog {
             let Some(id) = self.marked_for_purge().find(|id| self.is_ready_for_purge(*id)) else { break };
             self.purge_some_of(id, &mut dropped);
         }
-        self.discard_commands(dropped.replicas)
+        self.discard_requests(dropped.replicas)
     }
 
     fn mark_for_purge(&mut self, id: FileId) {

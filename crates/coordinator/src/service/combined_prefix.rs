@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::messages::commands::ExamineRest;
+use protocol::messages::chunkserver_control::ExamineRest;
 use protocol::{ChunkDigest, Handle, Refusal};
 use rpc::CallError;
 
@@ -16,7 +16,7 @@ const EXAMINE_TIMEOUT: Duration = Duration::from_secs(10);
 impl Leader {
     /// Extends a verified prefix through whichever of `disks` has the next frame, until none has, or it is
     /// `at_most` long. `None` while that can't be known.
-    pub async fn merge_replicas(
+    pub async fn combined_prefix(
         &self,
         handle: Handle,
         disks: &[DiskNumber],

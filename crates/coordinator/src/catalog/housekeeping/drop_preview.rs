@@ -15,33 +15,33 @@ impl Catalog {
         let (top, retention) = match change {
             PreviewDrop::Trim(Trim { path, keep }) => return Ok(Some((self.resolve_file(path)?, *keep))),
             PreviewDrop::SetRetention(SetRetention { path, retention }) => {
-                (self.resolve(path)?, retention.or_else(|| self.retention_above(path)))
+                (self.resolve(path)?, retention.or_else(|| self.inherited_retention(path)))
             }
             PreviewDrop::Rename { from, to } => {
                 let top = self.resolve(from)?;
-                (top, self.retention_gained(top, to))
+                (top, self.retention_after_move(top, to))
             }
             PreviewDrop::Undelete { from, to } => {
                 let Some(top) = self.find_in_trash(from) else { return Ok(None) };
                 // No rule is applied in the trash, so even the node's own takes effect anew.
-                (top, self.retentions.get(&top).copied().or_else(|| self.retention_above(to)))
+                (top, self.retentions.get(&top).copied().or_else(|| self.inherited_retention(to)))
             }
         };
         Ok(retention.filter(|it| *it != Retention::default()).map(|it| (top, Keep::Within(it))))
     }
 
     /// The rule that a node at `path` would inherit. The directories above it needn't all exist.
-    fn retention_above(&self, path: &FilePath) -> Option<Retention> {
+    fn inherited_retention(&self, path: &FilePath) -> Option<Retention> {
         let (above, _) = path.split_last()?;
         let nearest = above.names().try_fold(ROOT, |id, name| self.child(id, name).ok_or(id));
         self.retention_of(nearest.unwrap_or_else(|id| id)).map(|(_, retention)| retention)
     }
 
     /// The rule that a node would come under by moving to `to`, unless it is under the same limits already.
-    fn retention_gained(&self, id: FileId, to: &FilePath) -> Option<Retention> {
+    fn retention_after_move(&self, id: FileId, to: &FilePath) -> Option<Retention> {
         let before = self.retention_of(id);
         let is_unchanged = |after| before.is_some_and(|(set_on, before)| set_on == id || before == after);
-        self.retention_above(to).filter(|after| !is_unchanged(*after))
+        self.inherited_retention(to).filter(|after| !is_unchanged(*after))
     }
 
     /// Drops the chunks from this copy of the catalog, by the code that would drop them from the real one, and

@@ -63,7 +63,7 @@ impl Leader {
                 tracing::info!(%lease, file, %servers, "lease ended by a fence, because the file was removed");
             }
             Stage::Ending { reason, .. } => {
-                self.failover_rate.lock().record(self.clock.uptime());
+                self.failover_storm.lock().record(self.clock.uptime());
                 let suspect = grant.suspect().map(|replica| tracing::field::display(&replica.addr));
                 tracing::warn!(%lease, file, %servers, suspect, "lease ended by a failover, because {reason}");
             }

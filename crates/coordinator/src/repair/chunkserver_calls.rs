@@ -1,10 +1,10 @@
-//! Sending commands to chunkservers, and committing their results to the catalog.
+//! Sending requests to chunkservers, and committing their results to the catalog.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use protocol::messages::commands::{Adopt, Discard, MakeCopy, Pace};
+use protocol::messages::chunkserver_control::{Adopt, Discard, MakeCopy, Pace};
 use protocol::{Addr, Handle, Refusal, Request, Version};
 use rpc::CallError;
 
@@ -66,13 +66,13 @@ impl AdoptRequest {
     }
 }
 
-/// Sends a command, and gives up early if the disk goes missing meanwhile. A leader that has lost history sends
+/// Sends a request, and gives up early if the disk goes missing meanwhile. A leader that has lost history sends
 /// nothing (S19).
 pub async fn call<R: Request>(
     leader: &Leader,
     addr: &Addr,
     disk: DiskNumber,
-    command: &R,
+    request: &R,
     extra_timeout: Duration,
 ) -> Result<R::Reply, CallError> {
     leader.check_history()?;
@@ -87,7 +87,7 @@ pub async fn call<R: Request>(
     };
     tokio::select! {
         biased;
-        reply = leader.repair.connections.call(addr, command, config.command_timeout + extra_timeout) => reply,
+        reply = leader.repair.connections.call(addr, request, config.request_timeout + extra_timeout) => reply,
         error = missing => Err(error),
     }
 }
@@ -108,8 +108,8 @@ pub async fn copy(
             (AdoptRequest::new(catalog, handle, version, to.target), sources)
         });
         let request = request.ok_or(CopyError::Gone)?;
-        let command = MakeCopy { adopt: request.adopt.clone(), sources, pace };
-        if let Err(error) = call(leader, &request.addr, to.target, &command, pace.delay()).await {
+        let make_copy = MakeCopy { adopt: request.adopt.clone(), sources, pace };
+        if let Err(error) = call(leader, &request.addr, to.target, &make_copy, pace.delay()).await {
             runtime::cover("a copy failed");
             tracing::debug!(%handle, to = %request.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;
@@ -121,7 +121,7 @@ pub async fn copy(
         if attempt == 0 {
             let mut totals = leader.repair.totals.lock();
             totals.copies += 1;
-            totals.copied_bytes += u64::from(command.adopt.digest.length);
+            totals.copied_bytes += u64::from(make_copy.adopt.digest.length);
         }
         outcome = propose(leader, Housekeeping::ChangeHolders(vec![request.to_add_holder(to.replaces)]))
             .await
@@ -135,23 +135,23 @@ pub async fn copy(
     outcome.map_err(CopyError::NotCommitted)
 }
 
-/// Commits a log entry that invalidates replicas, and sends the `Discard` commands that the catalog makes for it
+/// Commits a log entry that invalidates replicas, and sends the `Discard` requests that the catalog makes for it
 /// (S20).
 pub async fn discard(leader: &Arc<Leader>, entry: Housekeeping) -> Result<(), Refusal> {
     let Answer::Discard(discards) = propose(leader, entry).await? else {
-        unreachable!("every such entry is answered with discard commands")
+        unreachable!("every such entry is answered with discard requests")
     };
     stream::iter(discards)
-        .for_each_concurrent(CONCURRENT_DISCARDS_MAX, |(addr, command)| send_discard(leader, addr, command))
+        .for_each_concurrent(CONCURRENT_DISCARDS_MAX, |(addr, request)| send_discard(leader, addr, request))
         .await;
     Ok(())
 }
 
-async fn send_discard(leader: &Leader, addr: Addr, command: Discard) {
-    let disk = leader.read(|catalog| catalog.disk_number(command.disk)).expect("a disk is never forgotten");
+async fn send_discard(leader: &Leader, addr: Addr, request: Discard) {
+    let disk = leader.read(|catalog| catalog.disk_number(request.disk)).expect("a disk is never forgotten");
     let is_responsive = leader.registry.read().is_responsive(disk);
-    if is_responsive && call(leader, &addr, disk, &command, Duration::ZERO).await.is_ok() {
-        leader.repair.totals.lock().discarded += command.replicas.len() as u64;
+    if is_responsive && call(leader, &addr, disk, &request, Duration::ZERO).await.is_ok() {
+        leader.repair.totals.lock().discarded += request.replicas.len() as u64;
     } else {
         leader.repair.audits.lock().request_audit(disk);
     }

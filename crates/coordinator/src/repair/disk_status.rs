@@ -60,7 +60,7 @@ pub struct DiskStatus {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct DiskSnapshot {
+pub struct DiskStatusTable {
     /// By [`DiskNumber::index`].
     pub statuses: Vec<DiskStatus>,
     pub damaged: BTreeSet<(Handle, DiskNumber)>,
@@ -77,10 +77,10 @@ pub struct LivenessClocks {
     pub rediscovery_timeout: Duration,
 }
 
-impl DiskSnapshot {
+impl DiskStatusTable {
     pub fn new(catalog: &Catalog, registry: &ServerRegistry, clocks: &LivenessClocks) -> Self {
         let slots = catalog.disks().last().map_or(0, |(disk, _)| disk.index() + 1);
-        let mut snapshot = Self { statuses: vec![DiskStatus::default(); slots], ..Self::default() };
+        let mut status_table = Self { statuses: vec![DiskStatus::default(); slots], ..Self::default() };
         let mut racks = BTreeSet::new();
         for (number, disk) in catalog.disks().filter(|(_, disk)| disk.state != DiskState::Destroyed) {
             let Some(server) = catalog.server(disk.server) else { continue };
@@ -97,13 +97,15 @@ impl DiskSnapshot {
                 has_damage: report.is_some_and(|report| !report.damaged.is_empty()),
                 total_bytes: report.map_or(0, |report| report.total_bytes),
             };
-            snapshot.damaged.extend(report.iter().flat_map(|it| &it.damaged).map(|handle| (*handle, number)));
+            status_table
+                .damaged
+                .extend(report.iter().flat_map(|it| &it.damaged).map(|handle| (*handle, number)));
             racks.extend(status.accepts_copies.then_some(status.location.rack));
-            snapshot.statuses[number.index()] = status;
+            status_table.statuses[number.index()] = status;
         }
-        snapshot.racks = racks.len().min(3);
-        snapshot.underfilled = snapshot.find_underfilled(catalog);
-        snapshot
+        status_table.racks = racks.len().min(3);
+        status_table.underfilled = status_table.find_underfilled(catalog);
+        status_table
     }
 
     /// A disk that registered after this was made counts as one that has yet to be heard from.

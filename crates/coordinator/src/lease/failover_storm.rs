@@ -13,9 +13,9 @@ const FAILOVERS_PER_LEASE_MAX: u64 = 3;
 
 /// How many failovers began in each recent second of uptime.
 #[derive(Default)]
-pub struct FailoverRate(BTreeMap<u64, u64>);
+pub struct FailoverStormDetector(BTreeMap<u64, u64>);
 
-impl FailoverRate {
+impl FailoverStormDetector {
     /// Starts from the few failovers that the catalog remembers. Their times are by the wall clock, which is good enough here.
     pub fn from_catalog(catalog: &Catalog, time_of_day: SystemTime) -> Self {
         let mut rate = Self::default();

@@ -1,4 +1,4 @@
-//! Coordinator to chunkserver. Each command that changes a disk cites the committed log position behind it.
+//! Coordinator to chunkserver. Each request that changes a disk cites the committed log position behind it.
 
 use std::time::Duration;
 
@@ -121,7 +121,7 @@ pub struct ExamineRest {
 /// Takes replicas off a disk (S20). The connection's handshake has named the cluster.
 ///
 /// A replica that was the subject of an [`Adopt`] at or after `log_position` is kept. Only a process can remember
-/// that, so the command is for the one that was registered at `log_position`, and any other refuses it.
+/// that, so the request is for the one that was registered at `log_position`, and any other refuses it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Discard {
     pub log_position: LogPosition,

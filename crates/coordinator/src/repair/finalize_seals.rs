@@ -10,11 +10,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use protocol::messages::commands::{Examine, Pace};
+use protocol::messages::chunkserver_control::{Examine, Pace};
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
 
-use super::commands::{self, AdoptRequest, CopyError};
-use super::disk_snapshot::Liveness;
+use super::chunkserver_calls::{self, AdoptRequest, CopyError};
+use super::disk_status::Liveness;
 use super::plan::Move;
 use super::priority::ChunkHealth;
 use super::propose;
@@ -59,7 +59,7 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
     let config = &leader.config.repair;
     runtime::sleep(config.finalize_delay).await;
     let mut chunks = BTreeMap::<ChunkIndex, ChunkRecovery>::new();
-    let timeouts = runtime::Backoff::new(config.adopt_timeout, config.command_timeout);
+    let timeouts = runtime::Backoff::new(config.adopt_timeout, config.request_timeout);
     let backoff = runtime::Backoff::new(config.tick_interval / 8, config.retry_interval / 2);
     let mut failures = 0;
     while let Some((lease_disks, rows)) =
@@ -164,8 +164,9 @@ impl ChunkRecovery {
         if !self.confirmed.is_empty() {
             // Nothing else repairs a provisional chunk, so a holder that has been lost since it confirmed is dropped
             // here.
-            let (_, snapshot) = leader.repair.cached_snapshot(leader);
-            let health = ChunkHealth { snapshot: &snapshot, handle: self.handle, holders: row.holders };
+            let (_, status_table) = leader.repair.cached_disk_status(leader);
+            let health =
+                ChunkHealth { status_table: &status_table, handle: self.handle, holders: row.holders };
             self.confirmed.retain(|disk| health.liveness(*disk) < Liveness::Lost);
         }
         if self.confirmed.len() == 3 {
@@ -240,15 +241,15 @@ impl ChunkRecovery {
             sources.sort_by_key(|disk| !registry.is_responsive(*disk));
             (place(self.failed_target).or_else(|| place(None)), sources)
         });
-        let target = target.ok_or(commands::NO_TARGET)?;
+        let target = target.ok_or(chunkserver_calls::NO_TARGET)?;
         let to = Move { target, replaces: self.holder_replaced_by(leader, target, row) };
         self.failed_target = Some(target);
         // A third copy yields to appends: a dead server leaves an open chunk in each of its leases, just when their
         // writers have a backlog.
         let can_wait = self.confirmed.len() == 2;
         let pace =
-            if can_wait { Pace::YieldFor(leader.config.repair.command_timeout) } else { Pace::UNTHROTTLED };
-        let copied = commands::copy(leader, self.handle, self.version, to, &sources, pace).await;
+            if can_wait { Pace::YieldFor(leader.config.repair.request_timeout) } else { Pace::UNTHROTTLED };
+        let copied = chunkserver_calls::copy(leader, self.handle, self.version, to, &sources, pace).await;
         if matches!(copied, Err(CopyError::NoSource)) {
             // The holders that confirmed the chunk may have lost it since, and it can't be sealed again while they
             // count.
@@ -271,7 +272,7 @@ impl ChunkRecovery {
         let disks: Vec<_> =
             (0..3).filter_map(|slot| verified[slot].map(|_| self.lease_disks[slot])).collect();
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
-        let Some(merged) = leader.merge_replicas(self.handle, &disks, longest, row.digest().length).await
+        let Some(merged) = leader.combined_prefix(self.handle, &disks, longest, row.digest().length).await
         else {
             return "a disk that has part of a sealed chunk doesn't answer".to_owned();
         };
@@ -293,9 +294,9 @@ impl ChunkRecovery {
     async fn examine(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<ChunkDigest> {
         let (holder, log_position) =
             leader.read(|catalog| Some((catalog.holder(disk)?, catalog.log_position())))?;
-        let command =
+        let request =
             Examine { log_position, disk: holder.disk, handle: self.handle, at_most: row.digest().length };
-        commands::call(leader, &holder.addr, disk, &command, Duration::ZERO).await.ok()
+        chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await.ok()
     }
 }
 
@@ -314,7 +315,7 @@ async fn gather_adopt_replies<'a>(
         asking.push(async move { (request, request.send(leader).await) });
     }
     let mut replies = Vec::new();
-    let latest = began + leader.config.repair.command_timeout;
+    let latest = began + leader.config.repair.request_timeout;
     while let Ok(Some((request, reply))) =
         runtime::timeout_at(deadline.unwrap_or(latest), asking.next()).await
     {

@@ -11,7 +11,7 @@ use super::Leader;
 use crate::catalog::{Catalog, Command};
 
 /// With no more servers silent than this, one of every lease's three servers has reported.
-const SILENT_TOLERATED: usize = 2;
+const UNREPORTED_SERVERS_MAX: usize = 2;
 
 pub(super) struct HistoryAlarm {
     /// When the alarm was raised. No lease has been renewed since.
@@ -106,7 +106,7 @@ impl Leader {
         // Every lease has to run out first, those of the lost history too (S3).
         runtime::sleep_until(raised + self.read(|catalog| catalog.settings().lease_duration_max())).await;
         let Some(Loss { newest_shown, silent }) = self.loss() else { return Ok(()) };
-        if silent.len() > SILENT_TOLERATED && !accept.without_silent {
+        if silent.len() > UNREPORTED_SERVERS_MAX && !accept.without_silent {
             return Err(Refusal::Invalid(format!(
                 "{} servers, such as {}, haven't said how far the lost history went; start them, or give \
                  --without-silent if they are gone for good",
