@@ -89,5 +89,8 @@ fn take_entry<'a>(entries: &mut &'a [u8]) -> Option<JournalEntry<'a>> {
     let mut header = entries.split_off(..ENTRY_HEADER_BYTES)?;
     let lease = LeaseId { file: FileId(header.get_u64_le()), version: Version(header.get_u32_le()) };
     let (handle, position) = (lease.handle(ChunkIndex(header.get_u32_le())), header.get_u32_le());
-    Some(JournalEntry { handle, position, bytes: entries.split_off(..header.get_u32_le() as usize)? })
+    let length = header.get_u32_le();
+    // No replica is that long, so such an entry was never written.
+    position.checked_add(length)?;
+    Some(JournalEntry { handle, position, bytes: entries.split_off(..length as usize)? })
 }
