@@ -123,6 +123,7 @@ impl Checker {
         duplicate_count
     }
 
+    #[inline]
     pub fn history(&self) -> &History {
         &self.history
     }
@@ -132,15 +133,18 @@ impl Checker {
     }
 
     /// In order of offset.
+    #[inline]
     pub fn acks(&self) -> &[Ack] {
         &self.acks
     }
 
+    #[inline]
     pub fn acked_at(&self, ack: Ack) -> Time {
         let further = self.history.further_acks.get(&(ack.offset, ack.id)).copied();
         further.or(self.history.first_acked_at(ack.id)).unwrap_or(Time::NEG_INFINITY)
     }
 
+    #[inline]
     pub fn describe(&self, ack: Ack) -> impl Display {
         fmt::from_fn(move |f| {
             write!(f, "{}, acknowledged at offset {}", self.history.describe(ack.id), ack.offset)?;
@@ -157,6 +161,7 @@ impl Checker {
         self.earliest_onwards.partition_point(|&earliest| earliest < time)
     }
 
+    #[inline]
     pub(crate) fn end_of(&self, ack: Ack) -> Offset {
         frame_end(ack.offset, self.history.append(ack.id).bytes)
     }

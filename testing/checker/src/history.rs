@@ -103,6 +103,7 @@ pub enum Payload {
 }
 
 impl Append {
+    #[inline]
     pub fn acked_offset(&self) -> Option<Offset> {
         self.is_acked.then_some(self.offset)
     }
@@ -114,6 +115,7 @@ impl WriterHistory {
     }
 
     /// Records an append, and returns its sequence. Either all of a writer's appends have times, or none has.
+    #[inline]
     pub fn send(&mut self, bytes: u32, at: Option<Time>) -> u32 {
         self.appends.push(Append { offset: Offset(0), bytes, is_acked: false, is_refused: false });
         self.times.extend(at.map(|sent| AppendTimes { sent, acked: Time::INFINITY }));
@@ -122,6 +124,7 @@ impl WriterHistory {
     }
 
     /// Uses up the sequences before this one that weren't sent. Like refused records, they must never be read.
+    #[inline]
     pub fn skip_to(&mut self, sequence: u32) {
         while self.appends.len() < sequence as usize {
             let skipped = self.send(0, None);
@@ -130,6 +133,7 @@ impl WriterHistory {
     }
 
     /// Records an append's first acknowledgement.
+    #[inline]
     pub fn acknowledge(&mut self, sequence: u32, offset: Offset, at: Option<Time>) {
         let append = &mut self.appends[sequence as usize];
         assert!(!append.is_acked, "a writer hears one acknowledgement for an append");
@@ -156,11 +160,13 @@ impl History {
         self.writers.len() as u32 - 1
     }
 
+    #[inline]
     pub fn send(&mut self, writer: u32, bytes: u32, at: Time) -> AppendId {
         AppendId { writer, sequence: self.writers[writer as usize].send(bytes, Some(at)) }
     }
 
     /// An append may be acknowledged many times, at one offset or several. The first time for each offset counts.
+    #[inline]
     pub fn acknowledge(&mut self, id: AppendId, offset: Offset, at: Time) {
         match self.append(id).acked_offset() {
             None => self.writers[id.writer as usize].acknowledge(id.sequence, offset, Some(at)),
@@ -174,10 +180,12 @@ impl History {
     }
 
     /// When an append was first acknowledged, if it was, and has times.
+    #[inline]
     pub fn first_acked_at(&self, id: AppendId) -> Option<Time> {
         self.append(id).acked_offset().and(self.times(id)).map(|times| times.acked)
     }
 
+    #[inline]
     pub fn sent_at(&self, id: AppendId) -> Time {
         self.times(id).map_or(Time::NEG_INFINITY, |times| times.sent)
     }
@@ -186,19 +194,23 @@ impl History {
         self.writers.iter().any(|writer| !writer.times.is_empty())
     }
 
+    #[inline]
     fn times(&self, id: AppendId) -> Option<&AppendTimes> {
         self.writers[id.writer as usize].times.get(id.sequence as usize)
     }
 
+    #[inline]
     pub(crate) fn append(&self, id: AppendId) -> &Append {
         &self.writers[id.writer as usize].appends[id.sequence as usize]
     }
 
     /// `None` if there was no such append. A delivery can name any.
+    #[inline]
     pub(crate) fn find(&self, id: AppendId) -> Option<&Append> {
         self.writers.get(id.writer as usize)?.appends.get(id.sequence as usize)
     }
 
+    #[inline]
     pub(crate) fn describe(&self, id: AppendId) -> impl Display {
         fmt::from_fn(move |f| {
             write!(f, "record {} of writer {}", id.sequence, self.writers[id.writer as usize].id)
@@ -218,6 +230,7 @@ impl Read {
 }
 
 /// Where the frame of a record with this much payload ends.
+#[inline]
 pub(crate) fn frame_end(offset: Offset, payload_bytes: u32) -> Offset {
     offset + (HEADER_BYTES as u64 + u64::from(payload_bytes))
 }

@@ -175,6 +175,7 @@ impl<'a> ReadCheck<'a> {
     }
 
     /// Whether the reader must show this acknowledged copy when it gets there.
+    #[inline]
     fn is_owed(&self, ack: Ack) -> bool {
         let (checker, trimmed_below) = (self.checker, self.checker.exemptions.trimmed_below);
         let Some(start) = self.start.map(|start| start.max(trimmed_below)) else { return false };
@@ -212,6 +213,7 @@ impl<'a> ReadCheck<'a> {
         }
     }
 
+    #[inline]
     fn was_delivered(&self, id: AppendId) -> bool {
         self.delivered.get(&id.writer).is_some_and(|delivered| delivered.contains(id.sequence))
     }

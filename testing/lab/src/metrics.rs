@@ -98,8 +98,7 @@ impl Measures<'_> {
             Metric::WorstFileP99Ms => self.worst_file_p99_ms(producers, &window_s),
             Metric::BestStepMbS => self.best_step_mb_s(producers, &window_s),
             Metric::AckedMbS => {
-                let in_window =
-                    |record: &&Record| appends.acked_at(record).is_some_and(|at| window_s.contains(&at));
+                let in_window = |record: &&Record| record.acked_at().is_some_and(|at| window_s.contains(&at));
                 let acked = appends.records.iter().filter(|record| producers(record.group)).filter(in_window);
                 per_second(acked.map(|record| u64::from(record.bytes)).sum())
             }
@@ -134,7 +133,7 @@ impl Measures<'_> {
     }
 
     fn latency_ms(&self, record: &Record) -> f64 {
-        self.findings.appends.acked_at(record).map_or(f64::INFINITY, |at| (at - record.due) * 1e3)
+        record.acked_at().map_or(f64::INFINITY, |at| (at - record.due) * 1e3)
     }
 
     /// The group, intended send time and latency of every append that counts.
@@ -200,9 +199,8 @@ impl Measures<'_> {
     ) -> f64 {
         let appends = &self.findings.appends;
         let counts = |record: &Record| groups(record.group) && window_s.contains(&record.due);
-        let acked =
-            appends.records.iter().filter(|record| counts(record) && appends.acked_at(record).is_some());
-        let overhead = overhead.iter().filter(|overhead| counts(appends.record_of(overhead.attempt)));
+        let acked = appends.records.iter().filter(|record| counts(record) && record.acked_at().is_some());
+        let overhead = overhead.iter().filter(|overhead| counts(&appends.records[overhead.record as usize]));
         let overhead_bytes: u64 = overhead.map(|overhead| u64::from(overhead.bytes)).sum();
         100.0 * overhead_bytes as f64 / acked.map(|record| u64::from(record.bytes)).sum::<u64>() as f64
     }

@@ -1,26 +1,50 @@
-//! What clients asked for, and what they were told.
+//! What clients asked for and what they were told, recorded for the `checker` crate.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::AppendError;
+use checker::{AppendId, Delivery, Payload, Read, RecordsByOffset, WriterHistory};
 use protocol::frame::Header;
 use protocol::{FileId, Offset, Sequence, WriterId};
 
 #[derive(Default)]
 pub(crate) struct History {
-    pub appends: BTreeMap<RecordId, Appended>,
-    pub readings: Vec<Reading>,
-    /// What any reader has found at each offset.
-    pub seen: BTreeMap<(FileId, Offset), RecordId>,
+    files: BTreeMap<FileId, FileHistory>,
+    sent: BTreeMap<RecordId, SentRecord>,
+    pub reads: Vec<RecordedRead>,
+    /// How many acknowledgements have reached their writers.
+    pub acknowledged_count: u64,
     /// The writer of each file's last record, which tells those who follow the file to stop.
     pub closers: BTreeMap<FileId, WriterId>,
     /// The clients' tasks that have yet to finish, by name.
     pub busy: Vec<&'static str>,
 }
 
+pub(crate) struct FileHistory {
+    /// With every acknowledgement that a primary has sent, whether or not it arrived.
+    pub appends: checker::History,
+    pub delivered: RecordsByOffset,
+    /// Each writer's index in `appends`, and the sequence of its latest record.
+    writers: BTreeMap<WriterId, (u32, Sequence)>,
+}
+
+struct SentRecord {
+    file: FileId,
+    id: AppendId,
+    data: Bytes,
+}
+
+pub(crate) struct RecordedRead {
+    pub file: FileId,
+    pub read: Read,
+    pub deliveries: Vec<Delivery>,
+    pub last_writer: Option<WriterId>,
+    pub reached_end: bool,
+}
+
+/// A record as its header names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RecordId {
     pub writer: WriterId,
@@ -39,32 +63,45 @@ impl fmt::Display for RecordId {
     }
 }
 
-pub(crate) struct Appended {
-    pub file: FileId,
-    pub data: Bytes,
-    /// `None` if the writer hasn't heard, or died first.
-    pub outcome: Option<Result<Offset, AppendError>>,
-}
-
-/// One pass over part of a file, by one reader or by several that took over from each other's cursors.
-#[derive(Debug)]
-pub(crate) struct Reading {
-    pub file: FileId,
-    pub kind: &'static str,
-    /// `None` if the reader chose, as one that starts near the end does.
-    pub from: Option<Offset>,
-    pub to: Option<Offset>,
-    pub began: Duration,
-    pub delivered: Vec<(Offset, RecordId)>,
-    pub reached_end: bool,
-}
-
 impl History {
-    pub fn acknowledged(&self) -> usize {
-        self.appends.values().filter(|append| matches!(append.outcome, Some(Ok(_)))).count()
+    pub fn file(&mut self, file: FileId) -> &mut FileHistory {
+        self.files.entry(file).or_insert_with(|| FileHistory {
+            appends: checker::History::new(file),
+            delivered: RecordsByOffset::default(),
+            writers: BTreeMap::new(),
+        })
     }
 
-    pub fn was_refused(&self, record: RecordId) -> bool {
-        matches!(self.appends[&record].outcome, Some(Err(AppendError::Refused(_))))
+    pub fn send(&mut self, file: FileId, record: RecordId, data: Bytes, now: Duration) -> AppendId {
+        let FileHistory { appends, writers, .. } = self.file(file);
+        let writer = match writers.get(&record.writer) {
+            None => appends.add_writer(WriterHistory::new(record.writer)),
+            Some(&(writer, latest)) => {
+                assert!(latest < record.sequence, "{record} was appended after its record {latest} (S8)");
+                writer
+            }
+        };
+        writers.insert(record.writer, (writer, record.sequence));
+        let id = appends.send(writer, data.len() as u32, now.as_secs_f64());
+        let reused = self.sent.insert(record, SentRecord { file, id, data });
+        assert!(reused.is_none(), "{record} was appended twice (S8)");
+        id
+    }
+
+    /// `None` unless the record was sent to this file.
+    pub fn id_of(&self, file: FileId, record: RecordId) -> Option<AppendId> {
+        self.sent.get(&record).filter(|sent| sent.file == file).map(|sent| sent.id)
+    }
+
+    /// Compares a record that was found in a file with what was sent. Without `data`, only its id is compared.
+    pub fn delivery(&self, file: FileId, offset: Offset, record: RecordId, data: Option<&[u8]>) -> Delivery {
+        let sent = self.sent.get(&record).filter(|sent| sent.file == file);
+        let payload = match sent {
+            None => Payload::Unknown,
+            Some(sent) if data.is_some_and(|data| data != sent.data) => Payload::Corrupt,
+            Some(sent) => Payload::Of(sent.id),
+        };
+        let bytes = data.or(sent.map(|sent| &sent.data[..])).map_or(0, <[u8]>::len) as u32;
+        Delivery { offset, bytes, payload, is_duplicate: false, at: None }
     }
 }

@@ -48,7 +48,7 @@ pub(crate) struct FileLedger {
     /// The newest that the coordinator has given for each chunk, and when it first did.
     pub versions: BTreeMap<ChunkIndex, (Version, Duration)>,
     /// When a reader was last told of provisional records, which might still be truncated (S13).
-    pub last_doubt: Option<Duration>,
+    pub last_provisional_at: Option<Duration>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
     /// When a removal returned that no undelete can have undone.

@@ -68,7 +68,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             cluster.run_with_permanent_faults(nemesis::permanent::draw(&cluster)).await;
         }
         cluster.expect_no_alarm();
-        let acknowledged = cluster.history.borrow().acknowledged() as u64;
+        let acknowledged = cluster.history.borrow().acknowledged_count;
         Report {
             trace: world.trace(),
             time: world.now(),

@@ -15,7 +15,7 @@ use sim_runtime::Volume;
 
 use crate::ledger::FileLedger;
 use crate::node::Role;
-use crate::promises::{Contents, never_false, one_history, read_once, saved_on_three};
+use crate::promises::{Contents, one_history, read_once, saved_on_three};
 use crate::workload::readers::FileReader;
 use crate::{Cluster, Fault, QueueFile};
 
@@ -71,7 +71,6 @@ impl LivenessPhase<'_> {
             saved_on_three::at_the_end(self.cluster, file.id, contents);
             let reads = self.read_every_way(file).await;
             reads.unwrap_or_else(|error| panic!("a healthy cluster can't read file {}: {error}", file.id));
-            never_false::at_the_end(self.cluster, file.id, contents);
             read_once::at_the_end(self.cluster, file.id, contents);
         }
     }

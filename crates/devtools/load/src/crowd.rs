@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Error, Offset};
+use checker::WriterHistory;
+use client::{Client, Error, WriterId};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use runtime::Task;
 use tokio::sync::watch;
 
-use crate::audit::{self, Audit};
+use crate::read_back::{self, ReadBack};
 use crate::{
     Arrival, Arrivals, Attempt, Observer, Outcome, Pace, Payloads, Producer, Rate, Record, Retry, Route,
 };
@@ -43,30 +44,28 @@ pub enum Offer {
     Open { mb_s: f64 },
 }
 
-/// What one writer has sent.
-pub(crate) struct Account {
+/// One writer's file, and what it has sent there.
+pub(crate) struct Writer {
     pub rank: usize,
     pub path: Arc<str>,
-    pub history: Mutex<History>,
+    pub sent: Mutex<Sent>,
 }
 
-#[derive(Default)]
-pub(crate) struct History {
-    /// By sequence number.
-    pub fates: Vec<Fate>,
-    sent_bytes: u64,
+pub(crate) struct Sent {
+    /// Its sequences are those of the producer's labels. It has no times, which would cost a clock reading and
+    /// sixteen bytes for each record.
+    pub history: WriterHistory,
+    bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fate {
-    /// Never sent, or refused.
-    Absent,
-    InDoubt,
-    Acknowledged(Offset),
+impl Sent {
+    pub fn take_history(&mut self) -> WriterHistory {
+        std::mem::replace(&mut self.history, WriterHistory::new(WriterId(0)))
+    }
 }
 
 pub struct Crowd {
-    accounts: Arc<[Account]>,
+    writers: Arc<[Writer]>,
     /// Each producer is moved into its own task while a window is running.
     producers: Mutex<Vec<Producer>>,
     payloads: Payloads,
@@ -78,36 +77,34 @@ pub struct Crowd {
 impl Crowd {
     /// Creates the files, and has every writer open its own.
     pub async fn gather(workload: &Workload, new_client: impl Fn() -> Client) -> Result<Self, Error> {
-        let Workload { directory, writers, sizes, seed, .. } = workload;
+        let Workload { directory, writers: writer_count, sizes, seed, .. } = workload;
         let (zipf, payloads) = (Zipf::new(workload.files, workload.zipf), Payloads::new(*seed));
-        let accounts: Arc<[Account]> = (0..*writers)
-            .map(|writer| zipf.deal(writer, *writers))
-            .map(|rank| Account {
-                rank,
-                path: format!("{directory}/{rank}").into(),
-                history: Mutex::default(),
-            })
-            .collect();
-        let clients: Vec<_> = (0..workload.clients.min(*writers)).map(|_| new_client()).collect();
-        let opening = (0..*writers).map(|writer| {
+        let new_writer = |number| {
+            let rank = zipf.deal(number, *writer_count);
+            let sent = Sent { history: WriterHistory::new(WriterId(number as _)), bytes: 0 };
+            Writer { rank, path: format!("{directory}/{rank}").into(), sent: Mutex::new(sent) }
+        };
+        let writers: Arc<[Writer]> = (0..*writer_count).map(new_writer).collect();
+        let clients: Vec<_> = (0..workload.clients.min(*writer_count)).map(|_| new_client()).collect();
+        let opening = (0..*writer_count).map(|writer| {
             let (client, rng) =
                 (clients[writer % clients.len()].clone(), crate::rng(*seed, &[writer as u64]));
             let mut producer = Producer::new(writer as u32, client, payloads.clone(), sizes.clone(), rng);
-            let path = accounts[writer].path.clone();
+            let path = writers[writer].path.clone();
             async move { producer.open(path).await.map(|()| producer) }
         });
         let producers = Mutex::new(stream::iter(opening).buffered(OPENS_AT_ONCE).try_collect().await?);
         let rng = Mutex::new(crate::rng(*seed, &[u64::MAX]));
-        Ok(Self { accounts, producers, payloads, timer: Timer::start(), mean_bytes: sizes.mean_bytes(), rng })
+        Ok(Self { writers, producers, payloads, timer: Timer::start(), mean_bytes: sizes.mean_bytes(), rng })
     }
 
     pub fn hottest_path(&self) -> &str {
-        &self.accounts[0].path
+        &self.writers[0].path
     }
 
     /// Payload bytes, in all windows and warm-ups so far.
     pub fn sent_bytes(&self) -> u64 {
-        self.accounts.iter().map(|account| account.history.lock().sent_bytes).sum()
+        self.writers.iter().map(|writer| writer.sent.lock().bytes).sum()
     }
 
     /// Offers load until the window ends, and then waits for the outcomes.
@@ -116,7 +113,7 @@ impl Crowd {
         let producers = std::mem::take(&mut *self.producers.lock());
         let tasks = producers.into_iter().map(|mut producer| {
             let (pace, in_flight) = self.pace(offer, window);
-            let watcher = Watcher { accounts: self.accounts.clone(), window: window.clone() };
+            let watcher = Watcher { writers: self.writers.clone(), window: window.clone() };
             let mut given_up = given_up.clone();
             Task::spawn(async move {
                 tokio::select! {
@@ -139,16 +136,17 @@ impl Crowd {
         *self.producers.lock() = producers;
     }
 
-    /// Reads every file, each reader one at a time, and compares it with what was sent and acknowledged.
-    pub async fn read_back(&self, readers: Vec<Client>) -> Result<Audit, Error> {
-        audit::read_back(&self.accounts, &self.payloads, readers).await
+    /// Reads every file, each reader one at a time, and compares it with what was sent and acknowledged. After an
+    /// error, the crowd has lost that record.
+    pub async fn read_back(&self, readers: Vec<Client>) -> Result<ReadBack, Error> {
+        read_back::run(&self.writers, &self.payloads, readers).await
     }
 
     fn pace(&self, offer: Offer, window: &Window) -> (Pace, usize) {
         match offer {
             Offer::Closed { in_flight } => (Pace::Closed, in_flight),
             Offer::Open { mb_s } => {
-                let records_s = mb_s * 1e6 / self.mean_bytes / self.accounts.len() as f64;
+                let records_s = mb_s * 1e6 / self.mean_bytes / self.writers.len() as f64;
                 let span_s = 0.0..(window.until() - window.start).as_secs_f64();
                 let rng = rand::SeedableRng::from_rng(&mut *self.rng.lock());
                 let arrivals =
@@ -160,7 +158,7 @@ impl Crowd {
 }
 
 struct Watcher {
-    accounts: Arc<[Account]>,
+    writers: Arc<[Writer]>,
     window: Arc<Window>,
 }
 
@@ -173,22 +171,23 @@ impl Observer for Watcher {
         if !self.window.admit(record, runtime::now() > until + SEND_TIMEOUT) {
             return Route::Skip;
         }
-        let account = &self.accounts[record.label.producer as usize];
-        let mut history = account.history.lock();
-        history.fates.resize(record.label.sequence as usize, Fate::Absent);
-        history.fates.push(Fate::InDoubt);
-        history.sent_bytes += record.bytes as u64;
-        Route::To(account.path.clone())
+        let writer = &self.writers[record.label.producer as usize];
+        let mut sent = writer.sent.lock();
+        sent.history.skip_to(record.label.sequence);
+        sent.history.send(record.bytes as u32, None);
+        sent.bytes += record.bytes as u64;
+        Route::To(writer.path.clone())
     }
 
     fn settled(&self, record: &Record, _: Option<&Attempt>, outcome: Outcome) -> Retry {
-        let account = &self.accounts[record.label.producer as usize];
-        account.history.lock().fates[record.label.sequence as usize] = match outcome {
-            Ok((offset, _)) => Fate::Acknowledged(offset),
-            Err(client::AppendError::Refused(_)) => Fate::Absent,
-            Err(client::AppendError::Unknown(_)) => Fate::InDoubt,
-        };
-        self.window.settle(record, account.rank == 0, outcome.err());
+        let writer = &self.writers[record.label.producer as usize];
+        let sequence = record.label.sequence;
+        match outcome {
+            Ok((offset, _)) => writer.sent.lock().history.acknowledge(sequence, offset, None),
+            Err(client::AppendError::Refused(_)) => writer.sent.lock().history.refuse(sequence),
+            Err(client::AppendError::Unknown(_)) => {}
+        }
+        self.window.settle(record, writer.rank == 0, outcome.err());
         Retry::No
     }
 }

@@ -1,18 +1,18 @@
 //! The load generator behind `bench`, `demo` and the fault lab: what is sent, to which file, and when.
 //!
 //! A [`Producer`] tells an [`Observer`] of every send and outcome. A [`Crowd`] is many of them, measured through a
-//! [`Window`] and then checked by an [`Audit`].
+//! [`Window`] and then checked by a [`ReadBack`].
 //!
 //! Every draw comes from a seed. MB is 10^6 payload bytes.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod arrivals;
-mod audit;
 mod crowd;
 mod payloads;
 mod popularity;
 mod producer;
+mod read_back;
 mod sizes;
 mod timer;
 mod window;
@@ -20,11 +20,11 @@ mod window;
 use rand::{Rng as _, SeedableRng};
 
 pub use arrivals::{Arrival, Arrivals, Rate, spread};
-pub use audit::Audit;
 pub use crowd::{Crowd, Offer, Workload};
 pub use payloads::{Label, MIN_PAYLOAD_BYTES, Payloads};
 pub use popularity::Zipf;
 pub use producer::{Attempt, Observer, Outcome, Pace, Producer, Record, Retry, Route};
+pub use read_back::ReadBack;
 pub use sizes::{BadSizes, Distribution, Sizes, Weighted};
 pub use timer::Timer;
 pub use window::{Figures, Window};

@@ -4,7 +4,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use client::{Client, Config};
 use indicatif::{ProgressBar, ProgressStyle};
-use load::{Audit, Crowd, Figures, Offer, Window, Workload};
+use load::{Crowd, Figures, Offer, ReadBack, Window, Workload};
 use local::{LocalCluster, Plan, Shape};
 use protocol::Addr;
 use serde_json::json;
@@ -30,7 +30,7 @@ struct Story {
     killed: Addr,
     successor: Addr,
     figures: Figures,
-    audit: Audit,
+    read_back: ReadBack,
 }
 
 impl Demo {
@@ -50,7 +50,7 @@ impl Demo {
             () = stop => anyhow::bail!("interrupted"),
         };
         if global.json { output::json(&story.to_json()) } else { story.print() }?;
-        ensure!(story.audit.is_verified(), "what was read back isn't what was acknowledged");
+        ensure!(story.read_back.is_verified(), "what was read back isn't what was acknowledged");
         ensure!(story.figures.errors + story.figures.pending == 0, "some appends were never acknowledged");
         Ok(())
     }
@@ -91,8 +91,8 @@ async fn play(cluster: &mut LocalCluster) -> Result<Story> {
     let (killed, successor) = (killed?, primary_of(&client, path).await?);
 
     say!("Reading everything back, and comparing every byte");
-    let audit = crowd.read_back(vec![new_client()]).await?;
-    Ok(Story { killed, successor, figures: window.figures(), audit })
+    let read_back = crowd.read_back(vec![new_client()]).await?;
+    Ok(Story { killed, successor, figures: window.figures(), read_back })
 }
 
 async fn draw(bar: &ProgressBar, window: &Window) {
@@ -114,18 +114,18 @@ async fn draw(bar: &ProgressBar, window: &Window) {
 
 impl Story {
     fn print(&self) -> Result<()> {
-        let Self { killed, successor, figures, audit } = self;
+        let Self { killed, successor, figures, read_back } = self;
         let (median, longest) = (figures.latency_ms(50.0), figures.latency_ms(100.0));
         show!("")?;
         output::info([
             (
                 "Appended",
-                format!("{}, each record synced on three servers first", show_bytes(audit.read_bytes)),
+                format!("{}, each record synced on three servers first", show_bytes(read_back.read_bytes)),
             ),
             ("Failover", format!("from {killed} to {successor}, with no operator")),
             ("Stall", format!("the longest append took {longest:.0} ms, and the median {median:.1} ms")),
             ("Errors", format!("{} seen by the writers", figures.errors + figures.pending)),
-            ("Read back", audit.to_string()),
+            ("Read back", read_back.to_string()),
         ])
     }
 
@@ -133,7 +133,7 @@ impl Story {
         json!({
             "killed": self.killed, "successor": self.successor, "p50_ms": self.figures.latency_ms(50.0),
             "max_ms": self.figures.latency_ms(100.0), "errors": self.figures.errors + self.figures.pending,
-            "acked_records": self.audit.acked_records, "verified": self.audit.is_verified(),
+            "acked_records": self.read_back.acked_records, "verified": self.read_back.is_verified(),
         })
     }
 }

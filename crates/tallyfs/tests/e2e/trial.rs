@@ -56,8 +56,8 @@ impl Trial {
 
     /// Nothing is lost, torn, reordered, delivered twice or away from its offset, and no node has died by itself.
     pub async fn verify(&mut self) {
-        let audit = self.crowd.read_back((0..8).map(|_| self.cluster.client()).collect()).await.unwrap();
-        assert!(audit.is_verified(), "{audit}");
+        let read_back = self.crowd.read_back((0..8).map(|_| self.cluster.client()).collect()).await.unwrap();
+        assert!(read_back.is_verified(), "{read_back}");
         assert_eq!(self.cluster.exited(), []);
     }
 }

@@ -1,11 +1,11 @@
-//! Every append of a history, indexed for the checks and the metrics.
+//! Every record that producers took up, with its attempts, and a checker for each file that they went to.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
+use checker::{AppendId, Checker, History, WriterHistory};
 use load::Label;
-use protocol::frame::HEADER_BYTES;
-use protocol::{FileId, Offset, WriterId};
+use protocol::{FileId, WriterId};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::history::{Event, HistoryFile, Time};
@@ -15,12 +15,12 @@ const NONE: u32 = u32::MAX;
 #[derive(Default)]
 pub struct AppendTable {
     pub records: Vec<Record>,
-    /// A writer's attempts are in the order that it sent them.
-    pub attempts: Vec<Attempt>,
+    attempts: Vec<Attempt>,
     /// Records that were due and never sent: their group, and when they were due.
     pub shed: Vec<(u16, Time)>,
     pub retired: BTreeSet<FileId>,
-    acks: BTreeMap<FileId, Vec<Ack>>,
+    /// Every file that was appended to or read.
+    files: BTreeMap<FileId, FileAppends>,
     /// For each producer, its records by sequence number.
     by_label: FxHashMap<u32, Vec<u32>>,
 }
@@ -34,159 +34,161 @@ pub struct Record {
     pub disturbed: bool,
     pub survived: bool,
     last_attempt: u32,
+    /// Infinite unless the last attempt was acknowledged.
+    acked_at: Time,
 }
 
+/// One try at a record, which to the checker is an append of its own.
 pub struct Attempt {
-    pub record: u32,
-    pub writer: WriterId,
     pub file: FileId,
-    pub sent: Time,
-    pub outcome: Outcome,
+    pub id: AppendId,
+    writer: WriterId,
     previous: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Outcome {
-    Pending,
-    Acked { offset: Offset, at: Time },
-    Refused,
-    Unknown,
+pub struct FileAppends {
+    pub checker: Checker,
+    /// The index of each append's record, by writer and sequence.
+    records: Vec<Vec<u32>>,
 }
 
-/// An acknowledged append, in its place in its file.
-#[derive(Clone, Copy)]
-pub struct Ack {
-    pub offset: Offset,
-    pub end: Offset,
-    pub attempt: u32,
-    pub label: Label,
-    pub sent: Time,
-    pub at: Time,
-    /// The earliest acknowledgement at this offset or beyond it.
-    pub earliest_onwards: Time,
+/// A file's appends while the history files are being read.
+struct FileBuilder {
+    history: History,
+    writers: FxHashMap<WriterId, u32>,
+    records: Vec<Vec<u32>>,
 }
 
-impl fmt::Display for Ack {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}, acknowledged at offset {} at {:.3} s", self.label, self.offset, self.at)
+impl Record {
+    pub fn acked_at(&self) -> Option<Time> {
+        self.acked_at.is_finite().then_some(self.acked_at)
+    }
+}
+
+impl FileAppends {
+    pub fn id(&self) -> FileId {
+        self.checker.history().file
+    }
+
+    /// An index into [`AppendTable::records`].
+    pub fn record_index(&self, id: AppendId) -> u32 {
+        self.records[id.writer as usize][id.sequence as usize]
+    }
+}
+
+impl FileBuilder {
+    fn of(builders: &mut FxHashMap<FileId, Self>, file: FileId) -> &mut Self {
+        let new = || Self { history: History::new(file), writers: FxHashMap::default(), records: Vec::new() };
+        builders.entry(file).or_insert_with(new)
+    }
+
+    fn send(&mut self, writer: WriterId, record: u32, bytes: u32, at: Time) -> AppendId {
+        let index = *self.writers.entry(writer).or_insert_with(|| {
+            self.records.push(Vec::new());
+            self.history.add_writer(WriterHistory::new(writer))
+        });
+        self.records[index as usize].push(record);
+        self.history.send(index, bytes, at)
     }
 }
 
 impl AppendTable {
-    pub fn from_history_files(history_files: &[HistoryFile]) -> Self {
-        let mut appends = Self::default();
-        for history_file in history_files {
-            history_file.events().for_each(|(at, event)| appends.enter(at, &event, history_file));
+    pub fn from_history_files(history_files: &[HistoryFile], skew_s: f64) -> Self {
+        let (mut table, mut builders) = (Self::default(), FxHashMap::default());
+        for source in history_files {
+            source.events().for_each(|(at, event)| table.enter(at, &event, source, &mut builders));
         }
-        for acks in appends.acks.values_mut() {
-            acks.sort_unstable_by_key(|ack| ack.offset);
-            let mut earliest = Time::INFINITY;
-            for ack in acks.iter_mut().rev() {
-                earliest = earliest.min(ack.at);
-                ack.earliest_onwards = earliest;
-            }
-        }
-        appends
+        let index = |(file, FileBuilder { history, records, .. })| {
+            (file, FileAppends { checker: Checker::new(history, skew_s), records })
+        };
+        table.files = builders.into_par_iter().map(index).collect();
+        table
     }
 
-    fn enter(&mut self, at: Time, event: &Event, history_file: &HistoryFile) {
-        let undisturbed = |at| history_file.disturbed_at.is_none_or(|disturbed_at| at < disturbed_at);
+    fn enter(
+        &mut self,
+        at: Time,
+        event: &Event,
+        source: &HistoryFile,
+        files: &mut FxHashMap<FileId, FileBuilder>,
+    ) {
+        let undisturbed = source.disturbed_at.is_none_or(|disturbed_at| at < disturbed_at);
         match *event {
             Event::Due { group, label, bytes, late_us } => {
                 let records = self.by_label.entry(label.producer).or_default();
                 records.resize(records.len().max(label.sequence as usize + 1), NONE);
                 records[label.sequence as usize] = self.records.len() as u32;
-                let (due, disturbed) = (at - late_us as f64 / 1e6, history_file.disturbed_at.is_some());
-                let survived = !history_file.killed;
                 self.records.push(Record {
                     label,
                     group,
                     bytes,
-                    due,
-                    disturbed,
-                    survived,
+                    due: at - late_us as f64 / 1e6,
+                    disturbed: source.disturbed_at.is_some(),
+                    survived: !source.killed,
                     last_attempt: NONE,
+                    acked_at: Time::INFINITY,
                 });
             }
-            Event::Shed { group, late_us } if undisturbed(at) => {
+            Event::Shed { group, late_us } if undisturbed => {
                 self.shed.push((group, at - late_us as f64 / 1e6))
             }
             Event::Sent { label, writer, file } => {
-                let record = self.index_of(label).expect("a record is due before it is sent");
-                let last = &mut self.records[record as usize].last_attempt;
-                let previous = std::mem::replace(last, self.attempts.len() as u32);
-                self.attempts.push(Attempt {
-                    record,
-                    writer,
-                    file,
-                    sent: at,
-                    outcome: Outcome::Pending,
-                    previous,
-                });
+                let index = self.index_of(label).expect("a record is due before it is sent");
+                let record = &mut self.records[index as usize];
+                let id = FileBuilder::of(files, file).send(writer, index, record.bytes, at);
+                let previous = std::mem::replace(&mut record.last_attempt, self.attempts.len() as u32);
+                self.attempts.push(Attempt { file, id, writer, previous });
             }
             Event::Acked { label, offset } => {
-                let index = self.settle(label, Outcome::Acked { offset, at });
-                let attempt = &self.attempts[index as usize];
-                let record = &mut self.records[attempt.record as usize];
-                record.disturbed = !undisturbed(at);
-                let end = offset + (HEADER_BYTES as u64 + u64::from(record.bytes));
-                let ack =
-                    Ack { offset, end, attempt: index, label, sent: attempt.sent, at, earliest_onwards: at };
-                self.acks.entry(attempt.file).or_default().push(ack);
+                let (record, attempt) = self.answered(label);
+                record.disturbed = !undisturbed;
+                record.acked_at = at;
+                FileBuilder::of(files, attempt.file).history.acknowledge(attempt.id, offset, at);
             }
-            Event::Refused { label } => _ = self.settle(label, Outcome::Refused),
-            Event::Unknown { label } => _ = self.settle(label, Outcome::Unknown),
+            Event::Refused { label } => {
+                let (_, attempt) = self.answered(label);
+                FileBuilder::of(files, attempt.file).history.refuse(attempt.id);
+            }
+            Event::Opened { file, .. } => _ = FileBuilder::of(files, file),
             Event::Retired { file } => _ = self.retired.insert(file),
             _ => {}
         }
     }
 
-    fn settle(&mut self, label: Label, outcome: Outcome) -> u32 {
-        let record = self.index_of(label).expect("a record is due before it is answered");
-        let index = self.records[record as usize].last_attempt;
-        self.attempts[index as usize].outcome = outcome;
-        index
+    /// A record, and the attempt that an outcome for it belongs to.
+    fn answered(&mut self, label: Label) -> (&mut Record, &Attempt) {
+        let index = self.index_of(label).expect("a record is due before it is answered");
+        let record = &mut self.records[index as usize];
+        let attempt = &self.attempts[record.last_attempt as usize];
+        (record, attempt)
     }
 
     fn index_of(&self, label: Label) -> Option<u32> {
-        self.by_label
-            .get(&label.producer)?
-            .get(label.sequence as usize)
-            .copied()
-            .filter(|&index| index != NONE)
+        let index = *self.by_label.get(&label.producer)?.get(label.sequence as usize)?;
+        (index != NONE).then_some(index)
     }
 
     /// The attempt in which `writer` sent this record.
-    pub fn attempt_by(&self, label: Label, writer: WriterId) -> Option<u32> {
-        let mut index = self.records[self.index_of(label)? as usize].last_attempt;
-        while self.attempts.get(index as usize)?.writer != writer {
-            index = self.attempts[index as usize].previous;
-        }
-        Some(index)
+    pub fn attempt_by(&self, label: Label, writer: WriterId) -> Option<&Attempt> {
+        let last = self.last_attempt(&self.records[self.index_of(label)? as usize]);
+        std::iter::successors(last, |attempt| self.attempts.get(attempt.previous as usize))
+            .find(|attempt| attempt.writer == writer)
     }
 
     pub fn last_attempt(&self, record: &Record) -> Option<&Attempt> {
         self.attempts.get(record.last_attempt as usize)
     }
 
-    pub fn acked_at(&self, record: &Record) -> Option<Time> {
-        match self.last_attempt(record)?.outcome {
-            Outcome::Acked { at, .. } => Some(at),
-            _ => None,
-        }
+    pub fn record_of(&self, file: &FileAppends, id: AppendId) -> &Record {
+        &self.records[file.record_index(id) as usize]
     }
 
-    pub fn record_of(&self, attempt: u32) -> &Record {
-        &self.records[self.attempts[attempt as usize].record as usize]
-    }
-
-    /// In order of offset.
-    pub fn acks_of(&self, file: FileId) -> &[Ack] {
-        self.acks.get(&file).map_or(&[], Vec::as_slice)
+    pub fn file(&self, file: FileId) -> &FileAppends {
+        &self.files[&file]
     }
 
     /// Those with an acknowledged record.
-    pub fn files(&self) -> impl Iterator<Item = FileId> {
-        self.acks.keys().copied()
+    pub fn files(&self) -> impl Iterator<Item = &FileAppends> {
+        self.files.values().filter(|file| !file.checker.acks().is_empty())
     }
 }

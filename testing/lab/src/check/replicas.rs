@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use checker::Ack;
 use load::Label;
 use protocol::{ChunkIndex, ChunkSize, FileId, Handle};
 
-use super::append_table::Ack;
+use super::append_table::FileAppends;
 use super::{AppendTable, Breach, Violations};
 
 /// The replicas, as found after the run.
@@ -14,7 +15,7 @@ pub struct ReplicaScan {
     /// Over how many racks each chunk must be spread.
     pub racks: usize,
     pub replicas: BTreeMap<(FileId, ChunkIndex), Vec<Replica>>,
-    /// Chunks that were short of replicas when the time to settle ran out, even if they no longer are.
+    /// Chunks that were short of replicas when `settle_s` ran out, even if they no longer are.
     pub lacking_in_time: BTreeSet<(FileId, ChunkIndex)>,
 }
 
@@ -58,19 +59,25 @@ impl Replica {
 
 pub fn check(scan: &ReplicaScan, appends: &AppendTable, violations: &mut Violations) {
     let size = scan.chunk_size;
-    for file in appends.files().filter(|file| !appends.retired.contains(file)) {
-        for acks in appends.acks_of(file).chunk_by(|a, b| size.index_of(a.offset) == size.index_of(b.offset))
-        {
+    for file in appends.files().filter(|file| !appends.retired.contains(&file.id())) {
+        for acks in file.checker.acks().chunk_by(|a, b| size.index_of(a.offset) == size.index_of(b.offset)) {
             let index = size.index_of(acks[0].offset);
-            let replicas = scan.replicas.get(&(file, index)).map_or(&[][..], Vec::as_slice);
-            let chunk = Chunk { name: format!("chunk {index} of file {file}"), size, acks, replicas };
+            let replicas = scan.replicas.get(&(file.id(), index)).map_or(&[][..], Vec::as_slice);
+            let chunk = Chunk {
+                name: format!("chunk {index} of file {}", file.id()),
+                size,
+                appends,
+                file,
+                acks,
+                replicas,
+            };
             let whole = chunk.whole_replicas(violations);
             let servers = whole.iter().map(|replica| &replica.server).collect::<BTreeSet<_>>();
             let racks = whole.iter().map(|replica| &replica.rack).collect::<BTreeSet<_>>();
             if servers.len() < 3 || racks.len() < scan.racks {
                 let what = format_args!("{} is whole only on {servers:?}, in {racks:?}", chunk.name);
                 violations.add(Breach::TooFewReplicas, what);
-            } else if scan.lacking_in_time.contains(&(file, index)) {
+            } else if scan.lacking_in_time.contains(&(file.id(), index)) {
                 violations.add(Breach::TooFewReplicas, format_args!("{} was repaired too late", chunk.name));
             }
             chunk.check_one_primary(violations);
@@ -81,13 +88,16 @@ pub fn check(scan: &ReplicaScan, appends: &AppendTable, violations: &mut Violati
 struct Chunk<'a> {
     name: String,
     size: ChunkSize,
+    appends: &'a AppendTable,
+    file: &'a FileAppends,
     acks: &'a [Ack],
     replicas: &'a [Replica],
 }
 
 impl Chunk<'_> {
     fn holds(&self, replica: &Replica, ack: &Ack) -> bool {
-        replica.label_at(self.size.position_of(ack.offset)) == Some(ack.label)
+        replica.label_at(self.size.position_of(ack.offset))
+            == Some(self.appends.record_of(self.file, ack.id).label)
     }
 
     fn whole_replicas(&self, violations: &mut Violations) -> Vec<&Replica> {
@@ -100,7 +110,8 @@ impl Chunk<'_> {
                 {
                     whole.extend((replica.state == ServerState::PoweredOff).then_some(replica));
                 }
-                Some(ack) => {
+                Some(&ack) => {
+                    let ack = self.file.checker.describe(ack);
                     let what = format_args!("the replica of {} on {} lacks {ack}", self.name, replica.server);
                     violations.add(Breach::Disagreement, what);
                 }

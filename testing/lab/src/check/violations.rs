@@ -1,9 +1,14 @@
 //! The ways in which a run can be unsafe.
 
 use std::collections::BTreeMap;
+use std::fmt::Arguments;
 
+use checker::{Anomaly, Report};
+
+/// How many violations of each kind a report spells out.
 const EXAMPLES: usize = 3;
 
+/// A kind of violation: one of the checker's [`Anomaly`]s, or one of the last four, which only the lab can see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Breach {
     Lost,
@@ -23,6 +28,25 @@ pub enum Breach {
     Exit,
     /// The scenario couldn't be carried out as written.
     FaultSkipped,
+}
+
+impl From<Anomaly> for Breach {
+    fn from(anomaly: Anomaly) -> Self {
+        match anomaly {
+            Anomaly::Lost => Self::Lost,
+            Anomaly::Overlap => Self::Overlap,
+            Anomaly::Torn => Self::Torn,
+            Anomaly::NeverSent => Self::NeverSent,
+            Anomaly::RefusedButRead => Self::RefusedButRead,
+            Anomaly::Repeated => Self::Repeated,
+            Anomaly::Reordered => Self::Reordered,
+            Anomaly::Disagreement => Self::Disagreement,
+            Anomaly::Stale => Self::Stale,
+            Anomaly::FalseEnd => Self::FalseEnd,
+            Anomaly::Skipped => Self::Passed,
+            Anomaly::TwoPrimaries => Self::TwoPrimaries,
+        }
+    }
 }
 
 impl Breach {
@@ -59,6 +83,10 @@ impl Violations {
         if examples.len() < EXAMPLES {
             examples.push(what.to_string());
         }
+    }
+
+    pub fn reporter(&mut self) -> impl Report {
+        |anomaly: Anomaly, what: Arguments<'_>| self.add(anomaly.into(), what)
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -76,10 +76,8 @@ impl Report {
         };
         let (violations, expects) =
             (findings.violations.lines(), Vec::from_iter(scenario.expects.iter().map(verdict)));
-        let acked = appends
-            .records
-            .iter()
-            .filter(|record| record.group != PRELOAD && appends.acked_at(record).is_some());
+        let acked =
+            appends.records.iter().filter(|record| record.group != PRELOAD && record.acked_at().is_some());
         let mut report = Self {
             name: scenario.name.clone(),
             passed: violations.is_empty() && expects.iter().all(|verdict| verdict.passed),

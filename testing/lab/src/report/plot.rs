@@ -73,7 +73,7 @@ impl Plot {
     fn throughput(&self, measures: &Measures) -> Vec<Series> {
         let (appends, reads) = (&measures.findings.appends, &measures.findings.reads);
         let records = || appends.records.iter().filter(|record| record.group != PRELOAD);
-        let acked = records().filter_map(|record| Some((appends.acked_at(record)?, record.bytes.into())));
+        let acked = records().filter_map(|record| Some((record.acked_at()?, record.bytes.into())));
         let read = reads.bytes.iter().filter(|read| read.0.0 != PRELOAD);
         let mut series = vec![
             ("due", GREY, self.rate(records().map(|record| (record.due, record.bytes.into())))),

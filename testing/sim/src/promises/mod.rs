@@ -9,6 +9,9 @@
 //! | [`never_false`] | Appends may be delayed or refused, but never falsely acknowledged |
 //! | [`one_history`] | What the coordinator has decided stays decided |
 //! | [`no_denial`] | No client can stall the others' appends and reads, or cause an election |
+//!
+//! The rules that need only what clients saw are in the `checker` crate, and [`read_once`] applies them. Those here need
+//! the wiretap or the disks.
 
 /// Ends the run unless `holds`, naming the checker that it is used in.
 macro_rules! require {
@@ -22,7 +25,7 @@ pub(crate) mod no_denial;
 pub(crate) mod one_history;
 mod one_primary;
 pub(crate) mod read_once;
-pub(crate) mod same_bytes;
+mod same_bytes;
 pub(crate) mod saved_on_three;
 
 use std::collections::BTreeMap;
@@ -40,7 +43,7 @@ use crate::Cluster;
 use crate::history::RecordId;
 use crate::wiretap::Exchange;
 
-/// A file's records as its replicas hold them once all is calm, duplicates included.
+/// A file's records as its replicas hold them at the end of the liveness phase, duplicates included.
 pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 
 /// Judges a reply at the moment that it is sent, and enters it in the ledger.

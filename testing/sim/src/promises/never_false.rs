@@ -1,11 +1,12 @@
 //! "During a partition, appends may be delayed or refused, but never falsely acknowledged."
 //!
-//! Nor falsely refused: a record that its writer was told isn't in the file never turns up there.
+//! Nor falsely refused: a record that its writer was told isn't in the file never turns up there. That is
+//! one of the rules that [`read_once`](super::read_once) applies.
 
 use protocol::frame::{Header, Kind};
 use protocol::{FileId, LeaseId, Offset};
 
-use super::{Contents, frames};
+use super::frames;
 use crate::Cluster;
 use crate::history::RecordId;
 use crate::wiretap::Exchange;
@@ -40,21 +41,16 @@ pub(crate) fn on_acknowledgement(
         file.look_backs.insert(record, look_back_to);
     }
     file.advance(cluster.world.now(), lease.version, offset + header.frame_bytes() as u64);
+
+    let mut history = cluster.history.borrow_mut();
+    // A hostile client's own files aren't in the history. Any other unknown record fails when it is read.
+    if let Some(id) = history.id_of(lease.file, record) {
+        history.file(lease.file).appends.acknowledge(id, offset, cluster.world.now().as_secs_f64());
+    }
 }
 
 /// A client passes on only what a primary said.
 pub(crate) fn on_outcome(cluster: &Cluster, file: FileId, record: RecordId, offset: Offset) {
     let said = cluster.ledger.borrow_mut().file(file).acknowledged.get(&offset) == Some(&record);
     require!(said, "the writer was told that {record} is at {offset} of file {file}, but no primary said so");
-}
-
-pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
-    let history = cluster.history.borrow();
-    let seen = history.seen.iter().filter(|((seen_in, _), _)| *seen_in == file);
-    for (offset, record) in seen.map(|((_, offset), record)| (offset, record)).chain(contents) {
-        require!(
-            !history.was_refused(*record),
-            "{record} was refused, and yet appeared at {offset} of file {file}"
-        );
-    }
 }

@@ -1,93 +1,93 @@
 //! "An acknowledged append appears at least once and is never torn. Readers can detect and skip duplicates and
 //! padding."
 //!
-//! So every kind of reader gets each writer's records once, and in order (S16).
+//! The rules are the `checker` crate's, as are all the others about what clients see. This module applies them to the
+//! simulator's history, and tells them what only the wiretap and the disks know.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Arguments;
 
+use checker::{Anomaly, Checker, Delivery, Exemptions, ReadCheck};
+use client::Record;
 use protocol::{FileId, Offset};
 
-use super::Contents;
+use super::{Contents, same_bytes};
 use crate::Cluster;
-use crate::history::{Reading, RecordId};
+use crate::history::RecordId;
 
-/// What is delivered is what some writer appended to that file, byte for byte.
-pub(crate) fn on_delivery(cluster: &Cluster, file: FileId, offset: Offset, record: RecordId, data: &[u8]) {
-    let history = cluster.history.borrow();
-    let is_whole =
-        history.appends.get(&record).is_some_and(|append| append.file == file && append.data == data);
-    require!(is_whole, "{record}, at {offset} of file {file}, isn't what its writer appended");
+/// Ends the run, naming the module here whose promise the anomaly breaks, as `require!` does.
+fn fail(anomaly: Anomaly, what: Arguments<'_>) {
+    let promise = match anomaly {
+        Anomaly::Lost => "saved_on_three",
+        Anomaly::Overlap | Anomaly::Disagreement | Anomaly::Stale => "same_bytes",
+        Anomaly::TwoPrimaries => "one_primary",
+        Anomaly::RefusedButRead => "never_false",
+        Anomaly::Torn
+        | Anomaly::NeverSent
+        | Anomaly::Repeated
+        | Anomaly::Reordered
+        | Anomaly::Skipped
+        | Anomaly::FalseEnd => "read_once",
+    };
+    panic!("{promise}: {what}");
 }
 
+/// Judges a record as soon as a reader gets it, since its file may not last until the end of the run.
+pub(crate) fn on_delivery(cluster: &Cluster, file: FileId, record: &Record) -> Delivery {
+    let (offset, record_id) = (record.offset, RecordId { writer: record.writer, sequence: record.sequence });
+    let mut history = cluster.history.borrow_mut();
+    let delivery = history.delivery(file, offset, record_id, Some(&record.data));
+    let history = history.file(file);
+    if let Some(id) = history.appends.check_delivery(&delivery, &mut fail) {
+        history.delivered.check(&history.appends, offset, id, &mut fail);
+    }
+    same_bytes::on_delivery(cluster, file, offset, record_id);
+    Delivery { at: Some(cluster.world.now().as_secs_f64()), ..delivery }
+}
+
+/// Judges a read at the offset where `expected` was acknowledged.
+pub(crate) fn on_read_at(
+    cluster: &Cluster,
+    file: FileId,
+    offset: Offset,
+    expected: RecordId,
+    found: &Record,
+) {
+    let delivery = on_delivery(cluster, file, found);
+    let mut history = cluster.history.borrow_mut();
+    let id = history.id_of(file, expected).expect("an acknowledged record was sent");
+    history.file(file).appends.check_read_at(offset, id, Some(&delivery), &mut fail);
+}
+
+/// Judges a file's appends, its contents on disk, and every read of it so far.
 pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
-    let mut first_copies = BTreeMap::new();
-    let mut latest = BTreeMap::new();
-    for (&offset, &record) in contents {
-        if *first_copies.entry(record).or_insert(offset) == offset {
-            let before = latest.insert(record.writer, record.sequence);
-            let is_trimmed = cluster.ledger.borrow_mut().file(file).released_below > Offset(0);
-            require!(
-                before < Some(record.sequence) || is_trimmed,
-                "{record} is out of order at {offset} of file {file}"
-            );
+    let mut checker = Checker::new(cluster.history.borrow_mut().file(file).appends.clone(), 0.0);
+    checker.exemptions = exemptions(cluster, file);
+    checker.check_appends(&mut fail);
+
+    let history = cluster.history.borrow();
+    let copies = contents.iter().map(|(&offset, &record)| history.delivery(file, offset, record, None));
+    for _ in 0..checker.check_contents(copies, &mut fail) {
+        runtime::cover("a file holds a duplicate");
+    }
+    for recorded in history.reads.iter().filter(|recorded| recorded.file == file) {
+        let mut check = ReadCheck::new(&checker, recorded.read);
+        recorded.deliveries.iter().for_each(|delivery| _ = check.deliver(delivery, &mut fail));
+        if recorded.reached_end {
+            check.end(&mut fail);
         } else {
-            runtime::cover("a file holds a duplicate");
+            check.stop(&mut fail);
         }
     }
-    for reading in cluster.history.borrow().readings.iter().filter(|reading| reading.file == file) {
-        none_is_repeated(cluster, reading, &first_copies);
-        none_is_missed(cluster, reading, &first_copies);
-    }
 }
 
-fn none_is_repeated(cluster: &Cluster, reading: &Reading, first_copies: &BTreeMap<RecordId, Offset>) {
-    let Reading { file, kind, from, to, .. } = *reading;
-    let mut ledger = cluster.ledger.borrow_mut();
+fn exemptions(cluster: &Cluster, file: FileId) -> Exemptions {
+    let (history, mut ledger) = (cluster.history.borrow(), cluster.ledger.borrow_mut());
     let ledger = ledger.file(file);
-    // A look-back can't find a copy that was trimmed.
-    let is_trimmed = ledger.released_below > Offset(0);
-    let met_doubt = ledger.last_doubt >= Some(reading.began);
-    // A reader of the last records doesn't wait long for a seal to settle.
-    let may_repeat = is_trimmed || met_doubt && from.is_none();
-    // One that starts among records that then drop out gets those before its start when they are resent.
-    let may_go_back = is_trimmed || met_doubt && from != Some(Offset(0));
-    let (mut latest, mut next) = (BTreeMap::new(), from.unwrap_or_default());
-    for &(offset, record) in &reading.delivered {
-        let in_range = offset >= next && to.is_none_or(|to| offset < to);
-        require!(
-            in_range,
-            "a {kind} of file {file} from {from:?} to {to:?} gave offset {offset} out of place"
-        );
-        next = offset + 1;
-        let is_next = latest.insert(record.writer, record.sequence) < Some(record.sequence);
-        let is_first = first_copies.get(&record).is_none_or(|first| *first >= offset);
-        require!(
-            (is_next || may_go_back) && (is_first || may_repeat),
-            "a {kind} of file {file} from {from:?} gave {record} at {offset}, which is first at {:?}",
-            first_copies.get(&record),
-        );
-    }
-}
-
-/// A reader gets every acknowledged record that it passes, and doesn't meet the end before one that was
-/// acknowledged when it began.
-fn none_is_missed(cluster: &Cluster, reading: &Reading, first_copies: &BTreeMap<RecordId, Offset>) {
-    let Reading { file, kind, to, .. } = *reading;
-    let Some(from) = reading.from.or(reading.delivered.first().map(|(offset, _)| *offset)) else { return };
-    let mut ledger = cluster.ledger.borrow_mut();
-    let ledger = ledger.file(file);
-    let passed = reading.delivered.last().map_or(from, |(offset, _)| *offset);
-    let end = if reading.reached_end { ledger.frontier_before(reading.began).end } else { passed };
-    let until = to.map_or(end, |to| end.min(to)).max(passed);
-    let from = from.max(ledger.released_below);
-    let delivered: BTreeSet<_> = reading.delivered.iter().map(|(_, record)| record).collect();
-    for (&offset, record) in ledger.acknowledged.range(from.min(until)..until) {
-        let may_be_trimmed = ledger.look_backs.get(record).is_some_and(|to| *to < ledger.released_below);
-        let is_another_readers = first_copies[record] < from || may_be_trimmed;
-        require!(
-            delivered.contains(record) || is_another_readers,
-            "a {kind} of file {file} from {from} to {to:?}, begun at {:?}, missed {record} at {offset}",
-            reading.began,
-        );
+    let look_backs =
+        ledger.look_backs.iter().filter_map(|(&record, &to)| Some((history.id_of(file, record)?, to)));
+    Exemptions {
+        trimmed_below: ledger.released_below,
+        last_provisional_at: ledger.last_provisional_at.map(|at| at.as_secs_f64()),
+        look_backs: look_backs.collect(),
     }
 }

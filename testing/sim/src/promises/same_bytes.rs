@@ -10,11 +10,9 @@ use crate::Cluster;
 use crate::history::RecordId;
 use crate::wiretap::Exchange;
 
-/// An offset means one record, to every reader and for ever.
+/// A reader finds at an offset the record that the wiretap heard a primary acknowledge there.
 pub(crate) fn on_delivery(cluster: &Cluster, file: FileId, offset: Offset, record: RecordId) {
-    let seen = *cluster.history.borrow_mut().seen.entry((file, offset)).or_insert(record);
-    let acknowledged = cluster.ledger.borrow_mut().file(file).acknowledged.get(&offset).copied();
-    for other in acknowledged.into_iter().chain([seen]) {
+    if let Some(&other) = cluster.ledger.borrow_mut().file(file).acknowledged.get(&offset) {
         require!(other == record, "offset {offset} of file {file} holds both {record} and {other}");
     }
 }
@@ -88,6 +86,6 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
     if matches!(layout.tail, LayoutTail::Unsealed { .. })
         || layout.chunks.iter().any(|chunk| chunk.provisional)
     {
-        file.last_doubt = Some(now);
+        file.last_provisional_at = Some(now);
     }
 }

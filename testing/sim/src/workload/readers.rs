@@ -3,11 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use checker::{Read, ReadStart};
 use client::{Client, Error, ReadOptions, Reader, Record, Start};
-use protocol::{FileId, Offset};
+use protocol::Offset;
 
-use crate::history::{Reading, RecordId};
-use crate::promises::{read_once, same_bytes};
+use crate::history::{RecordId, RecordedRead};
+use crate::promises::read_once;
 use crate::{Cluster, QueueFile};
 
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
@@ -54,32 +55,32 @@ impl FileReader<'_> {
             Start::Offset(offset) => ("mid-file scan", Some(offset)),
             _ => ("read of the last records", None),
         };
-        let reading = self.begin(kind, start, to);
+        let read = self.begin(kind, start, to);
         let mut reader = self.open(ReadOptions { from, to, ..ReadOptions::default() }).await?;
-        while self.advance(reading, &mut reader).await? {}
+        while self.advance(read, &mut reader).await? {}
         Ok(())
     }
 
-    /// Splits together make one reading, as they do for a batch job.
+    /// Splits together make one read, as they do for a batch job.
     pub async fn scan_splits(&self) -> Result<(), Error> {
-        let reading = self.begin("scan by splits", Some(Offset(0)), None);
+        let read = self.begin("scan by splits", Some(Offset(0)), None);
         let chunk_bytes = self.cluster.chunk_size().bytes() as usize;
         let target_bytes = self.cluster.random().spread(chunk_bytes..=16 * chunk_bytes) as u64;
         for split in self.client.splits(&self.file.path, target_bytes).await? {
             let mut reader = self.client.read_split(&split).await?;
             while let Some(record) = reader.next().await? {
-                self.deliver(reading, &record);
+                self.deliver(read, &record);
             }
         }
-        self.cluster.history.borrow_mut().readings[reading].reached_end = true;
+        self.cluster.history.borrow_mut().reads[read].reached_end = true;
         Ok(())
     }
 
     /// Every so often, a new reader takes over from the last one's cursor.
     pub async fn scan_by_cursors(&self) -> Result<(), Error> {
-        let reading = self.begin("scan by cursors", Some(Offset(0)), None);
+        let read = self.begin("scan by cursors", Some(Offset(0)), None);
         let mut reader = self.open(ReadOptions::default()).await?;
-        while self.advance(reading, &mut reader).await? {
+        while self.advance(read, &mut reader).await? {
             if self.cluster.random().one_in(30) {
                 reader = self.open(ReadOptions { from: resume(&reader), ..ReadOptions::default() }).await?;
             }
@@ -91,11 +92,11 @@ impl FileReader<'_> {
     async fn follow(&self) -> Result<(), Error> {
         let from = if self.cluster.random().one_in(2) { Offset(0) } else { self.recent_offset() };
         let options = |from| ReadOptions { from, follow: true, ..ReadOptions::default() };
-        let reading = self.begin("tail", Some(from), None);
+        let read = self.begin("tail", Some(from), None);
         let mut reader = self.open(options(Start::Offset(from))).await?;
-        while !self.has_passed_closing_record(reading) {
+        while !self.has_passed_closing_record(read) {
             let timeout = self.cluster.random().time(Duration::from_millis(1)..=Duration::from_secs(5));
-            match runtime::timeout(timeout, self.advance(reading, &mut reader)).await {
+            match runtime::timeout(timeout, self.advance(read, &mut reader)).await {
                 Ok(Ok(more)) => assert!(more, "a reader that follows a file came to its end"),
                 Ok(Err(error)) if error.is_transient() => {
                     self.cluster.sleep_between_ms(10, 500).await;
@@ -115,11 +116,7 @@ impl FileReader<'_> {
     pub async fn read_at(&self) -> Result<(), Error> {
         let Some((offset, expected)) = self.recent_record() else { return Ok(()) };
         let record = self.client.read_at(&self.file.path, offset).await?;
-        assert_eq!(
-            (record.offset, self.check(&record)),
-            (offset, expected),
-            "a read at an offset went astray"
-        );
+        read_once::on_read_at(self.cluster, self.file.id, offset, expected, &record);
         Ok(())
     }
 
@@ -142,38 +139,41 @@ impl FileReader<'_> {
     fn begin(&self, kind: &'static str, from: Option<Offset>, to: Option<Offset>) -> usize {
         let (file, began) = (self.file.id, self.cluster.world.now());
         tracing::debug!(%file, ?from, ?to, "a {kind} begins");
-        let readings = &mut self.cluster.history.borrow_mut().readings;
-        readings.push(Reading { file, kind, from, to, began, delivered: Vec::new(), reached_end: false });
-        readings.len() - 1
+        let from = from.map_or(ReadStart::LastRecords, ReadStart::Offset);
+        let read = Read { name: kind, from, to, began: began.as_secs_f64(), shows_duplicates: false };
+        let reads = &mut self.cluster.history.borrow_mut().reads;
+        reads.push(RecordedRead {
+            file,
+            read,
+            deliveries: Vec::new(),
+            last_writer: None,
+            reached_end: false,
+        });
+        reads.len() - 1
     }
 
     /// Reads and records the next record. False at the end of the file.
-    async fn advance(&self, reading: usize, reader: &mut Reader) -> Result<bool, Error> {
+    async fn advance(&self, read: usize, reader: &mut Reader) -> Result<bool, Error> {
         let record = reader.next().await?;
         match &record {
-            Some(record) => self.deliver(reading, record),
-            None => self.cluster.history.borrow_mut().readings[reading].reached_end = true,
+            Some(record) => self.deliver(read, record),
+            None => self.cluster.history.borrow_mut().reads[read].reached_end = true,
         }
         Ok(record.is_some())
     }
 
-    fn deliver(&self, reading: usize, record: &Record) {
-        let id = self.check(record);
-        self.cluster.history.borrow_mut().readings[reading].delivered.push((record.offset, id));
+    fn deliver(&self, read: usize, record: &Record) {
+        let delivery = read_once::on_delivery(self.cluster, self.file.id, record);
+        let recorded = &mut self.cluster.history.borrow_mut().reads[read];
+        recorded.deliveries.push(delivery);
+        recorded.last_writer = Some(record.writer);
     }
 
-    fn check(&self, record: &Record) -> RecordId {
-        let (file, id): (FileId, _) =
-            (self.file.id, RecordId { writer: record.writer, sequence: record.sequence });
-        read_once::on_delivery(self.cluster, file, record.offset, id, &record.data);
-        same_bytes::on_delivery(self.cluster, file, record.offset, id);
-        id
-    }
-
-    fn has_passed_closing_record(&self, reading: usize) -> bool {
+    fn has_passed_closing_record(&self, read: usize) -> bool {
         let history = self.cluster.history.borrow();
-        let last = history.readings[reading].delivered.last();
-        last.is_some_and(|(_, record)| history.closers.get(&self.file.id) == Some(&record.writer))
+        history.reads[read]
+            .last_writer
+            .is_some_and(|writer| history.closers.get(&self.file.id) == Some(&writer))
     }
 
     /// A record that a primary has acknowledged, the latest being the likeliest.

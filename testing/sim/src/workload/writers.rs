@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use protocol::{FileId, Offset, Sequence, WriterId};
 
 use crate::Cluster;
-use crate::history::{Appended, RecordId};
+use crate::history::RecordId;
 use crate::promises::never_false;
 
 /// Opens one appender after another, each of them a new writer.
@@ -58,10 +58,10 @@ fn payload(cluster: &Cluster, bytes: usize) -> Bytes {
 impl Cluster {
     /// Enters a record that is sent without an appender, so that a reader may get it. `writer` is the id as stored.
     pub fn note_append(&self, file: FileId, writer: WriterId, sequence: Sequence, data: Bytes) {
-        self.history
-            .borrow_mut()
-            .appends
-            .insert(RecordId { writer, sequence }, Appended { file, data, outcome: None });
+        let (record, mut history) = (RecordId { writer, sequence }, self.history.borrow_mut());
+        if history.id_of(file, record).is_none() {
+            history.send(file, record, data, self.world.now());
+        }
     }
 
     /// Queues a record, and gives a future for its outcome. Both go into the history.
@@ -73,18 +73,21 @@ impl Cluster {
         let ack = appender.append(data.clone()).await?;
         let (file, record) =
             (appender.file(), RecordId { writer: appender.writer(), sequence: ack.sequence() });
-        let reused = self.history.borrow_mut().appends.insert(record, Appended { file, data, outcome: None });
-        assert!(reused.is_none(), "{record} was appended twice (S8)");
+        let id = self.history.borrow_mut().send(file, record, data, self.world.now());
         Ok(async move {
             let outcome = ack.await;
             tracing::trace!(%file, ?outcome, "{record}");
             match outcome {
-                Ok(offset) => never_false::on_outcome(self, file, record, offset),
-                Err(AppendError::Refused(_)) => runtime::cover("an append is refused"),
+                Ok(offset) => {
+                    never_false::on_outcome(self, file, record, offset);
+                    self.history.borrow_mut().acknowledged_count += 1;
+                }
+                Err(AppendError::Refused(_)) => {
+                    runtime::cover("an append is refused");
+                    self.history.borrow_mut().file(file).appends.refuse(id);
+                }
                 Err(AppendError::Unknown(_)) => runtime::cover("an append's outcome is unknown"),
             }
-            let mut history = self.history.borrow_mut();
-            history.appends.get_mut(&record).expect("it was queued").outcome = Some(outcome.clone());
             outcome
         })
     }

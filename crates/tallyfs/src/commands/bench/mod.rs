@@ -121,18 +121,18 @@ impl Bench {
 
         let steps = self.climb(&rig).await?;
         rig.progress.set_message("reading back");
-        let audit = rig.crowd.read_back((0..self.readers).map(|_| new_client()).collect()).await?;
+        let read_back = rig.crowd.read_back((0..self.readers).map(|_| new_client()).collect()).await?;
         rig.progress.finish_and_clear();
-        if self.keep || !audit.is_verified() {
+        if self.keep || !read_back.is_verified() {
             say!("The files are in {}", workload.directory);
         } else if let Err(error) = purge(&rig.client, &workload.directory).await {
             say!("Couldn't remove {}: {error}", workload.directory);
         }
 
-        let report = Report { steps, audit, slo_ms: self.slo_ms, ladder: self.rate.len() > 1 };
+        let report = Report { steps, read_back, slo_ms: self.slo_ms, ladder: self.rate.len() > 1 };
         if global.json { output::json(&report.to_json(&self)) } else { report.print() }?;
-        ensure!(audit.acked_records > 0, "no record was acknowledged; see `tallyfs status`");
-        ensure!(audit.is_verified(), "what was read back isn't what was acknowledged");
+        ensure!(read_back.acked_records > 0, "no record was acknowledged; see `tallyfs status`");
+        ensure!(read_back.is_verified(), "what was read back isn't what was acknowledged");
         Ok(())
     }
 

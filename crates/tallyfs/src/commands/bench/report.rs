@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use load::{Audit, Figures};
+use load::{Figures, ReadBack};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -80,7 +80,7 @@ impl Step {
 
 pub struct Report {
     pub steps: Vec<Step>,
-    pub audit: Audit,
+    pub read_back: ReadBack,
     pub slo_ms: f64,
     pub ladder: bool,
 }
@@ -93,11 +93,12 @@ impl Report {
             fields["best_rate_within_slo"] = json!(self.best_rate());
             fields["steps"] = self.steps.iter().map(Step::to_json).collect();
         }
-        let Audit { acked_records, missing, duplicates, corrupt, reordered, misplaced, .. } = self.audit;
+        let ReadBack { acked_records, missing, duplicates, corrupt, reordered, misplaced, .. } =
+            self.read_back;
         let checked = json!({
             "errors": self.sum(|figures| figures.errors), "read_mb_s": rounded(self.read_mb_s()),
             "acked_records": acked_records, "missing": missing, "duplicates": duplicates, "corrupt": corrupt,
-            "reordered": reordered, "misplaced": misplaced, "verified": self.audit.is_verified(),
+            "reordered": reordered, "misplaced": misplaced, "verified": self.read_back.is_verified(),
             "options": options,
         });
         extend(&mut fields, checked);
@@ -128,7 +129,7 @@ impl Report {
                 "{errors} appends failed, {unanswered} went unanswered, and {unsent} couldn't be sent in time."
             )?;
         }
-        show!("Read back at {:.0} MB/s. {}", self.read_mb_s(), self.audit)
+        show!("Read back at {:.0} MB/s. {}", self.read_mb_s(), self.read_back)
     }
 
     fn best(&self) -> Option<&Step> {
@@ -140,7 +141,7 @@ impl Report {
     }
 
     fn read_mb_s(&self) -> f64 {
-        self.audit.read_bytes as f64 / 1e6 / self.audit.read_timeout.as_secs_f64()
+        self.read_back.read_bytes as f64 / 1e6 / self.read_back.elapsed.as_secs_f64()
     }
 
     fn sum(&self, count: impl Fn(&Figures) -> u64) -> u64 {
