@@ -11,8 +11,8 @@ use crate::{install, mutants};
 
 /// The test targets that `check` runs besides each crate's unit tests. The others take minutes, or need root.
 const QUICK_TARGETS: &[&str] = &[
-    "calls", "catalog", "checker", "disk", "draws", "format", "formats", "machines", "scripted", "seal",
-    "store", "traffic", "traps",
+    "calls", "catalog", "checker", "disk", "draws", "format", "formats", "machines", "rules", "scripted",
+    "seal", "store", "traffic", "traps",
 ];
 
 #[derive(clap::Args)]
