@@ -15,9 +15,9 @@ use sim_runtime::{Image, Machine, Random, World};
 use tokio::sync::{Notify, oneshot};
 
 use crate::history::History;
-use crate::ledger::Ledger;
 use crate::loss_budget::LossBudget;
 use crate::node::{Node, Program, Role, Stop};
+use crate::wire_state::WireState;
 use crate::wiretap::{Exchange, Wiretap};
 use crate::{Fault, Settings, promises, security};
 
@@ -33,7 +33,7 @@ pub struct Cluster {
     /// A machine that no fault touches, for the checks that need a client.
     pub operator: Machine,
     pub(crate) files: RefCell<Vec<QueueFile>>,
-    pub(crate) ledger: RefCell<Ledger>,
+    pub(crate) wire_state: RefCell<WireState>,
     pub(crate) history: RefCell<History>,
     pub(crate) loss_budget: RefCell<LossBudget>,
     /// The faults that never end, and their victims.
@@ -67,7 +67,7 @@ impl Cluster {
             clients: nodes("client", Role::Client, &vec![0; settings.clients]),
             operator: world.machine("operator"),
             files: RefCell::default(),
-            ledger: RefCell::new(Ledger::new(settings.cluster.chunk_size)),
+            wire_state: RefCell::new(WireState::new(settings.cluster.chunk_size)),
             history: RefCell::default(),
             loss_budget: RefCell::default(),
             permanent_faults: RefCell::default(),
@@ -148,7 +148,7 @@ impl Cluster {
 
     /// Puts every coordinator on an image of its disk, which the nemesis never does, since no promise survives it.
     pub fn restore_coordinators(&self, images: &[Vec<Image>]) {
-        self.ledger.borrow_mut().epochs.clear();
+        self.wire_state.borrow_mut().epochs.clear();
         for (node, images) in self.coordinators.iter().zip(images) {
             node.stop(Stop::PowerCut);
             node.restore(images);
@@ -197,12 +197,12 @@ impl Cluster {
 
     /// The coordinator that last answered a heartbeat.
     pub fn leader(&self) -> &Rc<Node> {
-        self.node(&self.ledger.borrow().leader).unwrap_or(&self.coordinators[0])
+        self.node(&self.wire_state.borrow().leader).unwrap_or(&self.coordinators[0])
     }
 
     /// The file's newest lease that any server has been told of.
     pub fn lease(&self, file: FileId) -> Option<Lease> {
-        self.ledger.borrow().leases_of(file).next_back().cloned()
+        self.wire_state.borrow().leases_of(file).next_back().cloned()
     }
 
     /// The primary, then the secondaries.

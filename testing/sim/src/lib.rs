@@ -10,7 +10,6 @@ mod cluster;
 mod durable_state;
 mod history;
 mod hostile;
-mod ledger;
 mod liveness;
 mod loss_budget;
 mod nemesis;
@@ -19,6 +18,7 @@ mod promises;
 mod security;
 mod settings;
 pub mod sweep;
+mod wire_state;
 mod wiretap;
 mod workload;
 

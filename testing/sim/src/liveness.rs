@@ -13,9 +13,9 @@ use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::{Chunk, ChunkIndex, FileId, FilePath};
 use sim_runtime::Volume;
 
-use crate::ledger::FileLedger;
 use crate::node::Role;
 use crate::promises::{Contents, one_history, read_once, saved_on_three};
+use crate::wire_state::FileWireState;
 use crate::workload::readers::FileReader;
 use crate::{Cluster, Fault, QueueFile};
 
@@ -52,7 +52,7 @@ impl LivenessPhase<'_> {
             eventually("the operator's last commands", async || self.finish_operator_work().await).await;
         }
         let is_kept = |file: &QueueFile| {
-            self.cluster.ledger.borrow_mut().file(file.id).released_below != FileLedger::ALL
+            self.cluster.wire_state.borrow_mut().file(file.id).released_below != FileWireState::ALL
         };
         let files: Vec<_> = self.cluster.files().into_iter().filter(is_kept).collect();
 
@@ -79,7 +79,7 @@ impl LivenessPhase<'_> {
     /// mode changes that the operator began.
     async fn finish_operator_work(&self) -> Result<(), Error> {
         for file in self.cluster.files() {
-            if self.cluster.ledger.borrow_mut().file(file.id).released_below == FileLedger::ALL {
+            if self.cluster.wire_state.borrow_mut().file(file.id).released_below == FileWireState::ALL {
                 match self.client.remove(&file.path, false).await {
                     Ok(()) | Err(Error::NotFound(_)) => {
                         self.client.change(&EmptyTrash { within: FilePath::root() }).await?
@@ -130,7 +130,7 @@ impl LivenessPhase<'_> {
             let disks = server.volumes().filter(|disk| !self.cluster.is_out_for_good(server, disk));
             let replicas = disks.flat_map(Volume::files).filter_map(|(path, _)| store::replica_at(&path));
             for (handle, version) in replicas {
-                let is_hostile = self.cluster.ledger.borrow_mut().file(handle.lease.file).is_hostile;
+                let is_hostile = self.cluster.wire_state.borrow_mut().file(handle.lease.file).is_hostile;
                 if !expected.remove(&(server.addr.clone(), handle)) && !is_hostile {
                     return Err(format!("{} still has version {version} of chunk {handle}", server.name()));
                 }

@@ -76,8 +76,8 @@ impl Attacker {
     async fn forge_a_writer(&self) -> Result<(), Error> {
         let (random, lease) = (self.cluster.random(), self.queues.lease(self.victim.id).await?);
         let recent = {
-            let mut ledger = self.cluster.ledger.borrow_mut();
-            ledger.file(self.victim.id).acknowledged.values().nth_back(random.below(20)).copied()
+            let mut wire_state = self.cluster.wire_state.borrow_mut();
+            wire_state.file(self.victim.id).acknowledged.values().nth_back(random.below(20)).copied()
         };
         let Some(RecordId { writer, .. }) = recent.filter(|_| self.cluster.settings.secured) else {
             return Ok(());
@@ -92,7 +92,8 @@ impl Attacker {
     async fn poison_look_backs(&self) -> Result<(), Error> {
         let (random, writer) = (self.cluster.random(), WriterId(runtime::random()));
         let lease = self.queues.lease(self.victim.id).await?;
-        let end = self.cluster.ledger.borrow_mut().file(self.victim.id).frontier_before(Duration::MAX).end.0;
+        let end =
+            self.cluster.wire_state.borrow_mut().file(self.victim.id).frontier_before(Duration::MAX).end.0;
         runtime::cover("a hostile client poisons look-backs");
         // Each points further back than the one before, so that no look-back serves the next.
         let mut offset = *random.pick(&[end, end, end / 2, end + 1000, u64::MAX]);
@@ -114,7 +115,7 @@ impl Attacker {
         let (file, data) = (self.victim.id, Bytes::from_static(b"h"));
         let mut socket =
             self.to_chunkserver(&self.queues, &lease.primary().addr, file).await?.discarding_replies();
-        let binding = self.cluster.ledger.borrow().writer_key.zip(self.queues.token);
+        let binding = self.cluster.wire_state.borrow().writer_key.zip(self.queues.token);
         let stored_as = binding.map_or(writer, |(key, token)| writer.bind(&key, token.id, file));
         for (sequence, kind) in (first.0..).map(Sequence).zip(kinds) {
             self.cluster.note_append(file, stored_as, sequence, data.clone());

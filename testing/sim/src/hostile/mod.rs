@@ -18,8 +18,8 @@ use protocol::{Addr, Authorization, FileId, Lease, Rights, Role, TokenKey, Versi
 
 pub use self::attacks::Attack;
 use self::socket::Socket;
-use crate::ledger::FileLedger;
 use crate::promises::no_denial;
+use crate::wire_state::FileWireState;
 use crate::{Cluster, QueueFile, workload};
 
 const HOME: &str = "/hostile";
@@ -55,7 +55,8 @@ impl Cluster {
             [token(Rights::ADMIN, HOME).await, token(Rights::READ | Rights::APPEND, "/queues").await]
         };
         let (tokens, cluster) = (self.operator.run(tokens).await, self.clone());
-        let (machine, epochs_before) = (self.world.machine("hostile"), self.ledger.borrow().epoch_count());
+        let (machine, epochs_before) =
+            (self.world.machine("hostile"), self.wire_state.borrow().epoch_count());
         workload::resume(self);
         machine.spawn(async move {
             let [home, queues] = tokens.map(|token| Access {
@@ -85,8 +86,8 @@ impl Attacker {
     /// Creates a file in the attacker's directory. The cluster owes nobody what is in it.
     async fn create(&self, path: &str) -> Result<FileId, Error> {
         let file = self.home.client.open(path, true).await?.file;
-        let mut ledger = self.cluster.ledger.borrow_mut();
-        (ledger.file(file).released_below, ledger.file(file).is_hostile) = (FileLedger::ALL, true);
+        let mut wire_state = self.cluster.wire_state.borrow_mut();
+        (wire_state.file(file).released_below, wire_state.file(file).is_hostile) = (FileWireState::ALL, true);
         Ok(file)
     }
 

@@ -78,7 +78,7 @@ impl Nemesis {
                 .nodes()
                 .filter(|_| self.random().one_in(3))
                 .for_each(|node| self.save_disk_images(node));
-            let handles: Vec<_> = self.cluster.ledger.borrow().chunks.keys().copied().collect();
+            let handles: Vec<_> = self.cluster.wire_state.borrow().chunks.keys().copied().collect();
             saved_on_three::copies_are_kept(&self.cluster, handles.into_iter());
         }
     }

@@ -10,7 +10,7 @@ use protocol::messages::housekeeping::{
 use protocol::{FilePath, Nonce, Offset};
 
 use super::Nemesis;
-use crate::ledger::FileLedger;
+use crate::wire_state::FileWireState;
 use crate::{Cluster, QueueFile};
 
 impl Nemesis {
@@ -43,13 +43,13 @@ async fn routine_operation(cluster: Rc<Cluster>, time: Duration) {
 
 async fn remove(cluster: &Cluster, client: &Client, file: &QueueFile, time: Duration) {
     tracing::info!("removing file {}", file.id);
-    cluster.ledger.borrow_mut().file(file.id).released_below = FileLedger::ALL;
+    cluster.wire_state.borrow_mut().file(file.id).released_below = FileWireState::ALL;
     wind_down(cluster, client, file, time).await;
-    let undeletes_done = cluster.ledger.borrow_mut().file(file.id).undeletes_done;
+    let undeletes_done = cluster.wire_state.borrow_mut().file(file.id).undeletes_done;
     if client.remove(&file.path, false).await.is_ok() {
         runtime::cover("a file is removed under its writers");
-        if cluster.ledger.borrow_mut().file(file.id).undeletes_begun == undeletes_done {
-            cluster.ledger.borrow_mut().file(file.id).removed_at.get_or_insert(cluster.world.now());
+        if cluster.wire_state.borrow_mut().file(file.id).undeletes_begun == undeletes_done {
+            cluster.wire_state.borrow_mut().file(file.id).removed_at.get_or_insert(cluster.world.now());
         }
         let _ = client.change(&EmptyTrash { within: FilePath::root() }).await;
     }
@@ -67,10 +67,10 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
             let _ = client.remove(&file.path, false).await;
             let undelete = Undelete { nonce: Nonce(runtime::random()), to: path.clone(), path };
             // An earlier removal no longer stands in the way of appends, from the moment that this may take effect.
-            cluster.ledger.borrow_mut().file(file.id).removed_at = None;
-            cluster.ledger.borrow_mut().file(file.id).undeletes_begun += 1;
+            cluster.wire_state.borrow_mut().file(file.id).removed_at = None;
+            cluster.wire_state.borrow_mut().file(file.id).undeletes_begun += 1;
             if client.change(&undelete).await.is_ok() {
-                cluster.ledger.borrow_mut().file(file.id).undeletes_done += 1;
+                cluster.wire_state.borrow_mut().file(file.id).undeletes_done += 1;
             }
         }
         _ => return,
@@ -80,11 +80,11 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
 
 async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
     let from = {
-        let mut ledger = cluster.ledger.borrow_mut();
-        let ledger = ledger.file(file.id);
-        let end = ledger.frontier_before(cluster.world.now()).end;
+        let mut wire_state = cluster.wire_state.borrow_mut();
+        let wire_state = wire_state.file(file.id);
+        let end = wire_state.frontier_before(cluster.world.now()).end;
         let from = Offset(cluster.random().below(end.0 as usize) as u64);
-        ledger.released_below = ledger.released_below.max(from);
+        wire_state.released_below = wire_state.released_below.max(from);
         from
     };
     tracing::info!("trimming file {} to {from}", file.id);

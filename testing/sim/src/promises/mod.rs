@@ -2,13 +2,12 @@
 //!
 //! | Checker | Promise |
 //! |---|---|
-//! | [`saved_on_three`] | An acknowledged append is stored whole on every current replica, and survives the loss of any two |
-//! | [`read_once`] | It appears at least once and is never torn; readers skip duplicates and padding |
-//! | [`same_bytes`] | Every reader sees the same bytes, and a stale replica is never served |
-//! | [`one_primary`] | A chunk has at most one primary accepting appends |
-//! | [`never_false`] | Appends may be delayed or refused, but never falsely acknowledged |
-//! | [`one_history`] | What the coordinator has decided stays decided |
-//! | [`no_denial`] | No client can stall the others' appends and reads, or cause an election |
+//! | [`saved_on_three`] | An acknowledged append is stored whole on every current replica, and survives the loss of any
+//! two | | [`read_once`] | It appears at least once and is never torn; readers skip duplicates and padding | |
+//! [`same_bytes`] | Every reader sees the same bytes, and a stale replica is never served | | [`one_primary`] | A chunk
+//! has at most one primary accepting appends | | [`never_false`] | Appends may be delayed or refused, but never falsely
+//! acknowledged | | [`one_history`] | What the coordinator has decided stays decided | | [`no_denial`] | No client can
+//! stall the others' appends and reads, or cause an election |
 //!
 //! The rules that need only what clients saw are in the `checker` crate, and [`read_once`] applies them. Those here need
 //! the wiretap or the disks.
@@ -51,12 +50,12 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     if let Some((_, heartbeat_reply)) = exchange.granted::<Heartbeat>() {
         one_history::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
         if let Some(rules) = &heartbeat_reply.file_tokens {
-            cluster.ledger.borrow_mut().writer_key.get_or_insert(rules.writer_key);
+            cluster.wire_state.borrow_mut().writer_key.get_or_insert(rules.writer_key);
         }
     } else if let Some((batch, ())) = exchange.granted::<Replicate>() {
         one_primary::on_batch(cluster, exchange, &batch);
     } else if let Some((append, reply)) = exchange.granted::<Append>() {
-        let binding = cluster.ledger.borrow().writer_key.zip(exchange.token::<Append>());
+        let binding = cluster.wire_state.borrow().writer_key.zip(exchange.token::<Append>());
         for (mut frame, &offset) in frames(&exchange.request.payload).zip(&reply.offsets) {
             if let Some((key, token)) = binding {
                 frame.0.writer = frame.0.writer.bind(&key, token, append.lease.file);

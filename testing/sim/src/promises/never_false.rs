@@ -20,8 +20,8 @@ pub(crate) fn on_acknowledgement(
     (header, payload): (Header, &[u8]),
 ) {
     let (record, position) = (RecordId::from(&header), cluster.chunk_size().position_of(offset) as usize);
-    let mut ledger = cluster.ledger.borrow_mut();
-    let chunk = ledger.chunks.entry(lease.handle(cluster.chunk_size().index_of(offset))).or_default();
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let chunk = wire_state.chunks.entry(lease.handle(cluster.chunk_size().index_of(offset))).or_default();
     let taken = frames(chunk.bytes.get(position..).unwrap_or_default()).next();
     require!(
         taken.is_some_and(|(taken, bytes)| (RecordId::from(&taken), bytes) == (record, payload)),
@@ -29,7 +29,7 @@ pub(crate) fn on_acknowledgement(
     );
     chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
 
-    let file = ledger.file(lease.file);
+    let file = wire_state.file(lease.file);
     let was_removed = file.removed_at.is_some_and(|removed_at| removed_at < exchange.asked_at);
     require!(
         !was_removed,
@@ -51,6 +51,6 @@ pub(crate) fn on_acknowledgement(
 
 /// A client passes on only what a primary said.
 pub(crate) fn on_outcome(cluster: &Cluster, file: FileId, record: RecordId, offset: Offset) {
-    let said = cluster.ledger.borrow_mut().file(file).acknowledged.get(&offset) == Some(&record);
+    let said = cluster.wire_state.borrow_mut().file(file).acknowledged.get(&offset) == Some(&record);
     require!(said, "the writer was told that {record} is at {offset} of file {file}, but no primary said so");
 }

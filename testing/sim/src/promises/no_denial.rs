@@ -37,6 +37,6 @@ async fn promptly<T: Debug>(what: &str, work: impl Future<Output = Result<T, Err
 }
 
 pub(crate) fn no_elections(cluster: &Cluster, epochs_before: usize) {
-    let elections = cluster.ledger.borrow().epoch_count() - epochs_before;
+    let elections = cluster.wire_state.borrow().epoch_count() - epochs_before;
     require!(elections == 0, "with no fault but a hostile client, the leader changed {elections} times");
 }

@@ -10,21 +10,21 @@ use crate::wiretap::Exchange;
 
 /// Leader epochs follow one another in the log without overlapping, and a lease's name never means two things.
 pub(crate) fn on_heartbeat_reply(cluster: &Cluster, exchange: &Exchange, heartbeat_reply: &HeartbeatReply) {
-    let mut ledger = cluster.ledger.borrow_mut();
+    let mut wire_state = cluster.wire_state.borrow_mut();
     let LogPosition { index, epoch } = heartbeat_reply.log_position;
-    let before = ledger.epochs.range(..=index).next_back().map(|(_, epoch)| *epoch);
-    let after = ledger.epochs.range(index..).next().map(|(_, epoch)| *epoch);
+    let before = wire_state.epochs.range(..=index).next_back().map(|(_, epoch)| *epoch);
+    let after = wire_state.epochs.range(index..).next().map(|(_, epoch)| *epoch);
     let fits = [before, after].contains(&Some(epoch))
-        || (before != after || before.is_none()) && !ledger.epochs.values().any(|known| *known == epoch);
+        || (before != after || before.is_none()) && !wire_state.epochs.values().any(|known| *known == epoch);
     require!(
-        fits && *ledger.epochs.entry(index).or_insert(epoch) == epoch,
+        fits && *wire_state.epochs.entry(index).or_insert(epoch) == epoch,
         "two leader epochs have decided index {index}"
     );
-    if after.is_none() || ledger.epochs.last_key_value() == Some((&index, &epoch)) {
-        ledger.leader = exchange.callee.clone();
+    if after.is_none() || wire_state.epochs.last_key_value() == Some((&index, &epoch)) {
+        wire_state.leader = exchange.callee.clone();
     }
     for Assignment { lease, .. } in &heartbeat_reply.assignments {
-        let known = ledger.leases.entry(lease.id).or_insert_with(|| lease.clone());
+        let known = wire_state.leases.entry(lease.id).or_insert_with(|| lease.clone());
         require!(
             (&known.replicas, known.first) == (&lease.replicas, lease.first),
             "{known:?} is granted again as {lease:?}"
@@ -34,13 +34,13 @@ pub(crate) fn on_heartbeat_reply(cluster: &Cluster, exchange: &Exchange, heartbe
 
 pub(crate) fn on_refusal(cluster: &Cluster, refusal: &Refusal) {
     if refusal.to_string().contains("lost history") {
-        cluster.ledger.borrow_mut().alarm.get_or_insert(cluster.world.now());
+        cluster.wire_state.borrow_mut().alarm.get_or_insert(cluster.world.now());
     }
 }
 
 /// The nemesis spares a majority of the coordinators' disks, so they have no cause for alarm (S19).
 pub(crate) fn no_alarm(cluster: &Cluster) {
-    let alarm = cluster.ledger.borrow().alarm;
+    let alarm = cluster.wire_state.borrow().alarm;
     require!(alarm.is_none(), "the coordinators said at {alarm:?} that they had lost history");
 }
 

@@ -13,8 +13,8 @@ pub(crate) fn on_batch(cluster: &Cluster, exchange: &Exchange, &Replicate { leas
     is_primary(cluster, &exchange.caller, lease);
     let handle = lease.handle(cluster.chunk_size().index_of(offset));
     let position = cluster.chunk_size().position_of(offset) as usize;
-    let mut ledger = cluster.ledger.borrow_mut();
-    let chunk = ledger.chunks.entry(handle).or_default();
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let chunk = wire_state.chunks.entry(handle).or_default();
     // Replies may overtake each other.
     chunk.early.push((position, exchange.request.payload.clone()));
     while let Some(next) = chunk.early.iter().position(|(position, _)| *position <= chunk.bytes.len()) {
@@ -30,8 +30,8 @@ pub(crate) fn on_batch(cluster: &Cluster, exchange: &Exchange, &Replicate { leas
 
 pub(crate) fn on_acknowledgement(cluster: &Cluster, exchange: &Exchange, lease: LeaseId, offset: Offset) {
     is_primary(cluster, &exchange.callee, lease);
-    let mut ledger = cluster.ledger.borrow_mut();
-    let (file, index) = (ledger.file(lease.file), cluster.chunk_size().index_of(offset));
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let (file, index) = (wire_state.file(lease.file), cluster.chunk_size().index_of(offset));
     let owner = *file.owners.entry(index).or_insert(lease.version);
     require!(
         owner == lease.version,
@@ -51,8 +51,8 @@ pub(crate) fn on_acknowledgement(cluster: &Cluster, exchange: &Exchange, lease: 
 }
 
 fn is_primary(cluster: &Cluster, name: &str, lease: LeaseId) {
-    let ledger = cluster.ledger.borrow();
-    let primary = ledger.leases.get(&lease).and_then(|lease| cluster.node(&lease.primary().addr));
+    let wire_state = cluster.wire_state.borrow();
+    let primary = wire_state.leases.get(&lease).and_then(|lease| cluster.node(&lease.primary().addr));
     require!(
         primary.is_some_and(|primary| primary.name() == name),
         "{name} acts as the primary of lease {lease}"

@@ -81,13 +81,13 @@ pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
 }
 
 fn exemptions(cluster: &Cluster, file: FileId) -> Exemptions {
-    let (history, mut ledger) = (cluster.history.borrow(), cluster.ledger.borrow_mut());
-    let ledger = ledger.file(file);
+    let (history, mut wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow_mut());
+    let wire_state = wire_state.file(file);
     let look_backs =
-        ledger.look_backs.iter().filter_map(|(&record, &to)| Some((history.id_of(file, record)?, to)));
+        wire_state.look_backs.iter().filter_map(|(&record, &to)| Some((history.id_of(file, record)?, to)));
     Exemptions {
-        trimmed_below: ledger.released_below,
-        last_provisional_at: ledger.last_provisional_at.map(|at| at.as_secs_f64()),
+        trimmed_below: wire_state.released_below,
+        last_provisional_at: wire_state.last_provisional_at.map(|at| at.as_secs_f64()),
         look_backs: look_backs.collect(),
     }
 }

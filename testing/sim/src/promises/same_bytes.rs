@@ -12,14 +12,14 @@ use crate::wiretap::Exchange;
 
 /// A reader finds at an offset the record that the wiretap heard a primary acknowledge there.
 pub(crate) fn on_delivery(cluster: &Cluster, file: FileId, offset: Offset, record: RecordId) {
-    if let Some(&other) = cluster.ledger.borrow_mut().file(file).acknowledged.get(&offset) {
+    if let Some(&other) = cluster.wire_state.borrow_mut().file(file).acknowledged.get(&offset) {
         require!(other == record, "offset {offset} of file {file} holds both {record} and {other}");
     }
 }
 
 /// A primary's "the file ends here" takes in all that had been acknowledged when it was asked (S15).
 pub(crate) fn on_commit_mark(cluster: &Cluster, exchange: &Exchange, lease: LeaseId, mark: Offset) {
-    let end = cluster.ledger.borrow_mut().file(lease.file).frontier_before(exchange.asked_at).end;
+    let end = cluster.wire_state.borrow_mut().file(lease.file).frontier_before(exchange.asked_at).end;
     require!(
         mark >= end,
         "the primary of {lease} says that the file ends at {mark}, but it had reached {end}"
@@ -59,8 +59,8 @@ pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt)
 
 /// The coordinator never gives an old version of a chunk, nor an old end of a file.
 pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate, layout: &Layout) {
-    let mut ledger = cluster.ledger.borrow_mut();
-    let (file, now) = (ledger.file(locate.file), cluster.world.now());
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let (file, now) = (wire_state.file(locate.file), cluster.world.now());
     for chunk in &layout.chunks {
         let newest = file.versions.entry(chunk.handle.index).or_insert((chunk.version, now));
         let is_stale = chunk.version < newest.0 && newest.1 < exchange.asked_at;

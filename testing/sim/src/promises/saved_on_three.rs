@@ -11,12 +11,12 @@ use crate::Cluster;
 
 /// Were the power cut everywhere as the acknowledgement leaves, three servers would still have the records.
 pub(crate) fn on_acknowledgement(cluster: &Cluster, lease: LeaseId, offsets: &[Offset]) {
-    let ledger = cluster.ledger.borrow();
-    let replicas = cluster.replicas(&ledger.leases[&lease]);
+    let wire_state = cluster.wire_state.borrow();
+    let replicas = cluster.replicas(&wire_state.leases[&lease]);
     let handles: BTreeSet<_> =
-        offsets.iter().map(|&offset| lease.handle(ledger.chunk_size.index_of(offset))).collect();
+        offsets.iter().map(|&offset| lease.handle(wire_state.chunk_size.index_of(offset))).collect();
     let is_on_its_replicas = |handle: &Handle| {
-        let is_good = |bytes: &[u8]| bytes.starts_with(ledger.chunks[handle].acknowledged());
+        let is_good = |bytes: &[u8]| bytes.starts_with(wire_state.chunks[handle].acknowledged());
         replicas.iter().all(|replica| replica.with_replica(*handle, lease.version, is_good) == Some(true))
     };
     copies_are_kept(cluster, handles.into_iter().filter(|handle| !is_on_its_replicas(handle)));
@@ -24,8 +24,8 @@ pub(crate) fn on_acknowledgement(cluster: &Cluster, lease: LeaseId, offsets: &[O
 
 /// Only the nemesis takes a chunk below three good copies. So its last one is never deleted, nor its last but one.
 pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = Handle>) {
-    let ledger = cluster.ledger.borrow();
-    let owed = handles.filter(|&handle| ledger.is_owed(handle));
+    let wire_state = cluster.wire_state.borrow();
+    let owed = handles.filter(|&handle| wire_state.is_owed(handle));
     let mut holders: BTreeMap<_, _> = owed.map(|handle| (handle, BTreeSet::new())).collect();
     if holders.is_empty() {
         return;
@@ -33,7 +33,7 @@ pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = H
     for server in &cluster.servers {
         server.durable_replicas(|handle, _, bytes| {
             if let Some(holders) = holders.get_mut(&handle)
-                && bytes.starts_with(ledger.chunks[&handle].acknowledged())
+                && bytes.starts_with(wire_state.chunks[&handle].acknowledged())
             {
                 holders.insert(server.name());
             }
@@ -44,7 +44,7 @@ pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = H
         require!(
             holders.len() + lost >= 3,
             "the {} acknowledged bytes of chunk {handle} are durable only on {holders:?}, and at most {lost} copies were lost",
-            ledger.chunks[&handle].acknowledged_bytes,
+            wire_state.chunks[&handle].acknowledged_bytes,
         );
     }
 }
@@ -98,9 +98,9 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
 
 /// Every acknowledgement that was ever sent still names the place of its record.
 pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
-    let mut ledger = cluster.ledger.borrow_mut();
-    let ledger = ledger.file(file);
-    for (offset, record) in ledger.acknowledged.range(ledger.released_below..) {
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let wire_state = wire_state.file(file);
+    for (offset, record) in wire_state.acknowledged.range(wire_state.released_below..) {
         let found = contents.get(offset);
         require!(
             found == Some(record),

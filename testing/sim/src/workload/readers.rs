@@ -123,10 +123,10 @@ impl FileReader<'_> {
     /// Checks a reader's error. It may fail under faults, but only with an error that is true.
     pub fn check_error(&self, error: &Error) {
         tracing::debug!(file = %self.file.id, %error, "a reader gives up");
-        let released_below = self.cluster.ledger.borrow_mut().file(self.file.id).released_below;
+        let released_below = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below;
         let is_true = match error {
             Error::Trimmed { start } => *start <= released_below,
-            Error::Removed | Error::NotFound(_) => released_below == crate::ledger::FileLedger::ALL,
+            Error::Removed | Error::NotFound(_) => released_below == crate::wire_state::FileWireState::ALL,
             _ => error.is_transient(),
         };
         assert!(is_true, "a reader of file {} was wrongly told: {error}", self.file.id);
@@ -178,8 +178,8 @@ impl FileReader<'_> {
 
     /// A record that a primary has acknowledged, the latest being the likeliest.
     fn recent_record(&self) -> Option<(Offset, RecordId)> {
-        let mut ledger = self.cluster.ledger.borrow_mut();
-        let acknowledged = &ledger.file(self.file.id).acknowledged;
+        let mut wire_state = self.cluster.wire_state.borrow_mut();
+        let acknowledged = &wire_state.file(self.file.id).acknowledged;
         let back = self.cluster.random().spread(0..=acknowledged.len().checked_sub(1)?);
         acknowledged.iter().nth_back(back).map(|(offset, record)| (*offset, *record))
     }

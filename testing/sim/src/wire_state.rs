@@ -1,4 +1,4 @@
-//! What the nodes have said to each other, as the wiretap heard it.
+//! The cluster's state as the wiretap has seen it: leases, leader epochs, replicated bytes and acknowledgements.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,8 +11,9 @@ use protocol::{
 
 use crate::history::RecordId;
 
-pub(crate) struct Ledger {
-    /// The first that any chunkserver was given. A token's records must be stored under ids bound with it (S8).
+pub(crate) struct WireState {
+    /// The first writer key that any chunkserver was given. A token's records must be stored under ids bound with it
+    /// (S8).
     pub writer_key: Option<protocol::Secret>,
     pub chunk_size: ChunkSize,
     /// The name of the coordinator that last answered a heartbeat.
@@ -21,22 +22,22 @@ pub(crate) struct Ledger {
     pub alarm: Option<Duration>,
     pub epochs: BTreeMap<LogIndex, LeaderEpoch>,
     pub leases: BTreeMap<LeaseId, Lease>,
-    pub chunks: BTreeMap<Handle, Written>,
-    pub files: BTreeMap<FileId, FileLedger>,
+    pub chunks: BTreeMap<Handle, ReplicatedChunk>,
+    pub files: BTreeMap<FileId, FileWireState>,
 }
 
 /// A chunk as its secondaries took it.
 #[derive(Default)]
-pub(crate) struct Written {
+pub(crate) struct ReplicatedChunk {
     pub bytes: Vec<u8>,
     /// Batches that were answered before one ahead of them, by position.
     pub early: Vec<(usize, Bytes)>,
-    /// Up to the end of the last record that was acknowledged.
+    /// The chunk's length up to the end of the last record that was acknowledged.
     pub acknowledged_bytes: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct FileLedger {
+pub(crate) struct FileWireState {
     /// Every acknowledgement that a primary has sent, whether or not it arrived.
     pub acknowledged: BTreeMap<Offset, RecordId>,
     /// For a record that was acknowledged as resent, how far back an earlier copy may be (S9).
@@ -45,7 +46,7 @@ pub(crate) struct FileLedger {
     frontiers: Vec<(Duration, Frontier)>,
     /// The lease under which each chunk has acknowledged appends.
     pub owners: BTreeMap<ChunkIndex, Version>,
-    /// The newest that the coordinator has given for each chunk, and when it first did.
+    /// The newest version that the coordinator has given for each chunk, and when it first did.
     pub versions: BTreeMap<ChunkIndex, (Version, Duration)>,
     /// When a reader was last told of provisional records, which might still be truncated (S13).
     pub last_provisional_at: Option<Duration>,
@@ -56,7 +57,7 @@ pub(crate) struct FileLedger {
     /// The hostile client made it, and nothing is expected of its replicas.
     pub is_hostile: bool,
     pub undeletes_begun: u32,
-    /// Those that have succeeded. Any other may yet take effect.
+    /// The undeletes that have succeeded. Any other may yet take effect.
     pub undeletes_done: u32,
 }
 
@@ -66,7 +67,7 @@ pub(crate) struct Frontier {
     pub end: Offset,
 }
 
-impl FileLedger {
+impl FileWireState {
     pub const ALL: Offset = Offset(u64::MAX);
 
     pub fn advance(&mut self, now: Duration, lease: Version, end: Offset) {
@@ -81,13 +82,13 @@ impl FileLedger {
     }
 }
 
-impl Written {
+impl ReplicatedChunk {
     pub fn acknowledged(&self) -> &[u8] {
         &self.bytes[..self.acknowledged_bytes]
     }
 }
 
-impl Ledger {
+impl WireState {
     pub fn new(chunk_size: ChunkSize) -> Self {
         Self {
             writer_key: None,
@@ -101,7 +102,7 @@ impl Ledger {
         }
     }
 
-    pub fn file(&mut self, file: FileId) -> &mut FileLedger {
+    pub fn file(&mut self, file: FileId) -> &mut FileWireState {
         self.files.entry(file).or_default()
     }
 
@@ -110,7 +111,7 @@ impl Ledger {
         self.epochs.values().map(|epoch| epoch.0).collect::<BTreeSet<_>>().len()
     }
 
-    /// Oldest first.
+    /// A file's leases, oldest first.
     pub fn leases_of(&self, file: FileId) -> impl DoubleEndedIterator<Item = &Lease> {
         let id = |version| LeaseId { file, version: Version(version) };
         self.leases.range(id(0)..=id(u32::MAX)).map(|(_, lease)| lease)
@@ -118,7 +119,7 @@ impl Ledger {
 
     /// Whether the cluster owes anyone this chunk: it holds an acknowledged record, and nobody asked to drop it.
     pub fn is_owed(&self, handle: Handle) -> bool {
-        let released = |file: &FileLedger| self.chunk_size.start_of(handle.index) < file.released_below;
+        let released = |file: &FileWireState| self.chunk_size.start_of(handle.index) < file.released_below;
         self.chunks.get(&handle).is_some_and(|chunk| chunk.acknowledged_bytes > 0)
             && !self.files.get(&handle.lease.file).is_some_and(released)
     }
