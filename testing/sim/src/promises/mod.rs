@@ -45,7 +45,7 @@ use crate::wiretap::Exchange;
 /// A file's records as its replicas hold them at the end of the liveness phase, duplicates included.
 pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 
-/// Judges a reply at the moment that it is sent, and enters it in the ledger.
+/// Judges a reply at the moment that it is sent, and enters it in the wire state.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     if let Some((_, heartbeat_reply)) = exchange.granted::<Heartbeat>() {
         one_history::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
