@@ -33,4 +33,4 @@ The write path's own words (flight, round, room, bundle, lane) are left for its 
 ## One command
 
 Nine scripts in two languages became `cargo xtask`, which depends on none of the product's crates, so that it runs while they don't compile. `scripts/bench` stays a script, since it has to compare commits that
-have no `xtask`. The port is about 1,200 lines for 700, mostly in the repair drills, which were terse in `jq`. In return it has `--help`, and needs neither `jq` nor Python 3.11.
+have no `xtask`. The port is 1,360 lines for 650, mostly in the repair drills, which were terse in `jq`. In return it has `--help`, and needs neither `jq` nor Python 3.11.
