@@ -360,3 +360,9 @@ The reader wrote none of these changes. It ran `restarts.rs`, and judged the res
 | `restart-with-open-chunks.toml` | **As strict as its draft**: 14 s again, with the same load, faults and seed. CI doesn't judge that stall, so there only `rereading_after_a_restart_queues_one_piece_at_a_time` guards the fix |
 | The simulator's rot of an identity, 037ba16 | **As strict as before the copies moved**: any of the first copy's 52 bytes, as often. It never rots the second copy, and never did; the store's own test rots every byte of both |
 | The access matrix, the wire's round trips, and `one_history` (not listed above) | **Stricter**: they gain `FailOver` and `RegisterPartial`. Posing as a follower is still tried for an operator and for a root token |
+
+## A pause that hadn't begun
+
+`test_an_outage_is_503_and_the_retry_is_appended` got a 200 from a cluster that it had just paused, once, at a load average of 80. The harness sent SIGSTOP and went on at once, but the signal
+takes effect only when a thread is scheduled to take it. At that load it took 1.1 ms at the median and up to 7.3 ms in 100 tries, which is longer than an append. That fits the failure, but
+doesn't prove its cause. `paused` now waits until every thread has stopped. No assertion, limit or workload changed.

@@ -86,6 +86,13 @@ class Gateway:
         return response
 
 
+def is_stopped(pid):
+    try:
+        return all(stat.read_text().rpartition(")")[2].split()[0] == "T" for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
+    except OSError:  # A thread ended meanwhile.
+        return False
+
+
 class Cluster:
     def __init__(self, manifest):
         self.addrs, self.http, self.nodes = manifest["cluster"], manifest["http"], manifest["nodes"]
@@ -139,6 +146,9 @@ class Cluster:
     def paused(self, *addrs):
         self.signal(signal.SIGSTOP, *addrs)
         try:
+            # The signal takes effect only once a thread is scheduled to take it, and the others run on until then.
+            pids = [node["pid"] for node in self.nodes if node["addr"] in addrs]
+            eventually("every thread has stopped", lambda: all(map(is_stopped, pids)))
             yield
         finally:
             self.signal(signal.SIGCONT, *addrs)

@@ -201,7 +201,7 @@ fn every_coordinator_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_
 }
 
 #[test]
-fn every_chunkserver_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_pass() {
+fn every_chunkserver_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_file_token() {
     let secured = Secured::start();
     let good = secured.token("--rights read,append");
     secured.run(&good, "append /other").feed("other\n").ok();
@@ -231,7 +231,9 @@ fn every_chunkserver_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_
 
     all_say(secured.ask_all(Kind::Chunkserver, None, &read), "the cluster is secured");
     all_say(secured.ask_all(Kind::Chunkserver, nobody(&good), &read), "has no token");
-    ask(&Authorization::Token(good.key)).into_iter().for_each(|answers| all_say(answers, "takes passes"));
+    ask(&Authorization::Token(good.key))
+        .into_iter()
+        .for_each(|answers| all_say(answers, "takes file tokens"));
 
     let (mut altered, other_file) =
         (secured.file_token(&good, "/other"), secured.file_token(&good, "/other"));
@@ -408,7 +410,7 @@ fn no_secret_is_in_a_log_an_argument_or_a_listing() {
     }
 }
 
-/// A coordinator's files hold the key that signs passes, and a chunkserver's hold the records.
+/// A coordinator's files hold the key that signs file tokens, and a chunkserver's hold the records.
 #[test]
 fn only_a_nodes_own_user_can_read_its_files() {
     let mut secured = Secured::start();
@@ -428,7 +430,7 @@ fn only_a_nodes_own_user_can_read_its_files() {
 }
 
 #[test]
-fn rotating_the_key_ends_every_pass_and_interrupts_no_client() {
+fn rotating_the_key_ends_every_file_token_and_interrupts_no_client() {
     let secured = Secured::start();
     let token = secured.token("--rights read,append");
     let (client, follow) = (secured.client(&token), ReadOptions { follow: true, ..ReadOptions::default() });

@@ -231,8 +231,8 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         Sweep { secured, known, leader, root, principal, coordinators, chunkservers }
     };
 
-    // The revoked pass is tried over the connections on which it once worked.
-    let mut stale = sweep(file_token("a revoked pass", secured.file_token(&revoked, TARGET), &[]));
+    // The revoked file token is tried over the connections on which it once worked.
+    let mut stale = sweep(file_token("a revoked file token", secured.file_token(&revoked, TARGET), &[]));
     let read = Read { disk, handle, version: chunk.version, position: 0, length: 1 };
     let answers = || stale.ask_all(Kind::Chunkserver, &read);
     eventually("the file token works", || answers().iter().any(Result::is_ok).then_some(()));
@@ -260,10 +260,10 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         bearer("read on /", observer, &observes),
         bearer("admin on /", root, &administers),
         file_token("a file token for another file", secured.file_token(&neighbour, OTHER), &[]),
-        file_token("an edited pass", retargeted, &[]),
-        file_token("a read pass", secured.file_token(&reader, TARGET), &reads),
-        file_token("an append pass", secured.file_token(&writer, TARGET), &appends),
-        file_token("an admin pass", secured.file_token(&root, TARGET), &owns),
+        file_token("an edited file token", retargeted, &[]),
+        file_token("a read file token", secured.file_token(&reader, TARGET), &reads),
+        file_token("an append file token", secured.file_token(&writer, TARGET), &appends),
+        file_token("an admin file token", secured.file_token(&root, TARGET), &owns),
         holder(Role::Gateway, &[]),
         holder(Role::Monitor, &[Needs::Observer]),
         holder(Role::Chunkserver, &[Needs::Chunkserver]),
