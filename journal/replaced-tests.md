@@ -366,3 +366,14 @@ The reader wrote none of these changes. It ran `restarts.rs`, and judged the res
 `test_an_outage_is_503_and_the_retry_is_appended` got a 200 from a cluster that it had just paused, once, at a load average of 80. The harness sent SIGSTOP and went on at once, but the signal
 takes effect only when a thread is scheduled to take it. At that load it took 1.1 ms at the median and up to 7.3 ms in 100 tries, which is longer than an append. That fits the failure, but
 doesn't prove its cause. `paused` now waits until every thread has stopped. No assertion, limit or workload changed.
+
+## An independent reading of the one checker and the renames
+
+The reader wrote none of these changes, and judged them from the code alone: it ran no test, seed or mutant.
+
+| Change | Verdict |
+|---|---|
+| `paused`, in the Python tests | **Justified, and as strict.** The tests assert what happens during a pause, and only the wait for it to begin is new. The gateway can't be what answered 200: it asks a coordinator for the file on every request, and then needs each record's acknowledgement, or an earlier success with the same file, label and bytes, which that test doesn't have. The Rust harnesses' pauses still return before the process has stopped |
+| The tighter `a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening`, 57a6437 | **Stricter.** It forbids the seal for 19 s, where it did for 15 s at most, and keeps the limit of 25 s. The new append is over by 15 s, so the seal must still come with no writer to prompt it |
+| [One checker](one-checker.md), d5fd108 and e6d0529 | **At least as strict as each of the three.** Compared rule by rule, the reader found no history that clients can record which an old one rejected and the new one accepts, and no rule that can no longer fail. The simulator's exemptions have the same conditions, and the lab and `bench` claim none. The simulator leaves out acknowledgements of records that its history doesn't know, but such a record still fails on disk or when it is read. The lab's own tests of its checker are unchanged |
+| The renames, 6d43693 to 4acd49f | **Nothing was loosened.** A script compared the numbers, comparisons and assertions of every test and scenario, and its differences were read. It would miss one named constant being swapped for another. The scenarios changed only in their prose, and there are as many mutants. The two tests of finding the leader moved to a new crate with their assertions |
