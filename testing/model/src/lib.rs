@@ -4,11 +4,14 @@
 //! order, while the coordinator fences them, seals, and repairs. The writer then resends under a second lease,
 //! which never fails. The seal is the real [`coordinator::lease::seal::choose_end`], and readers are the real
 //! [`client::duplicate_filter`].
+//!
+//! [`wide`] is a second model, of a design that is not built: a file with several leases open at once.
 
 mod log;
 mod promises;
 mod state;
 mod steps;
+pub mod wide;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -66,24 +69,29 @@ pub struct Findings {
     pub unreached: Vec<&'static str>,
 }
 
+impl Findings {
+    fn new<M>(checker: &impl Checker<M>, promises: &[Property<M>], coverage: &[Property<M>]) -> Self
+    where
+        M: Model<State: Clone + PartialEq, Action: Clone + PartialEq + std::fmt::Debug>,
+    {
+        let steps = |name| {
+            Some(checker.discovery(name)?.into_actions().iter().map(|step| format!("{step:?}")).collect())
+        };
+        Self {
+            states: checker.unique_state_count(),
+            broken: promises.iter().filter_map(|it| Some((it.name, steps(it.name)?))).collect(),
+            unreached: coverage.iter().map(|it| it.name).filter(|name| steps(name).is_none()).collect(),
+        }
+    }
+}
+
 impl Scope {
     /// Visits every reachable state, or stops at the first broken promise.
     pub fn explore(self) -> Findings {
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
         let checker =
             self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
-        let steps = |name| {
-            Some(checker.discovery(name)?.into_actions().iter().map(|step| format!("{step:?}")).collect())
-        };
-        Findings {
-            states: checker.unique_state_count(),
-            broken: promises::promises().iter().filter_map(|it| Some((it.name, steps(it.name)?))).collect(),
-            unreached: promises::coverage_properties(self)
-                .iter()
-                .map(|it| it.name)
-                .filter(|name| steps(name).is_none())
-                .collect(),
-        }
+        Findings::new(&checker, &promises::promises(), &promises::coverage_properties(self))
     }
 
     fn takes(&self, shortcut: Shortcut) -> bool {

@@ -1,0 +1,81 @@
+//! A writer, which moves from lease to lease and resends what it hasn't heard about (W2, W6).
+
+use super::Shortcut::*;
+use super::file::{File, Frame};
+use super::{RECORDS_MAX, Scope};
+
+/// A record reaches a lease. If the lease is new to the writer, this is also the move.
+///
+/// Nobody can see a frame of an open lease before it is committed, so it is committed at once or never.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Append {
+    pub writer: usize,
+    pub sequence: u8,
+    pub lease: usize,
+    pub committed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Writer {
+    pub lease: Option<u8>,
+    /// How many records have been committed. Each counts as acknowledged, since the answer could be on its way.
+    pub acknowledged: u8,
+    /// How many answers the writer had when it last moved.
+    answered: u8,
+    /// The next record to send to its lease.
+    next: u8,
+    /// The lower bound of each record that has been sent.
+    bounds: [Option<u8>; RECORDS_MAX],
+}
+
+impl Writer {
+    /// Whether the writer may send to this lease (W2).
+    pub fn may_use(&self, scope: &Scope, file: &File, lease: usize) -> bool {
+        let may_move = |own: usize| match scope.shortcut {
+            Some(MoveToAnyLaterLease) => !file.leases()[own].is_open() && own < lease,
+            Some(JudgePrecedenceByTheListAlone) => !file.leases()[own].is_open() && !file.lists(lease, own),
+            _ => file.precedes(own, lease),
+        };
+        file.leases()[lease].is_open()
+            && self.lease.map(usize::from).is_none_or(|own| own == lease || may_move(own))
+    }
+
+    pub fn appends(&self, writer: usize, scope: &Scope, file: &File, mut offer: impl FnMut(Append)) {
+        for (lease, it) in file.leases().iter().enumerate() {
+            if it.end == it.limit || !self.may_use(scope, file, lease) {
+                continue;
+            }
+            let stays = self.lease == Some(lease as u8);
+            let sequences = if stays { self.next..=self.next } else { self.answered..=self.acknowledged };
+            for sequence in sequences.filter(|&sequence| sequence < scope.records[writer]) {
+                offer(Append { writer, sequence, lease, committed: false });
+                if it.mark == it.end {
+                    offer(Append { writer, sequence, lease, committed: true });
+                }
+            }
+        }
+    }
+
+    pub fn take(&mut self, scope: &Scope, file: &mut File, append: Append) {
+        let Append { writer, sequence, lease, committed } = append;
+        if self.lease.replace(lease as u8) != Some(lease as u8) {
+            self.answered = sequence;
+            self.bounds[..sequence.into()].fill(None);
+        }
+        let own_mark = file.leases()[lease].mark;
+        let bound = &mut self.bounds[usize::from(sequence)];
+        let frame = Frame { writer: writer as u8, sequence, look_back_to: *bound };
+        *bound = match scope.shortcut {
+            Some(RenewTheBoundAtEachMove) => Some(own_mark),
+            Some(BoundByAnyLeasesMark) => bound.or(file.leases().iter().map(|it| it.mark).max()),
+            _ => bound.or(Some(own_mark)),
+        };
+        self.next = sequence + 1;
+        file.lease_mut(lease).push(frame);
+        if committed {
+            file.lease_mut(lease).mark += 1;
+            file.acknowledged_below_start |= own_mark < file.start;
+            self.acknowledged = self.acknowledged.max(self.next);
+        }
+    }
+}
