@@ -80,7 +80,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Tracing the lab's stalls](tracing-the-labs-stalls.md): a limit on failovers for each address, and a dead connection that outlived its partition.
 - [One checker](one-checker.md) of what clients see, for the simulator, the lab and `bench`, and where each old rule went.
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
-- [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the two bugs that were found.
+- [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the three bugs that were found.
 - [Rereading after a restart](rereading-after-a-restart.md): one piece on the drive at a time, and no scrubbing during a seal.
 - [What the limits cost](cost-of-the-limits.md): alternating runs against the start of round 2.
 

@@ -7,7 +7,7 @@ through serde, and bytes are valid ones with edits. [docs/internals/fuzzing.md](
 
 The machine was busy throughout (a load of 45 to 180 on 32 cores), and the fuzzers ran at the lowest priority. **They fell short of the 30 core-minutes each
 that were planned**, and the time is spread over several commits, of both the code and the targets. The second column is the part since the catalog got its
-limits on paths. Only the last few minutes were on code with relays. `cargo xtask fuzz --minutes 31` on a quiet machine would close the gap.
+limits on paths. Only the last few minutes were on code with relays. [The later runs](#the-later-runs) closed the gap.
 
 | Target | CPU minutes | Since the limits | Executions | Lines reached, after 10 to 18 of those minutes |
 |---|---|---|---|---|
@@ -24,10 +24,21 @@ limits on paths. Only the last few minutes were on code with relays. `cargo xtas
 Lines were counted by running each corpus under `-Cinstrument-coverage`. Executions include loading the corpus at each restart. `catalog`, `requests`
 and `reader` were still finding new coverage at the end.
 
+## The later runs
+
+Each target then ran for 32 minutes at `6d43693`, with about 83% of a core, and for 7 more at `417e2a8`. That is about 33 core-minutes each, and 60 with the first runs. `store` failed after
+25 minutes, and so ran for 8 more once that was fixed, and then for the 7. The two commits differ by renames, by that fix, and by one that has a seal ask for audits.
+
+| | `messages` | `frames` | `text` | `catalog` | `store` | `raft_storage` | `requests` | `reader` | `gateway` |
+|---|---|---|---|---|---|---|---|---|---|
+| Executions, thousands | 16,623 | 25,030 | 1,977 | 316 | 2,474 | 6,265 | 101 | 87 | 974 |
+
 ## What they found
 
-Both came from `raft_storage`. Nothing is open.
+Nothing is open. The first came from `store`, and the others from `raft_storage`.
 
+- **A journal entry with a right checksum and a position near 4 GiB overflowed in the replay**, which would have stopped the server at every start. Such an entry is now refused where it is decoded.
+  Its input is in `testing/fuzz/regressions`.
 - **A backup whose checksums are right could ask for up to 64 GiB.** The chunk table sizes an array by the disk numbers in its rows, and restoring took those on
   trust. Now disks must be numbered in sequence, and rows may name only those. Test: `a_snapshot_that_names_a_disk_that_never_registered_is_refused`.
 - **A coordinator that had lost its log, but not its snapshot, led again in a term that it had used.** Its vote had gone with the log. openraft asserts

@@ -28,6 +28,9 @@ Older entries of this journal, and commits up to `6d43693`, use the old words. T
 **What a script got wrong.** The words that cross crates were renamed by a script that knew Rust's tokens but not its meaning. The compiler caught all but three kinds of slip: a struct's field that
 was also a JSON key, a log's field that a test matched on, and "nudge" in its ordinary sense. So the rest was done by reading.
 
+**Did it work?** An independent reader was given only the paths and item names of the coordinator and the reader, and wrote down what each of 90 modules does. 86 were right, 3 partly right and 1 wrong, marked
+generously against the modules' headers, and 15 were guesses. Those were renamed where a better name was found, and "command" was kept for log entries alone. Nobody has repeated the test since.
+
 The write path's own words (flight, round, room, bundle, lane) are left for its replacement.
 
 ## One command
