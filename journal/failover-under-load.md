@@ -64,3 +64,35 @@ of a replica's entries is a group that synced the replica's own file, which made
 
 Only a gap within one segment counts. Our first idea was to look across all of them, which would have lost data: a crash in the middle of a replay can leave the
 middle segment removed, and that looks like a gap.
+
+## A stall for the whole pause
+
+At 417e2a8, `pause.toml` once stalled an append for 1,813 ms, with two other scenarios running beside it. The p99 was 4.7 ms before and 21 ms after, and no logs were kept. Run alone at
+13ae65b and 15503e8, it had given 180 to 198 ms six times. We found and fixed a fault that gives such a stall. **Nothing proves that it caused that run's.**
+
+The lab didn't repeat it. These runs were on tmpfs, before the fix, on a 32-core VM with a load average of 35 to 107 from other work:
+
+| | Longest append | |
+|---|---|---|
+| Seven runs | 171 to 258 ms | Two missed the limit on the later p99, with 69 and 83 ms |
+| Four runs | 650, 2,278, 2,990 and 9,782 ms | The load generator itself was starved, and the later p99 was 465 ms or more, unlike in the run that we were after |
+| Sixteen shorter runs, with smaller records | 177 to 1,015 ms | The three over 600 ms already had a p99 of 66 ms or more before the pause |
+
+In the simulator, with six servers, a pause by itself never stalled an append for more than 356 ms, in 459 seeds. So we added what a busy machine does: two to six pauses of 130 to 330 ms,
+at random nodes, before or during the long one. One seed then stalled for 1,809 ms. Its log shows how:
+
+1. The short pauses end leases. The servers that were in them are excluded, until fewer than three are eligible.
+2. That set off the rule for [a cluster with no server to spare](failure-reports.md#with-no-server-to-spare-the-reporter-was-in-every-lease), which leaves out the server with the most failed
+   leases *in place of the suspect*. So the paused server was no longer suspected, and got new leases.
+3. A file on its third timeout in a row waits 1.2 s for a server to acknowledge a lease, and a second before a report of silence counts. That is most of the pause.
+
+The rule is newer than 15503e8, so this was a regression. It was meant for four servers, but it didn't count excluded servers as spares. Now it does, which
+`a_silent_suspect_gets_no_lease_while_excluded_servers_can_take_it` checks.
+
+| The same 176 seeds, with short pauses | Stalls over 1 s | Longest append |
+|---|---|---|
+| Before | 6 | 1,949 ms |
+| **After** | 0 | 810 ms |
+
+False alarms still lengthen a failover past 600 ms, and with only three servers besides the suspect the rule can still give a silent server a lease. Both are left for the redesign of the
+failure detectors. The script for these seeds wasn't kept, and `pause.toml` wasn't run again after the fix.

@@ -55,5 +55,5 @@ cores, four alternating runs of that start brought 30, 353, 40 and 172 failovers
 Of four servers, one can't hear its peers. Whenever its report arrives first, the suspect is left out, and the only trio that remains has the deaf
 server in it again. So the file escaped only by winning that race. An unrelated change moved the random draws of
 `a_file_finds_three_servers_without_the_one_that_reports_everyone`, and one seed took 11 failovers, against its limit of under 10. The test stayed as it was.
-Now, when fewer than three servers are eligible, and one of a failed lease's three has failed more leases in a row than the other two, and at least three, it is left
+Now, when fewer than three servers are eligible, [at most three are usable](failover-under-load.md#a-stall-for-the-whole-pause), and one of a failed lease's three has failed more leases in a row than the other two, and at least three, it is left
 out in place of the suspect. Over 100 seeds the most failovers went from 11 (twice) to 5. With a spare trio nothing changes.

@@ -41,7 +41,8 @@ impl ServerRegistry {
                 self.suspect_rack_of(number, now);
             }
         }
-        if self.copysets.len() < 3 {
+        // An excluded server is a spare too, and a better one than a suspect that hasn't been heard from.
+        if self.copysets.len() < 3 && self.copysets.len() + self.excluded.len() <= 3 {
             self.suspect_most_failed(replicas, now);
         }
     }

@@ -192,6 +192,19 @@ fn a_server_that_keeps_reporting_others_is_excluded_itself() {
 }
 
 #[test]
+fn a_silent_suspect_gets_no_lease_while_excluded_servers_can_take_it() {
+    with_servers(6, 3, |harness| {
+        // Two false alarms, and then a real one. Server 0 happens to be in all three leases.
+        for copyset in [[0, 1, 2], [0, 2, 4]] {
+            harness.fail(copyset, copyset[1]);
+            harness.heartbeat(copyset[1], TERABYTE, Vec::new());
+        }
+        harness.fail([0, 5, 3], 5);
+        assert!((0..100).all(|file| !harness.place(file).contains(&5)));
+    });
+}
+
+#[test]
 fn many_leases_failing_with_one_server_do_not_exclude_the_rest() {
     with_servers(4, 4, |harness| {
         let granted = harness.now;
