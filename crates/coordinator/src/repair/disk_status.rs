@@ -151,11 +151,16 @@ fn liveness(
     }
     let has_failed = registry.disk_report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
     let silence = state.silence(clocks.now);
+    let has_grace_ended = silence >= catalog.settings().repair_delay;
+    // An election doesn't lengthen a grace period that was already running.
+    let may_be_finding_leader = state.last_heard.is_none()
+        && silence < clocks.rediscovery_timeout
+        && !(state.was_down_before_election() && has_grace_ended);
     match mode {
-        _ if state.last_heard.is_none() && silence < clocks.rediscovery_timeout => Liveness::Unknown,
+        _ if may_be_finding_leader => Liveness::Unknown,
         Mode::Maintenance { until } if clocks.wall < until => Liveness::InGrace,
         _ if has_failed || catalog.disk(disk).state == DiskState::Absent => Liveness::Lost,
-        _ if mode != Mode::Draining && silence < catalog.settings().repair_delay => Liveness::InGrace,
+        _ if mode != Mode::Draining && !has_grace_ended => Liveness::InGrace,
         _ => Liveness::Lost,
     }
 }

@@ -40,10 +40,9 @@ pub fn choose_repair_move(
             let first = runtime::random_below(staying.len() as u64) as usize;
             staying.swap(0, first);
         }
-        let target =
-            registry.place_copy(catalog, &staying, |disk| is_eligible(disk) && !holders.contains(disk))?;
-        (priority != Priority::RackSpread || health.gains_rack(replaces, target))
-            .then_some(Move { target, replaces })
+        let is_useful = |disk| priority != Priority::RackSpread || health.gains_rack(replaces, disk);
+        let is_acceptable = |disk| is_eligible(disk) && !holders.contains(disk) && is_useful(disk);
+        Some(Move { target: registry.place_copy(catalog, &staying, is_acceptable)?, replaces })
     };
     choose(excluded).or_else(|| excluded.and_then(|_| choose(None)))
 }

@@ -18,6 +18,11 @@ impl ServerState {
     pub fn silence(&self, now: Instant) -> Duration {
         self.last_heard.map_or(self.inherited_silence + (now - self.known_since), |heard| now - heard)
     }
+
+    /// Whether the server was already silent under an earlier leader, and has been ever since.
+    pub fn was_down_before_election(&self) -> bool {
+        self.last_heard.is_none() && !self.inherited_silence.is_zero()
+    }
 }
 
 impl ServerRegistry {

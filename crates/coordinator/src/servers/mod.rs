@@ -202,7 +202,7 @@ impl ServerRegistry {
         for (number, state) in self.states.iter_mut().filter(|(_, state)| !state.missing) {
             let silence = now - self.listening_since.max(state.last_heard.unwrap_or(state.known_since));
             // The time to find a new leader is allowed once, and not again at each election.
-            let was_silent = state.last_heard.is_none() && !state.inherited_silence.is_zero();
+            let was_silent = state.was_down_before_election();
             state.missing = silence > self.config.heartbeat_timeout
                 || (was_silent && state.silence(now) > 2 * self.config.heartbeat_timeout);
             gone.extend(state.missing.then_some(*number));

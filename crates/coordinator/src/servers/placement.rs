@@ -77,6 +77,7 @@ impl ServerRegistry {
 
     /// Picks a disk for one more copy of a chunk, beside the `holders` that are to stay: on another server, in
     /// another rack if one will do, and near them in the rings, so that repair makes few new copysets.
+    /// A stalled disk is chosen only for the sake of a second rack, or if there is no other.
     pub fn place_copy(
         &self,
         catalog: &Catalog,
@@ -90,7 +91,8 @@ impl ServerRegistry {
             let disks = self.disks_with_space(server).filter(|_| !servers.contains(&server));
             disks.filter(|disk| is_acceptable(*disk)).min_by_key(cost)
         };
-        let pick = |is_rack_acceptable: &dyn Fn(&str) -> bool| {
+        let pick = |is_rack_acceptable: &dyn Fn(&str) -> bool, may_be_stalled: bool| {
+            let disk_on = |server| disk_on(server).filter(|disk| may_be_stalled || !self.is_stalled(*disk));
             let neighbour = |ring| {
                 let from = servers.first().map_or_else(runtime::random, |server| position(ring, *server));
                 let walk = self.copysets.walk(ring, from).filter(|(_, rack)| is_rack_acceptable(rack));
@@ -103,7 +105,13 @@ impl ServerRegistry {
                 self.excluded.iter().filter(|server| is_rack_acceptable(&self.states[server].server.rack));
             eligible.or_else(|| excluded.copied().find_map(disk_on))
         };
-        pick(&|rack| !racks.contains(&rack)).or_else(|| pick(&|_| true))
+        let is_new_rack = |rack: &str| !racks.contains(&rack);
+        let spans_two_racks = racks.iter().any(|rack| *rack != racks[0]);
+        pick(&is_new_rack, false)
+            .or_else(|| spans_two_racks.then(|| pick(&|_| true, false))?)
+            .or_else(|| pick(&is_new_rack, true))
+            .or_else(|| pick(&|_| true, false))
+            .or_else(|| pick(&|_| true, true))
     }
 
     /// Picks three servers at random, when too many are excluded to fill a copyset. Any three may be the ones that work

@@ -15,6 +15,8 @@ struct Harness {
     log: Log,
     registry: ServerRegistry,
     now: Instant,
+    /// The servers whose heartbeats say that their disks have stalled.
+    stalled: Vec<u64>,
 }
 
 /// Placement draws at random, so each test runs on a few fixed seeds.
@@ -23,7 +25,7 @@ fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + '
         sim_runtime::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
             let registry = ServerRegistry::new(&log, Config::default(), Instant::BOOT);
-            test(&mut Harness { log, registry, now: Instant::BOOT });
+            test(&mut Harness { log, registry, now: Instant::BOOT, stalled: Vec::new() });
         });
     }
 }
@@ -42,7 +44,7 @@ impl Harness {
             append_bytes_per_second: 0,
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
-            stalled: false,
+            stalled: self.stalled.contains(&server),
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);
         let heartbeat = Heartbeat {
@@ -283,6 +285,24 @@ fn a_further_copy_goes_to_another_rack_or_failing_that_another_server() {
         assert!((0..50).all(|_| target(&|_| true).unwrap() % 3 == 2));
         assert_eq!(target(&|server| server <= 1 || server == 3), Some(3));
         assert_eq!(target(&|server| server <= 1), None);
+    });
+}
+
+#[test]
+fn a_copy_goes_to_a_stalled_disk_only_for_a_second_rack_or_as_a_last_resort() {
+    with_servers(12, 3, |harness| {
+        let everyone: Vec<_> = (0..12).collect();
+        let mut targets = |holders: [u64; 2], stalled: &[u64]| {
+            harness.stalled = stalled.to_vec();
+            harness.advance(1, &everyone);
+            let holders = holders.map(|id| harness.log.disk_number(DiskId(id)).unwrap());
+            let place = |_| harness.registry.place_copy(&harness.log, &holders, |_| true).unwrap();
+            (0..50).map(place).map(|disk| harness.log.disk(disk).id.0).collect::<BTreeSet<_>>()
+        };
+        assert_eq!(targets([0, 1], &[2, 5, 8]), BTreeSet::from([11]));
+        assert!(targets([0, 1], &[2, 5, 8, 11]).iter().all(|server| server % 3 != 2));
+        assert!(targets([0, 3], &[1, 2, 4, 5, 7, 8, 10, 11]).iter().all(|server| server % 3 != 0));
+        assert!(targets([0, 1], &everyone).iter().all(|server| server % 3 == 2));
     });
 }
 

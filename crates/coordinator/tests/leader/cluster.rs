@@ -33,9 +33,17 @@ pub struct Cluster {
 
 /// Runs `script` on a few seeds, each with a fresh cluster whose file has had some appends.
 pub fn scripted<F: Future<Output = ()> + 'static>(servers: usize, script: fn(Rc<Cluster>) -> F) {
+    scripted_with_repair_delay(servers, Settings::default().repair_delay, script);
+}
+
+pub fn scripted_with_repair_delay<F: Future<Output = ()> + 'static>(
+    servers: usize,
+    repair_delay: Duration,
+    script: fn(Rc<Cluster>) -> F,
+) {
     for seed in 0..SEEDS {
         sim_runtime::run(seed, move |world| async move {
-            let cluster = Rc::new(Cluster::start(world, servers).await);
+            let cluster = Rc::new(Cluster::start(world, servers, repair_delay).await);
             cluster.append(20).await;
             runtime::timeout(TIMEOUT, script(cluster)).await.expect("the script is stuck");
         });
@@ -51,7 +59,7 @@ fn record(nth: usize) -> Vec<u8> {
 }
 
 impl Cluster {
-    async fn start(world: World, servers: usize) -> Self {
+    async fn start(world: World, servers: usize, repair_delay: Duration) -> Self {
         let machines =
             |role, count| (0..count).map(|nth| world.machine(&format!("{role}{nth}"))).collect::<Vec<_>>();
         let (members, servers, client_machine) =
@@ -61,7 +69,8 @@ impl Cluster {
         servers.iter().for_each(|server| start_server(server, &addrs));
         let expected = servers.len();
         let connecting = client_machine.run(async move {
-            let settings = Settings { chunk_size: (8 << 10).try_into().unwrap(), ..Settings::default() };
+            let settings =
+                Settings { chunk_size: (8 << 10).try_into().unwrap(), repair_delay, ..Settings::default() };
             while tallyfs_coordinator::init(&addrs, settings.clone(), None).await.is_err() {
                 runtime::sleep(Duration::from_millis(100)).await;
             }

@@ -10,7 +10,7 @@ use tallyfs_coordinator::Settings;
 use tallyfs_coordinator::catalog::Catalog;
 
 use crate::SECOND;
-use crate::cluster::{Cluster, FILE, addr, scripted};
+use crate::cluster::{Cluster, FILE, addr, scripted, scripted_with_repair_delay};
 
 /// Too short for a leader to miss a server by itself.
 const SHORT_EPOCH: Duration = Duration::from_secs(3);
@@ -48,6 +48,18 @@ fn a_dead_servers_chunks_are_copied_after_its_grace_period_however_often_the_lea
         dead.crash();
         let waited = cluster.hold_elections_until(|catalog| replicas_on(catalog, &dead) == 0).await;
         assert!(waited >= Settings::default().repair_delay, "{waited:?}");
+    });
+}
+
+#[test]
+fn an_election_does_not_lengthen_a_short_grace_period() {
+    scripted_with_repair_delay(4, 8 * SECOND, |cluster| async move {
+        let [_, dead, _] = cluster.holders().await;
+        dead.crash();
+        runtime::sleep(4 * SECOND).await;
+        cluster.restart(&cluster.leader().await.0);
+        runtime::sleep(10 * SECOND).await;
+        assert_eq!(replicas_on(&cluster.leader().await.1, &dead), 0);
     });
 }
 
