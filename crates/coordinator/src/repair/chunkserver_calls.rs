@@ -28,6 +28,8 @@ pub enum CopyError {
     Gone,
     #[error("copying to {target} fails: {error}")]
     Failed { target: Addr, error: CallError },
+    #[error("the disk that it was being copied to keeps stalling")]
+    TargetStalled,
     #[error(transparent)]
     NotCommitted(Refusal),
 }
@@ -133,6 +135,41 @@ pub async fn copy(
     }
     leader.repair.audits.lock().request_audit(to.target);
     outcome.map_err(CopyError::NotCommitted)
+}
+
+/// Gives up on `copy` once its target has spent a while stalled, if another disk could take it. The time allowed
+/// doubles with each of the chunk's `failures`, so that a copy still ends when every disk is slow.
+pub async fn unless_target_stalls(
+    leader: &Leader,
+    target: DiskNumber,
+    sources: &[DiskNumber],
+    failures: u32,
+    copy: impl Future<Output = Result<(), CopyError>>,
+) -> Result<(), CopyError> {
+    let config = &leader.config.repair;
+    let has_alternative = |catalog: &Catalog| {
+        let registry = leader.registry.read();
+        registry.place_copy(catalog, sources, |disk| disk != target && !registry.is_stalled(disk)).is_some()
+    };
+    let stalls = async {
+        let mut allowed = config.retry_interval * (1 << failures.min(8));
+        while !allowed.is_zero() || !leader.read(has_alternative) {
+            runtime::sleep(config.tick_interval).await;
+            if leader.registry.read().is_stalled(target) {
+                allowed = allowed.saturating_sub(config.tick_interval);
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = copy => outcome,
+        () = stalls => {
+            leader.repair.totals.lock().failed_copies += 1;
+            // The copy may finish all the same, and leave a replica that the table doesn't list.
+            leader.repair.audits.lock().request_audit(target);
+            Err(CopyError::TargetStalled)
+        }
+    }
 }
 
 /// Commits a log entry that invalidates replicas, and sends the `Discard` requests that the catalog makes for it

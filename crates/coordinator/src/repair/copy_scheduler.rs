@@ -55,6 +55,9 @@ struct CopyJob {
     to: Move,
     sources: Vec<DiskNumber>,
     pace: Pace,
+    priority: Priority,
+    /// How many of the chunk's copies have failed in a row.
+    failures: u32,
 }
 
 /// What to do with a chunk at the front of its queue.
@@ -184,7 +187,8 @@ impl CopyScheduler {
         let bytes = row.digest().length.into();
         cycle.budget.spend(&transfer, bytes, now);
         let pace = Pace::SpreadOver(cycle.budget.duration_of(&transfer, bytes).min(COPY_PACING_MAX));
-        NextAction::Start(CopyJob { handle, row: *row, to, sources, pace })
+        let failures = retry.map_or(0, |retry| retry.failures);
+        NextAction::Start(CopyJob { handle, row: *row, to, sources, pace, priority, failures })
     }
 
     fn finish(&mut self, job: &CopyJob, outcome: Result<(), String>, retry_interval: Duration) {
@@ -213,8 +217,13 @@ impl CopyJob {
 
     async fn run(self, leader: Arc<Leader>) {
         let Self { handle, row, to, .. } = self;
-        let outcome =
-            chunkserver_calls::copy(&leader, handle, row.version, to, &self.sources, self.pace).await;
+        let copy = chunkserver_calls::copy(&leader, handle, row.version, to, &self.sources, self.pace);
+        let outcome = if self.priority <= Priority::UnderReplicated {
+            chunkserver_calls::unless_target_stalls(&leader, to.target, &self.sources, self.failures, copy)
+                .await
+        } else {
+            copy.await
+        };
         if let (Ok(()), Some(replaced)) = (&outcome, to.replaces) {
             gc::discard_replicas(&leader, replaced, &[handle]).await;
         }

@@ -110,6 +110,7 @@ struct ChunkRecovery {
     /// try.
     should_try_merge: bool,
     failed_target: Option<DiskNumber>,
+    failed_copies: u32,
 }
 
 impl ChunkRecovery {
@@ -123,6 +124,7 @@ impl ChunkRecovery {
             lacking,
             should_try_merge: false,
             failed_target: None,
+            failed_copies: 0,
         }
     }
 
@@ -249,7 +251,16 @@ impl ChunkRecovery {
         let can_wait = self.confirmed.len() == 2;
         let pace =
             if can_wait { Pace::YieldFor(leader.config.repair.request_timeout) } else { Pace::UNTHROTTLED };
-        let copied = chunkserver_calls::copy(leader, self.handle, self.version, to, &sources, pace).await;
+        let copy = chunkserver_calls::copy(leader, self.handle, self.version, to, &sources, pace);
+        let copied = chunkserver_calls::unless_target_stalls(
+            leader,
+            target,
+            &self.confirmed,
+            self.failed_copies,
+            copy,
+        )
+        .await;
+        self.failed_copies += u32::from(copied.is_err());
         if matches!(copied, Err(CopyError::NoSource)) {
             // The holders that confirmed the chunk may have lost it since, and it can't be sealed again while they
             // count.

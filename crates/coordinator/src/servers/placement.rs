@@ -140,7 +140,7 @@ impl ServerRegistry {
         self.states[&server].server.disks.iter().copied().filter(|disk| self.has_space(*disk))
     }
 
-    fn is_stalled(&self, disk: DiskNumber) -> bool {
+    pub fn is_stalled(&self, disk: DiskNumber) -> bool {
         self.disk_report(disk).is_some_and(|report| report.stalled)
     }
 

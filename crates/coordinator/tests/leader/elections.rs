@@ -5,7 +5,7 @@ use std::time::Duration;
 use protocol::messages::members::ListMembers;
 use protocol::messages::namespace::Stat;
 use rpc::{Connection, Identity};
-use sim_runtime::Machine;
+use sim_runtime::{DiskLatency, Machine};
 use tallyfs_coordinator::Settings;
 use tallyfs_coordinator::catalog::Catalog;
 
@@ -59,6 +59,20 @@ fn an_election_does_not_lengthen_a_short_grace_period() {
         runtime::sleep(4 * SECOND).await;
         cluster.restart(&cluster.leader().await.0);
         runtime::sleep(10 * SECOND).await;
+        assert_eq!(replicas_on(&cluster.leader().await.1, &dead), 0);
+    });
+}
+
+#[test]
+fn a_copy_to_a_disk_that_turns_out_to_be_slow_is_made_elsewhere() {
+    scripted_with_repair_delay(6, SECOND, |cluster| async move {
+        let [_, dead, _] = cluster.holders().await;
+        let nth = cluster.servers.iter().position(|it| it.name() == dead.name()).unwrap();
+        // The only other server of its rack, and so the first choice for every copy.
+        let slow = &cluster.servers[(nth + 3) % 6];
+        slow.disk().set_latency(DiskLatency { sync: 7 * SECOND..=7 * SECOND, ..DiskLatency::default() });
+        dead.crash();
+        runtime::sleep(12 * SECOND).await;
         assert_eq!(replicas_on(&cluster.leader().await.1, &dead), 0);
     });
 }
