@@ -37,3 +37,25 @@ server is left out and the deaf one is in the next lease. That file has had thre
 | `hostile-clients`, four runs, all passed | 94, 73, 31, 19 | 174, 44, 32, 31 |
 | `partitions`, three runs that passed | 57, 23, 14 | From 1 to 5 s: 243, 151, 146. From 5 to 9 s: 819, 1,850, 814 |
 | `partitions`, two at once, which **both failed**, with the generator late a third of the time | 158 | From 1 to 5 s: 986, 1,267. From 5 to 9 s: 2,422, 886 |
+
+## Too few replicas in `endless-faults`
+
+**Repair kept sending copies to the slow disk. A copy now avoids a stalled disk, and is started again elsewhere if its target keeps stalling.**
+
+The scenario's one run at 417e2a8, on a quiet machine, left a chunk with two replicas, and kept no logs. The scrubber was the first suspect, but nothing pointed to it. In each of
+twelve failures since, the rack that the listed chunks lacked was that of the disk with 2 s syncs. The causes were read from that and from the code; single copies weren't logged.
+
+- Placement wanted a third rack even if only a stalled disk was left there. It now settles for two, and the chunk is spread later.
+- After the election at 13 s, a dead server counted as looking for the leader until it had been silent for 15 s, though the grace period is 1 s. That left about 6 s for repair.
+  The grace period of a server that was down before the election now ends on time, or after 6 s of silence if that is later.
+- An idle slow disk isn't stalled, so it still got copies, which have 20 s or more to finish and a sync for every piece. One is now given up after 2 s of stalls, if another disk could take it.
+  That time doubles with each failure, so that copies still end when every disk is slow.
+
+| Three runs at once, at load averages of up to 85 | Runs | Failed |
+|---|---|---|
+| Before | 15 | 6 |
+| With the first two changes | 21 | 6 |
+| With all three | 21 | 0 |
+
+The third change wasn't tried alone. Each has a scripted test. The first two tests were seen to fail without their changes, and the third wasn't run without its change.
+The coordinator's tests and 300 seeds pass. No other scenario was run, and why `rot` and `bad-sectors` once took 18 s to repair wasn't looked into.
