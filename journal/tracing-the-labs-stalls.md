@@ -57,5 +57,6 @@ twelve failures since, the rack that the listed chunks lacked was that of the di
 | With the first two changes | 21 | 6 |
 | With all three | 21 | 0 |
 
-The third change wasn't tried alone. Each has a scripted test. The first two tests were seen to fail without their changes, and the third wasn't run without its change.
+The third change wasn't tried alone. The first two have scripted tests that were seen to fail without them. **Only this scenario guards the third:**
+`a_copy_to_a_disk_that_turns_out_to_be_slow_is_made_elsewhere` was written for it, but passes without it, probably because its disk has stalled before the copy is placed.
 The coordinator's tests and 300 seeds pass. No other scenario was run, and why `rot` and `bad-sectors` once took 18 s to repair wasn't looked into.
