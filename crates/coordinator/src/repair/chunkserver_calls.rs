@@ -152,7 +152,8 @@ pub async fn unless_target_stalls(
         registry.place_copy(catalog, sources, |disk| disk != target && !registry.is_stalled(disk)).is_some()
     };
     let stalls = async {
-        let mut allowed = config.retry_interval * (1 << failures.min(8));
+        let mut allowed =
+            runtime::Backoff::new(config.retry_interval, config.retry_interval * 256).delay(failures);
         while !allowed.is_zero() || !leader.read(has_alternative) {
             runtime::sleep(config.tick_interval).await;
             if leader.registry.read().is_stalled(target) {
