@@ -5,7 +5,7 @@
 use consensus::StateMachine;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::Locate;
-use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce};
+use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce, Version};
 use tallyfs_coordinator::catalog::{Catalog, Command, LeaseTerms, Proposal};
 use tallyfs_coordinator::repair::ReplicationScan;
 use tallyfs_coordinator::repair::disk_status::{DiskStatusTable, Liveness, LivenessClocks};
@@ -88,13 +88,13 @@ fn lease_every_file(catalog: &mut Catalog, registry: &mut ServerRegistry) {
             replicas: registry.place(file, &[], runtime::now()).unwrap(),
             chunk_allowance: CHUNKS_PER_LEASE,
         };
-        apply(catalog, Command::Grant { file, terms });
-        let (lease, size) = (&catalog.current_lease(file).unwrap().lease, catalog.chunk_size());
+        apply(catalog, Command::Grant { file, past: Version(0), terms: vec![terms] });
+        let (lease, size) = (&catalog.current_leases(file).next().unwrap().lease, catalog.chunk_size());
         let chunk =
             ChunkDigest { length: size.bytes() - 5000, checksum: 0xDEAD_BEEF, records: 2000, padded: true };
         let (commit, chunks) = (size.start_of(lease.limit), vec![chunk; CHUNKS_PER_LEASE as usize]);
         let progress = Progress { lease: lease.id, commit, first: lease.first, chunks };
-        apply(catalog, Command::Release { progress, next: None });
+        apply(catalog, Command::Release { progress, next: Vec::new() });
     }
 }
 

@@ -1,6 +1,7 @@
 //! Leases: who may write which chunks of a file.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +50,7 @@ pub struct Lease {
     pub unrecorded: ChunkIndex,
     /// The first chunk that the lease doesn't cover.
     pub limit: ChunkIndex,
-    /// The last primary gave its lease back, having answered every append that it took.
+    /// The lease that its writers come from was given back by a primary that had answered every append it took.
     pub follows_hand_over: bool,
 }
 
@@ -60,5 +61,25 @@ impl Lease {
 
     pub fn secondaries(&self) -> [&ReplicaSlot; 2] {
         [&self.replicas[1], &self.replicas[2]]
+    }
+}
+
+/// A lease of a wide file: one that was granted while another had yet to end, or along with another. All of this is
+/// fixed at the grant.
+///
+/// A lease that isn't concurrent is *exclusive*. Every earlier lease precedes it, and it precedes every later one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConcurrentLease {
+    pub version: Version,
+    /// Its range, which no other lease has a part of (W1). What it doesn't use is a gap.
+    pub chunks: Range<ChunkIndex>,
+    /// The earlier leases that hadn't ended when it was granted.
+    pub overlaps: Vec<Version>,
+}
+
+impl ConcurrentLease {
+    /// Whether `other` had ended, by a seal or a skip, when this one was granted.
+    pub fn is_preceded_by(&self, other: Version) -> bool {
+        other < self.version && !self.overlaps.contains(&other)
     }
 }

@@ -25,7 +25,7 @@ pub use ids::{
     Addr, ChunkIndex, ClusterId, DiskId, FileId, Incarnation, LeaderEpoch, LogIndex, LogPosition, Nonce,
     Offset, Sequence, TokenId, Version, WriterId,
 };
-pub use lease::{Lease, LeaseId, ReplicaSlot};
+pub use lease::{ConcurrentLease, Lease, LeaseId, ReplicaSlot};
 pub use path::{BadPath, FilePath, MAX_PATH_BYTES};
 pub use principal::Principal;
 pub use refusal::Refusal;

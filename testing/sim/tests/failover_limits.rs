@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::{Client, Error, ReadOptions};
 use protocol::messages::admin::{FailOver, Status};
-use protocol::messages::layout::{AwaitLease, CannotReach};
+use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer};
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::{FileId, Lease, Principal, Rights, Role, Version};
 use tallyfs_sim::{Cluster, Settings};
@@ -34,7 +34,9 @@ async fn report_unreachable(owner: &Client, reporter: &Client, file_count: usize
     let began = runtime::now();
     while began.elapsed() < 30 * SECOND {
         for &file in &files {
-            if let Some(lease) = owner.call(&AwaitLease { file, past: Version(0) }).await.unwrap() {
+            if let Some(LeaseOffer { lease, .. }) =
+                owner.call(&AwaitLease { file, past: Version(0) }).await.unwrap().pop()
+            {
                 let _ = reporter.call(&CannotReach { lease: lease.id }).await;
             }
         }
@@ -131,8 +133,8 @@ fn an_address_in_an_open_cluster_ends_only_so_many_leases_and_an_operator_any_nu
 /// Ends the file's lease, and gives the next.
 async fn fail_over(operator: &Client, file: FileId) -> Lease {
     let lease_after = async |past| loop {
-        let lease = operator.call(&AwaitLease { file, past }).await.unwrap();
-        if let Some(lease) = lease.filter(|lease| lease.id.version > past) {
+        let mut offers = operator.call(&AwaitLease { file, past }).await.unwrap();
+        if let Some(LeaseOffer { lease, .. }) = offers.pop() {
             break lease;
         }
     };

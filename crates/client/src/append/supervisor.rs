@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use protocol::messages::layout::AwaitLease;
+use protocol::Lease;
+use protocol::messages::layout::{AwaitLease, LeaseOffer};
 use rpc::Connection;
 use runtime::Instant;
 
@@ -46,6 +47,7 @@ async fn await_lease(sender: &FileSender) {
     let (past, began) = (sender.version(), runtime::now());
     let before = sender.connection().map(|connection| (connection.answered(), connection));
     let reply = client.call_within(&AwaitLease { file: sender.file, past }, config.connect_timeout).await;
+    let reply = reply.map(choose_lease);
     if matches!(&reply, Ok(Some(lease)) if lease.id.version > past && lease.follows_hand_over) {
         drain_replies(sender).await;
     }
@@ -58,6 +60,15 @@ async fn await_lease(sender: &FileSender) {
         sender.wake_supervisor.notify_one();
         runtime::sleep_until(began + runtime::jitter(config.stall_timeout)).await;
     }
+}
+
+/// One of the offers, at random by weight.
+fn choose_lease(offers: Vec<LeaseOffer>) -> Option<Lease> {
+    let total: u64 = offers.iter().map(|offer| u64::from(offer.weight)).sum();
+    let mut left = runtime::random_below(total.max(1));
+    let is_chosen =
+        |offer: &LeaseOffer| left.checked_sub(offer.weight.into()).map(|rest| left = rest).is_none();
+    offers.into_iter().find(is_chosen).map(|offer| offer.lease)
 }
 
 /// Closes the connection to a former primary, on which requests were abandoned, unless another reply comes by

@@ -137,7 +137,7 @@ fn replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit() {
     on_cluster(async |cluster| {
         let appender = cluster.appender(20 * SECOND).await;
         let request = AwaitLease { file: appender.file(), past: Version(0) };
-        let lease = cluster.client.call(&request).await.unwrap().unwrap();
+        let lease = cluster.client.call(&request).await.unwrap().remove(0).lease;
         cluster.world.machine(lease.replicas[1].addr.trim_end_matches(":1")).disk().fail_writes(1);
         append(&appender, 1).await;
 

@@ -53,8 +53,14 @@ pub fn resent(sequence: u64) -> (u64, Kind) {
 impl FakeCluster {
     fn new(world: &World) -> Self {
         let tail = LayoutTail::End { next: ChunkIndex(0) };
-        let layout =
-            Layout { version: Version(1), start: Offset(0), trimmed_to: Offset(0), chunks: Vec::new(), tail };
+        let layout = Layout {
+            version: Version(1),
+            start: Offset(0),
+            trimmed_to: Offset(0),
+            chunks: Vec::new(),
+            tail,
+            concurrent: Vec::new(),
+        };
         let script = Script {
             layout,
             replicas: BTreeMap::new(),

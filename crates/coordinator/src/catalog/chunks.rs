@@ -1,10 +1,13 @@
 //! A file's chunks: putting them in the table, and describing them to readers.
 
-use protocol::messages::layout::{Layout, LayoutTail, Locate};
+use protocol::messages::layout::{Layout, LayoutTail, LeaseList, Locate, UnsealedLease};
 use protocol::{Chunk, ChunkIndex, FileId, Holder, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, DiskNumber, Holders, Row, Stage};
+use super::{Catalog, DiskNumber, File, Grant, Holders, Row};
+
+/// Keeps a layout within its size, since each of these lists up to as many others.
+const CONCURRENT_LEASES_PER_LAYOUT: usize = 64;
 
 /// A seal that three holders have yet to confirm, with what it would take to seal it again (S13).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,18 +68,28 @@ impl Catalog {
         }
     }
 
-    /// Stops at the first lease that isn't sealed, so that no reader passes over records that may be in it.
+    /// Stops at the first unsealed lease from `locate.from` on, so that no reader passes over records that may be in it.
     pub fn layout(&self, locate: &Locate, is_up: impl Fn(DiskNumber) -> bool) -> Result<Layout, Refusal> {
         let file = self.live_file(locate.file)?;
         let from = locate.from.max(self.chunk_size().index_of(file.start));
-        let mut leases = self.leases_of(locate.file);
-        let unsealed = leases.find(|grant| grant.stage != Stage::Skipped || from < grant.lease.limit);
+        // A current exclusive lease is ahead of the frontier, and its limit may yet rise past `from`.
+        let is_ahead = |grant: &&Grant| from < grant.lease.limit || file.next <= grant.lease.first;
+        let unsealed = self.leases_of(locate.file).find(is_ahead);
         let until = unsealed.map_or(ChunkIndex(u32::MAX), |grant| grant.lease.unrecorded);
 
-        let mut rows = self.table.rows(locate.file, from).take_while(|row| row.index < until);
+        let concurrent = || self.concurrent_records(locate.file, from).map(|record| &record.lease);
+        let unlisted = concurrent().nth(CONCURRENT_LEASES_PER_LAYOUT).map(|lease| lease.chunks.start);
+        let unlisted = unlisted.filter(|start| *start <= until);
+        let mut rows =
+            self.table.rows(locate.file, from).take_while(|row| row.index < unlisted.unwrap_or(until));
         let chunks = self.chunks(locate.file, rows.by_ref().take(locate.limit as usize), is_up);
+        let more = rows.next().map(|row| row.index).or(unlisted);
+        let concurrent = concurrent().take(CONCURRENT_LEASES_PER_LAYOUT);
+        let concurrent =
+            concurrent.take_while(|lease| lease.chunks.start <= more.unwrap_or(until)).cloned().collect();
+
         let tail = match unsealed {
-            _ if rows.next().is_some() => LayoutTail::More,
+            _ if more.is_some() => LayoutTail::More,
             None => LayoutTail::End { next: file.next },
             Some(grant) if grant.stage.is_open() => LayoutTail::Open(grant.lease.clone()),
             Some(grant) => LayoutTail::Unsealed {
@@ -85,7 +98,22 @@ impl Catalog {
                 verified: Vec::new(),
             },
         };
-        Ok(Layout { version: file.version, start: file.start, trimmed_to: file.trimmed_to, chunks, tail })
+        let &File { version, start, trimmed_to, .. } = file;
+        Ok(Layout { version, start, trimmed_to, chunks, tail, concurrent })
+    }
+
+    pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {
+        let file = self.live_file(id)?;
+        let describe = |grant: &Grant| UnsealedLease {
+            lease: grant.lease.clone(),
+            is_open: grant.stage.is_open(),
+            concurrent: self.concurrent_lease(grant).cloned(),
+        };
+        Ok(LeaseList {
+            version: file.version,
+            leases: self.leases_of(id).map(describe).collect(),
+            next: file.next,
+        })
     }
 
     /// Sets or clears the row at an index. This is the one way in which the table changes.

@@ -12,9 +12,10 @@ use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::namespace::{Remove, Rename};
 use protocol::messages::quotas::SetQuota;
 use protocol::messages::tokens::CreateToken;
+use protocol::messages::width::SetWidth;
 use protocol::{
     Addr, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal, ReplicaSlot, Secret,
-    TokenId,
+    TokenId, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,22 +50,27 @@ pub enum Command {
     Rename(Rename),
     Remove(Remove),
 
-    /// Gives a lease to a file that has none (S1).
+    /// Grants leases for a writer that comes from `past`, and has none to go to (S1, W2).
     Grant {
         file: FileId,
-        terms: LeaseTerms,
+        past: Version,
+        terms: Vec<LeaseTerms>,
     },
-    /// Records finished chunks, and keeps each lease's limit `chunk_allowance` chunks beyond them.
+    /// Records finished chunks, and keeps each exclusive lease's limit `chunk_allowance` chunks beyond them.
     Progress {
         reports: Vec<Progress>,
         chunk_allowance: u32,
     },
-    /// Asks the primary for a `Release`.
-    HandOver(LeaseId),
+    /// Asks each lease's primary for a `Release`. When the last has ended, `successors` leases take their place.
+    HandOver {
+        file: FileId,
+        leases: Vec<Version>,
+        successors: u32,
+    },
     /// Seals a lease that was handed over.
     Release {
         progress: Progress,
-        next: Option<LeaseTerms>,
+        next: Vec<LeaseTerms>,
     },
     /// The first step of a failover. From here on the lease isn't renewed.
     End {
@@ -72,11 +78,11 @@ pub enum Command {
         reason: Reason,
         suspect: Option<Incarnation>,
     },
-    /// The last step of a failover, with the next lease in the same entry (S11, S12).
+    /// The last step of a failover, with its successors in the same entry (S11, S12).
     Seal {
         lease: LeaseId,
         decision: SealDecision,
-        next: Option<LeaseTerms>,
+        next: Vec<LeaseTerms>,
     },
     /// Lets the file go on past the limit of an ending lease that has run out (S12).
     Skip(LeaseId),
@@ -100,9 +106,15 @@ pub enum Command {
     SetDownSince(Vec<(ServerNumber, Option<Uptime>)>),
     /// Registers a server that has a directory which hasn't opened.
     RegisterPartial(Register),
+    SetWidth(SetWidth),
 }
 
 impl Command {
+    /// Hands one lease over to one successor.
+    pub fn hand_over(lease: LeaseId) -> Self {
+        Self::HandOver { file: lease.file, leases: vec![lease.version], successors: 1 }
+    }
+
     pub fn by(self, token: Option<TokenId>) -> Self {
         match token {
             Some(token) => Self::ByToken(token, Box::new(self)),
@@ -111,7 +123,7 @@ impl Command {
     }
 }
 
-/// Where a new lease is to be, and how many chunks it covers at first.
+/// Where a new lease is to be, and how many chunks it covers. Only an exclusive lease gets more later (W1).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseTerms {
     pub replicas: [ReplicaSlot; 3],
@@ -176,14 +188,13 @@ impl Catalog {
                 return self.apply_once(remove.nonce, |catalog| catalog.remove(&remove));
             }
 
-            Command::Grant { file, terms } => {
-                self.check_lease_quota(self.caller)?;
-                self.grant(file, terms, self.caller)?;
+            Command::Grant { file, past, terms } => {
+                self.grant_for_writer(LeaseId { file, version: past }, terms)?
             }
             Command::Progress { reports, chunk_allowance } => {
                 reports.iter().for_each(|it| self.record_progress(it, chunk_allowance))
             }
-            Command::HandOver(lease) => self.hand_over(lease)?,
+            Command::HandOver { file, leases, successors } => self.hand_over(file, &leases, successors)?,
             Command::Release { progress, next } => self.release(&progress, next)?,
             Command::End { lease, reason, suspect } => self.end(lease, reason, suspect)?,
             Command::Seal { lease, decision, next } => self.seal(lease, &decision, next)?,
@@ -201,6 +212,7 @@ impl Catalog {
                 self.caller = Some(token);
                 return self.execute(*command, previous);
             }
+            Command::SetWidth(SetWidth { path, limits }) => self.set_width(&path, limits)?,
             Command::SetQuota(request) => self.set_quota(request),
             Command::SetWriterKey(key) => _ = self.writer_key.get_or_insert(key),
         }

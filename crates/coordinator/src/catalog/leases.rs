@@ -10,20 +10,14 @@ use std::sync::Arc;
 
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Assignment, Phase, Progress};
+use protocol::messages::width::MAX_SUCCESSORS;
 use protocol::{
     ChunkDigest, ChunkIndex, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, ReplicaSlot, Version,
 };
 use serde::{Deserialize, Serialize};
 
-use super::quotas::Owner;
-use super::{Catalog, Change, DiskNumber, DiskState, File, LeaseTerms, Provisional, Row};
+use super::{Catalog, Change, DiskNumber, LeaseTerms, Provisional, Row, Succession};
 use crate::lease::seal::SealDecision;
-
-/// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
-const GRANT_COUNTER_MAX: u32 = u32::MAX - (1 << 20);
-
-/// Each heartbeat's reply lists all of a server's leases, and must fit in one message.
-pub const MAX_LEASES_PER_SERVER: usize = 50_000;
 
 /// A lease that isn't sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +30,7 @@ pub struct Grant {
     pub commit: Offset,
     /// What the chunk `unrecorded` holds below that mark.
     pub open_chunk: ChunkDigest,
+    pub succession: Succession,
 }
 
 impl Grant {
@@ -74,22 +69,17 @@ impl Catalog {
         self.leases.values().map(Arc::as_ref)
     }
 
-    /// Oldest first. All but the last were skipped.
+    /// The file's unsealed leases, in the order of their grants and so of their ranges.
     pub fn leases_of(&self, file: FileId) -> impl DoubleEndedIterator<Item = &Grant> {
         let id = |version| LeaseId { file, version: Version(version) };
         self.leases.range(id(0)..=id(u32::MAX)).map(|(_, grant)| &**grant)
-    }
-
-    /// The file's newest lease, unless that was skipped. No other can be granted while it exists.
-    pub fn current_lease(&self, file: FileId) -> Option<&Grant> {
-        self.leases_of(file).next_back().filter(|grant| grant.stage != Stage::Skipped)
     }
 
     pub fn leases_on(&self, incarnation: Incarnation) -> impl Iterator<Item = &Grant> {
         self.lease_ids_on(incarnation).map(|lease| &*self.leases[lease])
     }
 
-    fn lease_ids_on(&self, incarnation: Incarnation) -> impl Iterator<Item = &LeaseId> {
+    pub(super) fn lease_ids_on(&self, incarnation: Incarnation) -> impl Iterator<Item = &LeaseId> {
         let first = (incarnation, LeaseId { file: FileId(0), version: Version(0) });
         let replicas =
             self.indices.replicas.range(first..).take_while(move |(named, _)| *named == incarnation);
@@ -117,66 +107,6 @@ impl Catalog {
 }
 
 impl Catalog {
-    pub(super) fn grant(&mut self, file: FileId, terms: LeaseTerms, owner: Owner) -> Result<(), Refusal> {
-        let LeaseTerms { replicas, chunk_allowance } = terms;
-        let &File { next: first, version, .. } = self.live_file(file)?;
-        if first.0.max(version.0) > GRANT_COUNTER_MAX {
-            return Err(Refusal::Invalid(format!(
-                "the file has used up its {GRANT_COUNTER_MAX} chunks or versions; append to a new file"
-            )));
-        }
-        if self.current_lease(file).is_some() {
-            return Err(Refusal::Unavailable("the file has a lease already".to_owned()));
-        }
-        let [Some(a), Some(b), Some(c)] = replicas.each_ref().map(|replica| self.disk_of_replica(replica))
-        else {
-            return Err(Refusal::Unavailable("a server restarted as it was given a lease".to_owned()));
-        };
-        let [x, y, z] = replicas.each_ref().map(|replica| replica.incarnation);
-        if x == y || y == z || x == z {
-            return Err(Refusal::Unavailable(
-                "a disk moved to another server as it was given a lease".to_owned(),
-            ));
-        }
-        if let Some(replica) = replicas.iter().find(|replica| self.is_at_lease_limit(replica.incarnation)) {
-            return Err(Refusal::Unavailable(format!(
-                "{} has its limit of {MAX_LEASES_PER_SERVER} leases; append to fewer files at once, or add servers",
-                replica.addr
-            )));
-        }
-
-        let id = LeaseId { file, version: self.raise_version(file) };
-        let lease = Lease {
-            id,
-            replicas,
-            first,
-            unrecorded: first,
-            limit: index_after(first, chunk_allowance),
-            follows_hand_over: false,
-        };
-        self.indices.insert_lease(&lease);
-        self.ledgers.leases.charge(id, owner, 1);
-        let (commit, open_chunk) = (self.chunk_size().start_of(first), ChunkDigest::default());
-        self.leases.insert(
-            id,
-            Arc::new(Grant { lease, disks: [a, b, c], stage: Stage::Active, commit, open_chunk }),
-        );
-        Ok(())
-    }
-
-    fn is_at_lease_limit(&self, incarnation: Incarnation) -> bool {
-        self.leases.len() >= MAX_LEASES_PER_SERVER
-            && self.lease_ids_on(incarnation).nth(MAX_LEASES_PER_SERVER - 1).is_some()
-    }
-
-    /// The replica's disk, if the replica's process still runs it (S1).
-    fn disk_of_replica(&self, replica: &ReplicaSlot) -> Option<DiskNumber> {
-        let number = self.disk_number(replica.disk)?;
-        let disk = self.disk(number);
-        let runs_it = self.server_of_incarnation(replica.incarnation) == Some(disk.server);
-        (runs_it && disk.state == DiskState::Present).then_some(number)
-    }
-
     pub(super) fn record_progress(&mut self, progress: &Progress, chunk_allowance: u32) {
         let Some((grant, unrecorded)) = self.unrecorded_chunks(progress) else { return };
         if progress.commit < grant.commit {
@@ -184,11 +114,15 @@ impl Catalog {
         }
         // Replicas' fence replies count from `unrecorded`, so once the lease is ending only its commit mark moves.
         if grant.stage.is_open() {
+            let is_exclusive = self.concurrent_lease(grant).is_none();
             let finished = unrecorded.iter().take_while(|chunk| chunk.padded).count();
             self.record_finished(progress.lease, &unrecorded[..finished]);
             let grant = self.grant_mut(progress.lease);
             grant.open_chunk = unrecorded.get(finished).copied().unwrap_or_default();
-            grant.lease.limit = grant.lease.limit.max(index_after(grant.lease.unrecorded, chunk_allowance));
+            if is_exclusive {
+                grant.lease.limit =
+                    grant.lease.limit.max(index_after(grant.lease.unrecorded, chunk_allowance));
+            }
         }
         self.grant_mut(progress.lease).commit = progress.commit;
     }
@@ -216,13 +150,28 @@ impl Catalog {
         }
     }
 
-    pub(super) fn hand_over(&mut self, id: LeaseId) -> Result<(), Refusal> {
-        self.transition_lease(id, |stage| stage == Stage::Active, Stage::HandOver)
+    pub(super) fn hand_over(
+        &mut self,
+        file: FileId,
+        leases: &[Version],
+        successors: u32,
+    ) -> Result<(), Refusal> {
+        let ids = leases.iter().map(|&version| LeaseId { file, version });
+        let are_active =
+            ids.clone().all(|id| self.lease(id).is_some_and(|grant| grant.stage == Stage::Active));
+        let group = *leases.first().filter(|_| are_active).ok_or(Refusal::NoLease)?;
+        for id in ids {
+            let grant = self.grant_mut(id);
+            grant.stage = Stage::HandOver;
+            grant.succession = Succession { group, successors: successors.clamp(1, MAX_SUCCESSORS) };
+        }
+        self.changes.push(Change::File(file));
+        Ok(())
     }
 
     /// Seals a lease from its primary's release. That is valid at any stage: a primary that has stopped with
     /// everything committed knows the end exactly.
-    pub(super) fn release(&mut self, progress: &Progress, next: Option<LeaseTerms>) -> Result<(), Refusal> {
+    pub(super) fn release(&mut self, progress: &Progress, next: Vec<LeaseTerms>) -> Result<(), Refusal> {
         let known = self.lease(progress.lease).ok_or(Refusal::NoLease)?.commit;
         let is_complete = |(grant, chunks): &(&Grant, &[ChunkDigest])| {
             let end = self.chunk_size().start_of(index_after(grant.lease.unrecorded, chunks.len() as u32));
@@ -239,9 +188,12 @@ impl Catalog {
             self.record_lease_end(progress.lease);
         }
         self.raise_version(progress.lease.file);
-        self.close_lease(progress.lease, self.leases[&progress.lease].lease.unrecorded, next);
-        if let Some(next) = self.current_lease(progress.lease.file).map(|grant| grant.lease.id) {
-            self.grant_mut(next).lease.follows_hand_over = true;
+        let Lease { unrecorded, limit, .. } = self.leases[&progress.lease].lease;
+        if self.concurrent_lease(&self.leases[&progress.lease]).is_some() {
+            Arc::make_mut(&mut self.concurrent[&(progress.lease.file, limit)]).was_handed_over = true;
+        }
+        for successor in self.close_lease(progress.lease, unrecorded, next) {
+            self.grant_mut(successor).lease.follows_hand_over = true;
         }
         Ok(())
     }
@@ -268,7 +220,7 @@ impl Catalog {
         &mut self,
         id: LeaseId,
         decision: &SealDecision,
-        next: Option<LeaseTerms>,
+        next: Vec<LeaseTerms>,
     ) -> Result<(), Refusal> {
         let grant = self.lease(id).filter(|grant| !grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let (from, disks) = (grant.lease.unrecorded, grant.disks);
@@ -295,7 +247,7 @@ impl Catalog {
 
     pub(super) fn skip(&mut self, id: LeaseId) -> Result<(), Refusal> {
         self.transition_lease(id, |stage| matches!(stage, Stage::Ending { .. }), Stage::Skipped)?;
-        self.file_mut(id.file).next = self.leases[&id].lease.limit;
+        self.advance_frontier(id.file, self.leases[&id].lease.limit);
         self.raise_version(id.file);
         Ok(())
     }
@@ -303,23 +255,29 @@ impl Catalog {
     /// Forgets a skipped lease that has been trimmed away. Audits find whatever is left of its replicas.
     pub(super) fn drop_skipped_lease(&mut self, id: LeaseId) {
         self.raise_version(id.file);
-        self.close_lease(id, self.leases[&id].lease.limit, None);
+        self.close_lease(id, self.leases[&id].lease.limit, Vec::new());
     }
 
-    /// Forgets a sealed lease whose chunks stop short of `until`, and grants the next.
-    fn close_lease(&mut self, id: LeaseId, until: ChunkIndex, next: Option<LeaseTerms>) {
-        let grant = self.leases.remove(&id).expect("it was just sealed");
+    /// Forgets a sealed lease whose chunks stop short of `until`. If it is the last of its group to end, this grants
+    /// the successors, and returns them.
+    fn close_lease(&mut self, id: LeaseId, until: ChunkIndex, mut next: Vec<LeaseTerms>) -> Vec<LeaseId> {
+        let grant = self.leases[&id].clone();
+        next.truncate(self.successor_count(&grant) as usize);
+        if until == grant.lease.first && self.concurrent_lease(&grant).is_some() {
+            self.concurrent.remove(&(id.file, grant.lease.limit));
+        }
+        self.leases.remove(&id);
         for replica in &grant.lease.replicas {
             self.indices.replicas.remove(&(replica.incarnation, id));
         }
         let owner = self.ledgers.leases.refund(&id, 1);
-        let file = self.file_mut(id.file);
-        file.next = file.next.max(until);
+        self.advance_frontier(id.file, until);
         self.record_seal(id);
-        if let Some(terms) = next {
-            // If the grant is refused the seal still holds, and the next client to ask gets a new placement.
-            let _ = self.grant(id.file, terms, owner);
+        if self.current_leases(id.file).any(|other| other.succession.group == grant.succession.group) {
+            return Vec::new();
         }
+        // If the grants are refused the seal still holds, and the next writer to ask gets a new placement.
+        self.grant_all(id.file, next, owner).unwrap_or_default()
     }
 
     fn transition_lease(
@@ -334,7 +292,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn grant_mut(&mut self, id: LeaseId) -> &mut Grant {
+    pub(super) fn grant_mut(&mut self, id: LeaseId) -> &mut Grant {
         Arc::make_mut(&mut self.leases[&id])
     }
 }
@@ -345,52 +303,6 @@ impl super::Indices {
     }
 }
 
-fn index_after(index: ChunkIndex, chunks: u32) -> ChunkIndex {
+pub(super) fn index_after(index: ChunkIndex, chunks: u32) -> ChunkIndex {
     ChunkIndex(index.0.saturating_add(chunks))
-}
-
-/// These tests set a file's version directly, since commands would take billions of entries to reach its limit.
-#[cfg(test)]
-mod tests {
-    use protocol::messages::heartbeat::Register;
-    use protocol::{DiskId, LeaderEpoch, LogIndex, Nonce, Version};
-
-    use super::*;
-    use crate::catalog::{Command, Proposal, Settings, Uptime};
-
-    fn grant_at(version: u32) -> Result<(), Refusal> {
-        let replica =
-            |n| ReplicaSlot { addr: format!("s{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
-        let register = |ReplicaSlot { addr, disk, incarnation }| {
-            Command::Register(Register {
-                addr,
-                rack: String::new(),
-                incarnation,
-                disks: vec![disk],
-                log_position: None,
-            })
-        };
-        let (replicas, path) = ([0, 1, 2].map(replica), "/f".parse::<protocol::FilePath>().unwrap());
-        let first = [
-            Command::Init(Settings::default()),
-            Command::BeginEpoch(LeaderEpoch(1)),
-            Command::Create(Nonce(1), path.clone()),
-        ];
-        let mut catalog = Catalog::default();
-        for (index, command) in (1..).zip(first.into_iter().chain(replicas.clone().map(register))) {
-            let proposal = Proposal::new(std::time::UNIX_EPOCH, Uptime::default(), command);
-            catalog.apply(LogIndex(index), proposal).answer.unwrap();
-        }
-        let file = catalog.resolve(&path).unwrap();
-        catalog.file_mut(file).version = Version(version);
-        catalog.grant(file, LeaseTerms { replicas, chunk_allowance: 1 }, None)
-    }
-
-    #[test]
-    fn a_file_gets_no_lease_past_its_last_version() {
-        grant_at(GRANT_COUNTER_MAX).unwrap();
-        for version in [GRANT_COUNTER_MAX + 1, u32::MAX] {
-            assert!(grant_at(version).unwrap_err().to_string().contains("append to a new file"));
-        }
-    }
 }

@@ -7,13 +7,14 @@
 use std::sync::Arc;
 
 use protocol::messages::recovery::CatalogInfo;
+use protocol::messages::width::MAX_SUCCESSORS;
 use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Stage};
 
-/// One entry raises a file's version at most twice: for a seal, and for the next lease.
-const VERSIONS_PER_ENTRY: u64 = 2;
+/// One entry raises a file's version at most for a seal, and for each of its successors.
+const VERSIONS_PER_ENTRY: u64 = 1 + MAX_SUCCESSORS as u64;
 /// One entry creates at most a file and all the directories above it.
 const FILES_PER_ENTRY: u64 = 4096;
 /// A margin for lost entries after the last that any server acted on.
@@ -92,9 +93,10 @@ impl Catalog {
     /// the leap in offsets, a chunk for each entry, but it keeps saved cursors behind new records.
     fn skip_file_ahead(&mut self, id: FileId, entries: u32) {
         let next = self.first_unleased_chunk(id) + entries;
-        let current = self.current_lease(id).map(|grant| grant.lease.id);
+        let exclusive = self.current_leases(id).find(|grant| self.concurrent_lease(grant).is_none());
+        let exclusive = exclusive.map(|grant| grant.lease.id);
         for lease in self.leases_of(id).map(|grant| grant.lease.id).collect::<Vec<_>>() {
-            self.abandon_lease(lease, Some(next).filter(|_| Some(lease) == current));
+            self.abandon_lease(lease, Some(next).filter(|_| Some(lease) == exclusive));
         }
         let file = self.file_mut(id);
         file.version = Version(file.version.0 + entries * VERSIONS_PER_ENTRY as u32);

@@ -7,6 +7,7 @@ mod chunks;
 mod command;
 mod epochs;
 mod failover_stats;
+mod grants;
 mod housekeeping;
 mod leases;
 mod lost_history;
@@ -19,6 +20,7 @@ mod servers;
 mod snapshot;
 mod tokens;
 mod uptime;
+mod width;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,21 +29,25 @@ use std::time::{Duration, SystemTime};
 use imbl::{OrdMap, OrdSet};
 use protocol::messages::admin::Failover;
 use protocol::messages::housekeeping::{Limits, Retention};
+use protocol::messages::width::WidthLimits;
 use protocol::{
-    ChunkSize, DiskId, FileId, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal, Secret, TokenId,
+    ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal,
+    Secret, TokenId,
 };
 use serde::{Deserialize, Serialize};
 
 pub use chunk_table::{ChunkTable, Holders, Row, Usage};
 pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, LeaseTerms, Outcome, Proposal};
+pub use grants::MAX_LEASES_PER_SERVER;
 pub use housekeeping::{AdoptReceipt, HolderChange, Housekeeping, ReplicaState, Reseal};
-pub use leases::{Grant, MAX_LEASES_PER_SERVER, Stage};
+pub use leases::{Grant, Stage};
 pub use namespace::{File, Node, NodeLocation, ROOT, Totals};
 pub use path_limits::MAX_PATH_DEPTH;
 pub use protocol::messages::housekeeping::Mode;
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use uptime::Uptime;
+pub use width::Succession;
 
 /// What all members must agree on. Given to `init`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,10 +93,13 @@ pub struct Catalog {
     answers: OrdMap<LogIndex, (Nonce, Result<Answer, Refusal>)>,
     /// Every lease that isn't sealed.
     leases: OrdMap<LeaseId, Arc<Grant>>,
+    /// Every concurrent lease that is unsealed or has chunks, by the end of its range.
+    concurrent: OrdMap<(FileId, ChunkIndex), Arc<width::ConcurrentRecord>>,
     provisional: OrdMap<LeaseId, Provisional>,
     /// For each disk, the last entry that told it to discard a replica of a chunk that is in the table (S20).
     last_discards: OrdMap<DiskNumber, LogIndex>,
     retentions: OrdMap<FileId, Retention>,
+    width_rules: OrdMap<FileId, WidthLimits>,
     tokens: OrdMap<TokenId, Arc<tokens::IssuedToken>>,
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,

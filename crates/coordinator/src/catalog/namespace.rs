@@ -57,7 +57,7 @@ pub struct File {
     pub start: Offset,
     /// Where the last trimmed record ended. Only padding lay between that and `start`.
     pub trimmed_to: Offset,
-    /// Where the next lease starts, once the present one is out of the way. It never goes down.
+    /// The frontier: where the next lease starts, once an exclusive one is out of the way. It never goes down (W1).
     pub next: ChunkIndex,
     /// The totals of the file's chunks in the table.
     pub totals: Totals,
@@ -185,8 +185,7 @@ impl Catalog {
             end = end.max(grant.commit);
         }
         let Totals { chunks, records, payload_bytes } = totals;
-        let open = self.current_lease(id).is_some();
-        FileInfo { id, start: file.start, end, chunks, records, payload_bytes, open }
+        FileInfo { id, start: file.start, end, chunks, records, payload_bytes, width: self.width(id) }
     }
 
     pub(super) fn child(&self, directory: FileId, name: &str) -> Option<FileId> {

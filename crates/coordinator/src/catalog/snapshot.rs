@@ -4,7 +4,7 @@ use consensus::{BadPart, PartId, StateMachine};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use protocol::wire::decode_message;
-use protocol::{FileId, LeaseId, LogIndex, TokenId, Version};
+use protocol::{ChunkIndex, FileId, LeaseId, LogIndex, TokenId, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,6 +31,8 @@ const NAME_OWNER: u8 = 15;
 const LEASE_OWNER: u8 = 16;
 const ANSWER_OWNER: u8 = 17;
 const DOWN_SINCE: u8 = 18;
+const CONCURRENT_LEASE: u8 = 19;
+const WIDTH_RULE: u8 = 20;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -76,6 +78,13 @@ impl StateMachine for Catalog {
                 |it| PartId(ANSWER_OWNER, it.0, 0),
             ))
             .chain(changed(self, earlier, |it| &it.down_since, |it| PartId(DOWN_SINCE, it.0.into(), 0)))
+            .chain(changed(
+                self,
+                earlier,
+                |it| &it.concurrent,
+                |(file, end)| PartId(CONCURRENT_LEASE, file.0, end.0.into()),
+            ))
+            .chain(changed(self, earlier, |it| &it.width_rules, |id| PartId(WIDTH_RULE, id.0, 0)))
     }
 
     fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
@@ -103,6 +112,10 @@ impl StateMachine for Catalog {
             LEASE_OWNER => _ = self.ledgers.leases.owners.insert(lease, decode(bytes)?),
             ANSWER_OWNER => _ = self.ledgers.answers.owners.insert(LogIndex(major), decode(bytes)?),
             DOWN_SINCE => _ = self.down_since.insert(ServerNumber(major as u32), decode(bytes)?),
+            CONCURRENT_LEASE => {
+                _ = self.concurrent.insert((FileId(major), ChunkIndex(minor as u32)), decode(bytes)?)
+            }
+            WIDTH_RULE => _ = self.width_rules.insert(FileId(major), decode(bytes)?),
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())

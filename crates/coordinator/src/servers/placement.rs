@@ -70,7 +70,7 @@ impl ServerRegistry {
     /// Brings a file's load into line with the lease that the catalog has for it, which may not be the one placed.
     pub fn refresh_lease_load(&mut self, catalog: &Catalog, file: FileId) {
         let rate = self.lease_load.remove(file);
-        if let Some(grant) = catalog.current_lease(file) {
+        if let Some(grant) = catalog.current_leases(file).last() {
             self.lease_load.insert(file, grant.disks, rate);
         }
     }

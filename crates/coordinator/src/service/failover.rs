@@ -119,7 +119,7 @@ impl Leader {
         match seal::choose_end(&input).filter(|_| is_complete) {
             Some(_) if fence_replies.is_waiting(runtime::now()) => {}
             Some(decision) => {
-                let seal = Command::Seal { lease: id, decision, next: self.place_successor(id) };
+                let seal = Command::Seal { lease: id, decision, next: self.place_successors(id) };
                 return self.propose_placed(id.file, seal).await.is_ok();
             }
             None if stage == Stage::Skipped => self.publish_verified(grant, &input),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Layout, LayoutTail, Locate, TailViaLeader, Watch};
+use protocol::messages::layout::{Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, Watch};
 use protocol::{Principal, Refusal, Version};
 use rpc::CallError;
 
@@ -59,6 +59,20 @@ impl Leader {
             let registry = self.registry.read();
             catalog.layout(locate, |disk| registry.is_responsive(disk))
         })
+    }
+
+    /// Waits for open leases to be announced, as [`locate`](Self::locate) does.
+    pub async fn list_leases(self: Arc<Self>, ListLeases { file }: ListLeases) -> Result<LeaseList, Refusal> {
+        let deadline = runtime::now() + LONG_POLL;
+        self.confirm().await?;
+        loop {
+            let changed = self.file_watchers.changed(file);
+            let list = self.read(|catalog| catalog.lease_list(file))?;
+            if list.leases.iter().all(|it| !it.is_open || self.is_announced(it.lease.id)) {
+                return Ok(list);
+            }
+            runtime::timeout_at(deadline, changed).await.map_err(|_| Refusal::InDoubt)?;
+        }
     }
 
     pub async fn watch(self: Arc<Self>, Watch { file, past }: Watch) -> Result<Version, Refusal> {

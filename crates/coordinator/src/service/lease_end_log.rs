@@ -38,7 +38,7 @@ impl Leader {
     /// Returns the command that asks for a hand-over, and keeps its cause for the log.
     pub(super) fn hand_over_command(&self, lease: LeaseId, cause: HandOverCause) -> Command {
         self.record_hand_over_cause(lease, cause);
-        Command::HandOver(lease)
+        Command::hand_over(lease)
     }
 
     /// The first cause given for a lease stands.

@@ -1,20 +1,27 @@
 //! Giving leases to files that appenders are waiting on, and taking them back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::heartbeat::Release;
-use protocol::messages::layout::AwaitLease;
+use protocol::messages::layout::{AwaitLease, LeaseOffer};
 use protocol::{FileId, Lease, LeaseId, Refusal, TokenId};
 
 use super::{HandOverCause, Leader};
-use crate::catalog::{Command, LeaseTerms, Stage};
+use crate::catalog::{Command, Grant, LeaseTerms, Stage};
 
-/// Whether a file has a lease that an appender can use.
+/// How long a writer whose lease has ended waits for the others that are being merged with it. After that it gets a
+/// lease of its own (W2).
+const MERGE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Whether a file has leases that a writer can move to.
 enum LeaseStatus {
-    Ready(Lease),
-    /// A lease is being announced or sealed, and its task will notify the file's watchers.
+    Ready(Vec<LeaseOffer>),
+    /// A lease is in use, or being announced or sealed, and its task will notify the file's watchers.
     Pending,
+    /// There is none, but a hand-over that is under way may give one.
+    Merging,
     Unleased,
 }
 
@@ -23,38 +30,57 @@ impl Leader {
         self: Arc<Self>,
         AwaitLease { file, past }: AwaitLease,
         token: Option<TokenId>,
-    ) -> Result<Option<Lease>, Refusal> {
+    ) -> Result<Vec<LeaseOffer>, Refusal> {
         let deadline = runtime::now() + LONG_POLL;
+        let past = LeaseId { file, version: past };
+        let mut merge_deadline = None;
         self.confirm().await?;
         loop {
             let changed = self.file_watchers.changed(file);
-            let (answer, retry_at) = match self.lease_status(file)? {
-                LeaseStatus::Ready(lease) if lease.id.version > past => return Ok(Some(lease)),
-                LeaseStatus::Ready(lease) => (Ok(Some(lease)), deadline),
-                LeaseStatus::Pending => (Ok(None), deadline),
+            let (answer, retry_at) = match self.lease_status(past)? {
+                LeaseStatus::Ready(offers) => return Ok(offers),
+                LeaseStatus::Pending => (Ok(()), deadline),
+                LeaseStatus::Merging
+                    if runtime::now() < *merge_deadline.get_or_insert(runtime::now() + MERGE_TIMEOUT) =>
+                {
+                    (Ok(()), merge_deadline.unwrap_or(deadline))
+                }
                 // No file's watchers are notified when a server turns healthy, so this has to poll.
-                LeaseStatus::Unleased => match self.grant(file, token).await {
+                LeaseStatus::Merging | LeaseStatus::Unleased => match self.grant(past, token).await {
                     Err(Refusal::Full) => return Err(Refusal::Full),
-                    granted => (granted.map(|()| None), runtime::now() + self.config.progress_interval),
+                    granted => (granted, runtime::now() + self.config.progress_interval),
                 },
             };
             let _ = runtime::timeout_at(retry_at.min(deadline), changed).await;
             if runtime::now() >= deadline {
-                return answer;
+                return answer.map(|()| Vec::new());
             }
         }
     }
 
-    fn lease_status(&self, file: FileId) -> Result<LeaseStatus, Refusal> {
+    fn lease_status(&self, past: LeaseId) -> Result<LeaseStatus, Refusal> {
         self.read(|catalog| {
-            catalog.live_file(file)?;
-            Ok(match catalog.current_lease(file) {
-                Some(it) if it.stage.is_open() && self.is_announced(it.lease.id) => {
-                    LeaseStatus::Ready(it.lease.clone())
-                }
-                Some(_) => LeaseStatus::Pending,
-                None => LeaseStatus::Unleased,
-            })
+            catalog.live_file(past.file)?;
+            if catalog.needs_grant(past) {
+                let is_merging =
+                    catalog.current_leases(past.file).any(|grant| grant.stage == Stage::HandOver);
+                return Ok(if is_merging { LeaseStatus::Merging } else { LeaseStatus::Unleased });
+            }
+            let open: Vec<_> = catalog.leases_after(past).filter(|grant| grant.stage.is_open()).collect();
+            // If the first to be announced were offered alone, it would get all the writers.
+            if open.is_empty() || !open.iter().all(|grant| self.is_announced(grant.lease.id)) {
+                return Ok(LeaseStatus::Pending);
+            }
+            let was_handed_over = catalog.was_handed_over(past);
+            let offer = |grant: &Grant| LeaseOffer {
+                lease: Lease {
+                    follows_hand_over: was_handed_over.unwrap_or(grant.lease.follows_hand_over),
+                    ..grant.lease.clone()
+                },
+                weight: 1,
+                is_exclusive: catalog.concurrent_lease(grant).is_none(),
+            };
+            Ok(LeaseStatus::Ready(open.into_iter().map(offer).collect()))
         })
     }
 
@@ -63,15 +89,17 @@ impl Leader {
     }
 
     /// Of all the appenders that find a file without a lease, one proposes it.
-    async fn grant(self: &Arc<Self>, file: FileId, token: Option<TokenId>) -> Result<(), Refusal> {
+    async fn grant(self: &Arc<Self>, past: LeaseId, token: Option<TokenId>) -> Result<(), Refusal> {
+        let file = past.file;
         self.read(|catalog| catalog.check_lease_quota(token))?;
         self.registry.read().can_place()?;
         if !self.granting.lock().insert(file) {
             return Ok(());
         }
         let granting = async {
-            if self.read(|catalog| catalog.current_lease(file).is_none()) {
-                self.propose_placed(file, Command::Grant { file, terms: self.place(file)? }.by(token))
+            if self.read(|catalog| catalog.needs_grant(past)) {
+                let terms = self.place_several(file, self.read(|catalog| catalog.grant_count(file)))?;
+                self.propose_placed(file, Command::Grant { file, past: past.version, terms }.by(token))
                     .await?;
             }
             Ok(())
@@ -89,7 +117,7 @@ impl Leader {
                 if idle { HandOverCause::Idle } else { HandOverCause::Exhausted },
             );
         }
-        let next = if idle { None } else { self.place_successor(lease) };
+        let next = if idle { Vec::new() } else { self.place_successors(lease) };
         match self.propose_placed(lease.file, Command::Release { progress, next }).await {
             // It was sealed already, by this very release or by a failover.
             Err(Refusal::NoLease) => Ok(()),
@@ -97,11 +125,15 @@ impl Leader {
         }
     }
 
-    /// The lease to grant in the same entry as this one's seal, if the file should and can have one (S12).
-    pub(super) fn place_successor(&self, lease: LeaseId) -> Option<LeaseTerms> {
-        let is_current =
-            self.read(|catalog| catalog.lease(lease).is_some_and(|it| it.stage != Stage::Skipped));
-        is_current.then(|| self.place(lease.file).ok())?
+    /// The leases to grant in the same entry as this one's seal, as far as the file should and can have them (S12).
+    pub(super) fn place_successors(&self, lease: LeaseId) -> Vec<LeaseTerms> {
+        let count =
+            self.read(|catalog| catalog.lease(lease).map_or(0, |grant| catalog.successor_count(grant)));
+        self.place_several(lease.file, count).unwrap_or_default()
+    }
+
+    fn place_several(&self, file: FileId, count: u32) -> Result<Vec<LeaseTerms>, Refusal> {
+        (0..count).map(|_| self.place(file)).collect()
     }
 
     fn place(&self, file: FileId) -> Result<LeaseTerms, Refusal> {

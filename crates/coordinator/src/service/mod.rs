@@ -28,6 +28,7 @@ mod routes;
 mod status;
 mod tokens;
 mod uptime;
+mod width;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

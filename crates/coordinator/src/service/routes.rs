@@ -48,6 +48,7 @@ impl CoordinatorService {
 
         self.route_with_token(router, Leader::await_lease);
         self.route(router, Leader::locate);
+        self.route(router, Leader::list_leases);
         self.route(router, Leader::watch);
         self.route_with_principal(router, Leader::cannot_reach);
         self.route_with_principal(router, Leader::tail_via_leader);
@@ -65,6 +66,9 @@ impl CoordinatorService {
         self.route(router, Leader::read_backup);
         self.route(router, Leader::get_loss);
         self.route(router, Leader::accept_loss);
+
+        self.route(router, Leader::get_width);
+        self.route(router, Leader::set_width);
 
         self.route(router, Leader::create_token);
         self.route(router, Leader::revoke_token);

@@ -19,7 +19,11 @@ pub fn seal(lease: LeaseId, from: u32, commit: u64, end: u64, next: Option<Lease
         SealedChunk { digest, finished, held: [finished, true, true] }
     };
     let chunks = (u64::from(from)..).zip(chunks(from, end)).map(kept).collect();
-    Command::Seal { lease, decision: SealDecision { end: Offset(end), commit: Offset(commit), chunks }, next }
+    Command::Seal {
+        lease,
+        decision: SealDecision { end: Offset(end), commit: Offset(commit), chunks },
+        next: next.into_iter().collect(),
+    }
 }
 
 fn indices(layout: &Layout) -> Vec<u32> {
@@ -29,7 +33,7 @@ fn indices(layout: &Layout) -> Vec<u32> {
 #[test]
 fn a_file_has_one_lease_at_a_time_even_while_that_is_ending() {
     let (mut log, file, lease) = leased_file();
-    let another = Command::Grant { file, terms: terms([1, 2, 3]) };
+    let another = Command::Grant { file, past: Version(0), terms: vec![terms([1, 2, 3])] };
     assert!(log.apply(another.clone()).is_err());
     log.end(lease).unwrap();
     assert!(log.apply(another).is_err());
@@ -49,7 +53,7 @@ fn progress_records_each_finished_chunk_once_and_keeps_the_limit_ahead() {
     let LayoutTail::Open(open) = layout.tail else { panic!("{layout:?}") };
     assert_eq!((open.unrecorded, open.limit), (ChunkIndex(3), ChunkIndex(3 + CHUNK_ALLOWANCE)));
     let info = log.stat(&path("/file")).unwrap().file.unwrap();
-    assert_eq!((info.end, info.chunks, info.records, info.open), (Offset(3100), 4, 4, true));
+    assert_eq!((info.end, info.chunks, info.records, info.width), (Offset(3100), 4, 4, 1));
 }
 
 #[test]
@@ -71,7 +75,7 @@ fn a_release_finishes_every_chunk_and_starts_the_next_lease_at_the_next() {
     let (mut log, file, lease) = leased_file();
     log.report(progress(lease, 0, 1200));
     let release =
-        |commit| Command::Release { progress: progress(lease, 0, commit), next: Some(terms([3, 2, 1])) };
+        |commit| Command::Release { progress: progress(lease, 0, commit), next: vec![terms([3, 2, 1])] };
     assert!(matches!(log.apply(release(2300)), Err(Refusal::Invalid(_))));
     assert!(matches!(log.apply(release(1000)), Err(Refusal::Invalid(_))));
     log.apply(release(3000)).unwrap();
@@ -133,7 +137,7 @@ fn a_skipped_lease_holds_readers_back_but_not_writers() {
 #[test]
 fn a_long_file_is_located_a_piece_at_a_time() {
     let (mut log, file, lease) = leased_file();
-    log.apply(Command::Release { progress: progress(lease, 0, 300 * CHUNK), next: None }).unwrap();
+    log.apply(Command::Release { progress: progress(lease, 0, 300 * CHUNK), next: Vec::new() }).unwrap();
     let piece = |from| log.layout(&Locate { file, from: ChunkIndex(from), limit: 100 }, |_| true).unwrap();
     assert_eq!((indices(&piece(100)), piece(100).tail), ((100..200).collect(), LayoutTail::More));
     assert_eq!(piece(200).tail, LayoutTail::End { next: ChunkIndex(300) });

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::tokens::CreateToken;
 use protocol::wire::MAX_MESSAGE_BYTES;
-use protocol::{Fingerprint, MAX_PATH_BYTES, Rights, TokenId};
+use protocol::{Fingerprint, MAX_PATH_BYTES, Rights, TokenId, Version};
 use tallyfs_coordinator::catalog::{Housekeeping, MAX_LEASES_PER_SERVER, MAX_PATH_DEPTH, ROOT};
 
 use super::*;
@@ -139,16 +139,18 @@ fn a_token_gets_only_its_share_of_leases_and_keeps_them_through_hand_overs() {
     let mut log = Log::new(3, 3);
     log.set_quota(Resource::Leases, 10, 1);
     let [a, b, c] = ["/a", "/b", "/c"].map(|name| log.create(name));
-    let grant = |file, token| Command::Grant { file, terms: terms([0, 1, 2]) }.by(Some(token));
+    let grant = |file, token| {
+        Command::Grant { file, past: Version(0), terms: vec![terms([0, 1, 2])] }.by(Some(token))
+    };
     let release = |log: &mut Log, next| {
-        let progress = progress(log.current_lease(a).unwrap().lease.id, 0, 0);
+        let progress = progress(log.current_leases(a).next().unwrap().lease.id, 0, 0);
         log.apply(Command::Release { progress, next }).unwrap();
     };
     log.apply(grant(a, HOG)).unwrap();
-    release(&mut log, Some(terms([0, 1, 2])));
+    release(&mut log, vec![terms([0, 1, 2])]);
     refused(log.apply(grant(b, HOG)), "quota of 1 leases");
     log.apply(grant(c, OTHER)).unwrap();
-    release(&mut log, None);
+    release(&mut log, Vec::new());
     log.apply(grant(b, HOG)).unwrap();
 }
 
@@ -159,12 +161,15 @@ fn a_server_gets_no_more_leases_than_fit_in_a_heartbeats_reply() {
     terms_at_length.replicas.iter_mut().for_each(|replica| replica.addr = "h".repeat(80).into());
     for nth in 0..MAX_LEASES_PER_SERVER {
         let file = log.create(&format!("/{nth}"));
-        log.apply(Command::Grant { file, terms: terms_at_length.clone() }).unwrap();
+        log.apply(Command::Grant { file, past: Version(0), terms: vec![terms_at_length.clone()] }).unwrap();
     }
     assert!(postcard::to_stdvec(&log.assignments(Incarnation(0))).unwrap().len() < MAX_MESSAGE_BYTES);
     let file = log.create("/another");
-    refused(log.apply(Command::Grant { file, terms: terms([3, 4, 0]) }), "limit of 50000 leases");
-    log.apply(Command::Grant { file, terms: terms([3, 4, 5]) }).unwrap();
+    refused(
+        log.apply(Command::Grant { file, past: Version(0), terms: vec![terms([3, 4, 0])] }),
+        "limit of 50000 leases",
+    );
+    log.apply(Command::Grant { file, past: Version(0), terms: vec![terms([3, 4, 5])] }).unwrap();
 }
 
 #[test]
@@ -186,13 +191,20 @@ fn a_file_gets_no_lease_past_its_last_chunk_index() {
     let mut log = Log::new(3, 3);
     let file = log.create("/f");
     for chunk_allowance in [u32::MAX - (1 << 20), 1] {
-        log.apply(Command::Grant { file, terms: LeaseTerms { chunk_allowance, ..terms([0, 1, 2]) } })
-            .unwrap();
-        let lease = log.current_lease(file).unwrap().lease.id;
+        log.apply(Command::Grant {
+            file,
+            past: Version(0),
+            terms: vec![LeaseTerms { chunk_allowance, ..terms([0, 1, 2]) }],
+        })
+        .unwrap();
+        let lease = log.current_leases(file).next().unwrap().lease.id;
         log.end(lease).unwrap();
         log.apply(Command::Skip(lease)).unwrap();
     }
-    refused(log.apply(Command::Grant { file, terms: terms([0, 1, 2]) }), "append to a new file");
+    refused(
+        log.apply(Command::Grant { file, past: Version(0), terms: vec![terms([0, 1, 2])] }),
+        "append to a new file",
+    );
 }
 
 #[test]

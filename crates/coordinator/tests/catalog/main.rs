@@ -18,7 +18,7 @@ use protocol::messages::layout::{Layout, Locate};
 use protocol::messages::namespace::{Remove, Rename};
 use protocol::{
     ChunkDigest, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce,
-    Offset, Refusal, ReplicaSlot,
+    Offset, Refusal, ReplicaSlot, Version,
 };
 use tallyfs_coordinator::Settings;
 use tallyfs_coordinator::catalog::{Answer, Catalog, Command, LeaseTerms, Proposal, Uptime};
@@ -89,8 +89,8 @@ impl Log {
     }
 
     fn grant(&mut self, file: FileId) -> LeaseId {
-        self.apply(Command::Grant { file, terms: terms([0, 1, 2]) }).unwrap();
-        self.current_lease(file).unwrap().lease.id
+        self.apply(Command::Grant { file, past: Version(0), terms: vec![terms([0, 1, 2])] }).unwrap();
+        self.current_leases(file).next().unwrap().lease.id
     }
 
     fn report(&mut self, progress: Progress) {

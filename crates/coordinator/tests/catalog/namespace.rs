@@ -1,6 +1,7 @@
 use protocol::messages::namespace::List;
 
 use super::*;
+use protocol::Version;
 
 #[test]
 fn creating_a_file_makes_the_directories_above_it_and_is_safe_to_repeat() {
@@ -71,7 +72,10 @@ fn removing_a_directory_ends_the_leases_under_it_and_no_others() {
     assert_eq!(log.remove("/dir", false), Err(Refusal::NotEmpty(path("/dir"))));
     assert_eq!(log.remove("/dir", true), Ok(Answer::AwaitLeaseEnds(vec![ended])));
     assert!(log.lease(spared).unwrap().stage.is_open());
-    assert_eq!(log.apply(Command::Grant { file: unleased, terms: terms([0, 1, 2]) }), Err(Refusal::Removed));
+    assert_eq!(
+        log.apply(Command::Grant { file: unleased, past: Version(0), terms: vec![terms([0, 1, 2])] }),
+        Err(Refusal::Removed)
+    );
     assert_ne!(log.create("/dir/deep/file"), under, "a file id was reused");
 }
 

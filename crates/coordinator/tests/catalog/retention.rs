@@ -11,7 +11,8 @@ impl Log {
     fn fill(&mut self, name: &str, count: u64) -> FileId {
         let file = self.create(name);
         let lease = self.grant(file);
-        self.apply(Command::Release { progress: progress(lease, 0, count * CHUNK), next: None }).unwrap();
+        self.apply(Command::Release { progress: progress(lease, 0, count * CHUNK), next: Vec::new() })
+            .unwrap();
         file
     }
 

@@ -1,4 +1,5 @@
 use protocol::LogPosition;
+use protocol::Version;
 use tallyfs_coordinator::catalog::DiskState::{self, Absent, Destroyed, Present};
 
 use super::*;
@@ -21,7 +22,9 @@ fn a_restart_ends_a_servers_leases_but_registering_again_does_not() {
     register(&mut log, 1, 101, &[1]);
     assert!(!log.lease(lease).unwrap().stage.is_open());
     assert_eq!(log.assignments(Incarnation(101)), []);
-    assert!(log.apply(Command::Grant { file: other, terms: terms([0, 1, 2]) }).is_err());
+    assert!(
+        log.apply(Command::Grant { file: other, past: Version(0), terms: vec![terms([0, 1, 2])] }).is_err()
+    );
 }
 
 #[test]
@@ -70,10 +73,10 @@ fn servers_that_swap_addresses_do_not_have_each_others_disks_taken_for_destroyed
     register(&mut log, 3, 3, &[3]);
     let mut terms = terms([0, 2, 3]);
     (terms.replicas[0].disk, terms.replicas[0].incarnation) = (DiskId(1), Incarnation(201));
-    log.apply(Command::Grant { file, terms }).unwrap();
+    log.apply(Command::Grant { file, past: Version(0), terms: vec![terms] }).unwrap();
     register(&mut log, 1, 100, &[0]);
     assert_eq!(states(&log, [0, 1]), [Present, Present]);
-    assert!(log.current_lease(file).unwrap().stage.is_open(), "it never ran the disk that turned up");
+    assert!(log.current_leases(file).next().unwrap().stage.is_open(), "it never ran the disk that turned up");
 
     register(&mut log, 0, 301, &[9]);
     assert_eq!(states(&log, [1, 9]), [Destroyed, Present]);
@@ -86,7 +89,7 @@ fn a_lease_that_was_placed_while_a_disk_moved_is_refused_if_two_replicas_share_a
     register(&mut log, 1, 1, &[1, 0]);
     let mut terms = terms([0, 1, 2]);
     terms.replicas[0] = ReplicaSlot { disk: DiskId(0), ..terms.replicas[1].clone() };
-    assert!(log.apply(Command::Grant { file, terms }).is_err());
+    assert!(log.apply(Command::Grant { file, past: Version(0), terms: vec![terms] }).is_err());
     assert_eq!(log.leases().count(), 0);
 }
 

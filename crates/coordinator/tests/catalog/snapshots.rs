@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use protocol::messages::housekeeping::{Keep, Retention};
 use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::tokens::CreateToken;
-use protocol::{Rights, Secret, TokenId};
+use protocol::{Rights, Secret, TokenId, Version};
 use tallyfs_coordinator::catalog::Housekeeping;
 
 use super::leases::seal;
@@ -50,14 +50,15 @@ fn apply_random_command(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         4 => log.rename(&name(a), &name(b), true),
         5 if b < 20 => log.remove(&format!("/{}", a % 3), true),
         5 => log.remove(&name(a), false),
-        6..9 => log.apply(Command::Grant { file, terms: terms([0, 1, 2]) }),
+        6..9 => log.apply(Command::Grant { file, past: Version(0), terms: vec![terms([0, 1, 2])] }),
         9..12 => log.apply(Command::Progress {
             reports: vec![progress(lease, from, end)],
             chunk_allowance: CHUNK_ALLOWANCE,
         }),
-        12 => {
-            log.apply(Command::Release { progress: progress(lease, from, end / CHUNK * CHUNK), next: None })
-        }
+        12 => log.apply(Command::Release {
+            progress: progress(lease, from, end / CHUNK * CHUNK),
+            next: Vec::new(),
+        }),
         13 => log.end(lease),
         14 => log.apply(Command::Skip(lease)),
         15 => log.apply(seal(lease, from, end / 2, end, Some(terms([2, 0, 1])))),
@@ -85,7 +86,9 @@ fn apply_random_command(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         22 => log.apply(Command::RevokeToken(TokenId(a % 8))),
         23 => log.apply(Command::SetSigningKey(Secret::draw(|| a))),
         24 => log.apply(Command::Create(Nonce(log.entries), path(&name(a))).by(Some(TokenId(b % 3)))),
-        25 => log.apply(Command::Grant { file, terms: terms([0, 1, 2]) }.by(Some(TokenId(b % 3)))),
+        25 => log.apply(
+            Command::Grant { file, past: Version(0), terms: vec![terms([0, 1, 2])] }.by(Some(TokenId(b % 3))),
+        ),
         26 => log.undelete(&name(a)),
         27 => log.apply(Command::SetWriterKey(Secret::draw(|| a))),
         28 => {

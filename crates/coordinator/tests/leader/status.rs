@@ -95,7 +95,7 @@ fn it_is_unhealthy_while_leases_keep_failing() {
                 client.open(&path, false).await.unwrap().file
             });
             let file = moving.await;
-            let lease = cluster.leader().await.1.current_lease(file).unwrap().lease.id;
+            let lease = cluster.leader().await.1.current_leases(file).next().unwrap().lease.id;
             cluster
                 .with_client(|client| async move { client.call(&CannotReach { lease }).await.unwrap() })
                 .await;

@@ -8,24 +8,35 @@ use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
 use super::data::CommitMark;
-use crate::{Chunk, ChunkIndex, FileId, Lease, LeaseId, Offset, Rights, Version};
+use crate::{Chunk, ChunkIndex, ConcurrentLease, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
-    200: AwaitLease => Option<Lease>, |it| File(Rights::APPEND, it.file), waits LONG_POLL;
+    200: AwaitLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL;
     201: Locate => Layout, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     202: Watch => Version, |it| File(Rights::READ, it.file), waits LONG_POLL, reads 0;
     203: CannotReach => (), |it| File(Rights::ANY, it.lease.file);
     204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), waits LONG_POLL, reads 0;
+    205: ListLeases => LeaseList, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
 }
 
-/// Asks whom to append to, and has a lease granted if the file has none.
+/// Asks whom to append to, and has a lease granted if there is none that the writer may use.
 ///
-/// Answers as soon as there is a lease newer than `past`. When the long poll times out, it answers with the lease that
-/// still stands, or with `None` in the middle of a failover.
+/// Answers as soon as there are open leases that were granted after `past` had ended (W2), and with none when the long
+/// poll times out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AwaitLease {
     pub file: FileId,
+    /// The lease that the writer has been using, or 0 for a new writer.
     pub past: Version,
+}
+
+/// A lease that a writer may use. Each writer takes one of the offers at random, in proportion to their weights.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseOffer {
+    pub lease: Lease,
+    pub weight: u32,
+    /// The file can have no other lease until this one ends.
+    pub is_exclusive: bool,
 }
 
 /// Lists a file's chunks with index `from` or more, as many as `limit` and the coordinator allow.
@@ -48,14 +59,18 @@ pub struct Layout {
     /// In order. An index that is skipped holds nothing, and never will.
     pub chunks: Vec<Chunk>,
     pub tail: LayoutTail,
+    /// In order, each concurrent lease whose range has a part between `from` and the end of this layout, the tail's
+    /// included. Any other lease here is exclusive.
+    pub concurrent: Vec<ConcurrentLease>,
 }
 
-/// What comes after the chunks of a [`Layout`].
+/// What comes after the chunks of a [`Layout`]. On a wide file, later leases may follow a concurrent one: ask again
+/// from the end of its range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LayoutTail {
     /// More chunks: ask again.
     More,
-    /// Nothing, for now. Whatever is appended later will be in chunk `next` or after it.
+    /// Nothing, for now. Whatever is appended later from `from` on will be in chunk `next` or after it.
     End { next: ChunkIndex },
     /// A lease's chunks, from its `unrecorded` on. Only its primary knows how far they go (S15).
     Open(Lease),
@@ -68,6 +83,30 @@ pub enum LayoutTail {
         /// version, and each replica may be longer than its digest.
         verified: Vec<Chunk>,
     },
+}
+
+/// Lists all of a file's unsealed leases, as of one moment (W5).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListLeases {
+    pub file: FileId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseList {
+    pub version: Version,
+    /// In the order of their grants, which is also that of their ranges.
+    pub leases: Vec<UnsealedLease>,
+    /// Any lease that is granted later starts here, or after it.
+    pub next: ChunkIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsealedLease {
+    pub lease: Lease,
+    /// It takes appends. Otherwise it is being failed over, or has been skipped.
+    pub is_open: bool,
+    /// `None` if it is exclusive.
+    pub concurrent: Option<ConcurrentLease>,
 }
 
 /// Answers with the file's version, as soon as that is newer than `past` or the long poll times out.

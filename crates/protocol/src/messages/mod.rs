@@ -12,6 +12,7 @@
 //! | [`traffic`] | operator | coordinator | 701 |
 //! | [`recovery`] | operator | coordinator | 702… |
 //! | [`housekeeping`] | operator | coordinator | 720… |
+//! | [`width`] | operator | coordinator | 740… |
 //! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`quotas`] | operator | coordinator | 780… |
 //! | [`members`] | operator | coordinator | 800… |
@@ -62,14 +63,15 @@ pub mod relay;
 pub mod replication;
 pub mod tokens;
 pub mod traffic;
+pub mod width;
 
 /// How long a long poll waits for a change before it answers that there is none.
 pub const LONG_POLL: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// The largest `List` reply: a thousand entries with the longest names.
 const PAGE_BYTES: usize = 320 << 10;
-/// The largest `Locate` reply: a thousand chunks, and their holders.
-const LAYOUT_BYTES: usize = 256 << 10;
+/// The largest `Locate` reply: a thousand chunks, their holders, and their leases.
+const LAYOUT_BYTES: usize = 288 << 10;
 /// The largest listing of the trash: a thousand of the longest paths.
 const TRASH_BYTES: usize = 4 << 20;
 /// The largest report: a line for each server or token of a large cluster.
@@ -97,4 +99,5 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     tokens::visit(visitor);
     traffic::visit(visitor);
     housekeeping::visit(visitor);
+    width::visit(visitor);
 }

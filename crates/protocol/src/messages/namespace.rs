@@ -65,8 +65,8 @@ pub struct FileInfo {
     pub records: u64,
     /// The total length of those records, without frame headers or padding.
     pub payload_bytes: u64,
-    /// Whether it has a lease, and so is being appended to or was lately.
-    pub open: bool,
+    /// How many leases it has. With none, it hasn't been appended to lately.
+    pub width: u32,
 }
 
 /// A directory's entries in order of name, a page at a time.

@@ -4,7 +4,7 @@ use bytes::BytesMut;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tallyfs_protocol::messages::{
-    admin, chunkserver_control, data, heartbeat, housekeeping, layout, namespace, replication, tokens,
+    admin, chunkserver_control, data, heartbeat, housekeeping, layout, namespace, replication, tokens, width,
 };
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
@@ -128,7 +128,8 @@ proptest! {
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
             namespace: Open Stat List MakeDirectory Rename Remove;
-            layout: AwaitLease Locate Watch CannotReach TailViaLeader;
+            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases;
+            width: SetWidth GetWidth;
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial;

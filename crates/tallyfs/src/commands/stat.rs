@@ -32,7 +32,7 @@ impl Stat {
                 ("size", show_bytes(file.payload_bytes)),
                 ("chunks", show_count(file.chunks)),
                 ("offsets", format!("{} to {}", file.start, file.end)),
-                ("open", if file.open { "yes" } else { "no" }.into()),
+                ("open", if file.width > 0 { "yes" } else { "no" }.into()),
             ]);
         }
         output::info(info)
@@ -48,7 +48,7 @@ pub fn to_json(path: &FilePath, entry: &Entry) -> Value {
         None => json!({}),
         Some(file) => json!({
             "id": file.id, "records": file.records, "bytes": file.payload_bytes, "chunks": file.chunks,
-            "start": file.start, "end": file.end, "open": file.open,
+            "start": file.start, "end": file.end, "open": file.width > 0, "width": file.width,
         }),
     };
     described["path"] = json!(path);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use protocol::Version;
 use protocol::messages::admin::Status;
-use protocol::messages::layout::AwaitLease;
+use protocol::messages::layout::{AwaitLease, LeaseOffer};
 
 use crate::harness::{Cluster, TIMEOUT};
 use crate::trial::{MB, Trial, acknowledged};
@@ -28,7 +28,9 @@ impl Victims {
             Self::Replicas(replicas) => {
                 let file = client.open("/trial/0", false).await.unwrap().file;
                 let lease = loop {
-                    if let Some(lease) = client.call(&AwaitLease { file, past: Version(0) }).await.unwrap() {
+                    if let Some(LeaseOffer { lease, .. }) =
+                        client.call(&AwaitLease { file, past: Version(0) }).await.unwrap().pop()
+                    {
                         break lease;
                     }
                 };

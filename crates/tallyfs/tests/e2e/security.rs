@@ -124,7 +124,11 @@ impl Secured {
         let client = self.client(token);
         eventually("the file has a lease", || {
             let file = self.tokio.block_on(client.open(FILE, false)).unwrap().file;
-            self.tokio.block_on(client.call(&AwaitLease { file, past: Version(0) })).unwrap()
+            self.tokio
+                .block_on(client.call(&AwaitLease { file, past: Version(0) }))
+                .unwrap()
+                .pop()
+                .map(|offer| offer.lease)
         })
     }
 

@@ -20,7 +20,7 @@ use protocol::messages::namespace::{List, Remove, Rename};
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{
     Access, ChunkDigest, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaderEpoch, LogIndex, Nonce,
-    Offset, ReplicaSlot, Rights, Secret, TokenId, TokenKey,
+    Offset, ReplicaSlot, Rights, Secret, TokenId, TokenKey, Version,
 };
 use serde::Deserialize;
 
@@ -91,8 +91,10 @@ impl Log {
             log.apply(Command::Create(log.nonce(), name.parse().unwrap()));
             let file = log.leader.resolve(&name.parse().unwrap()).unwrap();
             let terms = LeaseTerms { replicas: [0, 1, 2].map(replica), chunk_allowance: 200 };
-            log.apply(Command::Grant { file, terms }.by(Some(TokenId(file.0 % 2))));
-            let lease = log.leader.current_lease(file).unwrap().lease.id;
+            log.apply(
+                Command::Grant { file, past: Version(0), terms: vec![terms] }.by(Some(TokenId(file.0 % 2))),
+            );
+            let lease = log.leader.current_leases(file).next().unwrap().lease.id;
             let commit = chunk_size.start_of(ChunkIndex(2));
             let progress = Progress { lease, commit, first: ChunkIndex(0), chunks: vec![FULL; 2] };
             log.apply(Command::Progress { reports: vec![progress], chunk_allowance: 200 });
@@ -102,7 +104,7 @@ impl Log {
             let chunks = vec![SealedChunk { digest: FULL, finished: false, held: [true, false, false] }; 2];
             let decision = SealDecision { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks };
             match name {
-                "/a/b" => log.apply(Command::Seal { lease, decision, next: None }),
+                "/a/b" => log.apply(Command::Seal { lease, decision, next: Vec::new() }),
                 "/b" => log.apply(Command::Skip(lease)),
                 _ => {}
             }

@@ -9,7 +9,7 @@ use client::Client;
 use futures::future::try_join_all;
 use protocol::messages::admin::FailOver;
 use protocol::messages::heartbeat::Release;
-use protocol::messages::layout::{AwaitLease, Locate};
+use protocol::messages::layout::{AwaitLease, LeaseOffer, Locate};
 use protocol::messages::namespace::Opened;
 use protocol::{ChunkIndex, FileId, Lease, Version};
 use tokio::task::JoinHandle;
@@ -134,8 +134,7 @@ impl BackgroundLoad {
 
 pub async fn next_lease(client: &Client, file: FileId, past: Version) -> Result<Lease> {
     loop {
-        if let Some(lease) = client.call(&AwaitLease { file, past }).await?.filter(|it| it.id.version > past)
-        {
+        if let Some(LeaseOffer { lease, .. }) = client.call(&AwaitLease { file, past }).await?.pop() {
             return Ok(lease);
         }
     }

@@ -20,7 +20,7 @@ use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
 use protocol::messages::heartbeat::{Progress, Release};
 use protocol::messages::housekeeping::{Mode, SetMode};
-use protocol::messages::layout::AwaitLease;
+use protocol::messages::layout::{AwaitLease, LeaseOffer};
 use protocol::{Addr, ChunkDigest, ChunkIndex, ChunkSize, Lease, Version};
 use tokio::runtime::Runtime;
 
@@ -151,7 +151,9 @@ async fn fill_file(client: &Client, manifest: &Manifest, number: u64, chunks: u6
     let (file, size, mut past) = (opened.file, opened.chunk_size, Version(0));
     // A lease can be sealed empty before its release arrives, so only the table says how far the file has got.
     while let left @ 1.. = chunks - client.stat(&path).await?.file.context("it is a file")?.chunks {
-        let Some(lease) = client.call(&AwaitLease { file, past }).await? else { continue };
+        let Some(LeaseOffer { lease, .. }) = client.call(&AwaitLease { file, past }).await?.pop() else {
+            continue;
+        };
         let count = left.min((lease.limit.0 - lease.first.0).into()) as u32;
         client.call(&Release { progress: fake_progress(manifest, &lease, count, size)?, idle: true }).await?;
         past = lease.id.version;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use client::{Client, Error};
 use futures::future::join_all;
-use protocol::messages::layout::AwaitLease;
+use protocol::messages::layout::{AwaitLease, LeaseOffer};
 use protocol::messages::tokens::GetFileToken;
 use protocol::{Addr, Authorization, FileId, Lease, Rights, Role, TokenKey, Version};
 
@@ -109,7 +109,9 @@ impl Attacker {
 impl Access {
     async fn lease(&self, file: FileId) -> Result<Lease, Error> {
         loop {
-            if let Some(lease) = self.client.call(&AwaitLease { file, past: Version(0) }).await? {
+            if let Some(LeaseOffer { lease, .. }) =
+                self.client.call(&AwaitLease { file, past: Version(0) }).await?.pop()
+            {
                 return Ok(lease);
             }
         }

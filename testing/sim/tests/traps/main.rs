@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use protocol::frame::Header;
 use protocol::messages::data::{Append, Tail};
-use protocol::messages::layout::{AwaitLease, Locate};
+use protocol::messages::layout::{AwaitLease, LeaseOffer, Locate};
 use protocol::{ChunkIndex, Lease, Offset, Request, Sequence, Version, WriterId};
 use rpc::{Connection, Identity, Pending};
 use runtime::sleep;
@@ -46,8 +46,9 @@ fn set_trap_on(mut settings: Settings, story: impl AsyncFn(&Cluster) + Copy + 's
 
 async fn lease_after(cluster: &Cluster, past: Version) -> Lease {
     loop {
-        let lease = cluster.client().call(&AwaitLease { file: cluster.files()[0].id, past }).await.unwrap();
-        if let Some(lease) = lease.filter(|lease| lease.id.version > past) {
+        let mut offers =
+            cluster.client().call(&AwaitLease { file: cluster.files()[0].id, past }).await.unwrap();
+        if let Some(LeaseOffer { lease, .. }) = offers.pop() {
             return lease;
         }
     }

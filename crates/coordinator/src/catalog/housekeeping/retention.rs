@@ -139,6 +139,7 @@ impl Catalog {
             };
             self.file_mut(file).start = self.chunk_size().start_of(until);
             self.file_mut(file).trimmed_to = records_end;
+            self.forget_concurrent_leases(file, until);
             dropped.chunks_left -= 1;
         }
     }

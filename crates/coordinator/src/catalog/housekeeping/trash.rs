@@ -100,6 +100,8 @@ impl Catalog {
             self.indices.trash.remove(&(PURGING, id));
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.remove(&id);
+            self.width_rules.remove(&id);
+            self.forget_concurrent_leases(id, ChunkIndex(u32::MAX));
         }
     }
 }

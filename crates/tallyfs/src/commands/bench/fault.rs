@@ -57,6 +57,6 @@ impl Drop for Paused<'_> {
 
 pub async fn primary_of(client: &Client, path: &str) -> Result<Addr> {
     let file = client.open(path, false).await?.file;
-    let lease = client.call(&AwaitLease { file, past: Default::default() }).await?;
-    Ok(lease.with_context(|| format!("{path} has no primary at the moment"))?.primary().addr.clone())
+    let offer = client.call(&AwaitLease { file, past: Default::default() }).await?.pop();
+    Ok(offer.with_context(|| format!("{path} has no primary at the moment"))?.lease.primary().addr.clone())
 }

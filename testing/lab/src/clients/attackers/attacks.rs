@@ -7,7 +7,7 @@ use protocol::frame::{Header, Kind};
 use protocol::messages::data::{
     Append, Check, MAX_APPEND_BYTES, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail,
 };
-use protocol::messages::layout::{AwaitLease, CannotReach, Locate, Watch};
+use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer, Locate, Watch};
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::{List, MakeDirectory, Open, Rename, Stat};
 use protocol::{Addr, Lease, Nonce, Offset, Request, Sequence, Version, WriterId};
@@ -152,7 +152,9 @@ impl Attacker {
             connection.call_as::<Rename>(&(Nonce(runtime::random()), from, to, false)).await?;
         }
         for file in files {
-            if let Some(lease) = self.client.call(&AwaitLease { file, past: Version(0) }).await? {
+            if let Some(LeaseOffer { lease, .. }) =
+                self.client.call(&AwaitLease { file, past: Version(0) }).await?.pop()
+            {
                 connection.call_as::<CannotReach>(&CannotReach { lease: lease.id }).await?;
             }
         }

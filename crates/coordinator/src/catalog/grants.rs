@@ -1,0 +1,186 @@
+//! Granting leases, each with a range of chunks of its own (S1, W1).
+
+use std::sync::Arc;
+
+use protocol::messages::width::MAX_WIDTH;
+use protocol::{
+    ChunkDigest, ChunkIndex, ConcurrentLease, FileId, Incarnation, Lease, LeaseId, Refusal, ReplicaSlot,
+};
+
+use super::leases::index_after;
+use super::quotas::Owner;
+use super::width::ConcurrentRecord;
+use super::{Catalog, DiskNumber, DiskState, File, Grant, LeaseTerms, Stage, Succession};
+
+/// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
+const GRANT_COUNTER_MAX: u32 = u32::MAX - (1 << 20);
+
+/// Each heartbeat's reply lists all of a server's leases, and must fit in one message.
+pub const MAX_LEASES_PER_SERVER: usize = 50_000;
+
+impl Catalog {
+    pub(super) fn grant_for_writer(
+        &mut self,
+        past: LeaseId,
+        mut terms: Vec<LeaseTerms>,
+    ) -> Result<(), Refusal> {
+        self.check_lease_quota(self.caller)?;
+        if !self.needs_grant(past) {
+            return Err(Refusal::Unavailable("the file has a lease already".to_owned()));
+        }
+        terms.truncate(self.grant_count(past.file) as usize);
+        self.grant_all(past.file, terms, self.caller).map(drop)
+    }
+
+    /// Grants as many of these leases as it can, and fails if that isn't even the first.
+    pub(super) fn grant_all(
+        &mut self,
+        file: FileId,
+        terms: Vec<LeaseTerms>,
+        owner: Owner,
+    ) -> Result<Vec<LeaseId>, Refusal> {
+        let is_concurrent = self.width(file) as usize + terms.len() > 1;
+        let mut granted = Vec::new();
+        for terms in terms {
+            // The first takes the place of a lease that has just ended, or has had its quota checked.
+            let within_quota = if granted.is_empty() { Ok(()) } else { self.check_lease_quota(owner) };
+            match within_quota.and_then(|()| self.grant(file, terms, is_concurrent, owner)) {
+                Ok(lease) => granted.push(lease),
+                Err(refusal) if granted.is_empty() => return Err(refusal),
+                Err(_) => {}
+            }
+        }
+        Ok(granted)
+    }
+
+    fn grant(
+        &mut self,
+        file: FileId,
+        LeaseTerms { replicas, chunk_allowance }: LeaseTerms,
+        is_concurrent: bool,
+        owner: Owner,
+    ) -> Result<LeaseId, Refusal> {
+        let &File { next: first, version, .. } = self.live_file(file)?;
+        if first.0.max(version.0) > GRANT_COUNTER_MAX {
+            return Err(Refusal::Invalid(format!(
+                "the file has used up its {GRANT_COUNTER_MAX} chunks or versions; append to a new file"
+            )));
+        }
+        if self.width(file) >= MAX_WIDTH {
+            return Err(Refusal::Unavailable(format!("the file has its limit of {MAX_WIDTH} leases")));
+        }
+        let disks = self.disks_of_replicas(&replicas)?;
+        assert!(
+            self.current_leases(file).all(|other| is_concurrent && other.lease.limit <= first),
+            "W1: a range starts above those of the current leases, and an exclusive lease is alone"
+        );
+
+        let id = LeaseId { file, version: self.raise_version(file) };
+        let limit = index_after(first, chunk_allowance.max(1));
+        if is_concurrent {
+            let overlaps = self.current_leases(file).map(|other| other.lease.id.version).collect();
+            let lease = ConcurrentLease { version: id.version, chunks: first..limit, overlaps };
+            self.concurrent
+                .insert((file, limit), Arc::new(ConcurrentRecord { lease, was_handed_over: false }));
+            self.advance_frontier(file, limit);
+        }
+        let lease = Lease { id, replicas, first, unrecorded: first, limit, follows_hand_over: false };
+        self.indices.insert_lease(&lease);
+        self.ledgers.leases.charge(id, owner, 1);
+        let grant = Grant {
+            lease,
+            disks,
+            stage: Stage::Active,
+            commit: self.chunk_size().start_of(first),
+            open_chunk: ChunkDigest::default(),
+            succession: Succession { group: id.version, successors: 1 },
+        };
+        self.leases.insert(id, Arc::new(grant));
+        Ok(id)
+    }
+
+    pub(super) fn advance_frontier(&mut self, file: FileId, to: ChunkIndex) {
+        let file = self.file_mut(file);
+        file.next = file.next.max(to);
+    }
+
+    /// The disks of a new lease, if its three servers can still take it.
+    fn disks_of_replicas(&self, replicas: &[ReplicaSlot; 3]) -> Result<[DiskNumber; 3], Refusal> {
+        let [Some(a), Some(b), Some(c)] = replicas.each_ref().map(|replica| self.disk_of_replica(replica))
+        else {
+            return Err(Refusal::Unavailable("a server restarted as it was given a lease".to_owned()));
+        };
+        let [x, y, z] = replicas.each_ref().map(|replica| replica.incarnation);
+        if x == y || y == z || x == z {
+            return Err(Refusal::Unavailable(
+                "a disk moved to another server as it was given a lease".to_owned(),
+            ));
+        }
+        if let Some(replica) = replicas.iter().find(|replica| self.is_at_lease_limit(replica.incarnation)) {
+            return Err(Refusal::Unavailable(format!(
+                "{} has its limit of {MAX_LEASES_PER_SERVER} leases; append to fewer files at once, or add servers",
+                replica.addr
+            )));
+        }
+        Ok([a, b, c])
+    }
+
+    fn is_at_lease_limit(&self, incarnation: Incarnation) -> bool {
+        self.leases.len() >= MAX_LEASES_PER_SERVER
+            && self.lease_ids_on(incarnation).nth(MAX_LEASES_PER_SERVER - 1).is_some()
+    }
+
+    /// The replica's disk, if the replica's process still runs it (S1).
+    fn disk_of_replica(&self, replica: &ReplicaSlot) -> Option<DiskNumber> {
+        let number = self.disk_number(replica.disk)?;
+        let disk = self.disk(number);
+        let runs_it = self.server_of_incarnation(replica.incarnation) == Some(disk.server);
+        (runs_it && disk.state == DiskState::Present).then_some(number)
+    }
+}
+
+/// These tests set a file's version directly, since commands would take billions of entries to reach its limit.
+#[cfg(test)]
+mod tests {
+    use protocol::messages::heartbeat::Register;
+    use protocol::{DiskId, LeaderEpoch, LogIndex, Nonce, Version};
+
+    use super::*;
+    use crate::catalog::{Command, Proposal, Settings, Uptime};
+
+    fn grant_at(version: u32) -> Result<(), Refusal> {
+        let replica =
+            |n| ReplicaSlot { addr: format!("s{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
+        let register = |ReplicaSlot { addr, disk, incarnation }| {
+            Command::Register(Register {
+                addr,
+                rack: String::new(),
+                incarnation,
+                disks: vec![disk],
+                log_position: None,
+            })
+        };
+        let (replicas, path) = ([0, 1, 2].map(replica), "/f".parse::<protocol::FilePath>().unwrap());
+        let first = [
+            Command::Init(Settings::default()),
+            Command::BeginEpoch(LeaderEpoch(1)),
+            Command::Create(Nonce(1), path.clone()),
+        ];
+        let mut catalog = Catalog::default();
+        for (index, command) in (1..).zip(first.into_iter().chain(replicas.clone().map(register))) {
+            let proposal = Proposal::new(std::time::UNIX_EPOCH, Uptime::default(), command);
+            catalog.apply(LogIndex(index), proposal).answer.unwrap();
+        }
+        let file = catalog.resolve(&path).unwrap();
+        catalog.file_mut(file).version = Version(version);
+        catalog.grant_all(file, vec![LeaseTerms { replicas, chunk_allowance: 1 }], None).map(drop)
+    }
+
+    #[test]
+    fn a_file_gets_no_lease_past_its_last_version() {
+        grant_at(GRANT_COUNTER_MAX).unwrap();
+        for version in [GRANT_COUNTER_MAX + 1, u32::MAX] {
+            assert!(grant_at(version).unwrap_err().to_string().contains("append to a new file"));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Wide files: which of a file's leases overlap in time, which a writer may move to, and how many there may be.
+//!
+//! A lease that is granted alone is *exclusive*, and no other is granted until it ends. Any other is *concurrent*, and
+//! has a record here for as long as it has chunks.
+
+use protocol::messages::width::{MAX_SUCCESSORS, MAX_WIDTH, WidthInfo, WidthLimits};
+use protocol::{ChunkIndex, ConcurrentLease, FileId, FilePath, LeaseId, Refusal, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Command, Grant, Stage};
+
+/// What is kept of a concurrent lease, after its seal too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ConcurrentRecord {
+    pub lease: ConcurrentLease,
+    pub was_handed_over: bool,
+}
+
+/// What follows a lease when it ends. Leases that are handed over together share one: a split is one lease with
+/// several successors, and a merge is several with one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// Names the group, by one of its leases. The successors are granted when the last of them ends (W2).
+    pub group: Version,
+    pub successors: u32,
+}
+
+impl Catalog {
+    /// The file's leases that are neither sealed nor skipped, oldest first.
+    pub fn current_leases(&self, file: FileId) -> impl Iterator<Item = &Grant> {
+        self.leases_of(file).filter(|grant| grant.stage != Stage::Skipped)
+    }
+
+    pub fn width(&self, file: FileId) -> u32 {
+        self.current_leases(file).count() as u32
+    }
+
+    /// `None` for an exclusive lease.
+    pub fn concurrent_lease(&self, grant: &Grant) -> Option<&ConcurrentLease> {
+        let record = self.concurrent.get(&(grant.lease.id.file, grant.lease.limit))?;
+        Some(&record.lease).filter(|lease| lease.version == grant.lease.id.version)
+    }
+
+    /// The concurrent leases whose ranges end after `from`, in order.
+    pub(super) fn concurrent_records(
+        &self,
+        file: FileId,
+        from: ChunkIndex,
+    ) -> impl DoubleEndedIterator<Item = &ConcurrentRecord> {
+        let records = self.concurrent.range((file, from)..=(file, ChunkIndex(u32::MAX)));
+        records.map(|(_, record)| &**record).filter(move |record| record.lease.chunks.end > from)
+    }
+
+    /// The current leases that a writer may move to from `past`: those granted after it had ended (W2).
+    pub fn leases_after(&self, past: LeaseId) -> impl Iterator<Item = &Grant> {
+        self.current_leases(past.file).filter(move |grant| match self.concurrent_lease(grant) {
+            Some(lease) => lease.is_preceded_by(past.version),
+            None => past.version < grant.lease.id.version,
+        })
+    }
+
+    /// Whether a writer that comes from `past` has nowhere to go, and nothing to wait for (W2).
+    pub fn needs_grant(&self, past: LeaseId) -> bool {
+        let is_known = self.file(past.file).is_some_and(|file| past.version <= file.version);
+        let leaves_room =
+            |grant: &Grant| is_known && grant.lease.id != past && self.concurrent_lease(grant).is_some();
+        self.current_leases(past.file).all(leaves_room) && self.leases_after(past).next().is_none()
+    }
+
+    /// Whether `past` was handed over, if it is one of the file's latest concurrent leases.
+    pub fn was_handed_over(&self, past: LeaseId) -> Option<bool> {
+        let mut latest = self.concurrent_records(past.file, ChunkIndex(0)).rev().take(4 * MAX_WIDTH as usize);
+        latest.find(|record| record.lease.version == past.version).map(|record| record.was_handed_over)
+    }
+
+    /// How many leases to grant when the group of this one has ended.
+    pub fn successor_count(&self, grant: &Grant) -> u32 {
+        if grant.stage == Stage::Skipped {
+            return 0;
+        }
+        let Succession { group, successors } = grant.succession;
+        let file = grant.lease.id.file;
+        let staying =
+            self.current_leases(file).filter(|other| other.succession.group != group).count() as u32;
+        let WidthLimits { min, max } = self.width_limits(file);
+        successors.max(min.saturating_sub(staying)).min(max.saturating_sub(staying))
+    }
+
+    /// How many leases to grant for a writer that has none to go to. It gets one even beyond a maximum that has just
+    /// been lowered, since it mustn't wait for another lease to end (W2).
+    pub fn grant_count(&self, file: FileId) -> u32 {
+        if self.width(file) == 0 { self.width_limits(file).min } else { 1 }
+    }
+
+    pub fn width_limits(&self, id: FileId) -> WidthLimits {
+        self.width_rule(id).map(|(_, limits)| limits).unwrap_or_default()
+    }
+
+    pub fn width_info(&self, path: &FilePath) -> Result<WidthInfo, Refusal> {
+        let rule = self.width_rule(self.resolve(path)?);
+        Ok(WidthInfo {
+            limits: rule.map(|(_, limits)| limits).unwrap_or_default(),
+            set_on: rule.and_then(|(node, _)| self.path_of(node).parse().ok()),
+        })
+    }
+
+    fn width_rule(&self, id: FileId) -> Option<(FileId, WidthLimits)> {
+        self.ancestors(id).find_map(|above| Some((above, *self.width_rules.get(&above)?)))
+    }
+
+    /// Whether the file has more leases than its maximum. With a maximum of 1, its lease has to be exclusive too.
+    pub fn is_too_wide(&self, file: FileId) -> bool {
+        match self.width_limits(file).max {
+            1 => self.current_leases(file).any(|grant| self.concurrent_lease(grant).is_some()),
+            max => self.width(file) > max,
+        }
+    }
+
+    /// The hand-over that would bring a file within its limits, if it is outside them.
+    pub fn hand_over_to_fit(&self, file: FileId) -> Option<Command> {
+        let WidthLimits { min, max } = self.width_limits(file);
+        let active = self.current_leases(file).filter(|grant| grant.stage == Stage::Active);
+        let leases: Vec<_> = active.map(|grant| grant.lease.id.version).collect();
+        let successors = if self.is_too_wide(file) { max.min(MAX_SUCCESSORS) } else { min };
+        let is_outside = self.is_too_wide(file) || self.width(file) < min;
+        (is_outside && !leases.is_empty()).then_some(Command::HandOver { file, leases, successors })
+    }
+
+    pub(super) fn set_width(&mut self, path: &FilePath, limits: Option<WidthLimits>) -> Result<(), Refusal> {
+        let id = self.resolve(path)?;
+        let Some(limits @ WidthLimits { min, max }) = limits else {
+            self.width_rules.remove(&id);
+            return Ok(());
+        };
+        if !(1..=MAX_WIDTH).contains(&max) {
+            return Err(Refusal::Invalid(format!("the maximum width must be 1 to {MAX_WIDTH}")));
+        }
+        if !(1..=max.min(MAX_SUCCESSORS)).contains(&min) {
+            return Err(Refusal::Invalid(format!(
+                "the minimum width must be 1 to {MAX_SUCCESSORS}, and no more than the maximum"
+            )));
+        }
+        self.width_rules.insert(id, limits);
+        Ok(())
+    }
+
+    /// Forgets the concurrent leases whose ranges end at or before `until`, once they have been trimmed away.
+    pub(super) fn forget_concurrent_leases(&mut self, file: FileId, until: ChunkIndex) {
+        let trimmed = self.concurrent.range((file, ChunkIndex(0))..=(file, until)).map(|(key, _)| *key);
+        for key in trimmed.collect::<Vec<_>>() {
+            let version = self.concurrent[&key].lease.version;
+            if self.lease(LeaseId { file, version }).is_none() {
+                self.concurrent.remove(&key);
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Operator to coordinator: how many leases a file may have at once.
+
+use serde::{Deserialize, Serialize};
+
+use super::LONG_POLL;
+use crate::{FilePath, Rights};
+
+requests! {
+    740: SetWidth => (), |it| Path(Rights::ADMIN, &it.path), waits LONG_POLL;
+    741: GetWidth => WidthInfo, |it| Path(Rights::ANY, &it.path), reads 0;
+}
+
+/// The most leases that any file has at once.
+pub const MAX_WIDTH: u32 = 64;
+
+/// The most leases that one entry of the coordinator's log grants.
+pub const MAX_SUCCESSORS: u32 = 16;
+
+/// The bounds within which the coordinator widens and narrows a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WidthLimits {
+    /// How many leases the file starts with, for a load that can't wait for it to be widened. One that no writer
+    /// uses still lapses.
+    pub min: u32,
+    /// With 1, records are in the order of their acknowledgements.
+    pub max: u32,
+}
+
+impl Default for WidthLimits {
+    fn default() -> Self {
+        Self { min: 1, max: MAX_WIDTH }
+    }
+}
+
+/// Sets the limits of a file, or of each file beneath a directory that has none nearer.
+///
+/// It succeeds only once every such file is within the new maximum. Until then the answer is `InDoubt`, and the caller
+/// asks again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetWidth {
+    pub path: FilePath,
+    /// `None` goes back to those of the directories above.
+    pub limits: Option<WidthLimits>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetWidth {
+    pub path: FilePath,
+}
+
+/// The limits that apply to a file or directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WidthInfo {
+    /// The limits in force.
+    pub limits: WidthLimits,
+    /// Where they were set, or `None` for the defaults.
+    pub set_on: Option<FilePath>,
+}
