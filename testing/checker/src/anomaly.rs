@@ -16,7 +16,8 @@ pub enum Anomaly {
     RefusedButRead,
     /// A record was delivered twice, or from a later copy than its first.
     Repeated,
-    /// A writer's records came out of order, or a reader went backwards or left the range that it asked for.
+    /// A writer's records came out of order or are in leases that overlap, or a reader went backwards or left the range
+    /// that it asked for.
     Reordered,
     /// One offset meant two records.
     Disagreement,
@@ -26,7 +27,8 @@ pub enum Anomaly {
     FalseEnd,
     /// A reader went past an acknowledged record without getting it.
     Skipped,
-    /// A record was placed before one that had been acknowledged before it was sent, which takes two primaries.
+    /// A record was placed before one that had been acknowledged before it was sent, which takes two primaries unless
+    /// their leases overlap in time. Or two leases were granted the same chunk.
     TwoPrimaries,
 }
 

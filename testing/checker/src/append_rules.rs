@@ -7,6 +7,7 @@ use protocol::Offset;
 use rustc_hash::FxHashMap;
 
 use crate::history::frame_end;
+use crate::segments::{self, Segment};
 use crate::{Anomaly, AppendId, Delivery, History, RecordsByOffset, Report, Time};
 
 /// An acknowledgement: this append is at this offset.
@@ -35,8 +36,10 @@ pub struct Checker {
     pub exemptions: Exemptions,
     /// In order of offset.
     acks: Vec<Ack>,
-    /// For each of `acks`, the time of the earliest acknowledgement at its offset or beyond. Empty without times.
-    earliest_onwards: Vec<Time>,
+    pub(crate) segments: Vec<Segment>,
+    /// For each of `acks`, the time of the earliest acknowledgement that shows it to be committed: its own, one beyond
+    /// it in its segment, or one in a segment that its own precedes. Empty without times.
+    committed_by: Vec<Time>,
     /// Where each record first is, if [`check_contents`](Self::check_contents) was told.
     pub(crate) first_copies: FxHashMap<AppendId, Offset>,
     /// Only the copies that were never acknowledged, which are few. `acks` accounts for the rest.
@@ -57,24 +60,41 @@ impl Checker {
         acks.extend(history.further_acks.keys().map(|&(offset, id)| Ack { offset, id }));
         acks.sort_unstable_by_key(|ack| ack.offset);
         let mut checker = Self {
+            segments: segments::divide(&history, &acks),
             history,
             skew_s,
             exemptions: Exemptions::default(),
             acks,
-            earliest_onwards: Vec::new(),
+            committed_by: Vec::new(),
             first_copies: FxHashMap::default(),
             unacked_copies: Mutex::default(),
         };
         if checker.history.has_times() {
-            let mut times: Vec<_> = checker.acks.iter().map(|&ack| checker.acked_at(ack)).collect();
-            (1..times.len()).rev().for_each(|index| times[index - 1] = times[index - 1].min(times[index]));
-            checker.earliest_onwards = times;
+            checker.committed_by = checker.commit_times();
         }
         checker
     }
 
+    fn commit_times(&self) -> Vec<Time> {
+        let mut times: Vec<_> = self.acks.iter().map(|&ack| self.acked_at(ack)).collect();
+        // For each segment, the earliest acknowledgement in it or in any above it.
+        let mut earliest_from = vec![Time::INFINITY; self.segments.len() + 1];
+        for (index, segment) in self.segments.iter().enumerate().rev() {
+            // A lease that precedes one precedes every later one.
+            let is_successor = |later: &Segment| later.is_known() && segment.precedes(later);
+            let successor = self.segments[index + 1..].iter().position(is_successor);
+            let mut earliest = successor.map_or(Time::INFINITY, |after| earliest_from[index + 1 + after]);
+            for time in times[segment.acks.clone()].iter_mut().rev() {
+                earliest = earliest.min(*time);
+                *time = earliest;
+            }
+            earliest_from[index] = earliest.min(earliest_from[index + 1]);
+        }
+        times
+    }
+
     /// Acknowledged records don't overlap, weren't also refused, and lie in the order of real time: a primary only
-    /// moves forwards, and its successor starts beyond it.
+    /// moves forwards, and a lease that it precedes starts beyond it.
     pub fn check_appends(&self, report: &mut impl Report) {
         let file = self.history.file;
         for (index, &ack) in self.acks.iter().enumerate() {
@@ -84,7 +104,7 @@ impl Checker {
                 let (ack, next) = (self.describe(ack), self.describe(next));
                 report(Anomaly::Overlap, format_args!("in file {file}, {ack}, runs into {next}"));
             }
-            let Some(&beyond) = self.earliest_onwards.get(index + 1) else { continue };
+            let Some(&beyond) = self.committed_by.get(index) else { continue };
             let sent = self.history.sent_at(ack.id);
             if beyond + self.skew_s < sent {
                 report(
@@ -95,6 +115,46 @@ impl Checker {
                         self.describe(ack),
                     ),
                 );
+            }
+        }
+        if self.segments.len() > 1 {
+            self.check_ranges(report);
+            self.check_moves(report);
+        }
+    }
+
+    /// No two concurrent leases share a chunk (W1).
+    fn check_ranges(&self, report: &mut impl Report) {
+        let leases = self.history.concurrent_leases.values();
+        for ((lower, a), (upper, b)) in leases.clone().zip(leases.skip(1)) {
+            if upper.start < lower.end {
+                let (file, chunk) = (self.history.file, b.chunks.start);
+                report(
+                    Anomaly::TwoPrimaries,
+                    format_args!(
+                        "leases {} and {} of file {file} both cover chunk {chunk}",
+                        a.version, b.version
+                    ),
+                );
+            }
+        }
+    }
+
+    /// A writer leaves a lease only for one that it precedes (W2).
+    fn check_moves(&self, report: &mut impl Report) {
+        let mut latest: Vec<Option<(usize, Ack)>> = vec![None; self.history.writers.len()];
+        for (index, segment) in self.segments.iter().enumerate() {
+            for &ack in &self.acks[segment.acks.clone()] {
+                let Some((left, before)) = latest[ack.id.writer as usize].replace((index, ack)) else {
+                    continue;
+                };
+                if left != index && !self.segments[left].precedes(segment) {
+                    let (file, before, ack) = (self.history.file, self.describe(before), self.describe(ack));
+                    report(
+                        Anomaly::Reordered,
+                        format_args!("in file {file}, {before}, and {ack}, are in leases that overlap"),
+                    );
+                }
             }
         }
     }
@@ -153,12 +213,19 @@ impl Checker {
         })
     }
 
-    /// How many of [`acks`](Self::acks) lie at or below an offset that had been acknowledged before `time`.
-    pub(crate) fn committed_before(&self, time: Time) -> usize {
-        if self.earliest_onwards.is_empty() {
-            return self.acks.len();
+    /// The index at which a segment's acknowledgements stop being known to have been committed before `time`.
+    pub(crate) fn committed_before(&self, segment: &Segment, time: Time) -> usize {
+        if self.committed_by.is_empty() {
+            return segment.acks.end;
         }
-        self.earliest_onwards.partition_point(|&earliest| earliest < time)
+        segment.acks.start
+            + self.committed_by[segment.acks.clone()].partition_point(|&earliest| earliest < time)
+    }
+
+    /// The index of the segment that holds an offset.
+    #[inline]
+    pub(crate) fn segment_at(&self, offset: Offset) -> usize {
+        self.segments[1..].partition_point(|segment| segment.start <= offset)
     }
 
     #[inline]

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
+use std::ops::Range;
 
 use protocol::frame::HEADER_BYTES;
-use protocol::{FileId, Offset, WriterId};
+use protocol::{ChunkSize, ConcurrentLease, FileId, Offset, Version, WriterId};
 
 /// Seconds, from any origin that the whole history shares.
 pub type Time = f64;
@@ -26,6 +27,8 @@ pub struct History {
     /// Acknowledgements of a record's other copies. A client hears one at most, but the simulator also records those
     /// that were lost on the way.
     pub(crate) further_acks: BTreeMap<(Offset, AppendId), Time>,
+    /// Each with its range, by the start of that. Empty if the file was never wide.
+    pub(crate) concurrent_leases: BTreeMap<(Offset, Version), (Range<Offset>, ConcurrentLease)>,
 }
 
 /// One writer's appends, in the order that it sent them. It stands alone so that writers can record without sharing
@@ -67,6 +70,8 @@ pub struct Read {
     pub began: Time,
     /// It is shown every copy of each record, with the duplicates marked.
     pub shows_duplicates: bool,
+    /// It asked for offset order, so it passes no offset even where leases overlap (W7).
+    pub in_offset_order: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -151,7 +156,16 @@ impl WriterHistory {
 
 impl History {
     pub fn new(file: FileId) -> Self {
-        Self { file, writers: Vec::new(), further_acks: BTreeMap::new() }
+        Self { file, writers: Vec::new(), further_acks: BTreeMap::new(), concurrent_leases: BTreeMap::new() }
+    }
+
+    /// Records one of the file's concurrent leases. Repeating one is harmless. Any lease that isn't recorded is taken
+    /// to be exclusive, which is the strictest.
+    pub fn add_concurrent_lease(&mut self, lease: &ConcurrentLease, chunk_size: ChunkSize) {
+        let offsets = chunk_size.start_of(lease.chunks.start)..chunk_size.start_of(lease.chunks.end);
+        self.concurrent_leases
+            .entry((offsets.start, lease.version))
+            .or_insert_with(|| (offsets, lease.clone()));
     }
 
     /// Returns the writer's index, for [`AppendId::writer`].
@@ -226,6 +240,7 @@ impl Read {
         to: None,
         began: Time::INFINITY,
         shows_duplicates: false,
+        in_offset_order: false,
     };
 }
 

@@ -5,6 +5,9 @@
 //! it by offset, and then each [`Read`] is replayed through a [`ReadCheck`], one [`Delivery`] at a time. Reads are
 //! streamed rather than stored, because they can be far larger than the appends. Each broken rule is an [`Anomaly`].
 //!
+//! A wide file's history also has its concurrent leases. The rules about the order of offsets then hold within each
+//! lease, and from each lease to those that it precedes.
+//!
 //! Nothing here does IO, or looks inside a server.
 
 mod anomaly;
@@ -12,6 +15,7 @@ mod append_rules;
 mod history;
 mod read_rules;
 mod record_rules;
+mod segments;
 mod sequence_set;
 
 pub use anomaly::{Anomaly, Report};

@@ -1,5 +1,8 @@
 //! The rules for a sequential read: it gets every acknowledged record that it passes, each writer's once and in
 //! order (S16), and meets no false end of the file (S15).
+//!
+//! On a wide file a reader has a position in each segment. It passes all of a segment when it begins one that this
+//! precedes (W3), or any higher one if it asked for offset order.
 
 use std::fmt::{self, Arguments};
 
@@ -7,6 +10,7 @@ use protocol::Offset;
 use rustc_hash::FxHashMap;
 
 use crate::history::frame_end;
+use crate::segments::Segment;
 use crate::sequence_set::SequenceSet;
 use crate::{Ack, Anomaly, AppendId, Checker, Delivery, Read, ReadStart, Report, Time};
 
@@ -16,10 +20,13 @@ pub struct ReadCheck<'a> {
     read: Read,
     /// `None` until a read of the last records has shown where it starts.
     start: Option<Offset>,
-    /// The index of the first acknowledgement that the reader has yet to reach.
-    next_ack: usize,
+    /// By segment.
+    positions: Vec<Position>,
+    /// The reader has passed all of every segment before this one.
+    first_unfinished: usize,
     /// Where the furthest record so far ended.
     reached: Offset,
+    first_delivery_at: Option<Time>,
     last_delivery_at: Option<Time>,
     /// By writer.
     delivered: FxHashMap<u32, SequenceSet>,
@@ -33,15 +40,35 @@ pub struct ReadCheck<'a> {
     unread_copies: Vec<Ack>,
 }
 
+/// How far a reader has got in one segment.
+#[derive(Clone, Copy)]
+struct Position {
+    /// The index of the first acknowledgement that the reader has yet to reach.
+    next_ack: usize,
+    /// Where the furthest record so far ended.
+    reached: Offset,
+    first_delivered: Option<Offset>,
+    /// The reader has been checked for having finished the segments that precede this one.
+    is_begun: bool,
+}
+
 impl<'a> ReadCheck<'a> {
     pub fn new(checker: &'a Checker, read: Read) -> Self {
         let saw_provisional = checker.exemptions.last_provisional_at.is_some_and(|at| at >= read.began);
+        let at_start = |segment: &Segment| Position {
+            next_ack: segment.acks.start,
+            reached: Offset(0),
+            first_delivered: None,
+            is_begun: false,
+        };
         let mut check = Self {
             checker,
             read,
             start: None,
-            next_ack: 0,
+            positions: checker.segments.iter().map(at_start).collect(),
+            first_unfinished: 0,
             reached: Offset(0),
+            first_delivery_at: None,
             last_delivery_at: None,
             delivered: FxHashMap::default(),
             // A look-back can't find a copy that was trimmed. And a reader of the last records doesn't wait long for
@@ -66,7 +93,8 @@ impl<'a> ReadCheck<'a> {
     pub fn deliver(&mut self, delivery: &Delivery, report: &mut impl Report) -> Option<AppendId> {
         self.last_delivery_at = delivery.at;
         if self.start.is_none() {
-            self.start_at(delivery.offset);
+            self.start = Some(delivery.offset);
+            self.first_delivery_at = delivery.at;
         }
         let history = self.checker.history();
         let id = history.check_delivery(delivery, &mut |anomaly, what| self.report(report, anomaly, what));
@@ -90,10 +118,13 @@ impl<'a> ReadCheck<'a> {
     /// Returns the acknowledged copies that it didn't show, having shown earlier copies of their records (S9).
     /// [`check_read_at`](crate::History::check_read_at) can tell whether those are there too.
     pub fn end(mut self, report: &mut impl Report) -> Vec<Ack> {
-        let committed = self.checker.committed_before(self.read.began - self.checker.skew_s);
-        let to = self.read.to;
-        let remaining = self.checker.acks().get(self.next_ack..committed).unwrap_or_default();
-        for &ack in remaining.iter().take_while(|ack| to.is_none_or(|to| ack.offset < to)) {
+        let (checker, to) = (self.checker, self.read.to);
+        let committed = |(segment, position): (&Segment, &Position)| {
+            let until = checker.committed_before(segment, self.read.began - checker.skew_s);
+            checker.acks().get(position.next_ack..until).unwrap_or_default()
+        };
+        let remaining: Vec<_> = checker.segments.iter().zip(&self.positions).map(committed).collect();
+        for &ack in remaining.into_iter().flatten().take_while(|ack| to.is_none_or(|to| ack.offset < to)) {
             if self.is_owed(ack) {
                 let anomaly = if self.read.shows_duplicates { Anomaly::Lost } else { Anomaly::FalseEnd };
                 let ack = self.checker.describe(ack);
@@ -120,20 +151,29 @@ impl<'a> ReadCheck<'a> {
 
     /// The acknowledged records that the reader would have to get if it went on.
     pub fn remaining(&self) -> impl Iterator<Item = Ack> {
-        self.checker.acks()[self.next_ack..].iter().copied().filter(|&ack| self.is_owed(ack))
+        let segments = self.checker.segments.iter().zip(&self.positions);
+        let ahead = segments
+            .flat_map(|(segment, position)| &self.checker.acks()[position.next_ack..segment.acks.end]);
+        ahead.copied().filter(|&ack| self.is_owed(ack))
     }
 
     fn start_at(&mut self, offset: Offset) {
         self.start = Some(offset);
         self.reached = offset;
-        self.next_ack = self.checker.acks().partition_point(|ack| ack.offset < offset);
+        let next_ack = self.checker.acks().partition_point(|ack| ack.offset < offset);
+        for (segment, position) in self.checker.segments.iter().zip(&mut self.positions) {
+            position.next_ack = next_ack.clamp(segment.acks.start, segment.acks.end);
+            position.reached = offset;
+        }
     }
 
     /// Moves past a record, and past every acknowledgement up to its end. Returns whether one of those is its own.
     fn advance(&mut self, delivery: &Delivery, id: Option<AppendId>, report: &mut impl Report) -> bool {
         let (checker, offset) = (self.checker, delivery.offset);
-        if offset < self.reached {
-            let what = format_args!("went back from offset {} to {offset}", self.reached);
+        let index = checker.segment_at(offset);
+        let reached = if self.read.in_offset_order { self.reached } else { self.positions[index].reached };
+        if offset < reached {
+            let what = format_args!("went back from offset {reached} to {offset}");
             self.report(report, Anomaly::Reordered, what);
         }
         if self.read.to.is_some_and(|to| offset >= to) {
@@ -143,10 +183,15 @@ impl<'a> ReadCheck<'a> {
                 format_args!("went beyond its range, to offset {offset}"),
             );
         }
-        self.reached = self.reached.max(frame_end(offset, delivery.bytes));
+        let reached = reached.max(frame_end(offset, delivery.bytes));
+        self.reached = self.reached.max(reached);
+        self.positions[index].reached = reached;
+        self.positions[index].first_delivered.get_or_insert(offset);
+        if !self.positions[index].is_begun {
+            self.begin(index, offset, report);
+        }
         let mut is_acked_copy = false;
-        while let Some(&ack) = checker.acks().get(self.next_ack).filter(|ack| ack.offset < self.reached) {
-            self.next_ack += 1;
+        while let Some(ack) = self.take_ack_below(index, reached) {
             if ack.offset == offset && id.is_none_or(|id| id == ack.id) {
                 is_acked_copy = true;
             } else if checker.end_of(ack) > offset {
@@ -157,6 +202,38 @@ impl<'a> ReadCheck<'a> {
             }
         }
         is_acked_copy
+    }
+
+    /// The reader has a record at `offset` of this segment, so it has passed those that precede it.
+    fn begin(&mut self, index: usize, offset: Offset, report: &mut impl Report) {
+        let (checker, segment) = (self.checker, &self.checker.segments[index]);
+        // Below its first acknowledgement, a stretch may be the range of a concurrent lease that was forgotten.
+        let is_placed = segment.lease.is_some()
+            || checker.acks()[segment.acks.clone()].first().is_some_and(|first| first.offset <= offset);
+        if !is_placed && !self.read.in_offset_order {
+            return;
+        }
+        self.positions[index].is_begun = true;
+        for lower in self.first_unfinished..index {
+            if !self.read.in_offset_order && !checker.segments[lower].precedes(segment) {
+                continue;
+            }
+            while let Some(ack) = self.take_ack_below(lower, offset) {
+                self.positions[lower].reached = checker.end_of(ack);
+                self.pass(ack, offset, report);
+            }
+            self.first_unfinished += usize::from(lower == self.first_unfinished);
+        }
+    }
+
+    /// Moves past a segment's next acknowledgement, if that is below `limit`.
+    #[inline]
+    fn take_ack_below(&mut self, index: usize, limit: Offset) -> Option<Ack> {
+        let position = &mut self.positions[index];
+        let ahead = &self.checker.acks()[position.next_ack..self.checker.segments[index].acks.end];
+        let ack = *ahead.first().filter(|ack| ack.offset < limit)?;
+        position.next_ack += 1;
+        Some(ack)
     }
 
     /// The reader went on to offset `to` without showing this acknowledged copy.
@@ -178,8 +255,7 @@ impl<'a> ReadCheck<'a> {
     #[inline]
     fn is_owed(&self, ack: Ack) -> bool {
         let (checker, trimmed_below) = (self.checker, self.checker.exemptions.trimmed_below);
-        let Some(start) = self.start.map(|start| start.max(trimmed_below)) else { return false };
-        if ack.offset < start {
+        if !self.is_in_range(ack.offset, ack.id) {
             return false;
         }
         if self.read.shows_duplicates {
@@ -188,9 +264,29 @@ impl<'a> ReadCheck<'a> {
         let is_before_open = matches!(self.read.from,
             ReadStart::End { opened } if checker.history().sent_at(ack.id) <= opened + checker.skew_s);
         // A record belongs to the reader whose range holds its first copy.
-        let is_first_elsewhere = checker.first_copies.get(&ack.id).is_some_and(|first| *first < start);
+        let is_first_elsewhere =
+            checker.first_copies.get(&ack.id).is_some_and(|first| !self.is_in_range(*first, ack.id));
         let may_be_trimmed = checker.exemptions.look_backs.get(&ack.id).is_some_and(|to| *to < trimmed_below);
         !(self.was_delivered(ack.id) || is_before_open || is_first_elsewhere || may_be_trimmed)
+    }
+
+    /// Whether the copy of a record at `offset` is at or after the reader's start, and wasn't trimmed.
+    #[inline]
+    fn is_in_range(&self, offset: Offset, id: AppendId) -> bool {
+        let checker = self.checker;
+        let Some(start) = self.start.filter(|_| offset >= checker.exemptions.trimmed_below) else {
+            return false;
+        };
+        if self.read.from != ReadStart::LastRecords || self.read.in_offset_order {
+            return offset >= start;
+        }
+        let (first, own) = (checker.segment_at(start), checker.segment_at(offset));
+        if first == own || checker.segments[first.min(own)].precedes(&checker.segments[first.max(own)]) {
+            return offset >= start;
+        }
+        // The first of the last records doesn't show where the reader starts in a lease that overlaps its own.
+        self.positions[own].first_delivered.is_some_and(|first| first <= offset)
+            || self.first_delivery_at.is_some_and(|at| checker.history().sent_at(id) > at + checker.skew_s)
     }
 
     fn check_once_in_order(&mut self, id: AppendId, offset: Offset, report: &mut impl Report) {

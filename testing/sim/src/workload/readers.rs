@@ -140,7 +140,7 @@ impl FileReader<'_> {
         let (file, began) = (self.file.id, self.cluster.world.now());
         tracing::debug!(%file, ?from, ?to, "a {kind} begins");
         let from = from.map_or(ReadStart::LastRecords, ReadStart::Offset);
-        let read = Read { name: kind, from, to, began: began.as_secs_f64(), shows_duplicates: false };
+        let read = Read { name: kind, from, to, began: began.as_secs_f64(), ..Read::FINAL };
         let reads = &mut self.cluster.history.borrow_mut().reads;
         reads.push(RecordedRead {
             file,
