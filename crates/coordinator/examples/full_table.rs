@@ -9,7 +9,7 @@ use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, N
 use tallyfs_coordinator::catalog::{Catalog, Command, LeaseTerms, Proposal};
 use tallyfs_coordinator::repair::ReplicationScan;
 use tallyfs_coordinator::repair::disk_status::{DiskStatusTable, Liveness, LivenessClocks};
-use tallyfs_coordinator::servers::ServerRegistry;
+use tallyfs_coordinator::servers::{PlacementRequest, ServerRegistry};
 use tallyfs_coordinator::{Config, Settings};
 
 const SERVERS: u64 = 4000;
@@ -85,7 +85,11 @@ fn scan_after_losing_a_rack(catalog: &Catalog, registry: &ServerRegistry) {
 fn lease_every_file(catalog: &mut Catalog, registry: &mut ServerRegistry) {
     for file in (1..=FILES).map(FileId) {
         let terms = LeaseTerms {
-            replicas: registry.place(file, &[], runtime::now()).unwrap(),
+            replicas: registry
+                .place(PlacementRequest::new(file, 1), runtime::now())
+                .unwrap()
+                .replicas
+                .remove(0),
             chunk_allowance: CHUNKS_PER_LEASE,
         };
         apply(catalog, Command::Grant { file, past: Version(0), terms: vec![terms] });
@@ -95,6 +99,7 @@ fn lease_every_file(catalog: &mut Catalog, registry: &mut ServerRegistry) {
         let (commit, chunks) = (size.start_of(lease.limit), vec![chunk; CHUNKS_PER_LEASE as usize]);
         let progress = Progress { lease: lease.id, commit, first: lease.first, chunks };
         apply(catalog, Command::Release { progress, next: Vec::new() });
+        registry.refresh_lease_load(catalog, file);
     }
 }
 

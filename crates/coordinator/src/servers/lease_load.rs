@@ -1,97 +1,185 @@
-//! The append load on each disk, as the sum of its leases.
+//! The append rate of each lease, and the load on each disk as the sum of its leases.
 //!
 //! A disk's own figure is a heartbeat old, so a burst of grants would all pick the same idle disk. A lease is
-//! counted here the moment it is placed, at the rate that its file was last seen to have.
+//! counted here the moment it is placed, at its share of the rate that its predecessors had.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::messages::heartbeat::Progress;
-use protocol::{FileId, LeaseId, Offset};
+use protocol::{FileId, LeaseId, Offset, Version};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use crate::catalog::DiskNumber;
 
-/// The rate that a lease counts for even when it carries next to nothing, in bytes a second.
-const RATE_MIN: u64 = 256 << 10;
-const RATE_MAX: u64 = 1 << 40;
+/// Bounds what a primary can claim, in bytes a second, so that the sums can't overflow.
+const RATE_MAX: u64 = 1 << 36;
 /// A rate taken over less time than this is mostly noise.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(500);
 
+/// Three disks on three servers, the primary's first.
+pub type ReplicaDisks = [DiskNumber; 3];
+
 #[derive(Default)]
 pub struct LeaseLoad {
-    by_file: FxHashMap<FileId, LeaseRate>,
-    by_disk: FxHashMap<DiskNumber, DiskLoad>,
-    total_rate: u64,
+    files: FxHashMap<FileId, FileLoad>,
+    totals: Totals,
+}
+
+#[derive(Default)]
+struct FileLoad {
+    leases: BTreeMap<Version, LeaseRate>,
+    /// Leases that have been placed, and whose grants have yet to commit.
+    placed: Vec<LeaseRate>,
+    /// The rate of leases that have ended, which the next to be granted will share.
+    bequeathed: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
-struct LeaseRate {
-    /// By slot, so the primary's is first.
-    disks: [DiskNumber; 3],
-    rate: u64,
-    last_sample: Option<(LeaseId, Offset, Instant)>,
+pub struct LeaseRate {
+    pub disks: ReplicaDisks,
+    /// In bytes a second.
+    pub rate: u64,
+    last_sample: Option<(Offset, Instant)>,
 }
 
-/// A disk's load, in bytes a second.
+#[derive(Default)]
+struct Totals {
+    by_disk: FxHashMap<DiskNumber, DiskLoad>,
+    rate: u64,
+    lease_count: u64,
+}
+
+/// The leases that have a replica on one disk. Rates are in bytes a second.
 #[derive(Clone, Copy, Default)]
 pub struct DiskLoad {
-    pub written: u64,
+    pub rate: u64,
+    pub lease_count: u64,
     /// The part for which this disk's server is the primary.
-    pub as_primary: u64,
+    pub primary_rate: u64,
+    pub primary_count: u64,
+}
+
+impl DiskLoad {
+    /// Adds a lease's replica, or with a `sign` of -1 takes it away.
+    pub fn add(&mut self, rate: u64, is_primary: bool, sign: i64) {
+        self.rate = self.rate.strict_add_signed(sign * rate as i64);
+        self.lease_count = self.lease_count.strict_add_signed(sign);
+        if is_primary {
+            self.primary_rate = self.primary_rate.strict_add_signed(sign * rate as i64);
+            self.primary_count = self.primary_count.strict_add_signed(sign);
+        }
+    }
 }
 
 impl LeaseLoad {
     pub fn disk_load(&self, disk: DiskNumber) -> DiskLoad {
-        self.by_disk.get(&disk).copied().unwrap_or_default()
+        self.totals.by_disk.get(&disk).copied().unwrap_or_default()
     }
 
-    /// Removes the file's lease, and returns its rate. A file that has none is taken to have the average rate.
-    pub fn remove(&mut self, file: FileId) -> u64 {
-        let Some(lease_rate) = self.by_file.remove(&file) else {
-            return self.total_rate.checked_div(self.by_file.len() as u64).unwrap_or(RATE_MIN);
-        };
-        self.add_to_totals(&lease_rate, -1);
-        lease_rate.rate
+    /// The sum of all leases' rates.
+    pub fn total_rate(&self) -> u64 {
+        self.totals.rate
     }
 
-    pub fn insert(&mut self, file: FileId, disks: [DiskNumber; 3], rate: u64) {
-        self.replace(file, LeaseRate { disks, rate, last_sample: None });
+    pub fn lease(&self, id: LeaseId) -> Option<&LeaseRate> {
+        self.files.get(&id.file)?.leases.get(&id.version)
+    }
+
+    /// The disks of the file's leases, those that are only placed included, but for the `leaving` ones.
+    pub fn disks_of(&self, file: FileId, leaving: &[Version]) -> Vec<ReplicaDisks> {
+        let Some(load) = self.files.get(&file) else { return Vec::new() };
+        let staying = load.leases.iter().filter(|(version, _)| !leaving.contains(version));
+        staying.map(|(_, lease)| lease).chain(&load.placed).map(|lease| lease.disks).collect()
+    }
+
+    /// The rate that each of `count` successors is expected to have. With nothing to inherit, it is the average.
+    pub fn successor_rate(&self, file: FileId, predecessors: &[Version], count: u32) -> u64 {
+        let rates = predecessors.iter().filter_map(|&version| self.lease(LeaseId { file, version }));
+        let bequeathed = self.files.get(&file).and_then(|load| load.bequeathed);
+        match rates.map(|lease| lease.rate).chain(bequeathed).reduce(|sum, rate| sum + rate) {
+            Some(sum) => (sum / u64::from(count.max(1))).min(RATE_MAX),
+            None => self.totals.rate.checked_div(self.totals.lease_count).unwrap_or(0),
+        }
+    }
+
+    /// Counts leases that have been placed, instead of their predecessors, until the next [`refresh`](Self::refresh).
+    pub fn reserve(
+        &mut self,
+        file: FileId,
+        predecessors: &[Version],
+        successors: &[ReplicaDisks],
+        rate: u64,
+    ) {
+        let load = self.files.entry(file).or_default();
+        for version in predecessors {
+            load.end_lease(*version, &mut self.totals);
+        }
+        for &disks in successors {
+            let lease = LeaseRate { disks, rate, last_sample: None };
+            self.totals.add(&lease, 1);
+            load.placed.push(lease);
+        }
+    }
+
+    /// Makes `current`, which is in order of version, the file's leases. The new ones share the rate of those that
+    /// have gone. So a predecessor whose seal didn't commit simply inherits its own rate.
+    pub fn refresh(&mut self, file: FileId, current: &[(Version, ReplicaDisks)]) {
+        let mut load = self.files.remove(&file).unwrap_or_default();
+        for lease in load.placed.drain(..) {
+            self.totals.add(&lease, -1);
+        }
+        let is_gone = |version: &Version| current.binary_search_by_key(version, |(it, _)| *it).is_err();
+        for version in load.leases.keys().copied().filter(is_gone).collect::<Vec<_>>() {
+            load.end_lease(version, &mut self.totals);
+        }
+        if current.is_empty() {
+            return;
+        }
+        let new: Vec<_> = current.iter().filter(|(version, _)| !load.leases.contains_key(version)).collect();
+        self.files.insert(file, load);
+        let rate = self.successor_rate(file, &[], new.len() as u32);
+        let load = self.files.get_mut(&file).expect("it was just put back");
+        for &(version, disks) in new {
+            let lease = LeaseRate { disks, rate, last_sample: None };
+            self.totals.add(&lease, 1);
+            load.leases.insert(version, lease);
+            load.bequeathed = None;
+        }
     }
 
     /// Updates the lease's rate. If its commit mark has advanced, returns its disks and the time of the previous sample.
-    pub fn handle_progress(
-        &mut self,
-        progress: &Progress,
-        now: Instant,
-    ) -> Option<([DiskNumber; 3], Instant)> {
-        let mut lease_rate = *self.by_file.get(&progress.lease.file)?;
-        let mut advanced = None;
-        if let Some((_, commit, then)) = lease_rate.last_sample.filter(|(lease, ..)| *lease == progress.lease)
-        {
-            if now - then < SAMPLE_INTERVAL_MIN {
-                return None;
-            }
-            advanced = (progress.commit > commit).then_some((lease_rate.disks, then));
-            let sampled = progress.commit.0.saturating_sub(commit.0) as f64 / (now - then).as_secs_f64();
-            lease_rate.rate = lease_rate.rate.midpoint((sampled as u64).clamp(RATE_MIN, RATE_MAX));
+    pub fn handle_progress(&mut self, progress: &Progress, now: Instant) -> Option<(ReplicaDisks, Instant)> {
+        let lease = self.files.get_mut(&progress.lease.file)?.leases.get_mut(&progress.lease.version)?;
+        let (commit, then) = *lease.last_sample.get_or_insert((progress.commit, now));
+        if now - then < SAMPLE_INTERVAL_MIN {
+            return None;
         }
-        lease_rate.last_sample = Some((progress.lease, progress.commit, now));
-        self.replace(progress.lease.file, lease_rate);
-        advanced
+        let sampled = progress.commit.0.saturating_sub(commit.0) as f64 / (now - then).as_secs_f64();
+        self.totals.add(lease, -1);
+        lease.rate = lease.rate.midpoint((sampled as u64).min(RATE_MAX));
+        lease.last_sample = Some((progress.commit, now));
+        self.totals.add(lease, 1);
+        (progress.commit > commit).then_some((lease.disks, then))
     }
+}
 
-    fn replace(&mut self, file: FileId, lease_rate: LeaseRate) {
-        if let Some(before) = self.by_file.insert(file, lease_rate) {
-            self.add_to_totals(&before, -1);
+impl FileLoad {
+    fn end_lease(&mut self, version: Version, totals: &mut Totals) {
+        if let Some(lease) = self.leases.remove(&version) {
+            totals.add(&lease, -1);
+            self.bequeathed = Some((self.bequeathed.unwrap_or(0) + lease.rate).min(RATE_MAX));
         }
-        self.add_to_totals(&lease_rate, 1);
     }
+}
 
-    fn add_to_totals(&mut self, lease_rate: &LeaseRate, sign: i64) {
-        let add = |sum: &mut u64| *sum = sum.strict_add_signed(sign * lease_rate.rate as i64);
-        add(&mut self.total_rate);
-        add(&mut self.by_disk.entry(lease_rate.disks[0]).or_default().as_primary);
-        lease_rate.disks.iter().for_each(|disk| add(&mut self.by_disk.entry(*disk).or_default().written));
+impl Totals {
+    fn add(&mut self, lease: &LeaseRate, sign: i64) {
+        self.rate = self.rate.strict_add_signed(sign * lease.rate as i64);
+        self.lease_count = self.lease_count.strict_add_signed(sign);
+        for (slot, disk) in lease.disks.iter().enumerate() {
+            self.by_disk.entry(*disk).or_default().add(lease.rate, slot == 0, sign);
+        }
     }
 }

@@ -3,11 +3,13 @@
 //! Only [`downtime`] is replicated. A promise rests only on [`ServerState::last_heard`], from which a lease is taken to
 //! run out (S3). No IO: time is an argument.
 
+mod copy_placement;
 mod copysets;
 mod downtime;
 mod lease_load;
 mod penalties;
 mod placement;
+mod utilisation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use rustc_hash::FxHashMap;
 use self::copysets::Copysets;
 use self::lease_load::LeaseLoad;
 use self::penalties::FailureHistory;
+pub use self::placement::{Placement, PlacementRequest};
 use crate::Config;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
 

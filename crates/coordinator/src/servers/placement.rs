@@ -1,20 +1,51 @@
-//! Choosing disks: three for a new lease, or one for a further copy of a chunk.
+//! Choosing three disks for each new lease.
 
-use protocol::{FileId, Refusal, ReplicaSlot};
+use protocol::{FileId, LeaseId, Refusal, ReplicaSlot, Version};
 use runtime::Instant;
+use rustc_hash::FxHashMap;
 
 use super::ServerRegistry;
-use super::copysets::{RINGS, position};
-use crate::catalog::{Catalog, DiskNumber, ServerNumber};
+use super::copysets::RINGS;
+use super::lease_load::{DiskLoad, ReplicaDisks};
+use crate::catalog::{DiskNumber, ServerNumber};
 
 /// The best of this many copysets is nearly as good as the best of all, at a cost that doesn't grow.
 const SAMPLE_COUNT: usize = 32;
 
-/// More than any load, so a stalled disk is chosen only if nothing else will do. By its load it would come first.
-const STALLED_COST: u64 = 1 << 60;
+/// What a lease weighs on top of its rate, in bytes a second, so that idle leases are spread too.
+const LEASE_WEIGHT: u64 = 256 << 10;
 
-/// Three disks on three servers, the primary's first.
-type ReplicaDisks = [DiskNumber; 3];
+/// Asks for places for some of a file's leases.
+#[derive(Clone, Copy, Debug)]
+pub struct PlacementRequest<'a> {
+    pub file: FileId,
+    pub count: u32,
+    /// The leases that the new ones replace. Their load leaves their disks, and the new ones share it equally.
+    pub predecessors: &'a [Version],
+    /// What each new lease is expected to carry, in bytes a second, if that isn't its share of its predecessors' rate.
+    pub rate: Option<u64>,
+    /// Servers that the file's clients couldn't reach, oldest report first. One of them is a primary only if nobody
+    /// else can be.
+    pub unreachable_primaries: &'a [ServerNumber],
+}
+
+impl PlacementRequest<'_> {
+    pub fn new(file: FileId, count: u32) -> Self {
+        Self { file, count, predecessors: &[], rate: None, unreachable_primaries: &[] }
+    }
+}
+
+/// Where some new leases would go.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    /// For each lease, the primary and then the secondaries.
+    pub replicas: Vec<[ReplicaSlot; 3]>,
+    /// What each is expected to carry, in bytes a second.
+    pub rate: u64,
+    /// The utilisation that the busiest of their disks would have.
+    pub utilisation: f64,
+    disks: Vec<ReplicaDisks>,
+}
 
 impl ServerRegistry {
     /// Fails, saying why, if there aren't three servers to put a lease on.
@@ -29,89 +60,27 @@ impl ServerRegistry {
         }
     }
 
-    /// Picks the replicas of a file's next lease, and counts its load. `unreachable_primaries` are servers that the
-    /// file's clients couldn't reach, oldest report first. One of them is the primary only if nobody else can be.
-    pub fn place(
-        &mut self,
-        file: FileId,
-        unreachable_primaries: &[ServerNumber],
-        now: Instant,
-    ) -> Result<[ReplicaSlot; 3], Refusal> {
+    /// Picks the replicas of new leases, and counts their load in place of their predecessors'. Once their grant has
+    /// committed or failed, call [`refresh_lease_load`](Self::refresh_lease_load).
+    pub fn place(&mut self, request: PlacementRequest, now: Instant) -> Result<Placement, Refusal> {
+        let placement = self.plan(request, now)?;
+        self.lease_load.reserve(request.file, request.predecessors, &placement.disks, placement.rate);
+        Ok(placement)
+    }
+
+    /// What [`place`](Self::place) might do, with nothing counted. It samples at random, so two answers can differ.
+    pub fn plan(&self, request: PlacementRequest, now: Instant) -> Result<Placement, Refusal> {
         self.can_place()?;
-        let rate = self.lease_load.remove(file);
-        let unreachable_rank = |disk: &DiskNumber| {
-            unreachable_primaries.iter().position(|it| *it == self.disk_entries[disk].server)
-        };
-        let arrange = |servers: [ServerNumber; 3]| -> ReplicaDisks {
-            let mut disks = servers.map(|server| self.best_disk(server, rate));
-            disks.sort_by_key(|disk| {
-                (unreachable_rank(disk), self.primary_load(self.disk_entries[disk].server))
-            });
-            disks
-        };
-        let disks = if self.copysets.len() >= 3 {
-            let copysets =
-                (0..SAMPLE_COUNT).filter_map(|nth| self.copysets.at(nth % RINGS, runtime::random()));
-            let rank =
-                |disks: &ReplicaDisks| (unreachable_rank(&disks[0]), self.lease_cost(disks, rate, now));
-            copysets.map(arrange).min_by_key(rank).expect("three servers make a copyset")
-        } else {
-            runtime::cover("a lease is placed on an excluded server");
-            let mut disks = arrange(self.pick_among_excluded(now));
-            // Whether a one-way fault breaks a lease can depend on which server is the primary, so that is random too.
-            disks.rotate_left(runtime::random_below(3) as usize);
-            disks.sort_by_key(unreachable_rank);
-            disks
-        };
-        self.lease_load.insert(file, disks, rate);
-        Ok(disks.map(|disk| self.replica_slot(disk)))
-    }
-
-    /// Brings a file's load into line with the lease that the catalog has for it, which may not be the one placed.
-    pub fn refresh_lease_load(&mut self, catalog: &Catalog, file: FileId) {
-        let rate = self.lease_load.remove(file);
-        if let Some(grant) = catalog.current_leases(file).last() {
-            self.lease_load.insert(file, grant.disks, rate);
-        }
-    }
-
-    /// Picks a disk for one more copy of a chunk, beside the `holders` that are to stay: on another server, in
-    /// another rack if one will do, and near them in the rings, so that repair makes few new copysets.
-    /// A stalled disk is chosen only for the sake of a second rack, or if there is no other.
-    pub fn place_copy(
-        &self,
-        catalog: &Catalog,
-        holders: &[DiskNumber],
-        is_acceptable: impl Fn(DiskNumber) -> bool,
-    ) -> Option<DiskNumber> {
-        let servers: Vec<_> = holders.iter().map(|disk| catalog.disk(*disk).server).collect();
-        let racks: Vec<&str> = servers.iter().filter_map(|it| Some(&*catalog.server(*it)?.rack)).collect();
-        let cost = |disk: &DiskNumber| self.disk_cost(*disk, self.chunk_bytes);
-        let disk_on = |server: ServerNumber| {
-            let disks = self.disks_with_space(server).filter(|_| !servers.contains(&server));
-            disks.filter(|disk| is_acceptable(*disk)).min_by_key(cost)
-        };
-        let pick = |is_rack_acceptable: &dyn Fn(&str) -> bool, may_be_stalled: bool| {
-            let disk_on = |server| disk_on(server).filter(|disk| may_be_stalled || !self.is_stalled(*disk));
-            let neighbour = |ring| {
-                let from = servers.first().map_or_else(runtime::random, |server| position(ring, *server));
-                let walk = self.copysets.walk(ring, from).filter(|(_, rack)| is_rack_acceptable(rack));
-                walk.map(|(server, _)| server).find_map(disk_on)
-            };
-            // Costs change only with heartbeats, so always taking the best would send it everything.
-            let first = runtime::random_below(RINGS as u64) as usize;
-            let eligible = [first, (first + 1) % RINGS].into_iter().filter_map(neighbour).min_by_key(cost);
-            let excluded =
-                self.excluded.iter().filter(|server| is_rack_acceptable(&self.states[server].server.rack));
-            eligible.or_else(|| excluded.copied().find_map(disk_on))
-        };
-        let is_new_rack = |rack: &str| !racks.contains(&rack);
-        let spans_two_racks = racks.iter().any(|rack| *rack != racks[0]);
-        pick(&is_new_rack, false)
-            .or_else(|| spans_two_racks.then(|| pick(&|_| true, false))?)
-            .or_else(|| pick(&is_new_rack, true))
-            .or_else(|| pick(&|_| true, false))
-            .or_else(|| pick(&|_| true, true))
+        let mut planner = Planner::new(self, request, now);
+        let disks: Vec<_> = (0..request.count).map(|_| planner.place_next()).collect();
+        let utilisation =
+            |disk: &DiskNumber| planner.load(*disk).rate as f64 / self.disk_capacity(*disk) as f64;
+        Ok(Placement {
+            replicas: disks.iter().map(|disks| disks.map(|disk| self.replica_slot(disk))).collect(),
+            rate: planner.rate,
+            utilisation: disks.iter().flatten().map(utilisation).fold(0.0, f64::max),
+            disks,
+        })
     }
 
     /// Picks three servers at random, when too many are excluded to fill a copyset. Any three may be the ones that work
@@ -136,7 +105,7 @@ impl ServerRegistry {
         })
     }
 
-    fn disks_with_space(&self, server: ServerNumber) -> impl Iterator<Item = DiskNumber> {
+    pub(super) fn disks_with_space(&self, server: ServerNumber) -> impl Iterator<Item = DiskNumber> {
         self.states[&server].server.disks.iter().copied().filter(|disk| self.has_space(*disk))
     }
 
@@ -150,41 +119,13 @@ impl ServerRegistry {
             && self.disks_with_space(self.disk_entries[&disk].server).any(|other| !self.is_stalled(other))
     }
 
-    fn best_disk(&self, server: ServerNumber, rate: u64) -> DiskNumber {
-        self.disks_with_space(server)
-            .min_by_key(|disk| self.disk_cost(*disk, rate))
-            .expect("the server has a disk with space")
-    }
-
-    /// The rate of the leases that the server is the primary of.
-    fn primary_load(&self, server: ServerNumber) -> u64 {
-        self.states[&server].server.disks.iter().map(|disk| self.lease_load.disk_load(*disk).as_primary).sum()
-    }
-
-    /// The cost of putting a lease on these disks.
-    ///
-    /// A primary has its clients to serve, and sends every byte twice, so its share of that counts as well.
-    /// A failure counts as one more lease: enough to decide in a quiet cluster, and nothing in a busy one.
-    fn lease_cost(&self, disks: &ReplicaDisks, rate: u64, now: Instant) -> u64 {
-        let replica_cost = |disk: &DiskNumber| {
-            let failures =
-                self.states[&self.disk_entries[disk].server].history.failures.count(now, &self.config);
-            self.disk_cost(*disk, rate * (1 + u64::from(failures.min(8))))
-        };
-        disks.iter().map(replica_cost).sum::<u64>() + self.primary_load(self.disk_entries[&disks[0]].server)
-    }
-
-    /// The load that a disk would have, scaled so that an empty disk takes up to five times a full one's share.
-    /// Free space counts in steps, or the one with a few bytes more would get every lease of a quiet cluster.
-    fn disk_cost(&self, disk: DiskNumber, rate: u64) -> u64 {
+    /// From 1 for an empty disk to a fifth for a full one. Free space counts in steps, or the disk with a few bytes
+    /// more would get every lease of a quiet cluster.
+    pub(super) fn space_weight(&self, disk: DiskNumber) -> f64 {
         const STEPS: u64 = 16;
-        if self.is_stalled(disk) {
-            return STALLED_COST;
-        }
         let free =
             self.disk_report(disk).map(|report| report.free_bytes / (report.total_bytes / STEPS).max(1));
-        (self.lease_load.disk_load(disk).written + rate) * STEPS
-            / (free.unwrap_or(STEPS / 2).min(STEPS) + STEPS / 4)
+        (free.unwrap_or(STEPS / 2).min(STEPS) + STEPS / 4) as f64 / (STEPS + STEPS / 4) as f64
     }
 
     fn replica_slot(&self, disk: DiskNumber) -> ReplicaSlot {
@@ -192,4 +133,140 @@ impl ServerRegistry {
         let server = &self.states[&entry.server].server;
         ReplicaSlot { addr: server.addr.clone(), disk: entry.id, incarnation: server.incarnation }
     }
+}
+
+/// Places one request's leases in turn, on the cluster as it would be after those before.
+struct Planner<'a> {
+    registry: &'a ServerRegistry,
+    request: PlacementRequest<'a>,
+    rate: u64,
+    now: Instant,
+    /// The disks whose load differs from the registry's.
+    changed: FxHashMap<DiskNumber, DiskLoad>,
+    /// How many replicas of the file's other leases each server has.
+    siblings: FxHashMap<ServerNumber, u32>,
+}
+
+/// What a choice of disks costs. Each field decides only among choices that tie on those above it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+struct Cost {
+    unreachable_rank: Option<usize>,
+    /// By its load, a stalled disk would come first.
+    stalled_count: usize,
+    sibling_count: u32,
+    load: f64,
+}
+
+impl<'a> Planner<'a> {
+    fn new(registry: &'a ServerRegistry, request: PlacementRequest<'a>, now: Instant) -> Self {
+        let PlacementRequest { file, predecessors, count, .. } = request;
+        let lease_load = &registry.lease_load;
+        let rate = request.rate.unwrap_or_else(|| lease_load.successor_rate(file, predecessors, count));
+        let mut planner = Self {
+            registry,
+            request,
+            rate,
+            now,
+            changed: FxHashMap::default(),
+            siblings: FxHashMap::default(),
+        };
+        for lease in predecessors.iter().filter_map(|&version| lease_load.lease(LeaseId { file, version })) {
+            planner.add_load(lease.disks, lease.rate, -1);
+        }
+        for disks in lease_load.disks_of(file, predecessors) {
+            planner.add_sibling(disks);
+        }
+        planner
+    }
+
+    fn place_next(&mut self) -> ReplicaDisks {
+        let copysets = &self.registry.copysets;
+        let disks = if copysets.len() >= 3 {
+            let sample = (0..SAMPLE_COUNT).filter_map(|nth| copysets.at(nth % RINGS, runtime::random()));
+            let costed = sample.map(|servers| self.arrange(servers)).map(|disks| (self.cost(disks), disks));
+            cheapest(costed).expect("three servers make a copyset")
+        } else {
+            runtime::cover("a lease is placed on an excluded server");
+            let mut disks = self.arrange(self.registry.pick_among_excluded(self.now));
+            // Whether a one-way fault breaks a lease can depend on which server is the primary, so that is random too.
+            disks.rotate_left(runtime::random_below(3) as usize);
+            disks.sort_by_key(|disk| self.unreachable_rank(*disk));
+            disks
+        };
+        self.add_load(disks, self.rate, 1);
+        self.add_sibling(disks);
+        disks
+    }
+
+    /// Takes each server's best disk, and puts first the one whose server is the least busy as a primary.
+    fn arrange(&self, servers: [ServerNumber; 3]) -> ReplicaDisks {
+        let mut disks = servers.map(|server| {
+            let disks = self.registry.disks_with_space(server);
+            let costed = disks.map(|disk| ((self.registry.is_stalled(disk), self.disk_cost(disk)), disk));
+            cheapest(costed).expect("the server has a disk with space")
+        });
+        disks.sort_by_key(|disk| (self.unreachable_rank(*disk), self.primary_weight(*disk)));
+        disks
+    }
+
+    /// A primary has its clients to serve, and sends every byte twice, so its share of that counts as well.
+    fn cost(&self, disks: ReplicaDisks) -> Cost {
+        let siblings = |disk: &DiskNumber| self.siblings.get(&self.server_of(*disk));
+        let as_primary = self.primary_weight(disks[0]) as f64 / self.registry.disk_capacity(disks[0]) as f64;
+        Cost {
+            unreachable_rank: self.unreachable_rank(disks[0]),
+            stalled_count: disks.iter().filter(|disk| self.registry.is_stalled(**disk)).count(),
+            sibling_count: disks.iter().filter_map(siblings).sum(),
+            load: disks.iter().map(|disk| self.disk_cost(*disk)).sum::<f64>() + as_primary,
+        }
+    }
+
+    /// The utilisation that a disk would have, against its free space.
+    ///
+    /// A failure counts as one more lease: enough to decide in a quiet cluster, and nothing in a busy one.
+    fn disk_cost(&self, disk: DiskNumber) -> f64 {
+        let (registry, load) = (self.registry, self.load(disk));
+        let failures =
+            registry.states[&self.server_of(disk)].history.failures.count(self.now, &registry.config);
+        let added = (self.rate + LEASE_WEIGHT) * (1 + u64::from(failures.min(8)));
+        let weight = load.rate + load.lease_count * LEASE_WEIGHT + added;
+        weight as f64 / registry.disk_capacity(disk) as f64 / registry.space_weight(disk)
+    }
+
+    /// The weight of the leases that the disk's server is the primary of.
+    fn primary_weight(&self, disk: DiskNumber) -> u64 {
+        let loads =
+            self.registry.states[&self.server_of(disk)].server.disks.iter().map(|disk| self.load(*disk));
+        loads.map(|load| load.primary_rate + load.primary_count * LEASE_WEIGHT).sum()
+    }
+
+    fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {
+        self.request.unreachable_primaries.iter().position(|server| *server == self.server_of(disk))
+    }
+
+    fn server_of(&self, disk: DiskNumber) -> ServerNumber {
+        self.registry.disk_entries[&disk].server
+    }
+
+    fn load(&self, disk: DiskNumber) -> DiskLoad {
+        self.changed.get(&disk).copied().unwrap_or_else(|| self.registry.lease_load.disk_load(disk))
+    }
+
+    fn add_load(&mut self, disks: ReplicaDisks, rate: u64, sign: i64) {
+        for (slot, disk) in disks.into_iter().enumerate() {
+            let load = self.changed.entry(disk).or_insert_with(|| self.registry.lease_load.disk_load(disk));
+            load.add(rate, slot == 0, sign);
+        }
+    }
+
+    fn add_sibling(&mut self, disks: ReplicaDisks) {
+        for entry in disks.iter().filter_map(|disk| self.registry.disk_entries.get(disk)) {
+            *self.siblings.entry(entry.server).or_default() += 1;
+        }
+    }
+}
+
+/// The first of the choices with the least cost.
+fn cheapest<C: PartialOrd, T>(choices: impl Iterator<Item = (C, T)>) -> Option<T> {
+    choices.reduce(|best, next| if next.0 < best.0 { next } else { best }).map(|(_, choice)| choice)
 }

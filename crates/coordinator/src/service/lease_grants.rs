@@ -6,10 +6,11 @@ use std::time::Duration;
 use protocol::messages::LONG_POLL;
 use protocol::messages::heartbeat::Release;
 use protocol::messages::layout::{AwaitLease, LeaseOffer};
-use protocol::{FileId, Lease, LeaseId, Refusal, TokenId};
+use protocol::{FileId, Lease, LeaseId, Refusal, TokenId, Version};
 
 use super::{HandOverCause, Leader};
 use crate::catalog::{Command, Grant, LeaseTerms, Stage};
+use crate::servers::PlacementRequest;
 
 /// How long a writer whose lease has ended waits for the others that are being merged with it. After that it gets a
 /// lease of its own (W2).
@@ -98,7 +99,7 @@ impl Leader {
         }
         let granting = async {
             if self.read(|catalog| catalog.needs_grant(past)) {
-                let terms = self.place_several(file, self.read(|catalog| catalog.grant_count(file)))?;
+                let terms = self.place(file, &[], self.read(|catalog| catalog.grant_count(file)))?;
                 self.propose_placed(file, Command::Grant { file, past: past.version, terms }.by(token))
                     .await?;
             }
@@ -127,24 +128,25 @@ impl Leader {
 
     /// The leases to grant in the same entry as this one's seal, as far as the file should and can have them (S12).
     pub(super) fn place_successors(&self, lease: LeaseId) -> Vec<LeaseTerms> {
-        let count =
-            self.read(|catalog| catalog.lease(lease).map_or(0, |grant| catalog.successor_count(grant)));
-        self.place_several(lease.file, count).unwrap_or_default()
+        let Some((count, group)) = self.read(|catalog| {
+            let grant = catalog.lease(lease)?;
+            let group =
+                catalog.current_leases(lease.file).filter(|it| it.succession.group == grant.succession.group);
+            Some((catalog.successor_count(grant), group.map(|it| it.lease.id.version).collect::<Vec<_>>()))
+        }) else {
+            return Vec::new();
+        };
+        self.place(lease.file, &group, count).unwrap_or_default()
     }
 
-    fn place_several(&self, file: FileId, count: u32) -> Result<Vec<LeaseTerms>, Refusal> {
-        (0..count).map(|_| self.place(file)).collect()
-    }
-
-    fn place(&self, file: FileId) -> Result<LeaseTerms, Refusal> {
-        let unreachable_primaries = self.failover_limiter.lock().unreachable_primaries(file).to_vec();
+    fn place(&self, file: FileId, predecessors: &[Version], count: u32) -> Result<Vec<LeaseTerms>, Refusal> {
+        let unreachable_primaries = &self.failover_limiter.lock().unreachable_primaries(file).to_vec();
         let chunk_allowance = self.read(|catalog| {
             catalog.live_file(file).map(|_| self.config.chunk_allowance(catalog.chunk_size()))
         })?;
-        Ok(LeaseTerms {
-            replicas: self.registry.write().place(file, &unreachable_primaries, runtime::now())?,
-            chunk_allowance,
-        })
+        let request = PlacementRequest { file, count, predecessors, rate: None, unreachable_primaries };
+        let placement = self.registry.write().place(request, runtime::now())?;
+        Ok(placement.replicas.into_iter().map(|replicas| LeaseTerms { replicas, chunk_allowance }).collect())
     }
 
     /// Proposes a command that may start or finish one of a file's leases, and updates the load that results.

@@ -4,7 +4,7 @@ use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat};
 use runtime::Instant;
 use tallyfs_coordinator::Config;
 use tallyfs_coordinator::catalog::ServerNumber;
-use tallyfs_coordinator::servers::ServerRegistry;
+use tallyfs_coordinator::servers::{PlacementRequest, ServerRegistry};
 
 use super::*;
 
@@ -70,8 +70,48 @@ impl Harness {
         missing
     }
 
+    /// Moves the file named by this number to a new lease.
     fn place(&mut self, file: u64) -> [u64; 3] {
-        self.registry.place(FileId(file), &[], self.now).unwrap().map(|replica| replica.incarnation.0)
+        self.hand_over(file, 1)[0]
+    }
+
+    /// Hands all the file's leases over to `count` new ones, or grants its first.
+    fn hand_over(&mut self, file: u64, count: u32) -> Vec<[u64; 3]> {
+        let name = format!("/{file}");
+        let file = self.log.resolve(&path(&name)).unwrap_or_else(|_| self.log.create(&name));
+        let leases: Vec<_> = self.log.current_leases(file).map(|grant| grant.lease.clone()).collect();
+        let predecessors: Vec<_> = leases.iter().map(|lease| lease.id.version).collect();
+        let request = PlacementRequest { predecessors: &predecessors, ..PlacementRequest::new(file, count) };
+        let placed = self.registry.place(request, self.now).unwrap().replicas;
+        let terms: Vec<_> =
+            placed.iter().cloned().map(|replicas| LeaseTerms { replicas, chunk_allowance: 10 }).collect();
+        if leases.is_empty() {
+            assert_eq!(count, 1, "a file's first lease is exclusive");
+            self.log.apply(Command::Grant { file, past: Version(0), terms: terms.clone() }).unwrap();
+        } else {
+            self.log.apply(Command::HandOver { file, leases: predecessors, successors: count }).unwrap();
+        }
+        for lease in leases {
+            let progress = progress(lease.id, lease.first.0, u64::from(lease.first.0) * CHUNK);
+            self.log.apply(Command::Release { progress, next: terms.clone() }).unwrap();
+            self.registry.refresh_lease_load(&self.log, file);
+        }
+        self.registry.refresh_lease_load(&self.log, file);
+        placed.into_iter().map(|replicas| replicas.map(|replica| replica.incarnation.0)).collect()
+    }
+
+    fn leases(&self, file: u64) -> Vec<LeaseId> {
+        let file = self.log.resolve(&path(&format!("/{file}"))).unwrap();
+        self.log.current_leases(file).map(|grant| grant.lease.id).collect()
+    }
+
+    /// Has each of these leases commit so many bytes a second, for long enough that the registry knows it.
+    fn run_at(&mut self, rates: &[(LeaseId, u64)]) {
+        for second in 0..16 {
+            let report = |&(lease, rate)| Progress { commit: Offset(second * rate), ..progress(lease, 0, 0) };
+            self.heartbeat(0, TERABYTE, rates.iter().map(report).collect());
+            self.now = self.now + Duration::from_secs(1);
+        }
     }
 
     fn fail(&mut self, copyset: [u64; 3], suspect: u64) {
@@ -117,15 +157,23 @@ fn a_burst_of_grants_spreads_replicas_and_primaries_evenly() {
 #[test]
 fn other_files_keep_away_from_a_hot_one() {
     with_servers(9, 3, |harness| {
-        let lease = |file| LeaseId { file: FileId(file), version: Default::default() };
         let copysets: Vec<_> = (0..10).map(|file| harness.place(file)).collect();
-        for second in 0..5 {
-            let commit = |file| Offset(if file == 0 { second << 28 } else { second << 20 });
-            let report = |file| Progress { commit: commit(file), ..progress(lease(file), 0, 0) };
-            harness.heartbeat(0, TERABYTE, (0..10).map(report).collect());
-            harness.now = harness.now + Duration::from_secs(1);
-        }
+        let rate = |file| (harness.leases(file)[0], if file == 0 { 1 << 28 } else { 1 << 20 });
+        harness.run_at(&(0..10).map(rate).collect::<Vec<_>>());
         assert!((1..10).flat_map(|file| harness.place(file)).all(|server| !copysets[0].contains(&server)));
+    });
+}
+
+#[test]
+fn successors_share_their_predecessors_rate_and_go_on_different_servers() {
+    with_servers(30, 5, |harness| {
+        harness.place(0);
+        harness.run_at(&[(harness.leases(0)[0], 120_000_000)]);
+        let rate = harness.registry.lease_rate(harness.leases(0)[0]).unwrap();
+        assert_eq!(tally(harness.hand_over(0, 4).into_iter().flatten()).len(), 12);
+        assert!(harness.leases(0).iter().all(|lease| harness.registry.lease_rate(*lease) == Some(rate / 4)));
+        harness.hand_over(0, 1);
+        assert!(harness.registry.lease_rate(harness.leases(0)[0]).unwrap().abs_diff(rate) < 100);
     });
 }
 
@@ -222,11 +270,11 @@ fn many_leases_failing_with_one_server_do_not_exclude_the_rest() {
 fn a_server_is_not_excluded_for_having_been_near_one_failure_after_another() {
     with_servers(6, 3, |harness| {
         let everyone: Vec<_> = (0..6).collect();
-        for round in 1..20 {
+        for _ in 1..20 {
             let copysets: Vec<_> = (0..30).map(|file| harness.place(file)).collect();
             for commit in [100, 200] {
                 harness.advance(1, &everyone);
-                let lease = |file| LeaseId { file: FileId(file), version: protocol::Version(round) };
+                let lease = |file| harness.leases(file)[0];
                 harness.heartbeat(
                     1,
                     TERABYTE,
@@ -265,9 +313,11 @@ fn the_one_copyset_that_works_is_found_even_if_it_shares_a_rack() {
 #[test]
 fn a_file_avoids_the_primaries_that_its_clients_cannot_reach() {
     with_servers(6, 3, |harness| {
-        let mut primary = |excluded: &[u64]| {
+        let primary = |excluded: &[u64]| {
             let excluded: Vec<_> = excluded.iter().map(|server| harness.number(*server)).collect();
-            harness.registry.place(FileId(1), &excluded, harness.now).unwrap()[0].incarnation.0
+            let request =
+                PlacementRequest { unreachable_primaries: &excluded, ..PlacementRequest::new(FileId(1), 1) };
+            harness.registry.plan(request, harness.now).unwrap().replicas[0][0].incarnation.0
         };
         assert_eq!(primary(&[0, 1, 2, 3, 5]), 4);
         assert_eq!(primary(&[2, 0, 1, 3, 5, 4]), 2, "the oldest complaint is the likeliest to be stale");

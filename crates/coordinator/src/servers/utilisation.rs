@@ -1,0 +1,48 @@
+//! How much each disk can take, and how much of that its leases use. Rates are in bytes a second.
+
+use protocol::{FileId, LeaseId};
+
+use super::ServerRegistry;
+use crate::catalog::{Catalog, DiskNumber};
+
+const CAPACITY_DEFAULT: u64 = 100 << 20;
+
+impl ServerRegistry {
+    /// Brings a file's load into line with the leases that the catalog has for it, which may not be those placed.
+    pub fn refresh_lease_load(&mut self, catalog: &Catalog, file: FileId) {
+        let current = catalog.current_leases(file).map(|grant| (grant.lease.id.version, grant.disks));
+        self.lease_load.refresh(file, &current.collect::<Vec<_>>());
+    }
+
+    /// The most that the disk can append. Never zero.
+    pub fn disk_capacity(&self, _disk: DiskNumber) -> u64 {
+        CAPACITY_DEFAULT
+    }
+
+    /// The rates of the disk's leases, as a share of its capacity.
+    pub fn disk_utilisation(&self, disk: DiskNumber) -> f64 {
+        self.lease_load.disk_load(disk).rate as f64 / self.disk_capacity(disk) as f64
+    }
+
+    /// The rate of all replicas, as a share of the capacity of the servers that can be given leases.
+    pub fn cluster_utilisation(&self) -> f64 {
+        3.0 * self.lease_load.total_rate() as f64
+            / (self.copysets.len().max(1) as u64 * CAPACITY_DEFAULT) as f64
+    }
+
+    /// As measured, or until then as inherited from its predecessors.
+    pub fn lease_rate(&self, lease: LeaseId) -> Option<u64> {
+        Some(self.lease_load.lease(lease)?.rate)
+    }
+
+    /// The capacity of the slowest of the lease's disks.
+    pub fn lease_capacity(&self, lease: LeaseId) -> Option<u64> {
+        self.lease_load.lease(lease)?.disks.map(|disk| self.disk_capacity(disk)).into_iter().min()
+    }
+
+    /// The utilisation of the busiest of the lease's disks.
+    pub fn lease_utilisation(&self, lease: LeaseId) -> Option<f64> {
+        let disks = self.lease_load.lease(lease)?.disks;
+        disks.map(|disk| self.disk_utilisation(disk)).into_iter().reduce(f64::max)
+    }
+}
