@@ -171,6 +171,7 @@ fn build_heartbeat(server: &Server) -> Heartbeat {
         log_position: server.newest_log_position(),
         disks: server.disks.iter().map(Store::report).collect(),
         progress: server.leases.progress(),
+        demand: server.leases.demand(),
         leaving: server.heartbeat.leaving.load(Ordering::Relaxed),
         appends,
         failed_disks: server.disks.failed(),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use protocol::messages::heartbeat::{Assignment, HeartbeatReply, Phase, Progress};
+use protocol::messages::heartbeat::{Assignment, HeartbeatReply, LeaseDemand, Phase, Progress};
 use protocol::{ChunkSize, Lease, LeaseId, LogIndex, Refusal};
 use runtime::{Instant, Task};
 
@@ -102,6 +102,10 @@ impl Leases {
             .values()
             .filter_map(|active| Some(active.primary.as_ref()?.progress()))
             .collect()
+    }
+
+    pub fn demand(&self) -> Vec<LeaseDemand> {
+        self.table.read().active.values().filter_map(|active| active.primary.as_ref()?.demand()).collect()
     }
 
     /// Activates, renews and forgets leases as `reply` says. Their time counts from `asked`, when the heartbeat was

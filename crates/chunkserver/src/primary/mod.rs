@@ -4,6 +4,7 @@
 //! task that carries batches between them and the replicas, and this file is where appends come in. Readers come in
 //! through [`mod@tail`].
 
+mod demand;
 mod flights;
 mod pipeline;
 mod sequencer;
@@ -19,12 +20,13 @@ use std::time::Duration;
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use protocol::messages::data::{Append, Appended};
-use protocol::messages::heartbeat::Progress;
+use protocol::messages::heartbeat::{LeaseDemand, Progress};
 use protocol::{Lease, Offset, Refusal, WriterId};
 use rpc::{CallError, InOrder, Responder};
 use runtime::{Instant, Task};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use self::demand::{DemandMeter, Queue};
 use self::flights::{Flights, Round};
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
@@ -37,6 +39,7 @@ pub(crate) struct Primary {
     replica: Arc<Replica>,
     state: Mutex<State>,
     room: Arc<Semaphore>,
+    room_bytes: usize,
     /// This lease's reserved part of the server's queue, which neither a busy lease nor a stuck one can take.
     own_room: Arc<Semaphore>,
     successor_idle_timeout: Duration,
@@ -52,6 +55,7 @@ struct State {
     last_append: Instant,
     sequencer: Sequencer,
     flights: Flights,
+    demand: DemandMeter,
     /// In order of `end`.
     unanswered: VecDeque<Unanswered>,
     /// The round that the latest read is waiting for.
@@ -130,6 +134,7 @@ impl Primary {
             last_append: runtime::now(),
             sequencer: Sequencer::new(lease, replica.chunk_size, &server.config, writers),
             flights: Flights::new(replica.chunk_size, lease.first),
+            demand: DemandMeter::new(server.config.lease_queue_bytes / 8, runtime::now()),
             unanswered: VecDeque::new(),
             round_wanted: Round::default(),
             failure: None,
@@ -139,6 +144,7 @@ impl Primary {
             replica,
             state: Mutex::new(state),
             room,
+            room_bytes: server.config.lease_queue_bytes,
             own_room: Arc::new(Semaphore::new(server.config.own_queue_bytes)),
             successor_idle_timeout: server.config.successor_idle_timeout,
             work: Notify::new(),
@@ -156,6 +162,7 @@ impl Primary {
         room: Room,
         responder: Responder<Append>,
     ) {
+        let frame_bytes = frames.len();
         let records = match Records::verify(request, frames, self.replica.chunk_size) {
             Ok(records) => records.stored_as(writer),
             Err(refusal) => return responder.reply(Err(refusal)),
@@ -169,6 +176,7 @@ impl Primary {
         if records.is_empty() {
             return responder.reply(Ok(Appended { offsets: Vec::new(), commit: state.flights.commit() }));
         }
+        state.demand.handle_append(writer, frame_bytes, now);
         let payload_bytes = records.payload_bytes();
         match state.sequencer.place(request, records) {
             Ok(offsets) => {
@@ -284,6 +292,20 @@ impl Primary {
         let committed = &self.state.lock().flights.committed;
         let chunks = committed.chunks_from(committed.first()).expect("it starts at its first chunk");
         Progress { lease: self.replica.lease, commit: committed.end(), first: committed.first(), chunks }
+    }
+
+    pub fn demand(&self) -> Option<LeaseDemand> {
+        let state = &mut *self.state.lock();
+        let queue = self.queue(state);
+        let demand = state.demand.report(self.replica.lease, queue, runtime::now());
+        demand.filter(|_| state.stage == Stage::Serving)
+    }
+
+    fn queue(&self, state: &State) -> Queue {
+        Queue {
+            bytes: self.room_bytes - self.room.available_permits(),
+            delay: state.unanswered.front().map_or(Duration::ZERO, |oldest| oldest.room.asked.elapsed()),
+        }
     }
 }
 

@@ -105,6 +105,10 @@ impl Pipeline {
             Stage::HandingOver { idle } if state.is_drained() => return Err(End::Drained { idle }),
             Stage::Serving | Stage::HandingOver { .. } => {}
         }
+        if state.demand.poll_surge(primary.queue(state)) {
+            runtime::cover("a primary reports a surge at once");
+            self.server.heartbeat.send_now();
+        }
         if self.confirming.is_terminated()
             && state.round_wanted > state.flights.last_confirmed.max(self.last_confirm)
         {

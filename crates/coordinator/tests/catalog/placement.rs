@@ -54,6 +54,7 @@ impl Harness {
             progress,
             leaving: false,
             appends: None,
+            demand: Vec::new(),
             failed_disks: Vec::new(),
         };
         assert!(self.registry.handle_heartbeat(self.number(server), &heartbeat, self.now));

@@ -29,6 +29,7 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
     let tally = AppendTally { bytes: count, waited: time, by_latency: [count; LATENCY_BUCKETS] };
     let appends = RecentAppends { over: time, tally, busiest: vec![(lease.id.file, count)] };
     Heartbeat {
+        demand: Vec::new(),
         failed_disks: Vec::new(),
         incarnation: replica.incarnation,
         log_position: None,

@@ -43,8 +43,8 @@ pub struct Registered {
     pub chunk_size: ChunkSize,
 }
 
-/// Sent about once a second, and at once after a `NotifyLease`. It repeats whatever no [`HeartbeatReply`] has reflected
-/// yet, so the leader answers without waiting for any of it to commit.
+/// Sent about once a second, and at once after a `NotifyLease` or a surge of appends. It repeats whatever no
+/// [`HeartbeatReply`] has reflected yet, so the leader answers without waiting for any of it to commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub incarnation: Incarnation,
@@ -53,6 +53,8 @@ pub struct Heartbeat {
     pub disks: Vec<DiskReport>,
     /// One for each lease that this server is the primary of.
     pub progress: Vec<Progress>,
+    /// One for each of those that takes appends, unless it is too new to have a rate.
+    pub demand: Vec<LeaseDemand>,
     /// The server is about to stop. It wants no new leases, and to have those it is part of handed over.
     pub leaving: bool,
     /// Append stats since the last heartbeat. Unlike the rest, they aren't sent again if this one is lost.
@@ -106,6 +108,18 @@ pub struct Progress {
     /// which is finished if it is padded.
     pub first: ChunkIndex,
     pub chunks: Vec<ChunkDigest>,
+}
+
+/// What a lease's writers have lately been sending to its primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseDemand {
+    pub lease: LeaseId,
+    /// Over about the last second, or since the backlog began if that is more. Padding isn't counted.
+    pub bytes_per_second: u64,
+    /// That rate over its busiest writer's. A writer uses one lease, so more leases than this wouldn't help.
+    pub divisible_into: u32,
+    /// Its queue is large, and has waited long. The writers may have more to send than the rate shows.
+    pub is_backlogged: bool,
 }
 
 /// All the unsealed leases that name this incarnation, as of a log position that the leader confirmed with its

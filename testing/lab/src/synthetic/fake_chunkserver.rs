@@ -149,6 +149,7 @@ impl FakeChunkserver {
             progress: Vec::new(),
             leaving: false,
             appends: None,
+            demand: Vec::new(),
             failed_disks: Vec::new(),
         };
         let reply = self.coordinators.call(&request, TIMEOUT).await?;

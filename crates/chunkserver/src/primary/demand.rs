@@ -1,0 +1,165 @@
+//! How much a lease's writers are sending, which the coordinator splits, merges and places leases by.
+
+use std::time::Duration;
+
+use protocol::messages::heartbeat::LeaseDemand;
+use protocol::{LeaseId, WriterId};
+use runtime::Instant;
+
+/// A rate is taken over the last one to two of these. Over less, it is mostly noise.
+const WINDOW: Duration = Duration::from_millis(500);
+/// Writers are counted in this many buckets, by id, so that the meter has a fixed size.
+const WRITER_BUCKETS: usize = 32;
+/// A queue is a backlog once its oldest append has waited this long, if it is also large.
+const BACKLOG_DELAY: Duration = Duration::from_millis(50);
+
+/// The appends that a primary has taken and not yet acknowledged.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Queue {
+    pub bytes: usize,
+    /// How long the oldest has waited.
+    pub delay: Duration,
+}
+
+pub(super) struct DemandMeter {
+    /// The least size of a backlog. A smaller queue that waits long shows a slow disk, and not a busy lease.
+    backlog_bytes: usize,
+    current: Window,
+    previous: Window,
+    reported_bytes_per_second: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Window {
+    began: Instant,
+    bytes_by_writer: [u64; WRITER_BUCKETS],
+}
+
+impl Window {
+    fn new(began: Instant) -> Self {
+        Self { began, bytes_by_writer: [0; WRITER_BUCKETS] }
+    }
+}
+
+impl DemandMeter {
+    pub fn new(backlog_bytes: usize, now: Instant) -> Self {
+        let window = Window::new(now);
+        Self { backlog_bytes, current: window, previous: window, reported_bytes_per_second: 0 }
+    }
+
+    pub fn handle_append(&mut self, writer: WriterId, bytes: usize, now: Instant) {
+        self.roll(now);
+        self.current.bytes_by_writer[writer.0 as usize % WRITER_BUCKETS] += bytes as u64;
+    }
+
+    /// What to tell the coordinator, or `None` if the lease is too new to have a rate.
+    pub fn report(&mut self, lease: LeaseId, queue: Queue, now: Instant) -> Option<LeaseDemand> {
+        self.roll(now);
+        let elapsed = now - self.previous.began;
+        let backlog_rate = self.backlog_rate(queue);
+        if elapsed < WINDOW && backlog_rate.is_none() {
+            return None;
+        }
+        let by_writer = std::iter::zip(self.previous.bytes_by_writer, self.current.bytes_by_writer)
+            .map(|(previous, current)| previous + current);
+        let bytes: u64 = by_writer.clone().sum();
+        let busiest = by_writer.max().unwrap_or_default().max(1);
+        self.reported_bytes_per_second =
+            rate(bytes, elapsed.max(BACKLOG_DELAY)).max(backlog_rate.unwrap_or(0));
+        Some(LeaseDemand {
+            lease,
+            bytes_per_second: self.reported_bytes_per_second,
+            divisible_into: ((bytes + busiest / 2) / busiest).max(1) as u32,
+            is_backlogged: backlog_rate.is_some(),
+        })
+    }
+
+    /// Whether a backlog is building at twice the rate that the coordinator knows of, so that it should be told at
+    /// once. A steady overload is no news, and so brings no extra heartbeats.
+    pub fn poll_surge(&mut self, queue: Queue) -> bool {
+        let surge = self.backlog_rate(queue).filter(|rate| rate / 2 > self.reported_bytes_per_second);
+        self.reported_bytes_per_second = surge.unwrap_or(self.reported_bytes_per_second);
+        surge.is_some()
+    }
+
+    /// The rate at which the queue filled, if it is a backlog. That shows a surge sooner than the windows do.
+    fn backlog_rate(&self, Queue { bytes, delay }: Queue) -> Option<u64> {
+        (bytes >= self.backlog_bytes && delay >= BACKLOG_DELAY).then(|| rate(bytes as u64, delay))
+    }
+
+    fn roll(&mut self, now: Instant) {
+        if now - self.current.began >= WINDOW {
+            self.previous = std::mem::replace(&mut self.current, Window::new(now));
+        }
+    }
+}
+
+fn rate(bytes: u64, over: Duration) -> u64 {
+    (bytes as f64 / over.as_secs_f64()) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{FileId, Version};
+
+    use super::*;
+
+    const LEASE: LeaseId = LeaseId { file: FileId(1), version: Version(1) };
+    const MB: usize = 1_000_000;
+
+    fn at(ms: u64) -> Instant {
+        Instant::BOOT + Duration::from_millis(ms)
+    }
+
+    fn queue(bytes: usize, ms: u64) -> Queue {
+        Queue { bytes, delay: Duration::from_millis(ms) }
+    }
+
+    /// A meter after a second in which each writer sent this many bytes every 100 ms.
+    fn after_a_second(writers: &[usize]) -> DemandMeter {
+        let mut meter = DemandMeter::new(2 * MB, at(0));
+        for ms in (0..1000).step_by(100) {
+            for (id, bytes) in (0..).zip(writers) {
+                meter.handle_append(WriterId(id), *bytes, at(ms));
+            }
+        }
+        meter
+    }
+
+    #[test]
+    fn a_load_is_as_divisible_as_its_busiest_writer_allows() {
+        let table: [(&[usize], u32); 5] =
+            [(&[], 1), (&[100], 1), (&[80, 10, 10], 1), (&[60, 20, 20], 2), (&[10; 8], 8)];
+        for (writers, parts) in table {
+            let demand = after_a_second(writers).report(LEASE, Queue::default(), at(1000)).unwrap();
+            assert_eq!(demand.divisible_into, parts, "{writers:?}");
+            assert_eq!(demand.bytes_per_second, 10 * writers.iter().sum::<usize>() as u64);
+        }
+    }
+
+    #[test]
+    fn a_lease_that_falls_idle_reports_no_demand() {
+        let mut meter = after_a_second(&[MB]);
+        meter.report(LEASE, Queue::default(), at(2000));
+        assert_eq!(meter.report(LEASE, Queue::default(), at(3000)).unwrap().bytes_per_second, 0);
+    }
+
+    #[test]
+    fn a_new_lease_has_a_rate_only_if_it_has_a_backlog() {
+        let mut meter = DemandMeter::new(2 * MB, at(0));
+        meter.handle_append(WriterId(1), 4 * MB, at(0));
+        assert_eq!(meter.report(LEASE, queue(4 * MB, 10), at(10)), None);
+        let demand = meter.report(LEASE, queue(4 * MB, 100), at(100)).unwrap();
+        assert_eq!((demand.bytes_per_second, demand.is_backlogged), (40 * MB as u64, true));
+    }
+
+    #[test]
+    fn a_surge_is_news_once_and_a_slow_disk_is_none() {
+        let mut meter = after_a_second(&[MB]);
+        meter.report(LEASE, Queue::default(), at(1000));
+        assert!(!meter.poll_surge(queue(MB, 60)), "the queue is small");
+        assert!(!meter.poll_surge(queue(10 * MB, 1000)), "it filled at the rate that was reported");
+        assert!(meter.poll_surge(queue(4 * MB, 60)));
+        assert!(!meter.poll_surge(queue(8 * MB, 120)));
+    }
+}
