@@ -2,4 +2,5 @@
 
 pub(crate) mod failover_limiter;
 pub(crate) mod failover_storm;
+pub mod hand_over;
 pub mod seal;

@@ -11,7 +11,7 @@ use protocol::messages::chunkserver_control::{Fence, FenceReply};
 use protocol::{Chunk, ChunkIndex, Incarnation};
 use runtime::Instant;
 
-use super::Leader;
+use super::{Leader, placement};
 use crate::catalog::{Catalog, Command, DiskState, Grant, Stage};
 use crate::lease::seal::{self, ReplicaReport, SealInput};
 
@@ -119,14 +119,14 @@ impl Leader {
         match seal::choose_end(&input).filter(|_| is_complete) {
             Some(_) if fence_replies.is_waiting(runtime::now()) => {}
             Some(decision) => {
-                let seal = Command::Seal { lease: id, decision, next: self.place_successors(id) };
-                return self.propose_placed(id.file, seal).await.is_ok();
+                let seal = Command::Seal { lease: id, decision, next: placement::successor_terms(self, id) };
+                return placement::propose_placed(self, id.file, seal).await.is_ok();
             }
             None if stage == Stage::Skipped => self.publish_verified(grant, &input),
             None if runtime::now() >= expiry => {
                 runtime::cover("a lease that can't be sealed is skipped");
                 tracing::warn!(lease = %id, "a lease can't be sealed until more of its servers are back");
-                let _ = self.propose_placed(id.file, Command::Skip(id)).await;
+                let _ = placement::propose_placed(self, id.file, Command::Skip(id)).await;
             }
             None => {}
         }

@@ -5,34 +5,7 @@ use protocol::messages::admin::Reason;
 
 use super::Leader;
 use crate::catalog::{Command, Grant, Stage};
-
-/// Why a lease is handed over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum HandOverCause {
-    Rotation,
-    Vacating,
-    OneRack,
-    Overloaded,
-    /// The primary released the lease unasked, because the file is idle.
-    Idle,
-    /// The primary released the lease unasked, because it has no room for more writers or chunks.
-    Exhausted,
-}
-
-impl HandOverCause {
-    fn describe(self) -> &'static str {
-        match self {
-            Self::Rotation => "it was time to spread the file over other servers",
-            Self::Vacating => "a server is stopping, out of service or nearly full",
-            Self::OneRack => "its replicas were all in one rack",
-            Self::Overloaded => "a disk is overloaded",
-            Self::Idle => "the file is idle",
-            Self::Exhausted => {
-                "the primary's table of writers was full, or it reached the lease's last chunk"
-            }
-        }
-    }
-}
+use crate::lease::hand_over::HandOverCause;
 
 impl Leader {
     /// Returns the command that asks for a hand-over, and keeps its cause for the log.

@@ -6,11 +6,10 @@ use std::time::Duration;
 use protocol::messages::LONG_POLL;
 use protocol::messages::heartbeat::Release;
 use protocol::messages::layout::{AwaitLease, LeaseOffer};
-use protocol::{FileId, Lease, LeaseId, Refusal, TokenId, Version};
+use protocol::{Lease, LeaseId, Refusal, TokenId};
 
-use super::{HandOverCause, Leader};
-use crate::catalog::{Command, Grant, LeaseTerms, Stage};
-use crate::servers::PlacementRequest;
+use super::{HandOverCause, Leader, placement};
+use crate::catalog::{Command, Grant, Stage};
 
 /// How long a writer whose lease has ended waits for the others that are being merged with it. After that it gets a
 /// lease of its own (W2).
@@ -78,7 +77,7 @@ impl Leader {
                     follows_hand_over: was_handed_over.unwrap_or(grant.lease.follows_hand_over),
                     ..grant.lease.clone()
                 },
-                weight: 1,
+                weight: placement::offer_weight(self, catalog, grant),
                 is_exclusive: catalog.concurrent_lease(grant).is_none(),
             };
             Ok(LeaseStatus::Ready(open.into_iter().map(offer).collect()))
@@ -99,9 +98,13 @@ impl Leader {
         }
         let granting = async {
             if self.read(|catalog| catalog.needs_grant(past)) {
-                let terms = self.place(file, &[], self.read(|catalog| catalog.grant_count(file)))?;
-                self.propose_placed(file, Command::Grant { file, past: past.version, terms }.by(token))
-                    .await?;
+                let terms = placement::grant_terms(self, file)?;
+                placement::propose_placed(
+                    self,
+                    file,
+                    Command::Grant { file, past: past.version, terms }.by(token),
+                )
+                .await?;
             }
             Ok(())
         };
@@ -118,49 +121,11 @@ impl Leader {
                 if idle { HandOverCause::Idle } else { HandOverCause::Exhausted },
             );
         }
-        let next = if idle { Vec::new() } else { self.place_successors(lease) };
-        match self.propose_placed(lease.file, Command::Release { progress, next }).await {
+        let next = if idle { Vec::new() } else { placement::successor_terms(&self, lease) };
+        match placement::propose_placed(&self, lease.file, Command::Release { progress, next }).await {
             // It was sealed already, by this very release or by a failover.
             Err(Refusal::NoLease) => Ok(()),
             released => released,
         }
-    }
-
-    /// The leases to grant in the same entry as this one's seal, as far as the file should and can have them (S12).
-    pub(super) fn place_successors(&self, lease: LeaseId) -> Vec<LeaseTerms> {
-        let Some((count, group)) = self.read(|catalog| {
-            let grant = catalog.lease(lease)?;
-            let group =
-                catalog.current_leases(lease.file).filter(|it| it.succession.group == grant.succession.group);
-            Some((catalog.successor_count(grant), group.map(|it| it.lease.id.version).collect::<Vec<_>>()))
-        }) else {
-            return Vec::new();
-        };
-        self.place(lease.file, &group, count).unwrap_or_default()
-    }
-
-    fn place(&self, file: FileId, predecessors: &[Version], count: u32) -> Result<Vec<LeaseTerms>, Refusal> {
-        let unreachable_primaries = &self.failover_limiter.lock().unreachable_primaries(file).to_vec();
-        let chunk_allowance = self.read(|catalog| {
-            catalog.live_file(file).map(|_| self.config.chunk_allowance(catalog.chunk_size()))
-        })?;
-        let request = PlacementRequest { file, count, predecessors, rate: None, unreachable_primaries };
-        let placement = self.registry.write().place(request, runtime::now())?;
-        Ok(placement.replicas.into_iter().map(|replicas| LeaseTerms { replicas, chunk_allowance }).collect())
-    }
-
-    /// Proposes a command that may start or finish one of a file's leases, and updates the load that results.
-    pub(super) async fn propose_placed(
-        self: &Arc<Self>,
-        file: FileId,
-        command: Command,
-    ) -> Result<(), Refusal> {
-        let answer = self.propose(command).await;
-        self.refresh_lease_load(file);
-        answer.map(drop)
-    }
-
-    pub(super) fn refresh_lease_load(&self, file: FileId) {
-        self.read(|catalog| self.registry.write().refresh_lease_load(catalog, file));
     }
 }

@@ -37,7 +37,7 @@ impl Leader {
         self.spawn(async move {
             leader.run_lease_task(lease).await;
             leader.lease_states.lock().remove(&lease);
-            leader.refresh_lease_load(lease.file);
+            super::placement::refresh_lease_load(&leader, lease.file);
         });
     }
 
@@ -159,7 +159,12 @@ impl Leader {
                 break;
             }
         }
-        self.propose_with_retries(self.hand_over_command(id, HandOverCause::Rotation)).await;
+        while super::leases::hand_over(self, id.file, vec![id.version], 1, HandOverCause::Rotation)
+            .await
+            .is_err()
+        {
+            runtime::sleep(self.config.progress_interval).await;
+        }
     }
 
     /// Tells the primary to hand over, and fails the lease over if it hasn't in time.

@@ -1,0 +1,58 @@
+//! Choosing the terms of new leases, and keeping the registry's count of their load in line with the catalog.
+
+use std::sync::Arc;
+
+use protocol::{FileId, LeaseId, Refusal, Version};
+
+use super::Leader;
+use crate::catalog::{Catalog, Command, Grant, LeaseTerms};
+use crate::servers::PlacementRequest;
+
+/// The leases to grant in the same entry as this one's seal, as far as the file should and can have them (S12).
+pub fn successor_terms(leader: &Leader, lease: LeaseId) -> Vec<LeaseTerms> {
+    let Some((count, group)) = leader.read(|catalog| {
+        let grant = catalog.lease(lease)?;
+        let group =
+            catalog.current_leases(lease.file).filter(|it| it.succession.group == grant.succession.group);
+        Some((catalog.successor_count(grant), group.map(|it| it.lease.id.version).collect::<Vec<_>>()))
+    }) else {
+        return Vec::new();
+    };
+    place(leader, lease.file, &group, count).unwrap_or_default()
+}
+
+/// The leases to grant for a writer that has none to go to.
+pub fn grant_terms(leader: &Leader, file: FileId) -> Result<Vec<LeaseTerms>, Refusal> {
+    place(leader, file, &[], leader.read(|catalog| catalog.grant_count(file)))
+}
+
+/// The share of arriving writers that a lease should get, relative to the others that are offered with it.
+pub fn offer_weight(_leader: &Leader, _catalog: &Catalog, _grant: &Grant) -> u32 {
+    1
+}
+
+fn place(
+    leader: &Leader,
+    file: FileId,
+    predecessors: &[Version],
+    count: u32,
+) -> Result<Vec<LeaseTerms>, Refusal> {
+    let unreachable_primaries = &super::leases::unreachable_primaries(leader, file);
+    let chunk_allowance = leader.read(|catalog| {
+        catalog.live_file(file).map(|_| leader.config.chunk_allowance(catalog.chunk_size()))
+    })?;
+    let request = PlacementRequest { file, count, predecessors, rate: None, unreachable_primaries };
+    let placement = leader.registry.write().place(request, runtime::now())?;
+    Ok(placement.replicas.into_iter().map(|replicas| LeaseTerms { replicas, chunk_allowance }).collect())
+}
+
+/// Proposes a command that may start or finish one of a file's leases, and updates the load that results.
+pub async fn propose_placed(leader: &Arc<Leader>, file: FileId, command: Command) -> Result<(), Refusal> {
+    let answer = leader.propose(command).await;
+    refresh_lease_load(leader, file);
+    answer.map(drop)
+}
+
+pub fn refresh_lease_load(leader: &Leader, file: FileId) {
+    leader.read(|catalog| leader.registry.write().refresh_lease_load(catalog, file));
+}
