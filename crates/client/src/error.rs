@@ -52,6 +52,16 @@ pub enum Error {
         /// Where the file now starts.
         start: Offset,
     },
+    /// A bare offset was given as a place to resume from, read up to or trim to, where the file had several leases at
+    /// once (W7). Give a [`Cursor`](crate::Cursor), or say that the offset is only a [seek](crate::Start::Seek).
+    #[error(
+        "the file was wide at offset {offset}, so records at lower offsets may be newer than those there, and would \
+         be missed; use a cursor, or ask to seek if only the offset matters"
+    )]
+    AmbiguousOffset {
+        /// The offset that was given.
+        offset: Offset,
+    },
     /// [`Client::read_at`](crate::Client::read_at) was given an offset at which no record starts.
     #[error("no record starts at offset {offset}")]
     NoRecord {

@@ -84,4 +84,4 @@ pub use rpc::Credentials;
 // For the model checker and the fuzzer, which run the real filter.
 #[doc(hidden)]
 pub use read::dedup::filter as duplicate_filter;
-pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, Split, Start};
+pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, Split, Start, Stop};

@@ -61,6 +61,7 @@ impl Options {
             (Format::Json, true) | (_, false) => Duration::ZERO,
             (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
         };
+        let to = to.map(client::Stop::Offset);
         Ok(ReadOptions { from, to, follow, give_up_after, hold_back_for, ..ReadOptions::default() })
     }
 }

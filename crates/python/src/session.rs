@@ -102,7 +102,7 @@ impl Session {
         let give_up_after = self.timeout.unwrap_or(ReadOptions::default().give_up_after);
         let options = ReadOptions {
             from,
-            to: stop.map(Offset),
+            to: stop.map(Offset).map(client::Stop::Offset),
             follow,
             frames,
             give_up_after,

@@ -5,11 +5,13 @@
 //! [`decode`] turns bytes into verified frames. [`scan`] drives those steps, with read-ahead. [`dedup`] then drops
 //! padding and duplicates, and [`Reader`] gives out the records and keeps the [`cursor`].
 
+mod bounds;
 mod cursor;
 mod decode;
 pub mod dedup;
 mod fetch;
 mod locate;
+mod options;
 mod plan;
 mod record;
 mod scan;
@@ -32,6 +34,7 @@ use runtime::Task;
 pub use self::cursor::Cursor;
 use self::dedup::{DedupReader, RecordBatch};
 pub(crate) use self::fetch::ReplicaSelector;
+pub use self::options::{ReadOptions, Start, Stop};
 pub use self::record::{Record, RecordKind};
 use self::scan::FrameScanner;
 use self::seek::LastRecords;
@@ -39,61 +42,6 @@ use self::source_file::SourceFile;
 pub use self::split::Split;
 use self::visibility::ReadMode;
 use crate::{Client, Error};
-
-/// Where a [`Reader`] starts.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub enum Start {
-    /// The oldest record that hasn't been trimmed.
-    #[default]
-    Beginning,
-    /// The first record at or after this offset, which may be any number.
-    Offset(Offset),
-    /// Just after the last record that an earlier reader of the same file returned. See [`Reader::cursor`].
-    Cursor(Cursor),
-    /// After every record that has been acknowledged when the reader is opened.
-    End,
-    /// That many records before the end.
-    Last(u64),
-}
-
-/// The settings of one [`Reader`], for [`Client::reader`]. The default reads the whole file, and stops at its end.
-#[derive(Clone, Debug)]
-pub struct ReadOptions {
-    /// Where to start.
-    pub from: Start,
-    /// Stop before the first record at or after this offset.
-    pub to: Option<Offset>,
-    /// At the end of the file, wait for more records. A follower also retries any transient failure without limit.
-    pub follow: bool,
-    /// Return duplicates and padding too. [`Record::kind`] tells them apart.
-    pub frames: bool,
-    /// How long to retry without progress before returning an error, unless `follow` is set. The default is 30 s.
-    pub give_up_after: Duration,
-    /// How long a follower waits for a failover's seal to be finalized before it returns that chunk's records. This
-    /// avoids repeats for a follower that will be resumed from a bare offset. One that is resumed from a [`Cursor`]
-    /// doesn't need it, and the default is zero.
-    pub hold_back_for: Duration,
-    /// Prefer a possible repeat to [`Error::Unfinalized`].
-    ///
-    /// A resent record's first copy may be just before the reader's start, in a chunk whose seal isn't finalized.
-    /// With this set, the reader waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) and then returns
-    /// the record. [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader.
-    pub allow_repeats: bool,
-}
-
-impl Default for ReadOptions {
-    fn default() -> Self {
-        Self {
-            from: Start::Beginning,
-            to: None,
-            follow: false,
-            frames: false,
-            give_up_after: Duration::from_secs(30),
-            hold_back_for: Duration::ZERO,
-            allow_repeats: false,
-        }
-    }
-}
 
 /// Returns a file's records in order, each once and with its checksum verified. It sees every record that was
 /// acknowledged before it was opened (S15, S16).
@@ -119,26 +67,30 @@ impl Client {
     /// # Errors
     ///
     /// [`Error::NotFound`] if there is no such file, and [`Error::Invalid`] for a cursor from another file.
-    pub async fn reader(&self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
+    pub async fn reader(&self, path: &str, options: ReadOptions) -> Result<Reader, Error> {
         let opened = self.open(path, false).await?;
         let (file, source) = (opened.file, self.source(opened, options.give_up_after));
         let allows_repeats = options.allow_repeats || matches!(options.from, Start::End | Start::Last(_));
         let source = SourceFile { hold_back_for: options.hold_back_for, allows_repeats, ..source };
+        let mut to = match &options.to {
+            Some(stop) => Some(source.resolve_stop(stop, path).await?),
+            None => None,
+        };
         let mut last = LastRecords::default();
         let cursor = match options.from {
-            Start::Cursor(ref cursor) if cursor.file != file => {
-                return Err(Error::Invalid(format!(
-                    "the cursor is for another file than {path}, or one that it has replaced; start without it"
-                )));
+            Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
+            Start::Offset(offset) | Start::Seek(offset) => {
+                if matches!(options.from, Start::Offset(_)) {
+                    source.check_offset(offset).await?;
+                }
+                Cursor::new(file, offset, source.chunk_start(offset) == offset)
             }
-            Start::Cursor(ref cursor) => cursor.clone(),
-            Start::Offset(offset) => Cursor::new(file, offset, source.chunk_start(offset) == offset),
             Start::Beginning => Cursor::at_boundary(file, source.locate(Default::default(), 1).await?.start),
             Start::End | Start::Last(_) => {
                 let end = source.find_end().await?;
                 let is_to_the_end = !options.follow && options.to.is_none();
                 if !options.follow {
-                    options.to = Some(options.to.map_or(end, |to| to.min(end)));
+                    to = Some(to.map_or(end, |to| to.min(end)));
                 }
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
                 last = source.find_last(count, end).await?;
@@ -148,7 +100,7 @@ impl Client {
                 Cursor::at_boundary(file, last.start)
             }
         };
-        Ok(Reader::new(&source, cursor, &options, ReadMode::Delivered, last))
+        Ok(Reader::new(&source, cursor, to, &options, ReadMode::Delivered, last))
     }
 
     fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> SourceFile {
@@ -163,14 +115,14 @@ impl Reader {
     fn new(
         source: &SourceFile,
         cursor: Cursor,
+        to: Option<Offset>,
         options: &ReadOptions,
         delivered_mode: ReadMode,
         last: LastRecords,
     ) -> Self {
         let mode = if options.follow { ReadMode::Follow } else { ReadMode::Snapshot };
         let boundary = if cursor.is_boundary { cursor.offset } else { source.chunk_start(cursor.offset) };
-        let mut dedup =
-            DedupReader::new(source, FrameScanner::new(source, mode, boundary, options.to), &cursor);
+        let mut dedup = DedupReader::new(source, FrameScanner::new(source, mode, boundary, to), &cursor);
         (dedup.keeps_all_frames, dedup.delivered_mode, dedup.expected) =
             (options.frames, delivered_mode, last);
         dedup.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));

@@ -97,14 +97,13 @@ impl Client {
 
     /// Opens a reader for the records of one split. It leaves out duplicates of records that earlier splits deliver.
     pub async fn read_split(&self, split: &Split) -> Result<Reader, Error> {
-        let options =
-            ReadOptions { from: Start::Offset(split.from), to: Some(split.to), ..ReadOptions::default() };
+        let options = ReadOptions { from: Start::Seek(split.from), ..ReadOptions::default() };
         let source =
             self.source(Opened { file: split.file, chunk_size: split.chunk_size }, options.give_up_after);
         let is_boundary = source.chunk_start(split.from) == split.from;
         let cursor =
             Cursor { origin: Some(split.origin), ..Cursor::new(split.file, split.from, is_boundary) };
-        Ok(Reader::new(&source, cursor, &options, ReadMode::OtherSplits, Default::default()))
+        Ok(Reader::new(&source, cursor, Some(split.to), &options, ReadMode::OtherSplits, Default::default()))
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use fake_cluster::{CHUNK_BYTES, FakeCluster, drain, first, on_fake_cluster, resent};
 use protocol::ChunkIndex;
 use protocol::messages::layout::LayoutTail;
-use tallyfs_client::{Client, Config, Error, Offset, ReadOptions, RecordKind, Split, Start};
+use tallyfs_client::{Client, Config, Error, Offset, ReadOptions, RecordKind, Split, Start, Stop};
 
 const FRAME_BYTES: u64 = 136;
 const SECOND: Duration = Duration::from_secs(1);
@@ -121,7 +121,7 @@ fn every_cursor_and_every_bound_gives_exactly_the_rest() {
         for next in 0..6 {
             let cursor = reader.cursor().to_string().parse().unwrap();
             assert_eq!(cluster.read(Start::Cursor(cursor)).await, Vec::from_iter(next..6));
-            let to = Some(reader.next().await.unwrap().unwrap().offset + next % 2);
+            let to = Some(Stop::Offset(reader.next().await.unwrap().unwrap().offset + next % 2));
             let mut head =
                 cluster.client.reader("/file", ReadOptions { to, ..Default::default() }).await.unwrap();
             assert_eq!(drain(&mut head).await.0, Vec::from_iter(0..next + next % 2));

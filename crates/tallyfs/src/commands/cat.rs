@@ -31,7 +31,7 @@ impl Cat {
         let from = self.from.map_or(Start::Beginning, Start::Offset);
         let options = ReadOptions {
             from,
-            to: self.to,
+            to: self.to.map(client::Stop::Offset),
             frames: self.frames,
             allow_repeats: self.allow_repeats,
             ..global.cluster.read_options()

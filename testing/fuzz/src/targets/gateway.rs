@@ -145,8 +145,11 @@ fn append(running: &Running, framing: Framing, body: &[u8], gzip: Option<Vec<Edi
         reply["offsets"].as_array().unwrap().iter().filter_map(Value::as_u64).map(Offset).collect();
     let records = running.runtime.block_on(async {
         let (Some(first), Some(last)) = (offsets.first(), offsets.last()) else { return Vec::new() };
-        let options =
-            ReadOptions { from: Start::Offset(*first), to: Some(*last + 1), ..ReadOptions::default() };
+        let options = ReadOptions {
+            from: Start::Offset(*first),
+            to: Some(client::Stop::Offset(*last + 1)),
+            ..ReadOptions::default()
+        };
         let mut records = Vec::new();
         cluster::drain(running.client.reader("/queue", options).await.unwrap(), &mut records).await.unwrap();
         records

@@ -120,9 +120,13 @@ async fn read<'a>(
     records: &mut Vec<Record>,
 ) -> Result<Option<&'a [Record]>, client::Error> {
     let client = &cluster.client;
-    let open = |from, to| {
-        let options =
-            ReadOptions { from, to, give_up_after: Duration::from_secs(5), ..ReadOptions::default() };
+    let open = |from, to: Option<Offset>| {
+        let options = ReadOptions {
+            from,
+            to: to.map(client::Stop::Offset),
+            give_up_after: Duration::from_secs(5),
+            ..ReadOptions::default()
+        };
         client.reader(FILE, options)
     };
     let before = |offset| all.partition_point(|record| record.offset < offset);

@@ -56,7 +56,9 @@ impl FileReader<'_> {
             _ => ("read of the last records", None),
         };
         let read = self.begin(kind, start, to);
-        let mut reader = self.open(ReadOptions { from, to, ..ReadOptions::default() }).await?;
+        let mut reader = self
+            .open(ReadOptions { from, to: to.map(client::Stop::Offset), ..ReadOptions::default() })
+            .await?;
         while self.advance(read, &mut reader).await? {}
         Ok(())
     }

@@ -1,0 +1,88 @@
+//! What a caller asks of a reader: where to start, where to stop, and how to wait.
+
+use std::time::Duration;
+
+use protocol::Offset;
+
+use super::Cursor;
+
+/// Where a [`Reader`](crate::Reader) starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Start {
+    /// The oldest record that hasn't been trimmed.
+    #[default]
+    Beginning,
+    /// The first record at or after this offset, which may be any number.
+    ///
+    /// Where the file was wide, the last offset that a reader gave is no place to resume from, since a lower lease
+    /// may hold records that it had yet to give. There this is refused with
+    /// [`Error::AmbiguousOffset`](crate::Error::AmbiguousOffset) (W7).
+    Offset(Offset),
+    /// Like [`Offset`](Self::Offset), but never refused: the caller wants no record at a lower offset, whenever it was
+    /// appended. Use it to look into a file, or to resume from an offset that a follower in
+    /// [`offset_order`](ReadOptions::offset_order) gave.
+    Seek(Offset),
+    /// Just after the last record that an earlier reader of the same file returned. See
+    /// [`Reader::cursor`](crate::Reader::cursor).
+    Cursor(Cursor),
+    /// After every record that has been acknowledged when the reader is opened.
+    End,
+    /// That many records before the end. On a wide file they are those with the highest offsets, which needn't be the
+    /// newest.
+    Last(u64),
+}
+
+/// Where a [`Reader`](crate::Reader) stops, or a trim does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Before the first record at or after this offset. It is refused where [`Start::Offset`] is.
+    Offset(Offset),
+    /// Like [`Offset`](Self::Offset), but never refused: the caller means every lower offset, and no other.
+    Seek(Offset),
+    /// Where the reader that gave this cursor had got to.
+    Cursor(Cursor),
+}
+
+/// The settings of one [`Reader`](crate::Reader), for [`Client::reader`](crate::Client::reader). The default reads the
+/// whole file, and stops at its end.
+#[derive(Clone, Debug)]
+pub struct ReadOptions {
+    /// Where to start.
+    pub from: Start,
+    /// Where to stop, if that is before the end.
+    pub to: Option<Stop>,
+    /// At the end of the file, wait for more records. A follower also retries any transient failure without limit.
+    pub follow: bool,
+    /// Follow a wide file one lease at a time, so that offsets only rise and [`Start::Seek`] can resume from any of
+    /// them. Such a follower passes no unsealed lease, and so lags by up to a lease's life (W7). It needs `follow`.
+    pub offset_order: bool,
+    /// Return duplicates and padding too. [`Record::kind`](crate::Record::kind) tells them apart.
+    pub frames: bool,
+    /// How long to retry without progress before returning an error, unless `follow` is set. The default is 30 s.
+    pub give_up_after: Duration,
+    /// How long a follower waits for a failover's seal to be finalized before it returns that chunk's records. This
+    /// avoids repeats for a follower that will be resumed from a bare offset. One that is resumed from a [`Cursor`]
+    /// doesn't need it, and the default is zero.
+    pub hold_back_for: Duration,
+    /// Prefer a possible repeat to [`Error::Unfinalized`](crate::Error::Unfinalized).
+    ///
+    /// A resent record's first copy may be just before the reader's start, in a chunk whose seal isn't finalized.
+    /// With this set, the reader waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) and then returns
+    /// the record. [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader.
+    pub allow_repeats: bool,
+}
+
+impl Default for ReadOptions {
+    fn default() -> Self {
+        Self {
+            from: Start::Beginning,
+            to: None,
+            follow: false,
+            offset_order: false,
+            frames: false,
+            give_up_after: Duration::from_secs(30),
+            hold_back_for: Duration::ZERO,
+            allow_repeats: false,
+        }
+    }
+}
