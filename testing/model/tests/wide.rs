@@ -46,13 +46,14 @@ fn the_promises_hold_for_a_follower_of_more_records_or_more_leases() {
 fn every_breach_of_a_rule_for_wide_files_breaks_a_promise() {
     // Each with a small scope that shows it, and some words of the promise that it breaks.
     let shortcuts = [
+        (GrantBesideAnExclusiveLease, Follower, 2, [2, 0], "disjoint"),
         (RaiseAnyLimit, Follower, 2, [2, 0], "disjoint"),
         (GiveBackAnyRange, Follower, 3, [1, 0], "disjoint"),
         (GiveBackAfterAnUndecidedSeal, Follower, 2, [1, 1], "every acknowledged"),
         (GiveBackAtASecondSeal, Follower, 2, [1, 1], "every acknowledged"),
         (MoveToAnyLaterLease, Follower, 2, [1, 0], "twice"),
         (JudgePrecedenceByTheListAlone, Follower, 2, [1, 0], "twice"),
-        (NarrowOnceTheLeasesFit, SplitsAndNarrowing, 2, [1, 0], "lawful lease"),
+        (KeepToALoweredMaximum, SplitsAndNarrowing, 2, [1, 0], "lawful lease"),
         (FollowWithoutWaiting, Follower, 2, [2, 0], "in order"),
         (FollowPastASkippedLease, Follower, 2, [2, 0], "in order"),
         (OmitUnbegunLeasesFromTheCursor, Follower, 2, [1, 1], "every acknowledged"),
@@ -66,7 +67,8 @@ fn every_breach_of_a_rule_for_wide_files_breaks_a_promise() {
         (JudgeOverlapByTheLeasesOwnList, BareOffset, 2, [1, 1], "twice"),
         (ResumeAnyOffsetInOffsetOrder, BareOffset, 2, [1, 1], "every acknowledged"),
         (PassAnOpenLeaseInOffsetOrder, OffsetOrder, 2, [1, 1], "twice"),
-        (ForgetOverlapWithTrimmedLeases, Trims, 2, [1, 1], "every acknowledged"),
+        (ForgetAnyEmptyLease, BareOffset, 2, [1, 1], "every acknowledged"),
+        (ResumeAtTheEndOfATrimmedRange, Trims, 2, [2, 1], "twice"),
         (TrimPastAnUnsealedLease, Trims, 2, [1, 1], "below a trim"),
         (TrimToTheHighestPosition, Trims, 2, [1, 1], "below a trim"),
         (CheckOnlyTheHighestPositionForATrim, Trims, 2, [1, 1], "every acknowledged"),

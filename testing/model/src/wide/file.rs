@@ -1,9 +1,11 @@
 //! The file's leases, and what the coordinator does to them (W1, W2, W8).
 //!
-//! A hand-over is a seal and then a grant, a split is a seal and then several, and a merge is several seals and then
-//! one. Here those are separate steps in any order, which includes every policy that a coordinator could have.
+//! A hand-over seals a group of leases and grants their successors: a split is one to several, and a merge is several
+//! to one. Here those are separate steps in any order, which includes every policy that a coordinator could have.
 
 use std::ops::Range;
+
+use protocol::{ChunkIndex, ConcurrentLease, Version};
 
 use super::Shortcut::*;
 use super::{Focus, LEASES_MAX, Scope};
@@ -40,8 +42,11 @@ pub struct Lease {
     pub mark: u8,
     pub end: u8,
     pub limit: u8,
-    /// The grant's list, with a bit for each lease that had not ended.
-    pub unended_at_grant: u8,
+    pub is_concurrent: bool,
+    /// The catalog has dropped its record of this concurrent lease, because it was sealed empty.
+    pub is_forgotten: bool,
+    /// A bit for each lease that precedes it.
+    preceded_by: u8,
     frames: [Frame; RAISED_RANGE_CHUNKS as usize],
 }
 
@@ -82,7 +87,9 @@ impl Lease {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CoordinatorStep {
-    Grant,
+    Grant {
+        is_concurrent: bool,
+    },
     RaiseLimit {
         lease: usize,
     },
@@ -100,7 +107,7 @@ pub enum CoordinatorStep {
     Finalize {
         lease: usize,
     },
-    /// A lower greatest width takes effect.
+    /// The maximum width is lowered.
     Narrow,
     /// Retention trims the first chunk.
     Expire,
@@ -112,8 +119,7 @@ pub struct File {
     leases: [Lease; LEASES_MAX],
     granted: u8,
     frontier: u8,
-    /// The greatest width in force.
-    pub width: u8,
+    pub width_max: u8,
     /// Everything below this offset has been trimmed.
     pub start: u8,
     /// A record was acknowledged at an offset that had already been trimmed.
@@ -121,8 +127,8 @@ pub struct File {
 }
 
 impl File {
-    pub fn new(width: u8) -> Self {
-        Self { width, ..Self::default() }
+    pub fn new(width_max: u8) -> Self {
+        Self { width_max, ..Self::default() }
     }
 
     pub fn leases(&self) -> &[Lease] {
@@ -139,41 +145,43 @@ impl File {
 
     /// Whether `earlier` is in the list of the grant of `later`.
     pub fn lists(&self, later: usize, earlier: usize) -> bool {
-        self.leases[later].unended_at_grant & (1 << earlier) != 0
-    }
-
-    /// Whether the catalog still has this grant's list: the lease is unsealed, or has a chunk that isn't trimmed.
-    pub fn keeps_list(&self, lease: usize) -> bool {
-        let it = &self.leases[lease];
-        !it.is_sealed() || it.end > it.start.max(self.start)
+        earlier < later && !self.precedes(earlier, later)
     }
 
     /// Whether `earlier` had ended when `later` was granted.
     pub fn precedes(&self, earlier: usize, later: usize) -> bool {
-        earlier < later && !self.lists(later, earlier)
+        self.leases[later].preceded_by & (1 << earlier) != 0
     }
 
-    pub fn can_grant(&self) -> bool {
-        self.unended().count_ones() < self.width.into()
+    /// Whether the catalog shows a reader that this lease is concurrent. Its record goes when its range is trimmed away.
+    pub fn shows_concurrent(&self, lease: usize) -> bool {
+        let it = &self.leases[lease];
+        it.is_concurrent && !it.is_forgotten && it.limit > self.start
     }
 
-    fn unended(&self) -> u8 {
-        self.ids().filter(|&id| self.leases[id].is_open()).map(|id| 1 << id).sum()
+    /// An exclusive lease is alone. A stranded writer gets a concurrent one even beyond the maximum (W2).
+    pub fn can_grant(&self, scope: &Scope, is_concurrent: bool, is_writer_stranded: bool) -> bool {
+        if self.width() == 0 {
+            return !is_concurrent || self.width_max > 1;
+        }
+        let has_exclusive = self.leases().iter().any(|it| it.is_open() && !it.is_concurrent);
+        let has_room =
+            self.width() < self.width_max || is_writer_stranded && !scope.takes(KeepToALoweredMaximum);
+        is_concurrent && has_room && (!has_exclusive || scope.takes(GrantBesideAnExclusiveLease))
+    }
+
+    /// A concurrent lease is granted beside another, or along with another.
+    fn grant_count(&self, is_concurrent: bool) -> usize {
+        if is_concurrent && self.width() == 0 { 2 } else { 1 }
+    }
+
+    /// How many leases have yet to end.
+    pub fn width(&self) -> u8 {
+        self.leases().iter().filter(|it| it.is_open()).count() as u8
     }
 
     fn is_last(&self, lease: usize) -> bool {
         lease + 1 == self.ids().end
-    }
-
-    /// Whether the width can fall by one, and leave every writer a lawful lease or room for a grant (W2).
-    fn can_narrow(&self, scope: &Scope) -> bool {
-        let (unended, width) = (self.unended().count_ones(), u32::from(self.width) - 1);
-        let suits_everyone = |open: usize| {
-            self.leases[open].is_open()
-                && self.ids().all(|id| self.leases[id].is_open() || self.precedes(id, open))
-        };
-        unended < width
-            || unended == width && (self.ids().any(suits_everyone) || scope.takes(NarrowOnceTheLeasesFit))
     }
 
     /// Whether the first chunk is neither beyond the frontier nor one that an unsealed lease could yet fill (W8).
@@ -183,11 +191,15 @@ impl File {
             && (scope.takes(TrimPastAnUnsealedLease) || !self.leases().iter().any(is_unfinished))
     }
 
-    pub fn steps(&self, scope: &Scope, mut offer: impl FnMut(CoordinatorStep)) {
-        if self.ids().end < scope.leases && self.can_grant() {
-            offer(CoordinatorStep::Grant);
+    /// `is_writer_stranded`: some writer may use none of the open leases.
+    pub fn steps(&self, scope: &Scope, is_writer_stranded: bool, mut offer: impl FnMut(CoordinatorStep)) {
+        for is_concurrent in [false, true] {
+            let fits = self.ids().end + self.grant_count(is_concurrent) <= scope.leases;
+            if fits && self.can_grant(scope, is_concurrent, is_writer_stranded) {
+                offer(CoordinatorStep::Grant { is_concurrent });
+            }
         }
-        if scope.focus == Focus::SplitsAndNarrowing && self.width > 1 && self.can_narrow(scope) {
+        if scope.focus == Focus::SplitsAndNarrowing && self.width_max > 1 {
             offer(CoordinatorStep::Narrow);
         }
         if scope.focus == Focus::Trims && self.can_expire(scope) {
@@ -195,7 +207,7 @@ impl File {
         }
         for (lease, it) in self.leases().iter().enumerate() {
             let needs_room = it.end == it.limit && it.limit < it.start + RAISED_RANGE_CHUNKS;
-            if it.is_open() && needs_room && (self.is_last(lease) || scope.takes(RaiseAnyLimit)) {
+            if it.is_open() && needs_room && (!it.is_concurrent || scope.takes(RaiseAnyLimit)) {
                 offer(CoordinatorStep::RaiseLimit { lease });
             }
             if it.is_open() {
@@ -216,13 +228,7 @@ impl File {
 
     pub fn take(&mut self, scope: &Scope, step: CoordinatorStep) {
         match step {
-            CoordinatorStep::Grant => {
-                let (start, limit) = (self.frontier, self.frontier + RANGE_CHUNKS);
-                let unended_at_grant = self.unended();
-                self.leases[usize::from(self.granted)] =
-                    Lease { start, mark: start, end: start, limit, unended_at_grant, ..Lease::default() };
-                (self.granted, self.frontier) = (self.granted + 1, limit);
-            }
+            CoordinatorStep::Grant { is_concurrent } => (0..self.grant_count(is_concurrent)).for_each(|_| self.grant(is_concurrent)),
             CoordinatorStep::RaiseLimit { lease } => {
                 self.leases[lease].limit += 1;
                 self.frontier = self.frontier.max(self.leases[lease].limit);
@@ -230,8 +236,12 @@ impl File {
             CoordinatorStep::Skip { lease } => self.leases[lease].status = Status::Skipped,
             CoordinatorStep::Seal { lease, end } => {
                 let is_unread = self.leases[lease].is_open() || scope.takes(GiveBackAfterAnUndecidedSeal);
-                self.leases[lease].seal(end);
-                if is_unread && (self.is_last(lease) || scope.takes(GiveBackAnyRange)) {
+                let it = &mut self.leases[lease];
+                it.is_forgotten =
+                    it.is_concurrent && end == it.start && (it.is_open() || scope.takes(ForgetAnyEmptyLease));
+                it.seal(end);
+                let is_exclusive = !it.is_concurrent;
+                if is_unread && (is_exclusive && self.is_last(lease) || scope.takes(GiveBackAnyRange)) {
                     self.give_back(lease);
                 }
             }
@@ -242,9 +252,25 @@ impl File {
                 }
             }
             CoordinatorStep::Finalize { lease } => self.leases[lease].status = Status::Finalized,
-            CoordinatorStep::Narrow => self.width -= 1,
+            CoordinatorStep::Narrow => self.width_max -= 1,
             CoordinatorStep::Expire => self.start += 1,
         }
+    }
+
+    fn grant(&mut self, is_concurrent: bool) {
+        let version = |id: usize| Version(id as u32 + 1);
+        let start = self.frontier;
+        let limit = start + RANGE_CHUNKS;
+        let record = ConcurrentLease {
+            version: version(self.ids().end),
+            chunks: ChunkIndex(start.into())..ChunkIndex(limit.into()),
+            overlaps: self.ids().filter(|&id| self.leases[id].is_open()).map(version).collect(),
+        };
+        let preceded_by = self.ids().filter(|&id| record.is_preceded_by(version(id))).map(|id| 1 << id).sum();
+        self.leases[usize::from(self.granted)] =
+            Lease { start, mark: start, end: start, limit, is_concurrent, preceded_by, ..Lease::default() };
+        self.granted += 1;
+        self.frontier = limit;
     }
 
     fn give_back(&mut self, lease: usize) {

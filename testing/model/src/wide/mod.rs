@@ -1,4 +1,4 @@
-//! An exhaustive model of one wide file: a file with several leases open at once. **Wide files are not built.**
+//! An exhaustive model of one wide file: a file with several leases open at once.
 //! `journal/wide-files-model.md` states the rules W1 to W8 that this checks, and what it found.
 //!
 //! A lease is reduced to what the crate's other model shows of it: a committed prefix, and an unacknowledged tail
@@ -28,7 +28,7 @@ const RECORDS_MAX: usize = 2;
 pub struct Scope {
     /// How many leases are granted in all.
     pub leases: usize,
-    /// How many of them may be unended at once.
+    /// The maximum width, at first.
     pub width: u8,
     /// How many records each writer appends.
     pub records: [u8; WRITERS],
@@ -48,20 +48,21 @@ pub enum Focus {
     OffsetOrder,
     /// Retention and the follower trim the file. The follower resumes from cursors and from bare offsets.
     Trims,
-    /// A job reads the file as two splits, and the greatest width is lowered.
+    /// A job reads the file as two splits, and the maximum width is lowered.
     SplitsAndNarrowing,
 }
 
 /// Breaches of the rules, in the order of the rules. Each breaks a promise, which shows that the model can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortcut {
+    GrantBesideAnExclusiveLease,
     RaiseAnyLimit,
     GiveBackAnyRange,
     GiveBackAfterAnUndecidedSeal,
     GiveBackAtASecondSeal,
     MoveToAnyLaterLease,
     JudgePrecedenceByTheListAlone,
-    NarrowOnceTheLeasesFit,
+    KeepToALoweredMaximum,
     FollowWithoutWaiting,
     FollowPastASkippedLease,
     OmitUnbegunLeasesFromTheCursor,
@@ -75,7 +76,8 @@ pub enum Shortcut {
     JudgeOverlapByTheLeasesOwnList,
     ResumeAnyOffsetInOffsetOrder,
     PassAnOpenLeaseInOffsetOrder,
-    ForgetOverlapWithTrimmedLeases,
+    ForgetAnyEmptyLease,
+    ResumeAtTheEndOfATrimmedRange,
     TrimPastAnUnsealedLease,
     TrimToTheHighestPosition,
     CheckOnlyTheHighestPositionForATrim,
@@ -87,6 +89,13 @@ pub struct State {
     file: File,
     writers: [Writer; WRITERS],
     reader: Reader,
+}
+
+impl State {
+    /// Whether some writer may use none of the open leases.
+    fn has_stranded_writer(&self, scope: &Scope) -> bool {
+        self.writers.iter().any(|writer| !self.file.ids().any(|lease| writer.may_use(scope, &self.file, lease)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +135,7 @@ impl Model for Scope {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        state.file.steps(self, |step| steps.push(Step::Coordinator(step)));
+        state.file.steps(self, state.has_stranded_writer(self), |step| steps.push(Step::Coordinator(step)));
         // Writers with as many records are interchangeable, so the first can be taken to begin first.
         let only_first = self.records[0] == self.records[1] && state.writers[0].lease.is_none();
         for (id, writer) in state.writers.iter().enumerate().take(if only_first { 1 } else { WRITERS }) {

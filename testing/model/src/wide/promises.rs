@@ -9,7 +9,7 @@ use super::{Focus, Scope, State, splits};
 type Check = fn(&Scope, &State) -> bool;
 
 pub fn promises() -> Vec<Property<Scope>> {
-    let checks: [(&str, Check); 11] = [
+    let checks: [(&str, Check); 12] = [
         ("ranges are disjoint, and rise with the grants", |_, state| {
             state.file.leases().windows(2).all(|pair| pair[0].limit <= pair[1].start)
         }),
@@ -17,8 +17,10 @@ pub fn promises() -> Vec<Property<Scope>> {
             precedence_carries_forward(&state.file)
         }),
         ("a writer has a lawful lease, or there is room to grant one", |scope, state| {
-            state.file.can_grant() || !has_stranded_writer(scope, state)
+            let can_grant = |is_concurrent| state.file.can_grant(scope, is_concurrent, true);
+            can_grant(false) || can_grant(true) || !state.has_stranded_writer(scope)
         }),
+        ("no file is wider than its maximum has been", |scope, state| state.file.width() <= scope.width),
         ("no record is delivered twice", |_, state| state.reader.fault != Some(Fault::Repeat)),
         ("a writer's records are delivered in order", |_, state| {
             state.reader.fault != Some(Fault::OutOfOrder)
@@ -58,10 +60,6 @@ fn precedence_carries_forward(file: &File) -> bool {
     pairs.filter(|&(a, b)| file.precedes(a, b)).all(|(a, b)| (b..file.ids().end).all(|c| file.precedes(a, c)))
 }
 
-fn has_stranded_writer(scope: &Scope, State { file, writers, .. }: &State) -> bool {
-    writers.iter().any(|writer| !file.ids().any(|lease| writer.may_use(scope, file, lease)))
-}
-
 fn positions_below(state: &State) -> usize {
     state.reader.cursor.below.iter().flatten().count()
 }
@@ -73,7 +71,7 @@ fn has_status(state: &State, status: Status) -> bool {
 pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
     let everywhere: &[(&str, Check)] = &[
         ("a writer may use none of the open leases", |scope, state| {
-            has_status(state, Status::Open) && has_stranded_writer(scope, state)
+            has_status(state, Status::Open) && state.has_stranded_writer(scope)
         }),
         ("range is given back and granted again", |_, state| {
             state.file.leases().windows(2).any(|pair| pair[1].start == pair[0].start + 1)
@@ -137,8 +135,8 @@ pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
                 splits::cuts(scope, file)
                     .any(|cut| file.leases().iter().any(|it| it.is_open() && it.limit <= cut))
             }),
-            ("a file that was wide has a greatest width of 1", |_, State { file, .. }| {
-                file.width == 1 && file.ids().end > 1 && file.lists(1, 0)
+            ("a file that was wide has a maximum width of 1", |_, State { file, .. }| {
+                file.width_max == 1 && file.ids().end > 1 && file.lists(1, 0)
             }),
         ],
     };

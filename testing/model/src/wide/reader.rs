@@ -150,14 +150,17 @@ impl Reader {
 
     /// Whether a bare offset in this lease is a place to resume from (W7).
     pub fn accepts_offset_in(&self, scope: &Scope, file: &File, lease: usize) -> bool {
-        let overlaps = |other: usize| match scope.shortcut {
-            Some(JudgeOverlapByTheLeasesOwnList) => file.lists(lease, other),
-            Some(ForgetOverlapWithTrimmedLeases) if file.leases()[other].limit <= file.start => false,
-            _ => file.lists(lease, other) || file.lists(other, lease) && file.keeps_list(other),
+        let it = &file.leases()[lease];
+        let is_concurrent = if scope.takes(JudgeOverlapByTheLeasesOwnList) {
+            file.ids().any(|other| file.lists(lease, other))
+        } else {
+            file.shows_concurrent(lease)
         };
+        // Once a concurrent lease's range is trimmed away, every offset in it counts as trimmed, its last included.
+        let is_trimmed = it.is_concurrent && it.limit <= file.start && !scope.takes(ResumeAtTheEndOfATrimmedRange);
         self.mode == Mode::OffsetOrder
             || scope.takes(ResumeAnyOffsetInOffsetOrder)
-            || !file.ids().any(overlaps)
+            || !(is_concurrent || is_trimmed)
     }
 
     pub fn steps(&self, scope: &Scope, file: &File, mut offer: impl FnMut(ReaderStep)) {
