@@ -263,7 +263,9 @@ impl Catalog {
     fn close_lease(&mut self, id: LeaseId, until: ChunkIndex, mut next: Vec<LeaseTerms>) -> Vec<LeaseId> {
         let grant = self.leases[&id].clone();
         next.truncate(self.successor_count(&grant) as usize);
-        if until == grant.lease.first && self.concurrent_lease(&grant).is_some() {
+        // A lease that had ended may have shown readers records that its seal dropped, so W7 still needs its range.
+        let was_never_read = until == grant.lease.first && grant.stage.is_open();
+        if was_never_read && self.concurrent_lease(&grant).is_some() {
             self.concurrent.remove(&(id.file, grant.lease.limit));
         }
         self.leases.remove(&id);

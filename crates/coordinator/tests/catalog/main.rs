@@ -8,6 +8,7 @@ mod placement;
 mod retention;
 mod servers;
 mod snapshots;
+mod wide_offsets;
 
 use std::ops::Deref;
 use std::time::{Duration, SystemTime};

@@ -137,8 +137,11 @@ impl Catalog {
             } else {
                 break;
             };
-            self.file_mut(file).start = self.chunk_size().start_of(until);
-            self.file_mut(file).trimmed_to = records_end;
+            let start = self.chunk_size().start_of(until);
+            // Once a concurrent lease is forgotten, nothing else would refuse the offset after its last record (W7).
+            let ends_concurrent_range = self.concurrent.contains_key(&(file, until));
+            self.file_mut(file).start = start;
+            self.file_mut(file).trimmed_to = if ends_concurrent_range { start } else { records_end };
             self.forget_concurrent_leases(file, until);
             dropped.chunks_left -= 1;
         }
