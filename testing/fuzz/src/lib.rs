@@ -4,6 +4,7 @@ mod cluster;
 mod damage;
 mod draw;
 mod targets;
+mod wide_files;
 
 pub use targets::TARGETS;
 pub use targets::messages::methods;

@@ -17,6 +17,7 @@ use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::housekeeping::Retention;
 use protocol::messages::layout::Locate;
 use protocol::messages::namespace::{List, Remove, Rename};
+use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{
     Access, ChunkDigest, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaderEpoch, LogIndex, Nonce,
@@ -26,7 +27,7 @@ use serde::Deserialize;
 
 use crate::cluster::CHUNK_BYTES;
 use crate::draw::{Input, KnownValues};
-use crate::encode;
+use crate::{encode, wide_files};
 
 const STEPS_MAX: usize = 100;
 /// Beyond this many files and directories, an input is only slower.
@@ -34,7 +35,7 @@ const NODES_MAX: usize = 1000;
 /// How many of each thing a command can name.
 const CHOICES: usize = 4;
 
-const FULL: ChunkDigest = ChunkDigest { length: CHUNK_BYTES, checksum: 1, records: 2, padded: true };
+pub const FULL: ChunkDigest = ChunkDigest { length: CHUNK_BYTES, checksum: 1, records: 2, padded: true };
 const HALF: ChunkDigest = ChunkDigest { length: CHUNK_BYTES / 2, checksum: 2, records: 1, padded: false };
 
 #[derive(Deserialize)]
@@ -44,6 +45,8 @@ enum Step {
     /// These two are commands too. They are drawn more often, since they have the most to reach.
     Housekeeping(Housekeeping),
     Rename(Rename),
+    /// A command that moves one of the leases on. Drawn field by field, few would be accepted.
+    Lease(wide_files::LeaseStep),
     Snapshot,
     /// Draws the next few steps again and again, each time from the catalog as it has become.
     Repeat {
@@ -71,8 +74,8 @@ pub fn run(input: &[u8]) {
 }
 
 impl Log {
-    /// A catalog with a lease at each stage, chunks both finished and provisional, a retention and some trash. From an
-    /// empty catalog, most commands would be many lucky steps away from doing anything.
+    /// A catalog with a lease at each stage, chunks both finished and provisional, a wide file, a retention and some
+    /// trash. From an empty catalog, most commands would be many lucky steps away from doing anything.
     fn populated() -> Self {
         let mut log = Self::default();
         let chunk_size = CHUNK_BYTES.try_into().unwrap();
@@ -109,6 +112,13 @@ impl Log {
                 _ => {}
             }
         }
+        let path: FilePath = "/wide".parse().unwrap();
+        log.apply(Command::Create(log.nonce(), path.clone()));
+        let file = log.leader.resolve(&path).unwrap();
+        log.apply(Command::SetWidth(SetWidth { path, limits: Some(WidthLimits { min: 2, max: 3 }) }));
+        let terms = LeaseTerms { replicas: [0, 1, 2].map(replica), chunk_allowance: 2 };
+        log.apply(Command::Grant { file, past: Version(0), terms: vec![terms; 2] });
+        assert_eq!(log.leader.width(file), 2);
         let retention = Some(Retention { age: Some(Duration::from_secs(100)), bytes: None });
         log.apply(Command::Housekeeping(Housekeeping::SetRetention {
             path: "/a".parse().unwrap(),
@@ -144,6 +154,9 @@ impl Log {
                 }
                 Some(Step::Housekeeping(housekeeping)) => self.apply(Command::Housekeeping(housekeeping)),
                 Some(Step::Rename(rename)) => self.apply(Command::Rename(rename)),
+                Some(Step::Lease(step)) => {
+                    step.command(&self.leader).into_iter().for_each(|it| self.apply(it))
+                }
                 Some(Step::Snapshot) => self.snapshot(),
                 Some(Step::Repeat { steps, times }) => {
                     let start = *input;
@@ -161,7 +174,9 @@ impl Log {
         let (index, uptime) = (LogIndex(self.entries), Uptime(Duration::from_secs(self.seconds)));
         let proposal = Proposal::new(SystemTime::UNIX_EPOCH + uptime.0, uptime, command);
         let logged = postcard::from_bytes(&encode(&proposal)).expect("a logged command can be read");
+        let before = self.leader.clone();
         let outcome = self.leader.apply(index, proposal);
+        wide_files::check_step(&before, &self.leader);
         if let Some(follower) = &mut self.follower {
             assert_eq!(follower.apply(index, logged), outcome);
         }
@@ -218,7 +233,7 @@ pub fn check_invariants(catalog: &Catalog) {
         assert_eq!(file.totals.records, rows.iter().map(|row| u64::from(row.digest().records)).sum::<u64>());
         assert!(rows.iter().all(|row| row.lease <= row.version && row.version <= file.version));
         assert!(rows.is_sorted_by(|a, b| a.index < b.index && a.lease <= b.lease), "leases overlap");
-        assert!(catalog.leases_of(id).filter(|grant| grant.stage.is_open()).count() <= 1, "two primaries");
+        wide_files::check_file(catalog, id);
         let layout = catalog.layout(&Locate { file: id, from: ChunkIndex(0), limit: 1000 }, |_| true);
         assert_eq!(layout.is_ok(), catalog.is_within(id, ROOT));
         for token in catalog.tokens().filter(|_| layout.is_ok()) {
@@ -254,7 +269,7 @@ pub fn check_invariants(catalog: &Catalog) {
 pub fn known_in(catalog: &Catalog) -> KnownValues {
     let (mut known, nodes, applied) = (KnownValues::default(), nodes(catalog), catalog.info().index);
     let ends = nodes.iter().take(CHOICES).chain(nodes.iter().skip(CHOICES).rev().take(CHOICES));
-    let files = nodes.iter().filter(|id| catalog.file(**id).is_some()).take(CHOICES);
+    let files = nodes.iter().filter(|id| catalog.file(**id).is_some()).take(CHOICES + 1);
     known.add(ends.filter_map(|id| catalog.path_of(*id).parse::<FilePath>().ok()));
     known.add(files.clone().copied());
     known.add(catalog.trash().take(CHOICES));
@@ -289,7 +304,7 @@ pub fn known_in(catalog: &Catalog) -> KnownValues {
     known.add(receipts.iter().copied());
     known.add(replicas);
 
-    for grant in catalog.leases().take(CHOICES) {
+    for grant in catalog.leases().take(CHOICES + 1) {
         let (lease, first) = (grant.lease.id, grant.lease.unrecorded);
         known.add([lease]);
         known.add([lease.version]);

@@ -8,7 +8,7 @@ macro_rules! targets {
     };
 }
 
-mod catalog;
+pub mod catalog;
 mod frames;
 mod gateway;
 pub mod messages;
