@@ -19,7 +19,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
 - [Rotation interval](rotation-interval.md): a lease stays put for a minute.
 - [Placement](placement.md): hashed rings for few copysets, and a count of each lease's rate for even load.
-- [A model of wide files](wide-files-model.md), which are not built: eight rules for several leases on one file, and five mends.
+- [A model of wide files](wide-files-model.md): eight rules for several leases on one file, and the seven ways in which it broke them.
 
 ## Appending and reading
 

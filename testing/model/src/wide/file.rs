@@ -228,7 +228,9 @@ impl File {
 
     pub fn take(&mut self, scope: &Scope, step: CoordinatorStep) {
         match step {
-            CoordinatorStep::Grant { is_concurrent } => (0..self.grant_count(is_concurrent)).for_each(|_| self.grant(is_concurrent)),
+            CoordinatorStep::Grant { is_concurrent } => {
+                (0..self.grant_count(is_concurrent)).for_each(|_| self.grant(is_concurrent))
+            }
             CoordinatorStep::RaiseLimit { lease } => {
                 self.leases[lease].limit += 1;
                 self.frontier = self.frontier.max(self.leases[lease].limit);

@@ -94,7 +94,9 @@ pub struct State {
 impl State {
     /// Whether some writer may use none of the open leases.
     fn has_stranded_writer(&self, scope: &Scope) -> bool {
-        self.writers.iter().any(|writer| !self.file.ids().any(|lease| writer.may_use(scope, &self.file, lease)))
+        self.writers
+            .iter()
+            .any(|writer| !self.file.ids().any(|lease| writer.may_use(scope, &self.file, lease)))
     }
 }
 

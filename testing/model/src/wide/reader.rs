@@ -157,7 +157,8 @@ impl Reader {
             file.shows_concurrent(lease)
         };
         // Once a concurrent lease's range is trimmed away, every offset in it counts as trimmed, its last included.
-        let is_trimmed = it.is_concurrent && it.limit <= file.start && !scope.takes(ResumeAtTheEndOfATrimmedRange);
+        let is_trimmed =
+            it.is_concurrent && it.limit <= file.start && !scope.takes(ResumeAtTheEndOfATrimmedRange);
         self.mode == Mode::OffsetOrder
             || scope.takes(ResumeAnyOffsetInOffsetOrder)
             || !(is_concurrent || is_trimmed)
