@@ -198,6 +198,17 @@ impl Checker {
         &self.acks
     }
 
+    /// For each concurrent lease, how many leases the file had once it was granted, and a time by which it had been:
+    /// that of the first acknowledgement at its offsets or beyond.
+    pub fn widths(&self) -> impl Iterator<Item = (Time, u32)> {
+        let mut earliest = Time::INFINITY;
+        self.segments.iter().rev().filter_map(move |segment| {
+            let times = self.acks[segment.acks.clone()].iter().map(|&ack| self.acked_at(ack));
+            earliest = times.fold(earliest, Time::min);
+            Some((earliest, segment.lease.as_ref()?.overlaps.len() as u32 + 1))
+        })
+    }
+
     #[inline]
     pub fn acked_at(&self, ack: Ack) -> Time {
         let further = self.history.further_acks.get(&(ack.offset, ack.id)).copied();

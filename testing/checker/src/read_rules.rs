@@ -113,6 +113,11 @@ impl<'a> ReadCheck<'a> {
         Some(id)
     }
 
+    /// Another reader was asked for at `began`, and takes over from this one's cursor.
+    pub fn resume(&mut self, began: Time) {
+        self.read.began = began;
+    }
+
     /// The reader was told that the file ends here, which must be beyond all that was acknowledged before it began.
     ///
     /// Returns the acknowledged copies that it didn't show, having shown earlier copies of their records (S9).

@@ -1,13 +1,15 @@
 //! The figures that a scenario can ask for. One with nothing to measure is not a number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use protocol::messages::admin::ClusterStatus;
+use protocol::{FileId, Offset};
 
 use crate::check::{Findings, Overhead, Record};
 use crate::history::Time;
-use crate::scenario::{Expect, MB, MIB, Metric, Scenario};
+use crate::observe::widths::Widths;
+use crate::scenario::{Expect, MB, MIB, Metric, ReaderGroup, ReaderKind, Scenario};
 
 const STEP_P99_MS: f64 = 50.0;
 const BUSY_FILE_APPENDS: usize = 200;
@@ -48,6 +50,9 @@ impl LeaseEnds {
     }
 }
 
+/// The part of a file that one lease covers.
+pub type LeaseOffsets = (FileId, Range<Offset>);
+
 /// What was read from the nodes during a run.
 #[derive(Clone, Debug, Default)]
 pub struct Samples {
@@ -55,6 +60,10 @@ pub struct Samples {
     pub lease_ends: Vec<(Time, LeaseEnds)>,
     /// The resident bytes of the largest node.
     pub memory: Vec<(Time, u64)>,
+    /// By set. Empty unless a metric needs them.
+    pub widths: Vec<Widths>,
+    /// When each fault began, and the offsets of the leases that it spared in the files that it aimed at.
+    pub spared: Vec<(Time, Vec<LeaseOffsets>)>,
 }
 
 impl Samples {
@@ -89,7 +98,16 @@ impl Measures<'_> {
         let producers: Vec<_> =
             self.scenario.producers.iter().map(|group| expect.covers(&group.name)).collect();
         let producers = |group: u16| producers.get(usize::from(group)) == Some(&true);
-        let readers: Vec<_> = self.scenario.readers.iter().map(|group| expect.covers(&group.name)).collect();
+        // A resumed follower's lag includes its restarts, so it counts only where it is asked for.
+        let is_unasked = |group: &ReaderGroup| {
+            expect.metric == Metric::TailLagP99Ms && group.kind == ReaderKind::Resume && expect.of.is_empty()
+        };
+        let readers: Vec<_> = self
+            .scenario
+            .readers
+            .iter()
+            .map(|group| expect.covers(&group.name) && !is_unasked(group))
+            .collect();
         let readers = |group: u16| readers.get(usize::from(group)) == Some(&true);
         match expect.metric {
             Metric::P50Ms => quantile(&mut self.latencies_ms(producers, &window_s), 0.5),
@@ -125,11 +143,61 @@ impl Measures<'_> {
             Metric::RepairS => self.repairs.seconds(&window_s),
             Metric::Failovers => self.samples.growth(|ends| ends.fenced, &window_s),
             Metric::LeaseMoves => self.samples.growth(|ends| ends.for_any_reason, &window_s),
+            Metric::MaxWidth => self.max_width(expect, &window_s),
+            Metric::WidthChanges => self.width_changes(expect, &window_s),
+            Metric::BystanderStallMs => self.bystander_stall_ms(producers, &window_s),
             Metric::PeakMemoryMib => {
                 let samples = self.samples.memory.iter().filter(|sample| window_s.contains(&sample.0));
                 samples.map(|sample| sample.1 as f64 / MIB).fold(f64::NAN, f64::max)
             }
         }
+    }
+
+    /// The sets that an expectation names, by their own names or by their producers'.
+    fn widths_of(&self, expect: &Expect) -> impl Iterator<Item = &Widths> {
+        let is_asked = |set: &str| {
+            let mut producers = self.scenario.producers.iter();
+            expect.covers(set) || producers.any(|group| group.files == set && expect.covers(&group.name))
+        };
+        let sets = self.scenario.files.iter().zip(&self.samples.widths);
+        sets.filter(move |(set, _)| is_asked(&set.name)).map(|(_, widths)| widths)
+    }
+
+    fn width_changes(&self, expect: &Expect, window_s: &Range<f64>) -> f64 {
+        let changes = |widths: &Widths| {
+            let pairs = widths.samples.array_windows().filter(|[_, after]| window_s.contains(&after.0));
+            pairs.map(|[before, after]| f64::from(before.1 != after.1)).reduce(|sum, change| sum + change)
+        };
+        self.widths_of(expect).filter_map(changes).fold(f64::NAN, f64::max)
+    }
+
+    /// The samples, and the width at each concurrent lease's grant, which has the peaks between them.
+    fn max_width(&self, expect: &Expect, window_s: &Range<f64>) -> f64 {
+        let widths = self.widths_of(expect).flat_map(|widths| {
+            let files = widths.files.iter().filter_map(|&file| self.findings.appends.find_file(file));
+            files.flat_map(|file| file.checker.widths()).chain(widths.samples.iter().copied())
+        });
+        widths.filter(|(at, _)| window_s.contains(at)).map(|(_, width)| width.into()).fold(f64::NAN, f64::max)
+    }
+
+    /// The worst append of the writers who were in a spared lease at each of the window's faults.
+    fn bystander_stall_ms(&self, groups: impl Fn(u16) -> bool, window_s: &Range<f64>) -> f64 {
+        let appends = &self.findings.appends;
+        let writers_in = |(file, offsets): &LeaseOffsets| {
+            let acks = appends.find_file(*file).into_iter().flat_map(|file| file.checker.acks());
+            Vec::from_iter(acks.filter(|ack| offsets.contains(&ack.offset)).map(|ack| (*file, ack.id.writer)))
+        };
+        let faults = self.samples.spared.iter().filter(|(at, _)| window_s.contains(at));
+        let bystanders = faults.map(|(_, spared)| BTreeSet::from_iter(spared.iter().flat_map(writers_in)));
+        let bystanders = bystanders.reduce(|all, next| &all & &next).unwrap_or_default();
+        let counts = |record: &&Record| {
+            let writer = appends.last_attempt(record).map(|attempt| (attempt.file, attempt.id.writer));
+            !record.disturbed
+                && groups(record.group)
+                && window_s.contains(&record.due)
+                && writer.is_some_and(|writer| bystanders.contains(&writer))
+        };
+        appends.records.iter().filter(counts).map(|record| self.latency_ms(record)).fold(f64::NAN, f64::max)
     }
 
     fn latency_ms(&self, record: &Record) -> f64 {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use client::{Client, Error};
 use futures::StreamExt;
 use load::Payloads;
+use protocol::FileId;
 
 use crate::clients::{self, Clock, FileNames, Share};
 use crate::history::{Event, Recorder};
@@ -41,6 +42,12 @@ impl RetentionTask<'_> {
         }
     }
 
+    /// Lists the file's leases again first, since late appends may have had new ones.
+    async fn remove(&self, path: &str, file: FileId) -> Result<(), Error> {
+        clients::record_leases(self.client, file, self.recorder).await?;
+        self.client.remove(path, false).await
+    }
+
     async fn retire(&self, path: &str) {
         let file = loop {
             match clients::read_back(self.client, path, self.recorder, self.payloads).await {
@@ -51,7 +58,7 @@ impl RetentionTask<'_> {
             runtime::sleep(RETRY_DELAY).await;
         };
         self.recorder.record(&Event::Retired { file });
-        while let Err(error) = self.client.remove(path, false).await {
+        while let Err(error) = self.remove(path, file).await {
             // An earlier try may have worked, and a late producer have made the name again.
             if self
                 .client

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use load::Payloads;
-use protocol::{ChunkIndex, ChunkSize, FileId};
+use protocol::{ChunkIndex, FileId};
 use tokio::runtime::Runtime;
 
 use crate::check::{self, Breach, ReplicaScan, Violations};
@@ -15,13 +15,13 @@ use crate::clients::{self, Clock, FileNames, Share, WorkerPool};
 use crate::faults::{FaultInjector, FaultScheduler, FaultSpan};
 use crate::history::{HistoryFile, Recorder, Time};
 use crate::metrics::{LeaseEnds, Repairs, Samples};
-use crate::observe::{Inspector, RepairTraffic, ReplicationCheck, ResourceMonitor, evidence};
+use crate::observe::{Inspector, RepairTraffic, ReplicationCheck, ResourceMonitor, evidence, widths};
 use crate::report::{Report, RunContext};
 use crate::retention::RetentionTask;
 use crate::rig::shim::Knob;
 use crate::rig::workspace::{Dirs, free_bytes};
 use crate::rig::{self, Requirements, Rig, SkippedSyncs};
-use crate::scenario::{FaultKind, MIB, Metric, Scenario};
+use crate::scenario::{FaultKind, Metric, Scenario};
 use crate::synthetic::SyntheticChunks;
 
 pub const ROOT: &str = "/lab";
@@ -177,6 +177,11 @@ impl Run<'_> {
             scope.spawn(|| self.tokio.block_on(retention.run(replication.sets, scenario.end_s())));
             let lacking = scope.spawn(|| self.follow_repair(clock));
             let lease_ends = scope.spawn(|| self.tokio.block_on(self.count_lease_ends(clock)));
+            let widths = scenario.expects.iter().any(|it| it.metric.is_of_widths()).then(|| {
+                let sampling =
+                    widths::sample(replication.inspector, replication.sets, clock, scenario.end_s());
+                scope.spawn(|| self.tokio.block_on(sampling))
+            });
             let sampled = self.sample_nodes(clock);
             let lacking_in_time = self.tokio.block_on(replication.lacking_at_end()).unwrap_or_default();
             let ((faults, skipped), mut lacking) =
@@ -188,7 +193,15 @@ impl Run<'_> {
                 lacking.push((scenario.end_s(), lacking_in_time.len()));
             }
             let NodeSamples { resources, copies, memory } = sampled?;
-            let samples = Samples { lease_ends: lease_ends.join().expect("no panic"), memory };
+            let samples = Samples {
+                lease_ends: lease_ends.join().expect("no panic"),
+                memory,
+                widths: widths.map(|thread| thread.join().expect("no panic")).unwrap_or_default(),
+                spared: faults
+                    .iter()
+                    .map(|fault| (fault.from, fault.spared_offsets(scenario.cluster.chunk_size())))
+                    .collect(),
+            };
             Ok(Observations {
                 faults,
                 skipped,
@@ -272,8 +285,7 @@ impl Run<'_> {
         history_files.extend(self.tokio.block_on(read_back)?.into_iter().chain([own_history]));
         failures.extend(exits.into_iter().chain(rig.exits()).chain(panics_in(&rig.logs())));
         let scan = ReplicaScan {
-            chunk_size: ChunkSize::try_from((scenario.cluster.chunk_mib * MIB) as u32)
-                .map_err(anyhow::Error::msg)?,
+            chunk_size: scenario.cluster.chunk_size(),
             racks: injector.racks_required(),
             replicas: self.tokio.block_on(evidence::from_disks(
                 rig,

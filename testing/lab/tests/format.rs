@@ -51,7 +51,12 @@ fn refuses_whatever_it_cannot_honour() {
         ("faults = [{ at_s = 1, do = 'starve', target = 'leader', cpu_pct = 101 }]", "from 0 to 100"),
         ("faults = [{ at_s = 1, do = 'hang_disk', target = 'clients' }]", "clients have no disk"),
         ("cluster = { seek_ms = 8 }", "unknown field `seek_ms`"),
-        ("readers = [{ name = 'r', kind = 'resume', files = 'q' }]", "unknown variant `resume`"),
+        ("readers = [{ name = 'r', kind = 'resume', files = 'q' }]", "needs `every_s`"),
+        ("readers = [{ name = 'r', kind = 'tail', files = 'q', every_s = 1 }]", "`every_s` only goes with"),
+        ("readers = [{ name = 'r', kind = 'windows', files = 'q' }]", "unknown variant `windows`"),
+        ("cluster = { disk_speeds = [1, 2] }", "`disk_speeds` only goes with"),
+        ("cluster = { disk_mib_s = 9, disk_speeds = [1, 2, 3] }", "more speeds than a rack"),
+        ("expect = [{ metric = 'bystander_stall_ms' }]", "needs a fault whose target names a file"),
         ("expect = [{ metric = 'stored_pct' }]", "unknown variant `stored_pct`"),
         ("expect = [{ metric = 'failovers', of = ['p'] }]", "`of` only goes with"),
         ("expect = [{ metric = 'p99_ms', of = ['nobody'] }]", "isn't a group"),
@@ -62,7 +67,8 @@ fn refuses_whatever_it_cannot_honour() {
 }
 
 fn shipped() -> Vec<Scenario> {
-    let dirs = ["", "/large", "/speed"].map(|dir| format!("{}/scenarios{dir}", env!("CARGO_MANIFEST_DIR")));
+    let dirs =
+        ["", "/large", "/speed", "/wide"].map(|dir| format!("{}/scenarios{dir}", env!("CARGO_MANIFEST_DIR")));
     let paths = dirs.iter().flat_map(|dir| std::fs::read_dir(dir).unwrap()).map(|file| file.unwrap().path());
     paths.filter(|path| path.is_file()).map(|path| Scenario::read(&path).unwrap()).collect()
 }

@@ -9,6 +9,7 @@
 
 mod arrivals;
 mod crowd;
+mod layouts;
 mod payloads;
 mod popularity;
 mod producer;
@@ -21,6 +22,7 @@ use rand::{Rng as _, SeedableRng};
 
 pub use arrivals::{Arrival, Arrivals, Rate, spread};
 pub use crowd::{Crowd, Offer, Workload};
+pub use layouts::{concurrent_leases, layouts};
 pub use payloads::{Label, MIN_PAYLOAD_BYTES, Payloads};
 pub use popularity::Zipf;
 pub use producer::{Attempt, Observer, Outcome, Pace, Producer, Record, Retry, Route};

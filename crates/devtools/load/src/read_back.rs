@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use checker::{Ack, Anomaly, AppendId, Checker, Delivery, History, Payload, Read, ReadCheck};
-use client::{Client, Error, FileId, ReadOptions, Record};
-use futures::future::{join_all, try_join_all};
+use client::{Client, Error, FileId, Opened, ReadOptions, Record};
+use futures::future::try_join_all;
 use runtime::Task;
 
 use crate::Payloads;
@@ -88,7 +88,7 @@ pub(crate) async fn run(
     let mut total = ReadBack::default();
     let mut files = Vec::new();
     // The indexing comes first, so that it isn't timed as reading.
-    for (file, found) in join_all(index_files(writers)).await {
+    for (file, found) in try_join_all(index_files(writers, &readers)).await? {
         files.push(file);
         total.add(&found);
     }
@@ -115,20 +115,25 @@ pub(crate) async fn run(
 }
 
 /// Starts a task for each file, hottest first, which indexes its appends and checks them.
-fn index_files(writers: &[Writer]) -> Vec<Task<(FileCheck, ReadBack)>> {
+fn index_files(writers: &[Writer], clients: &[Client]) -> Vec<Task<Result<(FileCheck, ReadBack), Error>>> {
     let mut by_file = BTreeMap::<_, Vec<u32>>::new();
     for (producer, writer) in (0..).zip(writers) {
         by_file.entry((writer.rank, writer.path.clone())).or_default().push(producer);
     }
-    let start = |((rank, path), producers): ((usize, _), Vec<u32>)| {
+    let start = |((rank, path), producers): ((usize, Arc<str>), Vec<u32>)| {
+        let client = clients[rank % clients.len()].clone();
         // Only descriptions use the id, and a read-back keeps none.
         let mut history = History::new(FileId(rank as u64));
         history.writers.extend(producers.iter().map(|&it| writers[it as usize].sent.lock().take_history()));
         Task::spawn(async move {
+            let Opened { file, chunk_size } = client.open(&path, false).await?;
+            for lease in crate::concurrent_leases(&client, file).await? {
+                history.add_concurrent_lease(&lease, chunk_size);
+            }
             let checker = Checker::new(history, 0.0);
             let mut found = ReadBack { acked_records: checker.acks().len() as u64, ..ReadBack::default() };
             checker.check_appends(&mut |anomaly, _: Arguments<'_>| found.count(anomaly));
-            (FileCheck { path, producers, checker }, found)
+            Ok((FileCheck { path, producers, checker }, found))
         })
     };
     by_file.into_iter().map(start).collect()

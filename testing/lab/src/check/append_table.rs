@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use checker::{AppendId, Checker, History, WriterHistory};
 use load::Label;
-use protocol::{FileId, WriterId};
+use protocol::{ChunkSize, FileId, WriterId};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -93,10 +93,15 @@ impl FileBuilder {
 }
 
 impl AppendTable {
-    pub fn from_history_files(history_files: &[HistoryFile], skew_s: f64) -> Self {
+    pub fn from_history_files(history_files: &[HistoryFile], chunk_size: ChunkSize, skew_s: f64) -> Self {
         let (mut table, mut builders) = (Self::default(), FxHashMap::default());
         for source in history_files {
-            source.events().for_each(|(at, event)| table.enter(at, &event, source, &mut builders));
+            source.events().for_each(|(at, event)| match event {
+                Event::Listed { file, lease } => {
+                    FileBuilder::of(&mut builders, file).history.add_concurrent_lease(&lease, chunk_size)
+                }
+                event => table.enter(at, &event, source, &mut builders),
+            });
         }
         let index = |(file, FileBuilder { history, records, .. })| {
             (file, FileAppends { checker: Checker::new(history, skew_s), records })
@@ -185,6 +190,10 @@ impl AppendTable {
 
     pub fn file(&self, file: FileId) -> &FileAppends {
         &self.files[&file]
+    }
+
+    pub fn find_file(&self, file: FileId) -> Option<&FileAppends> {
+        self.files.get(&file)
     }
 
     /// Those with an acknowledged record.

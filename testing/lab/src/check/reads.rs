@@ -102,6 +102,9 @@ impl<'a> Replay<'a> {
                 Event::Got { read, seen, duplicate } => {
                     replay.got(reads.get_mut(&read).expect(OPEN), at, &seen, duplicate);
                 }
+                Event::Resumed { read, took_us } => {
+                    reads.get_mut(&read).expect(OPEN).check.resume(at - took_us as f64 / 1e6);
+                }
                 Event::Padded { read, gap_bytes } => padded(reads.get_mut(&read).expect(OPEN), gap_bytes),
                 Event::Ended { read } => replay.ended(reads.remove(&read).expect(OPEN)),
                 Event::Left { read } => replay.left(reads.get(&read).expect(OPEN), at),
@@ -114,7 +117,7 @@ impl<'a> Replay<'a> {
                 _ => {}
             }
         }
-        reads.into_values().for_each(|read| read.check.stop(&mut replay.violations.reporter()));
+        reads.into_values().for_each(|read| replay.stopped(read, source.killed));
         replay
     }
 
@@ -124,6 +127,7 @@ impl<'a> Replay<'a> {
             ReadMode::Batch => Read { name: "batch read", ..whole },
             ReadMode::TailFromStart => Read { name: "tail", ..whole },
             ReadMode::TailFromEnd => Read { name: "tail", from: ReadStart::End { opened }, ..whole },
+            ReadMode::Resume => Read { name: "resumed follower", ..whole },
             ReadMode::ReadBack => {
                 // A retired file was read back during the run, and any other after it.
                 let began = if self.appends.retired.contains(&file) { asked } else { Read::FINAL.began };
@@ -151,7 +155,7 @@ impl<'a> Replay<'a> {
         read.last_record = Some(record);
         if is_duplicate {
             read.duplicates.push(Overhead { record, bytes: seen.bytes });
-        } else if matches!(read.mode, ReadMode::TailFromStart | ReadMode::TailFromEnd)
+        } else if read.mode.follows()
             && let Some(acked) = read.file.checker.history().first_acked_at(id)
         {
             let (due, lag_ms) = (self.appends.records[record as usize].due, (at - acked).max(0.0) * 1e3);
@@ -165,6 +169,16 @@ impl<'a> Replay<'a> {
             self.stats.duplicates.extend(read.duplicates);
             self.stats.pads.extend(read.pads);
         }
+    }
+
+    /// Any reader may stop short of the end but a resumed one, which is owed every record.
+    fn stopped(&mut self, read: OpenRead, was_killed: bool) {
+        let file = read.file.id();
+        if read.mode == ReadMode::Resume && !was_killed && !self.appends.retired.contains(&file) {
+            let what = format_args!("a resumed follower of file {file} couldn't read on to its end");
+            self.violations.add(Breach::Passed, what);
+        }
+        read.check.stop(&mut self.violations.reporter());
     }
 
     fn left(&mut self, read: &OpenRead, at: Time) {

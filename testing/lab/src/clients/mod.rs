@@ -5,6 +5,7 @@ mod attackers;
 mod file_names;
 mod producers;
 mod readers;
+mod recorded_read;
 mod shared_state;
 pub mod worker;
 mod worker_pool;
@@ -14,7 +15,7 @@ use std::time::Duration;
 pub use assignment::{Assignment, Share};
 pub use file_names::FileNames;
 pub use producers::preload;
-pub use readers::read_back;
+pub use recorded_read::{read_back, record_leases};
 use runtime::Instant;
 pub use worker_pool::WorkerPool;
 

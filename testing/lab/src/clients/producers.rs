@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use load::{
     Arrivals, Attempt, Label, Observer, Outcome, Pace, Payloads, Producer, Record, Retry, Route, Zipf,
 };
+use protocol::messages::width::SetWidth;
 
 use super::shared_state::LatestAck;
 use super::worker::WorkerContext;
@@ -218,6 +219,9 @@ pub async fn preload(
     client: &Client,
     recorder: &Recorder,
 ) -> Result<()> {
+    for names in names {
+        set_width(names, client).await.with_context(|| format!("can't limit the width of {}", names.dir))?;
+    }
     let files = names.iter().flat_map(|names| {
         let (records, count) =
             ((names.set.preload_mb * MB / PRELOAD_RECORD_BYTES as f64).ceil() as usize, names.set.count);
@@ -242,6 +246,15 @@ pub async fn preload(
             .context("the preload is stuck")
     };
     futures::stream::iter(files.enumerate()).map(fill).buffer_unordered(32).try_collect().await
+}
+
+/// Sets the limits on the set's directory, so that later generations have them too.
+async fn set_width(names: &FileNames, client: &Client) -> Result<()> {
+    if let limits @ Some(_) = names.set.width_limits() {
+        client.open(&names.path(0, 0), true).await?;
+        client.call(&SetWidth { path: names.dir.parse()?, limits }).await?;
+    }
+    Ok(())
 }
 
 struct PreloadObserver<'a> {

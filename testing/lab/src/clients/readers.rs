@@ -1,100 +1,27 @@
-//! Readers of each kind, and the lab's own reading back of a file.
+//! Readers of each kind.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Error, ReadOptions, Reader, Record, RecordKind, Start};
+use client::{Client, Error};
 use futures::future::join_all;
-use load::Payloads;
-use protocol::{ChunkSize, FileId};
 use rand::RngExt;
 use tokio::task::JoinSet;
 
-use super::attackers::HOSTILE_PAYLOAD;
+use super::recorded_read::{RecordedRead, see};
 use super::shared_state::LatestAck;
 use super::worker::WorkerContext;
 use super::{FileNames, RngStream};
-use crate::history::{Event, Found, PRELOAD, ReadId, ReadMode, Recorder, Seen, Time};
+use crate::history::{Event, Found, ReadMode, Time};
 use crate::scenario::{MB, ReaderGroup, ReaderKind};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long a tail stays with a file that its rank has left, for the appends that were under way.
 const LINGER_S: f64 = 2.0;
+/// How long after the run a resumed follower may take to read to the end of its file.
+const LAST_READ_TIMEOUT_S: f64 = 15.0;
 const MAX_SPOT_READS: usize = 256;
-
-/// One reader's pass through one file, which records what it reads in the history.
-struct RecordedRead<'a> {
-    id: ReadId,
-    chunk_size: ChunkSize,
-    reader: Reader,
-    recorder: &'a Recorder,
-    payloads: &'a Payloads,
-}
-
-impl<'a> RecordedRead<'a> {
-    async fn open(
-        client: &Client,
-        path: &str,
-        (group, mode): (u16, ReadMode),
-        (recorder, payloads): (&'a Recorder, &'a Payloads),
-    ) -> Result<Self, Error> {
-        let asked = runtime::now();
-        let options = ReadOptions {
-            from: if mode == ReadMode::TailFromEnd { Start::End } else { Start::Beginning },
-            follow: matches!(mode, ReadMode::TailFromStart | ReadMode::TailFromEnd),
-            frames: mode == ReadMode::ReadBack,
-            ..ReadOptions::default()
-        };
-        // A tail races the writers to create a new generation, rather than poll for it.
-        let chunk_size = client.open(path, options.follow).await?.chunk_size;
-        let reader = client.reader(path, options).await?;
-        let (id, took_us) = (recorder.next_read_id(), asked.elapsed().as_micros() as u64);
-        recorder.record(&Event::Opened { read: id, group, file: reader.cursor().file(), mode, took_us });
-        Ok(Self { id, chunk_size, reader, recorder, payloads })
-    }
-
-    /// Reads and records one frame, and gives its payload's size. `None` is the end. Safe to cancel.
-    async fn next(&mut self) -> Result<Option<usize>, Error> {
-        let read = self.id;
-        let Some(record) = self.reader.next().await? else {
-            self.recorder.record(&Event::Ended { read });
-            return Ok(None);
-        };
-        if record.data == HOSTILE_PAYLOAD {
-            return Ok(Some(record.data.len()));
-        }
-        self.recorder.record(&if record.kind == RecordKind::Pad {
-            let size = self.chunk_size;
-            Event::Padded { read, gap_bytes: size.bytes() - size.position_of(record.offset) }
-        } else {
-            Event::Got {
-                read,
-                seen: see(&record, self.payloads),
-                duplicate: record.kind == RecordKind::Duplicate,
-            }
-        });
-        Ok(Some(record.data.len()))
-    }
-}
-
-fn see(record: &Record, payloads: &Payloads) -> Seen {
-    let (label, bytes) = (payloads.verify(&record.data), record.data.len() as u32);
-    Seen { offset: record.offset, writer: record.writer, label, bytes }
-}
-
-/// Reads every frame of a file into the history, retrying for as long as any reader would.
-pub async fn read_back(
-    client: &Client,
-    path: &str,
-    recorder: &Recorder,
-    payloads: &Payloads,
-) -> Result<FileId, Error> {
-    let mut read =
-        RecordedRead::open(client, path, (PRELOAD, ReadMode::ReadBack), (recorder, payloads)).await?;
-    while read.next().await?.is_some() {}
-    Ok(read.reader.cursor().file())
-}
 
 pub(super) async fn read(context: Arc<WorkerContext>, group: usize, reader: usize) {
     let given = context.scenario.readers[group].clone();
@@ -105,7 +32,9 @@ pub(super) async fn read(context: Arc<WorkerContext>, group: usize, reader: usiz
     let scenario_reader = Arc::new(ScenarioReader { context, client, given, group, set });
     let stop = clock.instant(duration_s);
     match scenario_reader.given.kind {
-        ReaderKind::Tail => _ = join_all(ranks.iter().map(|&rank| scenario_reader.clone().tail(rank))).await,
+        ReaderKind::Tail | ReaderKind::Resume => {
+            _ = join_all(ranks.iter().map(|&rank| scenario_reader.clone().tail(rank))).await
+        }
         ReaderKind::Batch => _ = runtime::timeout_at(stop, scenario_reader.batch(&ranks)).await,
         ReaderKind::Spot => _ = runtime::timeout_at(stop, scenario_reader.spot(&ranks, reader)).await,
     }
@@ -185,7 +114,7 @@ impl ScenarioReader {
     }
 
     /// Follows a rank from file to file. A new file is read from its start, and one that already has records from its
-    /// end.
+    /// end, except by a `resume` reader.
     async fn tail(self: Arc<Self>, rank: usize) {
         let (names, clock) = (self.names(), self.context.clock);
         let mut follows = JoinSet::new();
@@ -197,7 +126,11 @@ impl ScenarioReader {
             let mut changes = std::iter::successors(names.next_change(from_s), |&at| names.next_change(at));
             let until_s = changes.find(|&at| names.path_at(rank, at) != path);
             let rotates = until_s.is_some_and(|at| names.generation_at(at) != names.generation_at(from_s));
-            let mode = if is_new { ReadMode::TailFromStart } else { ReadMode::TailFromEnd };
+            let mode = match self.given.kind {
+                ReaderKind::Resume => ReadMode::Resume,
+                _ if is_new => ReadMode::TailFromStart,
+                _ => ReadMode::TailFromEnd,
+            };
             follows.spawn(self.clone().follow(path, mode, until_s, rotates));
             let Some(until_s) = until_s else { break };
             clock.sleep_until(until_s).await;
@@ -220,6 +153,15 @@ impl ScenarioReader {
                 },
             }
         };
+        if let Some(every_s) = self.given.every_s {
+            tokio::select! {
+                () = leave => {}
+                () = self.resume_every(Duration::from_secs_f64(every_s), &mut read, &path) => return,
+            }
+            let deadline = clock.instant(end_s + LAST_READ_TIMEOUT_S);
+            _ = runtime::timeout_at(deadline, self.read_to_end(&mut read, &path)).await;
+            return;
+        }
         tokio::select! {
             () = leave => {}
             () = self.drain(&mut read) => return,
@@ -235,6 +177,37 @@ impl ScenarioReader {
             }
         }
         self.context.recorder.record(&Event::Left { read: read.id });
+    }
+
+    /// Follows a file until it is gone, by a new reader after each interval.
+    async fn resume_every(&self, interval: Duration, read: &mut RecordedRead<'_>, path: &str) {
+        while runtime::timeout(interval, self.drain(read)).await.is_err()
+            && self.resume(read, path, true).await
+        {}
+    }
+
+    /// Reads from the cursor to the end of the file, whatever the group's cap.
+    async fn read_to_end(&self, read: &mut RecordedRead<'_>, path: &str) {
+        let mut is_open = self.resume(read, path, false).await;
+        while is_open {
+            match read.next().await {
+                Ok(Some(_)) => {}
+                Ok(None) | Err(Error::Removed) => is_open = false,
+                Err(error) => self.note(&error).await,
+            }
+        }
+    }
+
+    /// Resumes through a new client, as a restarted program would. Returns false if the cursor is refused.
+    async fn resume(&self, read: &mut RecordedRead<'_>, path: &str, follow: bool) -> bool {
+        let client = self.context.new_client();
+        while let Err(error) = read.resume(&client, path, follow).await {
+            self.note(&error).await;
+            if !error.is_transient() {
+                return false;
+            }
+        }
+        true
     }
 
     /// Reads single records at a steady rate. Each is the latest acknowledged record of a file, preferably one that has

@@ -213,8 +213,8 @@ impl<'a> FaultInjector<'a> {
         if self.scenario.has(FaultKind::SlowDisk) {
             let usual = Some(&self.scenario.cluster).filter(|_| self.rig.servers.contains(&id));
             let syncs_ms = active.values().map(|fault| fault.sync_ms).chain(usual.map(|usual| usual.sync_ms));
-            let speeds =
-                active.values().map(|fault| fault.disk_mib_s).chain(usual.map(|usual| usual.disk_mib_s));
+            let usual_speed = usual.map(|usual| usual.disk_mib_s_of(id - self.rig.servers.start));
+            let speeds = active.values().map(|fault| fault.disk_mib_s).chain(usual_speed);
             rig::set_disk_speed(node, syncs_ms.flatten().reduce(f64::max), speeds.flatten().reduce(f64::min));
         }
     }

@@ -14,13 +14,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use protocol::{ChunkSize, Lease, ReplicaSlot};
 use tokio::runtime::Handle;
 
 pub use injector::FaultInjector;
 use injector::Injection;
+use targeting::Resolved;
 
 use crate::clients::{Clock, FileNames};
 use crate::history::Time;
+use crate::metrics::LeaseOffsets;
 use crate::observe::{Inspector, ReplicationCheck};
 use crate::rig::{NodeId, Rig};
 use crate::scenario::{Direction, FaultKind, Firing, Scenario, Target};
@@ -35,6 +38,15 @@ pub struct FaultSpan {
     pub nodes: String,
     pub from: Time,
     pub to: Time,
+    /// The open leases of the files that its target names, less those with a replica on its nodes.
+    pub spared: Vec<Lease>,
+}
+
+impl FaultSpan {
+    pub fn spared_offsets(&self, size: ChunkSize) -> Vec<LeaseOffsets> {
+        let offsets = |lease: &Lease| (lease.id.file, size.start_of(lease.first)..size.start_of(lease.limit));
+        self.spared.iter().map(offsets).collect()
+    }
 }
 
 pub struct FaultScheduler<'a> {
@@ -108,7 +120,7 @@ impl<'a> FaultScheduler<'a> {
         while !files.is_empty()
             && self.targets_by_firing.iter().any(|targets_by_firing| targets_by_firing.get().is_none())
         {
-            files.iter().for_each(|&file| _ = self.lease_of(file));
+            files.iter().for_each(|&file| _ = self.leases_of(file));
             std::thread::sleep(LEASE_POLL_INTERVAL);
         }
     }
@@ -118,12 +130,14 @@ impl<'a> FaultScheduler<'a> {
         let fault = &self.scenario.faults[fault];
         self.clock.block_until(at_s);
         let resolved = self.check_repaired(fault.needs_repair).and_then(|()| self.resolve_targets(index));
-        self.targets_by_firing[index].get_or_init(|| resolved.as_ref().ok().map(|sides| sides.0.clone()));
-        let (target, peer) = resolved?;
+        self.targets_by_firing[index].get_or_init(|| resolved.as_ref().ok().map(|it| it.target.clone()));
+        let Resolved { target, peer, leases } = resolved?;
         self.await_turn(index, &target);
-        let files = fault.target().iter().filter_map(Target::file);
-        let leases: Vec<_> =
-            files.filter_map(|file| self.inspector.last_lease(&self.path_of(file))).map(|it| it.id).collect();
+        let is_hit =
+            |replica: &ReplicaSlot| self.rig.server_at(&replica.addr).is_some_and(|it| target.contains(&it));
+        let spared =
+            leases.iter().flatten().filter(|lease| !lease.replicas.iter().any(is_hit)).cloned().collect();
+        let leases: Vec<_> = leases.iter().filter_map(|leases| Some(leases.first()?.id)).collect();
         let (injection, from) =
             (Injection { index, fault, target: &target, peer: &peer, leases: &leases }, self.clock.now());
         let nodes = self.describe(&injection);
@@ -131,7 +145,7 @@ impl<'a> FaultScheduler<'a> {
         let outcome = self.injector.inject(&injection, self.clock);
         self.injected[index].get_or_init(|| ());
         if outcome.is_ok() && fault.forever {
-            return Ok(FaultSpan { kind: fault.kind, nodes, from, to: self.scenario.end_s() });
+            return Ok(FaultSpan { kind: fault.kind, nodes, from, to: self.scenario.end_s(), spared });
         }
         if outcome.is_ok() {
             let lasts_s = fault.for_s.unwrap_or(if fault.kind.is_instant() { 0.0 } else { f64::INFINITY });
@@ -140,7 +154,7 @@ impl<'a> FaultScheduler<'a> {
         let healed = self.injector.heal(&injection, self.clock);
         target.iter().for_each(|&node| self.faulted.lock()[node].retain(|&firing| firing != index));
         outcome.and(healed.context("can't undo it"))?;
-        Ok(FaultSpan { kind: fault.kind, nodes, from, to: self.clock.now() })
+        Ok(FaultSpan { kind: fault.kind, nodes, from, to: self.clock.now(), spared })
     }
 
     /// Waits until the faults that are due together have all picked their targets, unless one has to wait for its

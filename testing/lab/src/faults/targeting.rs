@@ -1,6 +1,6 @@
 //! Turns a fault's `target` and `peer` into nodes, at the moment that it fires.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +13,14 @@ use crate::rig::NodeId;
 use crate::scenario::Target;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The nodes that a firing has picked.
+pub(super) struct Resolved {
+    pub target: Vec<NodeId>,
+    pub peer: Vec<NodeId>,
+    /// The open leases of each file that the target names, starting with the one that it was picked from.
+    pub leases: Vec<Vec<Lease>>,
+}
 
 /// The nodes that one of a fault's targets could select just now.
 struct Candidates {
@@ -34,33 +42,56 @@ impl Candidates {
 impl FaultScheduler<'_> {
     /// Picks the nodes of a firing's target and peer, waiting until there are some. The target counts as faulted from
     /// here on.
-    pub(super) fn resolve_targets(&self, index: usize) -> Result<(Vec<NodeId>, Vec<NodeId>)> {
+    pub(super) fn resolve_targets(&self, index: usize) -> Result<Resolved> {
         let fault = &self.scenario.faults[self.firings[index].fault];
+        let files: BTreeSet<_> = fault.target().iter().chain(fault.peer()).filter_map(Target::file).collect();
         loop {
+            let mut leases: BTreeMap<_, _> =
+                files.iter().map(|&file| (file, self.ranked_leases(file, index))).collect();
+            let lease_of = |target: &Target| {
+                let (_, leases) = leases.iter().find(|(file, _)| target.file() == Some(**file))?;
+                leases.first()
+            };
             let choices = |side, targets: &[Target]| -> Result<Vec<_>> {
                 let named = targets.iter().filter(|target| **target != Target::Rest);
-                named.map(|target| self.choice(target, index, side)).collect()
+                named.map(|target| self.choice(target, lease_of(target), index, side)).collect()
             };
             let sides = [choices(0, fault.target())?, choices(1, fault.peer())?];
-            if let Some(sides) = self.pick(index, sides) {
-                return Ok(sides);
+            if let Some((target, peer)) = self.pick(index, sides) {
+                let named = fault.target().iter().filter_map(|target| leases.remove(&target.file()?));
+                return Ok(Resolved { target, peer, leases: named.collect() });
             }
             ensure!(self.clock.now() < self.scenario.duration_s, "it found no target before the load ended");
             std::thread::sleep(RETRY_DELAY);
         }
     }
 
-    pub(super) fn path_of(&self, (set, rank): (&str, usize)) -> Arc<str> {
-        self.sets[self.scenario.set(set)].path_at(rank, self.clock.now())
+    pub(super) fn leases_of(&self, (set, rank): (&str, usize)) -> Vec<Lease> {
+        let path = self.sets[self.scenario.set(set)].path_at(rank, self.clock.now());
+        self.tokio.block_on(self.inspector.leases(&path))
     }
 
-    pub(super) fn lease_of(&self, file: (&str, usize)) -> Option<Lease> {
-        self.tokio.block_on(self.inspector.lease(&self.path_of(file)))
+    /// A file's open leases in a random order, but those with the fewest faulted servers first. A firing aims at the
+    /// first, so its `primary` and `secondary` are of one lease.
+    fn ranked_leases(&self, file: (&str, usize), index: usize) -> Vec<Lease> {
+        let mut leases = self.leases_of(file);
+        leases.shuffle(&mut RngStream::Targets.rng(self.scenario.seed, index, 1));
+        let faulted = self.faulted.lock();
+        leases.sort_by_key(|lease| {
+            let servers = lease.replicas.iter().filter_map(|replica| self.rig.server_at(&replica.addr));
+            servers.filter(|&server| !self.is_free(&faulted[server])).count()
+        });
+        leases
     }
 
-    fn choice(&self, target: &Target, index: usize, side: usize) -> Result<Candidates> {
+    fn choice(
+        &self,
+        target: &Target,
+        lease: Option<&Lease>,
+        index: usize,
+        side: usize,
+    ) -> Result<Candidates> {
         let rig = self.rig;
-        let lease = target.file().and_then(|file| self.lease_of(file));
         let replicas =
             lease.iter().flat_map(|lease| &lease.replicas).filter_map(|replica| rig.server_at(&replica.addr));
         let leader = || self.tokio.block_on(self.inspector.leader());

@@ -1,7 +1,7 @@
 //! What can happen to a client.
 
 use load::Label;
-use protocol::{FileId, Offset, WriterId};
+use protocol::{ConcurrentLease, FileId, Offset, WriterId};
 use serde::{Deserialize, Serialize};
 
 /// The group of the records that are written before the clock starts, and of the lab's own reads.
@@ -97,6 +97,17 @@ pub enum Event {
         requests: u64,
         refusals: u64,
     },
+
+    /// The coordinator lists this among a file's leases.
+    Listed {
+        file: FileId,
+        lease: ConcurrentLease,
+    },
+    /// A reader was dropped. Another was asked for `took_us` ago, and now goes on from its cursor.
+    Resumed {
+        read: ReadId,
+        took_us: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +117,14 @@ pub enum ReadMode {
     TailFromEnd,
     /// The lab's own reading of every frame.
     ReadBack,
+    /// A follower from the start that is resumed again and again, and last of all by a read to the end.
+    Resume,
+}
+
+impl ReadMode {
+    pub fn follows(self) -> bool {
+        matches!(self, Self::TailFromStart | Self::TailFromEnd | Self::Resume)
+    }
 }
 
 /// A record as a reader got it.

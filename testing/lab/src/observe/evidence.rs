@@ -148,14 +148,15 @@ async fn listed(placement: &Placement, client: &Client) -> Vec<(Holder, Handle, 
     for chunk in placement.chunks.values() {
         listed.extend(chunk.holders.iter().map(|holder| (holder.clone(), chunk.handle, chunk.version)));
     }
-    let Some(lease) = &placement.open else { return listed };
-    for handle in (lease.unrecorded.0..lease.limit.0).map(|index| lease.id.handle(ChunkIndex(index))) {
-        let (primary, version) = (lease.primary(), lease.id.version);
-        let peek = Read { disk: primary.disk, handle, version, position: 0, length: 1 };
-        if client.call_server(&primary.addr, &peek, TIMEOUT).await.is_err() {
-            break;
+    for lease in &placement.open {
+        for handle in (lease.unrecorded.0..lease.limit.0).map(|index| lease.id.handle(ChunkIndex(index))) {
+            let (primary, version) = (lease.primary(), lease.id.version);
+            let peek = Read { disk: primary.disk, handle, version, position: 0, length: 1 };
+            if client.call_server(&primary.addr, &peek, TIMEOUT).await.is_err() {
+                break;
+            }
+            listed.extend(lease.replicas.iter().map(|slot| (slot.holder(), handle, version)));
         }
-        listed.extend(lease.replicas.iter().map(|slot| (slot.holder(), handle, version)));
     }
     listed
 }

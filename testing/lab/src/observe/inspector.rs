@@ -1,6 +1,6 @@
 //! Asks the coordinators where things are, to resolve faults' targets and to find replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,8 +9,8 @@ use futures::future::select_ok;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use protocol::messages::admin::Status;
-use protocol::messages::layout::{LayoutTail, Locate};
-use protocol::messages::namespace::{List, Open, Stat};
+use protocol::messages::layout::{LayoutTail, ListLeases};
+use protocol::messages::namespace::{FileInfo, List, Open, Stat};
 use protocol::{Addr, Chunk, ChunkIndex, FileId, FilePath, Handle, Lease, Request, Version};
 
 use crate::clients::FileNames;
@@ -23,16 +23,16 @@ const TARGETING_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct Inspector {
     pub client: Client,
     members: Vec<Addr>,
-    leases: Mutex<BTreeMap<String, Lease>>,
+    leases: Mutex<BTreeMap<String, Vec<Lease>>>,
 }
 
 /// Where the coordinator sends a file's readers.
 #[derive(Clone, Default)]
 pub struct Placement {
     pub chunks: BTreeMap<ChunkIndex, Chunk>,
-    pub open: Option<Lease>,
-    /// The first chunk of a lease whose end isn't known.
-    pub unsealed: Option<ChunkIndex>,
+    pub open: Vec<Lease>,
+    /// The first chunk of each lease whose end isn't known.
+    pub unsealed: BTreeSet<ChunkIndex>,
 }
 
 impl Placement {
@@ -41,7 +41,7 @@ impl Placement {
             let listed = chunk.holders.iter().any(|holder| holder.addr == *server);
             return listed && (chunk.handle, chunk.version) == (handle, version);
         }
-        self.open.as_ref().is_some_and(|lease| {
+        self.open.iter().any(|lease| {
             let is_replica = lease.replicas.iter().any(|replica| replica.addr == *server);
             is_replica && (lease.id, lease.id.version) == (handle.lease, version)
         })
@@ -71,27 +71,20 @@ impl Inspector {
         self.ask(&Stat { path: FilePath::root() }, TARGETING_TIMEOUT).await.ok().map(|answer| answer.0)
     }
 
-    /// A file's lease. While no coordinator leads, leases stay where they were last seen.
-    pub async fn lease(&self, path: &str) -> Option<Lease> {
+    /// A file's open leases. While no coordinator leads, leases stay where they were last seen.
+    pub async fn leases(&self, path: &str) -> Vec<Lease> {
         let fresh = async {
             let (_, opened) =
                 self.ask(&Open { path: path.parse()?, create: None }, TARGETING_TIMEOUT).await?;
-            let locate = Locate { file: opened.file, from: ChunkIndex(u32::MAX), limit: 1 };
-            anyhow::Ok(self.ask(&locate, TARGETING_TIMEOUT).await?.1.tail)
+            anyhow::Ok(self.ask(&ListLeases { file: opened.file }, TARGETING_TIMEOUT).await?.1.leases)
         };
         let fresh = fresh.await;
         let mut leases = self.leases.lock();
-        match fresh {
-            Ok(LayoutTail::Open(lease)) => leases.insert(path.to_owned(), lease),
-            Ok(_) => leases.remove(path),
-            Err(_) => None,
-        };
-        leases.get(path).cloned()
-    }
-
-    /// A file's lease when [`lease`](Self::lease) was last called.
-    pub fn last_lease(&self, path: &str) -> Option<Lease> {
-        self.leases.lock().get(path).cloned()
+        let leases = leases.entry(path.to_owned()).or_default();
+        if let Ok(fresh) = fresh {
+            *leases = fresh.into_iter().filter(|it| it.is_open).map(|it| it.lease).collect();
+        }
+        leases.clone()
     }
 
     /// How many leases the cluster has ever ended. Waits for a leader, without which none can end.
@@ -109,20 +102,24 @@ impl Inspector {
     pub async fn files(&self, sets: &[FileNames], limit: Duration) -> Result<Vec<(String, FileId)>> {
         let mut files = Vec::new();
         for names in sets {
-            let mut request = List { path: names.dir.parse()?, after: None };
-            loop {
-                let page = self.ask(&request, limit).await?.1;
-                request.after = page.entries.last().map(|entry| entry.name.clone());
-                let named = |entry: &client::Entry| {
-                    Some((format!("{}/{}", names.dir, entry.name), entry.file.as_ref()?.id))
-                };
-                files.extend(page.entries.iter().filter_map(named));
-                if !page.more {
-                    break;
-                }
-            }
+            files.extend(self.list(names, limit).await?.into_iter().map(|(path, file)| (path, file.id)));
         }
         Ok(files)
+    }
+
+    /// The files of one set that exist now, with their paths.
+    pub async fn list(&self, names: &FileNames, limit: Duration) -> Result<Vec<(String, FileInfo)>> {
+        let mut files = Vec::new();
+        let mut request = List { path: names.dir.parse()?, after: None };
+        loop {
+            let page = self.ask(&request, limit).await?.1;
+            request.after = page.entries.last().map(|entry| entry.name.clone());
+            let named = |entry: client::Entry| Some((format!("{}/{}", names.dir, entry.name), entry.file?));
+            files.extend(page.entries.into_iter().filter_map(named));
+            if !page.more {
+                return Ok(files);
+            }
+        }
     }
 
     pub async fn placements(
@@ -135,18 +132,16 @@ impl Inspector {
     }
 
     async fn placement(&self, file: FileId, limit: Duration) -> Result<(FileId, Placement)> {
-        let (mut placement, mut from) = (Placement::default(), ChunkIndex(0));
-        loop {
-            let layout = self.ask(&Locate { file, from, limit: u32::MAX }, limit).await?.1;
-            from = layout.chunks.last().map_or(from, |chunk| chunk.handle.index + 1);
+        let locate = |locate| async move { anyhow::Ok(self.ask(&locate, limit).await?.1) };
+        let mut placement = Placement::default();
+        for layout in load::layouts(file, locate).await? {
             placement.chunks.extend(layout.chunks.into_iter().map(|chunk| (chunk.handle.index, chunk)));
             match layout.tail {
-                LayoutTail::More => continue,
-                LayoutTail::Open(lease) => placement.open = Some(lease),
-                LayoutTail::Unsealed { .. } => placement.unsealed = Some(from),
-                LayoutTail::End { .. } => {}
+                LayoutTail::Open(lease) => placement.open.push(lease),
+                LayoutTail::Unsealed { indices, .. } => _ = placement.unsealed.insert(indices.start),
+                LayoutTail::More | LayoutTail::End { .. } => {}
             }
-            return Ok((file, placement));
         }
+        Ok((file, placement))
     }
 }

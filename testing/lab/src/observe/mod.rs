@@ -6,6 +6,7 @@ mod repair_traffic;
 pub mod replica_files;
 mod replication;
 mod resources;
+pub mod widths;
 
 pub use inspector::{Inspector, Placement};
 pub use repair_traffic::RepairTraffic;

@@ -59,7 +59,7 @@ impl ReplicationCheck<'_> {
                     lacking.insert((file, index));
                 }
             }
-            lacking.extend(placement.unsealed.map(|index| (file, index)));
+            lacking.extend(placement.unsealed.iter().map(|&index| (file, index)));
         }
         Ok(lacking)
     }

@@ -14,7 +14,8 @@ use crate::faults::FaultSpan;
 use crate::history::{Event, HistoryFile, PRELOAD};
 use crate::metrics::{Measures, Repairs, Samples, quantile};
 use crate::observe::Usage;
-use crate::scenario::{Expect, MIB, Metric, ReaderKind, Scenario};
+use crate::observe::widths::Widths;
+use crate::scenario::{Expect, FileSet, MIB, Metric, Scenario};
 
 /// A worker this busy, or a timer this late, was in the way of the measurement.
 const SATURATED_PCT: u8 = 90;
@@ -93,6 +94,7 @@ impl Report {
             producers(&measures),
             steps(&measures),
             readers(&measures),
+            widths(&measures),
             attackers(scenario, history_files),
             fault_table(&context.faults),
             notes(history_files, findings, &context),
@@ -196,9 +198,23 @@ fn steps(measures: &Measures) -> String {
 fn readers(measures: &Measures) -> String {
     let row = |group: &crate::scenario::ReaderGroup| {
         let metrics = [Metric::ReadMbS, Metric::TailLagP99Ms];
-        group_row(measures, &group.name, &metrics[..1 + usize::from(group.kind == ReaderKind::Tail)])
+        group_row(measures, &group.name, &metrics[..1 + usize::from(group.kind.follows())])
     };
     table(&["readers", "MB/s", "p99 lag ms"], measures.scenario.readers.iter().map(row))
+}
+
+/// For each set that went wide, the width of its widest file at each change.
+fn widths(measures: &Measures) -> String {
+    let line = |(set, widths): (&FileSet, &Widths)| {
+        let changes = widths
+            .samples
+            .chunk_by(|a, b| a.1 == b.1)
+            .map(|run| format!("{} at {:.1} s", run[0].1, run[0].0));
+        let changes = changes.collect::<Vec<_>>().join(", ");
+        let went_wide = widths.samples.iter().any(|sample| sample.1 > 1);
+        went_wide.then(|| format!("The widest file of {} had this many leases: {changes}.\n", set.name))
+    };
+    measures.scenario.files.iter().zip(&measures.samples.widths).filter_map(line).collect()
 }
 
 fn attackers(scenario: &Scenario, history_files: &[HistoryFile]) -> String {

@@ -169,7 +169,11 @@ impl Rig {
             })
         };
         let set_up_node = |(id, planned): (NodeId, &mut PlannedNode)| {
-            set_up_node(bare(id, planned.name.clone())?, planned, scenario, &requirements, space)
+            let node = set_up_node(bare(id, planned.name.clone())?, planned, &requirements, space)?;
+            if let Some(server) = id.checked_sub(given.coordinators).filter(|_| requirements.shim) {
+                set_disk_speed(&node, given.sync_ms, given.disk_mib_s_of(server));
+            }
+            Ok(node)
         };
         let mut nodes = plan.nodes.par_iter_mut().enumerate().map(set_up_node).collect::<Result<Vec<_>>>()?;
         let servers = given.coordinators..nodes.len();
@@ -297,7 +301,6 @@ impl Rig {
 fn set_up_node(
     mut node: Node,
     planned: &mut PlannedNode,
-    scenario: &Scenario,
     requirements: &Requirements,
     space: &Dirs,
 ) -> Result<Node> {
@@ -318,9 +321,6 @@ fn set_up_node(
         if let Some(SkippedSyncs::OfDirectory(dir)) = &requirements.skip_syncs {
             knobs.set_skipped_directory(&planned.dir.join(dir).components().collect::<PathBuf>());
         }
-    }
-    if is_server && requirements.shim {
-        set_disk_speed(&node, scenario.cluster.sync_ms, scenario.cluster.disk_mib_s);
     }
     planned.env.extend(node.env());
     Ok(Node {

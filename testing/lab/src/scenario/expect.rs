@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{ReaderKind, Scenario, one_or_many, only_with};
+use super::{Fault, Scenario, one_or_many, only_with};
 
 /// Where a window starts by default. Connections and leases are still being made before this.
 const WARM_UP_S: f64 = 3.0;
@@ -42,6 +42,9 @@ pub enum Metric {
     Failovers,
     LeaseMoves,
     PeakMemoryMib,
+    MaxWidth,
+    WidthChanges,
+    BystanderStallMs,
 }
 
 impl Metric {
@@ -49,9 +52,22 @@ impl Metric {
         matches!(self, Self::Failovers | Self::LeaseMoves)
     }
 
+    pub fn is_of_widths(self) -> bool {
+        matches!(self, Self::MaxWidth | Self::WidthChanges)
+    }
+
     /// Whether the metric comes from watching the nodes during a run, and not from the clients' history.
     pub fn is_of_cluster(self) -> bool {
-        self.counts_lease_ends() || matches!(self, Self::RepairMb | Self::RepairS | Self::PeakMemoryMib)
+        self.counts_lease_ends()
+            || matches!(
+                self,
+                Self::RepairMb
+                    | Self::RepairS
+                    | Self::PeakMemoryMib
+                    | Self::MaxWidth
+                    | Self::WidthChanges
+                    | Self::BystanderStallMs
+            )
     }
 }
 
@@ -85,17 +101,28 @@ impl Expect {
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
         let window_s = self.window_s(scenario);
         ensure!(window_s.start >= 0.0 && !window_s.is_empty(), "`window` must be [from_s, to_s], from 0 on");
-        let of_cluster = self.metric.is_of_cluster();
-        only_with("a metric of producers or readers", !of_cluster, &[("of", !self.of.is_empty())])?;
+        let has_groups = !self.metric.is_of_cluster()
+            || self.metric.is_of_widths()
+            || self.metric == Metric::BystanderStallMs;
+        only_with("a metric of files, producers or readers", has_groups, &[("of", !self.of.is_empty())])?;
+        let names_file = |fault: &Fault| fault.target().iter().any(|target| target.file().is_some());
+        ensure!(
+            self.metric != Metric::BystanderStallMs || scenario.faults.iter().any(names_file),
+            "it needs a fault whose target names a file"
+        );
+        let producers = scenario.producers.iter().map(|group| &group.name);
         let readers = scenario.readers.iter();
         let groups: Vec<_> = match self.metric {
             Metric::ReadMbS => readers.map(|group| &group.name).collect(),
             Metric::TailLagP99Ms => {
-                readers.filter(|group| group.kind == ReaderKind::Tail).map(|group| &group.name).collect()
+                readers.filter(|group| group.kind.follows()).map(|group| &group.name).collect()
             }
-            _ => scenario.producers.iter().map(|group| &group.name).collect(),
+            Metric::MaxWidth | Metric::WidthChanges => {
+                scenario.files.iter().map(|set| &set.name).chain(producers).collect()
+            }
+            _ => producers.collect(),
         };
-        ensure!(of_cluster || !groups.is_empty(), "there is no group that it measures");
+        ensure!(!has_groups || !groups.is_empty(), "there is no group that it measures");
         for name in &self.of {
             ensure!(groups.contains(&name), "{name:?} isn't a group that it measures");
         }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use load::{Arrival, Rate, Sizes};
+use protocol::messages::width::{MAX_SUCCESSORS, MAX_WIDTH, WidthLimits};
 use serde::Deserialize;
 
 use super::{Scenario, not_negative, one, only_with, positive};
@@ -22,14 +23,29 @@ pub struct FileSet {
     pub reshuffle_at_s: Vec<f64>,
     pub rotate_every_s: Option<f64>,
     pub keep_generations: Option<u32>,
+    min_width: Option<u32>,
+    max_width: Option<u32>,
 }
 
 impl FileSet {
+    /// `None` if the set is left to the product's defaults.
+    pub fn width_limits(&self) -> Option<WidthLimits> {
+        let WidthLimits { min, max } = WidthLimits::default();
+        let limits = WidthLimits { min: self.min_width.unwrap_or(min), max: self.max_width.unwrap_or(max) };
+        self.min_width.or(self.max_width).map(|_| limits)
+    }
+
     pub(super) fn validate(&self) -> Result<()> {
         ensure!(!self.name.is_empty() && !self.name.contains([':', '/']), "a name can't hold ':' or '/'");
         ensure!(self.count > 0, "`count` must be at least 1");
         ensure!(self.reshuffle_at_s.is_sorted(), "`reshuffle_at_s` must be in order");
         ensure!(self.keep_generations != Some(0), "`keep_generations` counts the one being written");
+        let WidthLimits { min, max } = self.width_limits().unwrap_or_default();
+        ensure!((1..=MAX_WIDTH).contains(&max), "`max_width` must be from 1 to {MAX_WIDTH}");
+        ensure!(
+            (1..=max.min(MAX_SUCCESSORS)).contains(&min),
+            "`min_width` must be from 1 to {MAX_SUCCESSORS}, and no more than `max_width`"
+        );
         not_negative("zipf_s", Some(self.zipf_s))?;
         not_negative("preload_mb", Some(self.preload_mb))?;
         positive("rotate_every_s", self.rotate_every_s)
@@ -176,6 +192,7 @@ pub struct ReaderGroup {
     #[serde(default, rename = "loop")]
     pub loops: bool,
     pub per_s: Option<f64>,
+    pub every_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -184,6 +201,13 @@ pub enum ReaderKind {
     Tail,
     Batch,
     Spot,
+    Resume,
+}
+
+impl ReaderKind {
+    pub fn follows(self) -> bool {
+        matches!(self, Self::Tail | Self::Resume)
+    }
 }
 
 impl ReaderGroup {
@@ -203,6 +227,10 @@ impl ReaderGroup {
         ensure!((0.0..scenario.duration_s).contains(&self.start_s), "`start_s` must be within `duration_s`");
         positive("mb_s", self.mb_s)?;
         positive("per_s", self.per_s)?;
+        positive("every_s", self.every_s)?;
+        let resumes = self.kind == ReaderKind::Resume;
+        ensure!(!resumes || self.every_s.is_some(), "kind = \"resume\" needs `every_s`");
+        only_with("kind = \"resume\"", resumes, &[("every_s", self.every_s.is_some())])?;
         only_with("kind = \"batch\"", self.kind == ReaderKind::Batch, &[("loop", self.loops)])?;
         ensure!(self.kind != ReaderKind::Spot || self.per_s.is_some(), "kind = \"spot\" needs `per_s`");
         only_with("kind = \"spot\"", self.kind == ReaderKind::Spot, &[("per_s", self.per_s.is_some())])

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use protocol::ChunkSize;
 use serde::Deserialize;
 
 pub use attackers::{Attack, AttackerGroup};
@@ -91,6 +92,8 @@ pub struct Cluster {
     pub ballast_servers: Option<usize>,
     pub disk_mib_s: Option<f64>,
     pub sync_ms: Option<f64>,
+    /// Multipliers of `disk_mib_s`, dealt round the servers of each rack.
+    disk_speeds: Vec<f64>,
     pub servers_per_vm: Option<u32>,
     pub cores_per_vm: Option<u32>,
     pub client_vms: Option<u32>,
@@ -109,6 +112,7 @@ impl Default for Cluster {
             ballast_servers: None,
             disk_mib_s: None,
             sync_ms: None,
+            disk_speeds: Vec::new(),
             servers_per_vm: None,
             cores_per_vm: None,
             client_vms: None,
@@ -117,16 +121,41 @@ impl Default for Cluster {
 }
 
 impl Cluster {
+    pub fn chunk_size(&self) -> ChunkSize {
+        self.checked_chunk_size().expect("it was checked")
+    }
+
+    fn checked_chunk_size(&self) -> Result<ChunkSize> {
+        ChunkSize::try_from((self.chunk_mib * MIB) as u32).map_err(anyhow::Error::msg)
+    }
+
+    /// The speed of one server's disk, by its index among the servers.
+    pub fn disk_mib_s_of(&self, server: usize) -> Option<f64> {
+        let speed = self.disk_speeds.iter().cycle().nth(server / self.racks);
+        self.disk_mib_s.map(|mib_s| mib_s * speed.unwrap_or(&1.0))
+    }
+
     fn validate(&self) -> Result<()> {
         ensure!(self.servers >= 3, "three replicas need at least three `servers`");
         ensure!(self.coordinators >= 1, "`coordinators` must be at least 1");
         ensure!(self.servers.is_multiple_of(self.racks), "`servers` don't divide equally into `racks`");
         ensure!((0.5..=1024.0).contains(&self.chunk_mib), "`chunk_mib` must be from 0.5 to 1024");
+        self.checked_chunk_size()?;
         ensure!(
             self.ballast_servers.is_none_or(|count| count >= 3 || count as u64 + self.ballast_chunks == 0),
             "`ballast_servers` must be at least 3"
         );
         positive("disk_mib_s", self.disk_mib_s)?;
+        only_with(
+            "`disk_mib_s`",
+            self.disk_mib_s.is_some(),
+            &[("disk_speeds", !self.disk_speeds.is_empty())],
+        )?;
+        ensure!(
+            self.disk_speeds.len() <= self.servers / self.racks,
+            "`disk_speeds` has more speeds than a rack has servers"
+        );
+        self.disk_speeds.iter().try_for_each(|speed| positive("disk_speeds", Some(*speed)))?;
         not_negative("sync_ms", self.sync_ms)?;
         not_negative("repair_delay_s", self.repair_delay_s)
     }

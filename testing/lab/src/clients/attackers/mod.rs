@@ -64,7 +64,7 @@ impl Attacker {
     async fn follow_lease(&self, inspector: &Inspector) {
         let names = &self.context.names[self.context.scenario.set(&self.given.files)];
         loop {
-            if let Some(lease) = inspector.lease(&names.path_at(0, self.context.clock.now())).await {
+            if let Some(lease) = inspector.leases(&names.path_at(0, self.context.clock.now())).await.pop() {
                 self.lease.send_if_modified(|known| {
                     known.replace(lease.clone()).is_none_or(|it| it.id != lease.id)
                 });
