@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use load::Label;
-use protocol::{ChunkIndex, ChunkSize, FileId, LeaseId, Offset, Version, WriterId};
+use protocol::{ChunkIndex, ChunkSize, ConcurrentLease, FileId, LeaseId, Offset, Version, WriterId};
 use tallyfs_lab::check::{self, Breach, Replica, ReplicaScan, ServerState, StoredFrame};
 use tallyfs_lab::history::{Event, Found, HistoryFile, ReadMode, Seen};
 
@@ -262,4 +262,39 @@ fn catches_a_missing_replica_a_short_one_and_a_single_rack() {
         spoiled(|replicas| replicas.iter_mut().for_each(|it| it.rack.clear())),
         [Breach::TooFewReplicas]
     );
+}
+
+#[test]
+fn a_resumed_follower_must_reach_the_end_with_every_record() {
+    let resumed = |records: usize, last: &[Event]| {
+        let all = IN_ORDER.map(|(sequence, offset)| seen(sequence, offset));
+        let mut story = Story::new(&IN_ORDER).read(0.0, ReadMode::Resume, &all[..records]);
+        story.reads.extend(last.iter().map(|event| (9.0, event.clone())));
+        story.breaches()
+    };
+    let to_the_end = [Event::Resumed { read: 0, took_us: 0 }, Event::Ended { read: 0 }];
+    assert_eq!(resumed(3, &to_the_end), []);
+    assert_eq!(resumed(2, &to_the_end), [Breach::FalseEnd]);
+    assert_eq!(resumed(2, &to_the_end[..1]), [Breach::Passed]);
+}
+
+#[test]
+fn a_tail_may_pass_an_offset_only_between_leases_that_overlap_and_must_come_back_for_it() {
+    let upper = u64::from(ChunkSize::DEFAULT.bytes());
+    let follow = |overlaps: &[Version], last: Option<Event>| {
+        let mut story = Story::new(&[(0, 0)]);
+        story.killed = true;
+        story.send(1, None);
+        for (index, overlaps) in [(0, Vec::new()), (1, overlaps.to_vec())] {
+            let chunks = ChunkIndex(index)..ChunkIndex(index + 1);
+            let lease = ConcurrentLease { version: Version(index + 1), chunks, overlaps };
+            story.appends.push((99.0, Event::Listed { file: FILE, lease }));
+        }
+        let mut story = story.read(9.0, ReadMode::TailFromStart, &[seen(1, upper)]);
+        story.reads.extend(last.map(|event| (9.0, event)));
+        story.breaches()
+    };
+    assert_eq!(follow(&[Version(1)], None), []);
+    assert_eq!(follow(&[], None), [Breach::Passed]);
+    assert_eq!(follow(&[Version(1)], Some(Event::Stuck { read: 0, offset: Offset(0) })), [Breach::Passed]);
 }

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use load::Label;
-use protocol::{ChunkSize, FileId, Offset, WriterId};
+use protocol::{ChunkIndex, ChunkSize, ConcurrentLease, FileId, Offset, Version, WriterId};
 use tallyfs_lab::check::{self, ReplicaScan};
 use tallyfs_lab::clients::{Assignment, FileNames, Share};
 use tallyfs_lab::history::{Event, HistoryFile};
 use tallyfs_lab::metrics::{Measures, Repairs, Samples};
+use tallyfs_lab::observe::widths::Widths;
 use tallyfs_lab::random_scenario;
 use tallyfs_lab::scenario::{Metric, Place, Scenario};
 
@@ -215,4 +216,56 @@ fn repair_lasts_until_the_last_shortage_ends() {
     assert_eq!(seconds(&[(2.0, 0), (3.0, 9), (4.0, 0), (5.0, 1), (12.0, 0)]), 10.0);
     assert_eq!(seconds(&[(1.0, 4), (3.0, 0)]), 0.0);
     assert_eq!(seconds(&[(3.0, 9), (20.0, 1)]), f64::INFINITY);
+}
+
+/// Writer `n` of three appends once, at `n + 4` seconds, in a lease of its own. That takes `10 * (n + 1)` ms.
+fn measure_wide(expect: &str, samples: &Samples) -> f64 {
+    let fault = "faults = [{ at_s = 1, do = 'kill', target = 'primary:q:1' }]";
+    let (scenario, mut events) = (with(&format!("{fault}\nexpect = [{{ {expect} }}]")), Vec::new());
+    for index in 0..3 {
+        let (due, label) = (f64::from(index + 4), Label { producer: index, sequence: 0 });
+        let (file, chunks) = (FileId(1), ChunkIndex(index)..ChunkIndex(index + 1));
+        let offset = ChunkSize::DEFAULT.start_of(chunks.start);
+        let lease =
+            ConcurrentLease { version: Version(index), chunks, overlaps: (0..index).map(Version).collect() };
+        events.push((due, Event::Listed { file, lease }));
+        events.push((due, Event::Due { group: 0, label, bytes: 100, late_us: 0 }));
+        events.push((due, Event::Sent { label, writer: WriterId(index.into()), file }));
+        events.push((due + f64::from(index + 1) / 100.0, Event::Acked { label, offset }));
+    }
+    let (replicas, lacking_in_time) = Default::default();
+    let scan = ReplicaScan { chunk_size: ChunkSize::DEFAULT, racks: 2, replicas, lacking_in_time };
+    let findings = check::check(&[HistoryFile::of(&events)], &scan, 0.0);
+    Measures { scenario: &scenario, findings: &findings, repairs: &Repairs::default(), samples }
+        .value(&scenario.expects[0])
+        .round()
+}
+
+#[test]
+fn the_greatest_width_has_the_peaks_between_samples() {
+    let widths = Widths { files: [FileId(1)].into(), samples: vec![(3.0, 1), (5.5, 2), (7.0, 1), (9.0, 1)] };
+    let samples = Samples { widths: vec![widths], ..Samples::default() };
+    assert_eq!(measure_wide("metric = 'max_width', of = 'p'", &samples), 3.0);
+    assert_eq!(measure_wide("metric = 'max_width', of = 'q', window = [6.5, 10]", &samples), 1.0);
+    assert_eq!(measure_wide("metric = 'width_changes'", &samples), 2.0);
+    assert_eq!(measure_wide("metric = 'width_changes', window = [8, 10]", &samples), 0.0);
+}
+
+#[test]
+fn bystanders_are_the_writers_of_the_leases_that_a_fault_spared() {
+    let stall = |spared: Range<u32>| {
+        let [start, end] =
+            [spared.start, spared.end].map(|index| ChunkSize::DEFAULT.start_of(ChunkIndex(index)));
+        let samples = Samples { spared: vec![(4.0, vec![(FileId(1), start..end)])], ..Samples::default() };
+        measure_wide("metric = 'bystander_stall_ms'", &samples)
+    };
+    assert_eq!([stall(0..2), stall(0..3)], [20.0, 30.0]);
+    assert!(stall(0..0).is_nan());
+}
+
+#[test]
+fn each_rack_has_a_disk_of_each_speed() {
+    let cluster = with("cluster = { disk_mib_s = 40, disk_speeds = [0.5, 2] }").cluster;
+    let speeds: Vec<_> = (0..6).filter_map(|server| cluster.disk_mib_s_of(server)).collect();
+    assert_eq!(speeds, [20.0, 20.0, 20.0, 80.0, 80.0, 80.0]);
 }

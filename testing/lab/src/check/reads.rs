@@ -105,6 +105,13 @@ impl<'a> Replay<'a> {
                 Event::Resumed { read, took_us } => {
                     reads.get_mut(&read).expect(OPEN).check.resume(at - took_us as f64 / 1e6);
                 }
+                Event::Stuck { read, offset } => {
+                    let file = reads.get(&read).expect(OPEN).file.id();
+                    let what = format_args!(
+                        "a tail of file {file} never came back for the record at offset {offset}"
+                    );
+                    replay.violations.add(Breach::Passed, what);
+                }
                 Event::Padded { read, gap_bytes } => padded(reads.get_mut(&read).expect(OPEN), gap_bytes),
                 Event::Ended { read } => replay.ended(reads.remove(&read).expect(OPEN)),
                 Event::Left { read } => replay.left(reads.get(&read).expect(OPEN), at),

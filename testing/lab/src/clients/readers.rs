@@ -9,14 +9,13 @@ use futures::future::join_all;
 use rand::RngExt;
 use tokio::task::JoinSet;
 
-use super::recorded_read::{RecordedRead, see};
+use super::recorded_read::{RETRY_DELAY, RecordedRead, see};
 use super::shared_state::LatestAck;
 use super::worker::WorkerContext;
 use super::{FileNames, RngStream};
 use crate::history::{Event, Found, ReadMode, Time};
 use crate::scenario::{MB, ReaderGroup, ReaderKind};
 
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long a tail stays with a file that its rank has left, for the appends that were under way.
 const LINGER_S: f64 = 2.0;
 /// How long after the run a resumed follower may take to read to the end of its file.
@@ -177,6 +176,7 @@ impl ScenarioReader {
             }
         }
         self.context.recorder.record(&Event::Left { read: read.id });
+        _ = read.audit(&self.client, &path).await;
     }
 
     /// Follows a file until it is gone, by a new reader after each interval.

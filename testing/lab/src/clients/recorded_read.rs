@@ -1,17 +1,26 @@
 //! Reads that are recorded in the history, the lab's own reading back of a file among them.
 
+use std::time::Duration;
+
 use client::{Client, Error, ReadOptions, Reader, Record, RecordKind, Start};
 use load::Payloads;
-use protocol::{ChunkSize, FileId};
+use protocol::{ChunkSize, FileId, Offset};
 
 use super::attackers::HOSTILE_PAYLOAD;
 use crate::history::{Event, PRELOAD, ReadId, ReadMode, Recorder, Seen};
+
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a follower may go without a record that another reader can get.
+const STUCK_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// One reader's pass through one file, which records what it reads in the history.
 pub(super) struct RecordedRead<'a> {
     pub id: ReadId,
     chunk_size: ChunkSize,
     reader: Reader,
+    /// The highest offset of any record so far.
+    highest: Offset,
     recorder: &'a Recorder,
     payloads: &'a Payloads,
 }
@@ -35,7 +44,7 @@ impl<'a> RecordedRead<'a> {
         let reader = client.reader(path, options).await?;
         let (id, took_us) = (recorder.next_read_id(), asked.elapsed().as_micros() as u64);
         recorder.record(&Event::Opened { read: id, group, file: reader.cursor().file(), mode, took_us });
-        Ok(Self { id, chunk_size, reader, recorder, payloads })
+        Ok(Self { id, chunk_size, reader, highest: Offset(0), recorder, payloads })
     }
 
     /// Replaces the reader with one that has nothing of it but the text of its cursor. Safe to cancel.
@@ -47,6 +56,30 @@ impl<'a> RecordedRead<'a> {
         Ok(())
     }
 
+    /// Tells a follower that is merely behind from one that has missed a record of a wide file, by a second reader that
+    /// starts at its cursor. If that finds nothing, the follower must have had everything. If it finds a record that
+    /// the follower has passed, the follower must still be making progress.
+    pub async fn audit(mut self, client: &Client, path: &str) -> Result<(), Error> {
+        let (read, asked) = (self.id, runtime::now());
+        let options = ReadOptions { from: Start::Cursor(self.reader.cursor()), ..ReadOptions::default() };
+        let probe = async { client.reader(path, options).await?.next().await };
+        let Ok(found) = runtime::timeout(PROBE_TIMEOUT, probe).await else { return Ok(()) };
+        let Some(Record { offset, .. }) = found? else {
+            self.recorder.record(&Event::Resumed { read, took_us: asked.elapsed().as_micros() as u64 });
+            self.recorder.record(&Event::Ended { read });
+            return Ok(());
+        };
+        let progress = async {
+            while self.reader.next().await.is_err() {
+                runtime::sleep(RETRY_DELAY).await;
+            }
+        };
+        if offset < self.highest && runtime::timeout(STUCK_TIMEOUT, progress).await.is_err() {
+            self.recorder.record(&Event::Stuck { read, offset });
+        }
+        Ok(())
+    }
+
     /// Reads and records one frame, and gives its payload's size. `None` is the end. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<usize>, Error> {
         let read = self.id;
@@ -54,6 +87,7 @@ impl<'a> RecordedRead<'a> {
             self.recorder.record(&Event::Ended { read });
             return Ok(None);
         };
+        self.highest = self.highest.max(record.offset);
         if record.data == HOSTILE_PAYLOAD {
             return Ok(Some(record.data.len()));
         }

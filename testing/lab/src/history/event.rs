@@ -108,6 +108,11 @@ pub enum Event {
         read: ReadId,
         took_us: u64,
     },
+    /// A follower has passed this offset, and waits in vain, though another reader finds a record there.
+    Stuck {
+        read: ReadId,
+        offset: Offset,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
