@@ -124,6 +124,13 @@ impl<T: Into<Arc<str>>> From<T> for Addr {
     }
 }
 
+impl Addr {
+    /// All but the port.
+    pub fn host(&self) -> &str {
+        self.rsplit_once(':').map_or(self, |(host, _)| host)
+    }
+}
+
 impl Deref for Addr {
     type Target = str;
 

@@ -69,6 +69,8 @@ pub struct Entry {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Space {
+    /// The same for all paths on one file system of one running machine.
+    pub device: u64,
     pub total_bytes: u64,
     pub free_bytes: u64,
 }

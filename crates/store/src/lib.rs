@@ -8,6 +8,7 @@
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
 mod append;
+mod capacity;
 mod chunk_locks;
 mod config;
 mod directory_sync;

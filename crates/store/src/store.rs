@@ -19,6 +19,7 @@ use crate::directory_sync::DirectorySyncs;
 use crate::health::{Health, is_out_of_space};
 use crate::identity::Identity;
 use crate::journal::Journal;
+use crate::capacity::CapacityEstimator;
 use crate::meter::LoadMeter;
 use crate::quarantine::Removal;
 use crate::replica_table::{Replica, ReplicaTable};
@@ -57,6 +58,7 @@ pub(crate) struct Shared {
     pub health: Mutex<Health>,
     pub watchdog: Watchdog,
     pub meter: Mutex<LoadMeter>,
+    pub capacity: Mutex<CapacityEstimator>,
     /// Something was written or removed since the last health check.
     pub active: AtomicBool,
     pub quarantine_grew: AtomicBool,
@@ -321,13 +323,16 @@ impl Store {
     pub fn report(&self) -> DiskReport {
         let (disk, load) = (self.disk(), self.shared.meter.lock().load(runtime::now()));
         let damaged = self.shared.table.lock().damaged().take(MAX_REPORTED_DAMAGED).collect();
+        let capacity_bytes_per_second = self.shared.capacity.lock().estimate(runtime::now());
         let health = self.shared.health.lock();
         DiskReport {
             disk,
+            device: health.space.device,
             health: health.state(),
             total_bytes: health.space.total_bytes,
             free_bytes: health.space.free_bytes,
             append_bytes_per_second: load.bytes_per_second,
+            capacity_bytes_per_second,
             append_latency: load.latency,
             damaged,
             stalled: self.is_stalled(),
@@ -354,6 +359,7 @@ impl Shared {
             health: Mutex::new(Health::new(space)),
             watchdog: Watchdog::default(),
             meter: Mutex::new(LoadMeter::new(runtime::now())),
+            capacity: Mutex::default(),
             active: AtomicBool::new(false),
             quarantine_grew: AtomicBool::new(false),
             abandoned: Mutex::default(),

@@ -17,6 +17,8 @@ struct Harness {
     now: Instant,
     /// The servers whose heartbeats say that their disks have stalled.
     stalled: Vec<u64>,
+    /// What servers' heartbeats say that their disks can do.
+    capacities: BTreeMap<u64, u64>,
 }
 
 /// Placement draws at random, so each test runs on a few fixed seeds.
@@ -25,7 +27,7 @@ fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + '
         sim_runtime::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
             let registry = ServerRegistry::new(&log, Config::default(), Instant::BOOT);
-            test(&mut Harness { log, registry, now: Instant::BOOT, stalled: Vec::new() });
+            test(&mut Harness { log, registry, now: Instant::BOOT, stalled: Vec::new(), capacities: BTreeMap::new() });
         });
     }
 }
@@ -45,6 +47,7 @@ impl Harness {
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
             stalled: self.stalled.contains(&server),
+ device: 0, capacity_bytes_per_second: self.capacities.get(&server).copied(),
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);
         let heartbeat = Heartbeat {

@@ -72,10 +72,14 @@ pub struct FailedDisk {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
     pub disk: DiskId,
+    /// Disks of one machine that have the same number here share a device.
+    pub device: u64,
     pub health: DiskHealth,
     pub total_bytes: u64,
     pub free_bytes: u64,
     pub append_bytes_per_second: u64,
+    /// The most that it could append, judging by its recent syncs. `None` if it has had too few.
+    pub capacity_bytes_per_second: Option<u64>,
     /// How long the slower appends have lately taken to sync here. Zero if there were none.
     pub append_latency: Duration,
     /// Replicas that failed verification, for as long as they are on the disk.

@@ -162,7 +162,7 @@ impl Shared {
         };
         while let Some(mut group) = next {
             let writing = self.write_and_sync(group.handle, group.position, group.take_frames());
-            let outcome = self.watchdog.write(writing).await;
+            let outcome = self.timed(group.bytes, writing).await;
             let mut state = self.write_path.state.lock();
             let waiters = self.complete(&mut state, group, &outcome);
             next = self.next_alone(state);
@@ -205,12 +205,21 @@ impl Shared {
     /// Writes bundles of the journal, for as long as any group is waiting for one.
     async fn sync_together(self: Arc<Self>) {
         while let Some(groups) = self.next_bundle() {
-            self.watchdog.write(self.write_bundle(groups)).await;
+            let bytes = groups.iter().map(|group| group.bytes).sum();
+            self.timed(bytes, self.write_bundle(groups, bytes)).await;
         }
     }
 
-    async fn write_bundle(self: &Arc<Self>, groups: Vec<Group>) {
-        let bytes = groups.iter().map(|group| group.bytes).sum();
+    /// Runs a write and its sync where the watchdog and the capacity estimator see them.
+    async fn timed<T>(&self, bytes: usize, writing: impl Future<Output = T>) -> T {
+        let began = self.capacity.lock().handle_sync_begun(runtime::now());
+        let outcome = self.watchdog.write(writing).await;
+        let synced_bytes = self.check_writable().map_or(0, |()| bytes as u64);
+        self.capacity.lock().handle_sync_ended(began, synced_bytes, runtime::now());
+        outcome
+    }
+
+    async fn write_bundle(self: &Arc<Self>, groups: Vec<Group>, bytes: usize) {
         let writable = self.check_writable().is_ok() && !groups.is_empty();
         let mut writer = if writable { self.begin_bundle(groups.len(), bytes).await } else { None };
         let mut written = Vec::with_capacity(groups.len());

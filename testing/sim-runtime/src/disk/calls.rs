@@ -143,6 +143,7 @@ impl DiskAccess {
     pub fn space(&self) -> Io<Space> {
         self.call(|state| {
             Ok(Space {
+                device: FxBuildHasher.hash_one(&state.mount_point),
                 total_bytes: state.capacity_bytes.unwrap_or(UNLIMITED_BYTES),
                 free_bytes: state.free_bytes(),
             })
