@@ -14,12 +14,12 @@ use runtime::disk::{File, Space};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::append::WritePath;
+use crate::capacity::CapacityEstimator;
 use crate::chunk_locks::{ChunkGuard, ChunkLocks};
 use crate::directory_sync::DirectorySyncs;
 use crate::health::{Health, is_out_of_space};
 use crate::identity::Identity;
 use crate::journal::Journal;
-use crate::capacity::CapacityEstimator;
 use crate::meter::LoadMeter;
 use crate::quarantine::Removal;
 use crate::replica_table::{Replica, ReplicaTable};

@@ -3,6 +3,7 @@
 //! Only [`downtime`] is replicated. A promise rests only on [`ServerState::last_heard`], from which a lease is taken to
 //! run out (S3). No IO: time is an argument.
 
+mod capacities;
 mod copy_placement;
 mod copysets;
 mod downtime;
@@ -12,14 +13,16 @@ mod placement;
 mod utilisation;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::DiskId;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat};
 use runtime::Instant;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use self::capacities::{Capacities, Machine};
 use self::copysets::Copysets;
 use self::lease_load::LeaseLoad;
 use self::penalties::FailureHistory;
@@ -41,11 +44,14 @@ pub struct ServerRegistry {
     excluded: BTreeSet<ServerNumber>,
     low_on_space: BTreeSet<ServerNumber>,
     lease_load: LeaseLoad,
+    /// As of the last tick.
+    capacities: Capacities,
 }
 
 /// One chunkserver, as this leader has found it.
 pub struct ServerState {
     pub server: Arc<Server>,
+    machine: Machine,
     /// `None` if it hasn't been heard from since the election, which isn't the same as missing.
     pub last_heard: Option<Instant>,
     /// When this leader learned of the process.
@@ -98,10 +104,12 @@ impl ServerRegistry {
             excluded: BTreeSet::new(),
             low_on_space: BTreeSet::new(),
             lease_load: LeaseLoad::default(),
+            capacities: Capacities::new(&[]),
         };
         catalog.servers().for_each(|(number, _)| registry.refresh_server(catalog, number, now));
         registry.inherit_downtime(catalog);
         catalog.leases().for_each(|grant| registry.refresh_lease_load(catalog, grant.lease.id.file));
+        registry.survey_capacities();
         registry
     }
 
@@ -213,6 +221,7 @@ impl ServerRegistry {
         for number in self.excluded.iter().chain(&gone).copied().collect::<Vec<_>>() {
             self.update_eligibility(number, now);
         }
+        self.survey_capacities();
         gone
     }
 
@@ -283,6 +292,7 @@ impl ServerRegistry {
 impl ServerState {
     fn new(server: Arc<Server>, history: FailureHistory, now: Instant) -> Self {
         Self {
+            machine: Machine(FxBuildHasher.hash_one(server.addr.host())),
             server,
             last_heard: None,
             known_since: now,

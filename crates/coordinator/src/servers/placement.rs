@@ -5,6 +5,7 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::ServerRegistry;
+use super::capacities::Machine;
 use super::copysets::RINGS;
 use super::lease_load::{DiskLoad, ReplicaDisks};
 use crate::catalog::{DiskNumber, ServerNumber};
@@ -143,8 +144,8 @@ struct Planner<'a> {
     now: Instant,
     /// The disks whose load differs from the registry's.
     changed: FxHashMap<DiskNumber, DiskLoad>,
-    /// How many replicas of the file's other leases each server has.
-    siblings: FxHashMap<ServerNumber, u32>,
+    /// How many replicas of the file's other leases each machine has.
+    siblings: FxHashMap<Machine, u32>,
 }
 
 /// What a choice of disks costs. Each field decides only among choices that tie on those above it.
@@ -211,7 +212,8 @@ impl<'a> Planner<'a> {
 
     /// A primary has its clients to serve, and sends every byte twice, so its share of that counts as well.
     fn cost(&self, disks: ReplicaDisks) -> Cost {
-        let siblings = |disk: &DiskNumber| self.siblings.get(&self.server_of(*disk));
+        let siblings =
+            |disk: &DiskNumber| self.siblings.get(&self.registry.states[&self.server_of(*disk)].machine);
         let as_primary = self.primary_weight(disks[0]) as f64 / self.registry.disk_capacity(disks[0]) as f64;
         Cost {
             unreachable_rank: self.unreachable_rank(disks[0]),
@@ -261,7 +263,7 @@ impl<'a> Planner<'a> {
 
     fn add_sibling(&mut self, disks: ReplicaDisks) {
         for entry in disks.iter().filter_map(|disk| self.registry.disk_entries.get(disk)) {
-            *self.siblings.entry(entry.server).or_default() += 1;
+            *self.siblings.entry(self.registry.states[&entry.server].machine).or_default() += 1;
         }
     }
 }

@@ -2,10 +2,9 @@
 
 use protocol::{FileId, LeaseId};
 
-use super::ServerRegistry;
+use super::capacities::Capacities;
+use super::{Eligibility, ServerRegistry};
 use crate::catalog::{Catalog, DiskNumber};
-
-const CAPACITY_DEFAULT: u64 = 100 << 20;
 
 impl ServerRegistry {
     /// Brings a file's load into line with the leases that the catalog has for it, which may not be those placed.
@@ -14,9 +13,22 @@ impl ServerRegistry {
         self.lease_load.refresh(file, &current.collect::<Vec<_>>());
     }
 
+    /// Sums up the disks that can be given leases. One that has yet to report counts as a device of its own.
+    pub(super) fn survey_capacities(&mut self) {
+        let mut disks = Vec::with_capacity(self.disk_entries.len());
+        for state in self.states.values().filter(|state| state.eligibility == Eligibility::Eligible) {
+            for &disk in state.server.disks.iter().filter(|disk| self.has_space(**disk)) {
+                let report = self.disk_report(disk);
+                let device = report.map_or(self.disk_entries[&disk].id.0, |report| report.device);
+                disks.push(((state.machine, device), report.and_then(|it| it.capacity_bytes_per_second)));
+            }
+        }
+        self.capacities = Capacities::new(&disks);
+    }
+
     /// The most that the disk can append. Never zero.
-    pub fn disk_capacity(&self, _disk: DiskNumber) -> u64 {
-        CAPACITY_DEFAULT
+    pub fn disk_capacity(&self, disk: DiskNumber) -> u64 {
+        self.capacities.believe(self.disk_report(disk).and_then(|report| report.capacity_bytes_per_second))
     }
 
     /// The rates of the disk's leases, as a share of its capacity.
@@ -26,13 +38,17 @@ impl ServerRegistry {
 
     /// The rate of all replicas, as a share of the capacity of the servers that can be given leases.
     pub fn cluster_utilisation(&self) -> f64 {
-        3.0 * self.lease_load.total_rate() as f64
-            / (self.copysets.len().max(1) as u64 * CAPACITY_DEFAULT) as f64
+        3.0 * self.lease_load.total_rate() as f64 / self.capacities.total.max(1) as f64
     }
 
     /// As measured, or until then as inherited from its predecessors.
     pub fn lease_rate(&self, lease: LeaseId) -> Option<u64> {
         Some(self.lease_load.lease(lease)?.rate)
+    }
+
+    /// How many distinct devices can be given leases.
+    pub fn device_count(&self) -> u32 {
+        self.capacities.device_count
     }
 
     /// The capacity of the slowest of the lease's disks.

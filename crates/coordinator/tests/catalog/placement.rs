@@ -27,7 +27,13 @@ fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + '
         sim_runtime::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
             let registry = ServerRegistry::new(&log, Config::default(), Instant::BOOT);
-            test(&mut Harness { log, registry, now: Instant::BOOT, stalled: Vec::new(), capacities: BTreeMap::new() });
+            test(&mut Harness {
+                log,
+                registry,
+                now: Instant::BOOT,
+                stalled: Vec::new(),
+                capacities: BTreeMap::new(),
+            });
         });
     }
 }
@@ -47,7 +53,8 @@ impl Harness {
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
             stalled: self.stalled.contains(&server),
- device: 0, capacity_bytes_per_second: self.capacities.get(&server).copied(),
+            device: 0,
+            capacity_bytes_per_second: self.capacities.get(&server).copied(),
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);
         let heartbeat = Heartbeat {

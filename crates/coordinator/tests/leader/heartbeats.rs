@@ -11,7 +11,9 @@ use crate::cluster::scripted;
 
 fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -> Heartbeat {
     let disk = DiskReport {
-        stalled: false, device: 0, capacity_bytes_per_second: None,
+        stalled: false,
+        device: 0,
+        capacity_bytes_per_second: None,
         disk: replica.disk,
         health: DiskHealth::Healthy,
         total_bytes: count,

@@ -139,7 +139,9 @@ impl FakeChunkserver {
             append_bytes_per_second: 0,
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
-            stalled: false, device: 0, capacity_bytes_per_second: None,
+            stalled: false,
+            device: 0,
+            capacity_bytes_per_second: None,
         };
         let (incarnation, log_position) = (self.incarnation, *self.log_position.lock());
         let request = Heartbeat {
