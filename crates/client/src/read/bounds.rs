@@ -3,6 +3,8 @@
 use protocol::Offset;
 use protocol::messages::housekeeping::{Keep, Trim};
 
+use super::cursor::not_a_cursor;
+use super::position::Position;
 use super::source_file::SourceFile;
 use super::{Cursor, Stop};
 use crate::{Client, Error};
@@ -26,14 +28,14 @@ impl SourceFile {
                 "the cursor is for another file than {path}, or one that it has replaced; start without it"
             )));
         }
-        Ok(())
+        cursor.position().is_valid().then_some(()).ok_or_else(not_a_cursor)
     }
 
-    pub async fn resolve_stop(&self, stop: &Stop, path: &str) -> Result<Offset, Error> {
+    pub async fn resolve_stop(&self, stop: &Stop, path: &str) -> Result<Position, Error> {
         match stop {
-            Stop::Offset(offset) => self.check_offset(*offset).await.map(|()| *offset),
-            Stop::Seek(offset) => Ok(*offset),
-            Stop::Cursor(cursor) => self.check_cursor(cursor, path).map(|()| cursor.offset()),
+            Stop::Offset(offset) => self.check_offset(*offset).await.map(|()| Position::before(*offset)),
+            Stop::Seek(offset) => Ok(Position::before(*offset)),
+            Stop::Cursor(cursor) => self.check_cursor(cursor, path).map(|()| cursor.position()),
         }
     }
 }
@@ -58,6 +60,6 @@ impl Client {
     /// another file.
     pub async fn trim_offset(&self, path: &str, before: &Stop) -> Result<Offset, Error> {
         let source = self.source(self.open(path, false).await?, self.config().timeout);
-        source.resolve_stop(before, path).await
+        Ok(source.resolve_stop(before, path).await?.lowest())
     }
 }

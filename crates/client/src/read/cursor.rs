@@ -3,10 +3,11 @@
 use std::fmt;
 use std::str::FromStr;
 
-use protocol::{FileId, Offset};
+use protocol::{FileId, Offset, Version};
 use serde::{Deserialize, Serialize};
 
 use super::dedup::provisional::ProvisionalDeliveries;
+use super::position::{LeasePosition, Place, Position};
 use crate::Error;
 
 /// A saved position of a [`Reader`](crate::Reader). A reader that starts from it returns exactly the records that
@@ -17,15 +18,20 @@ use crate::Error;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub(super) file: FileId,
+    /// The head of the reader's [`Position`].
     pub(super) offset: Offset,
-    /// Whether a frame is known to start at `offset`. If not, `offset` is a number that a user gave.
     pub(super) is_boundary: bool,
-    /// The offset of the first record that this reader returned, or the readers that it was resumed from. They have
-    /// scanned every frame from there to `offset`.
+    /// This reader, or the readers that it was resumed from, have scanned every frame that it has passed from here on.
+    /// It is `None` until they have returned a record.
     pub(super) origin: Option<Offset>,
     /// The key is part of the format of cursors that callers have stored through serde.
     #[serde(rename = "doubts")]
     pub(super) provisional_deliveries: ProvisionalDeliveries,
+    /// The rest of the reader's [`Position`], which it has only once it has met a concurrent lease (W4).
+    #[serde(default)]
+    pub(super) version: Option<Version>,
+    #[serde(default)]
+    pub(super) leases: Vec<LeasePosition>,
 }
 
 impl Cursor {
@@ -34,23 +40,36 @@ impl Cursor {
         self.file
     }
 
-    /// Every record still to come is at this offset or after it.
+    /// Every record still to come is at this offset or after it. On a wide file, so may be some that have been returned,
+    /// and this is no place to resume from.
     pub fn offset(&self) -> Offset {
-        self.offset
+        self.leases.first().map_or(self.offset, |lease| lease.next.offset)
     }
 
-    pub(super) fn at_boundary(file: FileId, offset: Offset) -> Self {
-        Self::new(file, offset, true)
-    }
-
-    pub(super) fn new(file: FileId, offset: Offset, is_boundary: bool) -> Self {
+    pub(super) fn new(file: FileId, Position { head, mut leases, version }: Position) -> Self {
+        leases.retain(|lease| !lease.is_finished());
         Self {
             file,
-            offset,
-            is_boundary,
+            offset: head.offset,
+            is_boundary: head.is_boundary,
             origin: None,
             provisional_deliveries: ProvisionalDeliveries::default(),
+            version,
+            leases,
         }
+    }
+
+    pub(super) fn position(&self) -> Position {
+        let head = Place { offset: self.offset, is_boundary: self.is_boundary };
+        Position { head, leases: self.leases.clone(), version: self.version }
+    }
+
+    /// The version and the positions in leases, as the numbers of the text's field that begins with `w`.
+    fn wide_state(&self) -> impl Iterator<Item = u64> {
+        let numbers = |LeasePosition { version, next, end }: &LeasePosition| {
+            [version.0.into(), next.offset.0, next.is_boundary.into(), end.0]
+        };
+        self.version.map(|version| version.0.into()).into_iter().chain(self.leases.iter().flat_map(numbers))
     }
 
     /// The origin and the provisional deliveries, as the numbers that follow the offset in the text.
@@ -63,7 +82,9 @@ impl Cursor {
     /// Catches a cursor that was cut short or edited, whose offset could no longer be trusted.
     fn checksum(&self) -> u32 {
         let fields = [self.file.0, self.offset.0, self.is_boundary.into()];
-        let bytes: Vec<_> = fields.into_iter().chain(self.dedup_state()).flat_map(u64::to_le_bytes).collect();
+        let wide_count = self.version.map(|_| self.leases.len() as u64);
+        let numbers = fields.into_iter().chain(wide_count).chain(self.wide_state()).chain(self.dedup_state());
+        let bytes: Vec<_> = numbers.flat_map(u64::to_le_bytes).collect();
         protocol::frame::crc(&bytes)
     }
 }
@@ -71,6 +92,9 @@ impl Cursor {
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.file, self.offset)?;
+        for (nth, number) in self.wide_state().enumerate() {
+            write!(f, "{}{number:x}", if nth == 0 { "-w" } else { "." })?;
+        }
         self.dedup_state().try_for_each(|number| write!(f, "-{number:x}"))?;
         write!(f, "-{:08x}", self.checksum())
     }
@@ -80,25 +104,41 @@ impl FromStr for Cursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let parse = || {
-            let (fields, checksum) = text.trim().rsplit_once('-')?;
-            let mut fields = fields.split('-');
-            let (file, offset) = (FileId(fields.next()?.parse().ok()?), Offset(fields.next()?.parse().ok()?));
-            let dedup_state: Vec<_> =
-                fields.map(|field| u64::from_str_radix(field, 16).ok()).collect::<Option<_>>()?;
-            let origin = dedup_state.first().copied().map(Offset);
-            let provisional_deliveries =
-                ProvisionalDeliveries::from_numbers(dedup_state.get(1..).unwrap_or_default())?;
-            let candidates = [true, false].map(|is_boundary| Self {
-                file,
-                offset,
-                is_boundary,
-                origin,
-                provisional_deliveries: provisional_deliveries.clone(),
-            });
-            candidates.into_iter().find(|cursor| format!("{:08x}", cursor.checksum()) == checksum)
-        };
         // The text isn't quoted, since the wrong file may have been read, and that may hold a secret.
-        parse().ok_or_else(|| Error::Invalid("that is not a cursor that a reader gave".to_owned()))
+        parse(text.trim()).ok_or_else(not_a_cursor)
     }
+}
+
+pub(super) fn not_a_cursor() -> Error {
+    Error::Invalid("that is not a cursor that a reader gave".to_owned())
+}
+
+fn parse(text: &str) -> Option<Cursor> {
+    let (fields, checksum) = text.rsplit_once('-')?;
+    let mut fields = fields.split('-').peekable();
+    let (file, offset) = (FileId(fields.next()?.parse().ok()?), Offset(fields.next()?.parse().ok()?));
+    let mut cursor = Cursor::new(file, Position::before(offset));
+    if let Some(field) = fields.next_if(|field| field.starts_with('w')) {
+        let numbers = parse_numbers(field[1..].split('.'))?;
+        let (version, (leases, [])) = (*numbers.first()?, numbers[1..].as_chunks()) else { return None };
+        cursor.version = Some(Version(version.try_into().ok()?));
+        cursor.leases = leases.iter().map(parse_lease).collect::<Option<_>>()?;
+    }
+    let dedup_state = parse_numbers(fields)?;
+    cursor.origin = dedup_state.first().copied().map(Offset);
+    cursor.provisional_deliveries =
+        ProvisionalDeliveries::from_numbers(dedup_state.get(1..).unwrap_or_default())?;
+    let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
+    let cursor = candidates.into_iter().find(|cursor| format!("{:08x}", cursor.checksum()) == checksum)?;
+    cursor.position().is_valid().then_some(cursor)
+}
+
+fn parse_numbers<'a>(fields: impl Iterator<Item = &'a str>) -> Option<Vec<u64>> {
+    fields.map(|field| u64::from_str_radix(field, 16).ok()).collect()
+}
+
+fn parse_lease(&[version, offset, is_boundary, end]: &[u64; 4]) -> Option<LeasePosition> {
+    let next = Place { offset: Offset(offset), is_boundary: is_boundary == 1 };
+    let lease = LeasePosition { version: Version(version.try_into().ok()?), next, end: Offset(end) };
+    (is_boundary <= 1).then_some(lease)
 }

@@ -5,24 +5,47 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Layout, LayoutTail, TailViaLeader, Watch};
-use protocol::{Lease, LeaseId, Offset, Version};
+use protocol::messages::layout::{Layout, LayoutTail, TailViaLeader};
+use protocol::messages::recovery::LOST_VERSIONS_MIN;
+use protocol::{ConcurrentLease, Lease, LeaseId, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
 
+use super::lease_watch::{LeaseWatch, watch};
 use super::plan::{MAX_FRAME_BYTES, ReadPlan};
 use super::source_file::SourceFile;
 use super::visibility::{ReadMode, StopReason, Visibility};
 use crate::{Client, Error};
 
+/// Which leases a [`Locator`] plans for.
+pub enum Scope {
+    /// All that it comes to.
+    Any,
+    /// Those before the first concurrent lease.
+    Exclusive,
+    /// One concurrent lease. Scans that run side by side share a watch.
+    Lease { version: Version, watch: Option<LeaseWatch> },
+}
+
+/// What a reader of a wide file has seen of the file's history: no lease below `head` is newer than `version`.
+#[derive(Clone, Copy)]
+pub struct History {
+    pub version: Version,
+    pub head: Offset,
+}
+
 /// Makes one [`ReadPlan`] after another as a reader advances, and backs off after failures.
 pub struct Locator {
     pub source: SourceFile,
     pub mode: ReadMode,
+    pub scope: Scope,
+    pub history: Option<History>,
     /// Spreads readers over the replicas.
     seed: u32,
     /// The file's version when the read began.
-    first_version: Option<Version>,
+    pub first_version: Option<Version>,
+    /// The concurrent leases of the last layout. In [`Scope::Exclusive`], those of the first layout that had any.
+    concurrent: Vec<ConcurrentLease>,
     /// The newest version of the file that has been seen.
     version: Version,
     /// The open lease that the reader has reached. While it lasts, the coordinator isn't needed.
@@ -45,7 +68,10 @@ impl Locator {
             source,
             mode,
             seed: runtime::random() as u32,
+            scope: Scope::Any,
+            history: None,
             first_version: None,
+            concurrent: Vec::new(),
             version: Version(0),
             open: None,
             watch: None,
@@ -56,6 +82,27 @@ impl Locator {
         }
     }
 
+    pub fn concurrent(&self) -> &[ConcurrentLease] {
+        &self.concurrent
+    }
+
+    /// Lowers `until` to where the scope ends, if that is known.
+    pub fn within_scope(&self, until: Offset) -> Offset {
+        let first = self.concurrent.first().filter(|_| matches!(self.scope, Scope::Exclusive));
+        first.map_or(until, |lease| until.min(self.source.chunk_size.start_of(lease.chunks.start)))
+    }
+
+    /// If the last plan ended at a concurrent lease's commit mark, leaves that lease, and says where its range ends.
+    pub fn pass_open_lease(&mut self) -> Option<Offset> {
+        let is_concurrent = |open: &mut Lease| self.concurrent.iter().any(|it| it.version == open.id.version);
+        self.open.take_if(is_concurrent).map(|lease| self.source.chunk_size.start_of(lease.limit))
+    }
+
+    /// Has the next plan begin with a fresh layout.
+    pub fn forget_open_lease(&mut self) {
+        self.open = None;
+    }
+
     /// Plans what to read from `at` on, with no retries. For a follower at the end of the file, this long-polls.
     pub async fn next(&mut self, at: Offset, until: Offset) -> Result<ReadPlan, Error> {
         let chunk_size = self.source.chunk_size;
@@ -63,6 +110,7 @@ impl Locator {
         if self.open.is_none() {
             let (from, last) = (chunk_size.index_of(at), chunk_size.index_of(until));
             let layout = self.source.locate(from, (last.0 - from.0).saturating_add(1)).await?;
+            self.check_history(layout.version, at).await?;
             self.read_layout(layout, &mut plan, until)?;
         }
         if let Some(lease) = self.open.take() {
@@ -72,10 +120,21 @@ impl Locator {
                 Err(error) if plan.end == at => return Err(error),
                 Err(_) => {}
             }
-        } else if self.mode == ReadMode::Follow && plan.end == at {
+        } else if self.mode == ReadMode::Follow && plan.end == at && at < self.within_scope(until) {
             self.await_new_version().await;
         }
         Ok(plan)
+    }
+
+    /// Looks for the leap in versions that a restored backup makes (S19). Concurrent ranges may have used up more
+    /// chunks than a restore skips, and the reader would then wait above the file's new records.
+    async fn check_history(&mut self, version: Version, at: Offset) -> Result<(), Error> {
+        let Some(history) = &mut self.history else { return Ok(()) };
+        if version.0.saturating_sub(history.version.0) >= LOST_VERSIONS_MIN {
+            Box::pin(self.source.check_nothing_newer(history.version, history.head.max(at))).await?;
+        }
+        history.version = history.version.max(version);
+        Ok(())
     }
 
     fn read_layout(&mut self, layout: Layout, plan: &mut ReadPlan, until: Offset) -> Result<(), Error> {
@@ -83,16 +142,19 @@ impl Locator {
         if at < layout.trimmed_to {
             return Err(Error::Trimmed { start: layout.start });
         }
-        if layout.version > self.version {
-            (self.version, self.watch) = (layout.version, None);
+        self.handle_version(layout.version);
+        let awaits_finalization = self.awaits_finalization(&layout);
+        if self.concurrent.is_empty() || !matches!(self.scope, Scope::Exclusive) {
+            self.concurrent.clone_from(&layout.concurrent);
         }
+        let until = self.within_scope(until);
         let visibility = Visibility {
             mode: self.mode,
             at,
             until,
             first_version: *self.first_version.get_or_insert(layout.version),
             skips_provisional: self.skips_provisional,
-            awaits_finalization: self.awaits_finalization(&layout),
+            awaits_finalization,
         };
         match visibility.extend_plan(layout, plan) {
             StopReason::Unfinalized if plan.end <= at => return Err(Error::Unsealed { offset: plan.end }),
@@ -113,8 +175,14 @@ impl Locator {
         self.held_back_since.is_some_and(|since| since.elapsed() < self.source.hold_back_for)
     }
 
+    /// Notes a version of the file, so that only a later one ends a wait.
+    pub fn handle_version(&mut self, version: Version) {
+        if version > self.version {
+            (self.version, self.watch) = (version, None);
+        }
+    }
+
     pub async fn commit_mark(&mut self, lease: &Lease) -> Result<Offset, Error> {
-        self.version = self.version.max(lease.id.version);
         let chunk_size = self.source.chunk_size;
         let mut plan = ReadPlan::new(chunk_size, chunk_size.start_of(lease.unrecorded), self.seed);
         self.tail(lease, &mut plan, false).await.map(|()| plan.end)
@@ -169,10 +237,14 @@ impl Locator {
         Error::Unavailable(format!("the file's primary can't say where it ends: {error}"))
     }
 
-    /// Waits for the file's version to rise. The long poll outlives the wait, so that waiting often is cheap.
+    /// Waits for the file's version to rise, and with a shared watch for the lease to end too. The long poll outlives
+    /// the wait, so that waiting often is cheap.
     async fn await_new_version(&mut self) {
         let (source, past) = (&self.source, self.version);
-        self.version = self.watch.get_or_insert_with(|| Task::spawn(watch(source.clone(), past))).await;
+        self.version = match &self.scope {
+            Scope::Lease { version, watch: Some(shared) } => shared.await_end_of(*version, past).await,
+            _ => self.watch.get_or_insert_with(|| Task::spawn(watch(source.clone(), past))).await,
+        };
         (self.watch, self.open) = (None, None);
     }
 
@@ -221,17 +293,4 @@ async fn tail_via_leader(
     runtime::cover("a reader asks the leader for a commit mark");
     let request = TailViaLeader { lease, from, wait };
     Ok((client.shared.coordinators.call(&request, client.config().ping_interval).await?, Bytes::new()))
-}
-
-/// Long-polls until the file's version is above `past`. On a permanent error, such as a removal, it returns `past`,
-/// and the next `Locate` reports the error.
-async fn watch(source: SourceFile, past: Version) -> Version {
-    loop {
-        let pause = runtime::sleep(source.client.config().stall_timeout);
-        match source.client.call(&Watch { file: source.file, past }).await {
-            Ok(version) if version > past => return version,
-            Err(error) if !error.is_transient() => return past,
-            _ => pause.await,
-        }
-    }
 }

@@ -2,17 +2,22 @@
 //!
 //! [`locate`] asks the coordinator and the primary where the file's bytes are. [`visibility`] decides how much of
 //! that a reader may see, and the result is a [`plan`]. [`fetch`] gets a planned range from the best replica, and
-//! [`decode`] turns bytes into verified frames. [`scan`] drives those steps, with read-ahead. [`dedup`] then drops
-//! padding and duplicates, and [`Reader`] gives out the records and keeps the [`cursor`].
+//! [`decode`] turns bytes into verified frames. [`scan`] drives those steps, with read-ahead, over one range.
+//! [`file_scan`] runs such a scan for each concurrent lease of a wide file, and keeps the reader's [`position`].
+//! [`dedup`] then drops padding and duplicates, and [`Reader`] gives out the records and the [`cursor`].
 
 mod bounds;
 mod cursor;
 mod decode;
 pub mod dedup;
 mod fetch;
+mod file_scan;
+mod lease_watch;
 mod locate;
+mod offset_set;
 mod options;
 mod plan;
+mod position;
 mod record;
 mod scan;
 mod seek;
@@ -28,23 +33,28 @@ use std::{fmt, vec};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use protocol::messages::namespace::Opened;
-use protocol::{Chunk, Offset};
+use protocol::{Chunk, Offset, Version};
 use runtime::Task;
 
 pub use self::cursor::Cursor;
+use self::dedup::provisional::ProvisionalDeliveries;
 use self::dedup::{DedupReader, RecordBatch};
 pub(crate) use self::fetch::ReplicaSelector;
+use self::file_scan::{FileScanner, Order};
 pub use self::options::{ReadOptions, Start, Stop};
+use self::position::{Place, Position};
 pub use self::record::{Record, RecordKind};
-use self::scan::FrameScanner;
 use self::seek::LastRecords;
 use self::source_file::SourceFile;
 pub use self::split::Split;
 use self::visibility::ReadMode;
 use crate::{Client, Error};
 
-/// Returns a file's records in order, each once and with its checksum verified. It sees every record that was
-/// acknowledged before it was opened (S15, S16).
+/// Returns a file's records, each once and with its checksum verified. It sees every record that was acknowledged
+/// before it was opened (S15, S16).
+///
+/// They come in the order of their offsets, except that a follower of a wide file reads its leases side by side. Each
+/// writer's records are in order even then (W3).
 ///
 /// [`Client::reader`] and [`Client::read_split`] make one. It is bound to the file, not to its name.
 pub struct Reader {
@@ -54,8 +64,15 @@ pub struct Reader {
     /// The rest of the current batch.
     ready: vec::IntoIter<Record>,
     is_ready_provisional: bool,
-    /// Its offset is the end of the current batch. Its other fields cover only the records that have been returned.
-    cursor: Cursor,
+    /// The concurrent lease that the current batch is from.
+    ready_lease: Option<Version>,
+    /// The position after the current batch.
+    end: Position,
+    /// Where the head was when the reader was opened.
+    start: Place,
+    /// The cursor's origin and provisional deliveries, which cover only the records that have been returned.
+    origin: Option<Offset>,
+    provisional_deliveries: ProvisionalDeliveries,
     source: SourceFile,
     /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
     pruning: Option<Task<Vec<Chunk>>>,
@@ -66,38 +83,45 @@ impl Client {
     ///
     /// # Errors
     ///
-    /// [`Error::NotFound`] if there is no such file, and [`Error::Invalid`] for a cursor from another file.
+    /// [`Error::NotFound`] if there is no such file, [`Error::Invalid`] for a cursor from another file, and
+    /// [`Error::AmbiguousOffset`] for a bare offset where the file was wide.
     pub async fn reader(&self, path: &str, options: ReadOptions) -> Result<Reader, Error> {
-        let opened = self.open(path, false).await?;
-        let (file, source) = (opened.file, self.source(opened, options.give_up_after));
-        let allows_repeats = options.allow_repeats || matches!(options.from, Start::End | Start::Last(_));
-        let source = SourceFile { hold_back_for: options.hold_back_for, allows_repeats, ..source };
+        if options.offset_order && !options.follow {
+            return Err(Error::Invalid(
+                "offset order is for followers, since it waits for each lease to be sealed".to_owned(),
+            ));
+        }
+        let source = SourceFile {
+            hold_back_for: options.hold_back_for,
+            allows_repeats: options.allow_repeats || matches!(options.from, Start::End | Start::Last(_)),
+            ..self.source(self.open(path, false).await?, options.give_up_after)
+        };
         let mut to = match &options.to {
             Some(stop) => Some(source.resolve_stop(stop, path).await?),
             None => None,
         };
-        let mut last = LastRecords::default();
+        let (mut last, cursor_at) = (LastRecords::default(), |position| Cursor::new(source.file, position));
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
-            Start::Offset(offset) | Start::Seek(offset) => {
-                if matches!(options.from, Start::Offset(_)) {
-                    source.check_offset(offset).await?;
-                }
-                Cursor::new(file, offset, source.chunk_start(offset) == offset)
+            Start::Offset(offset) => {
+                source.check_offset(offset).await?;
+                cursor_at(Position::new(source.place_at(offset)))
             }
-            Start::Beginning => Cursor::at_boundary(file, source.locate(Default::default(), 1).await?.start),
+            Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
+            Start::Beginning => {
+                cursor_at(Position::new(Place::boundary(source.locate(Default::default(), 1).await?.start)))
+            }
             Start::End | Start::Last(_) => {
                 let end = source.find_end().await?;
-                let is_to_the_end = !options.follow && options.to.is_none();
-                if !options.follow {
-                    to = Some(to.map_or(end, |to| to.min(end)));
-                }
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
-                last = source.find_last(count, end).await?;
-                if !is_to_the_end {
+                last = source.find_last(count, &end).await?;
+                if options.follow || to.is_some() {
                     last.records = 0;
                 }
-                Cursor::at_boundary(file, last.start)
+                if !options.follow {
+                    to = Some(to.into_iter().fold(end.clone(), Position::intersection));
+                }
+                cursor_at(end.intersection(Position::new(Place::boundary(last.start))))
             }
         };
         Ok(Reader::new(&source, cursor, to, &options, ReadMode::Delivered, last))
@@ -115,20 +139,35 @@ impl Reader {
     fn new(
         source: &SourceFile,
         cursor: Cursor,
-        to: Option<Offset>,
+        to: Option<Position>,
         options: &ReadOptions,
         delivered_mode: ReadMode,
         last: LastRecords,
     ) -> Self {
-        let mode = if options.follow { ReadMode::Follow } else { ReadMode::Snapshot };
-        let boundary = if cursor.is_boundary { cursor.offset } else { source.chunk_start(cursor.offset) };
-        let mut dedup = DedupReader::new(source, FrameScanner::new(source, mode, boundary, to), &cursor);
-        (dedup.keeps_all_frames, dedup.delivered_mode, dedup.expected) =
-            (options.frames, delivered_mode, last);
-        dedup.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
-        let batches = stream::unfold(dedup, |mut dedup| async { Some((dedup.next().await, dedup)) });
-        let (batches, ready, source) = (batches.boxed(), Vec::new().into_iter(), source.clone());
-        let mut reader = Self { batches, ready, is_ready_provisional: false, cursor, source, pruning: None };
+        let order = match (options.follow, options.offset_order) {
+            (false, _) => Order::Bounded,
+            (true, true) => Order::Offsets,
+            (true, false) => Order::SideBySide,
+        };
+        let start = cursor.position();
+        let mut scan = FileScanner::new(source, order, start.clone(), to);
+        scan.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
+        let mut dedup = DedupReader::new(source, scan, cursor.origin, cursor.provisional_deliveries.clone());
+        dedup.keeps_all_frames = options.frames;
+        dedup.look_backs.delivered_mode = delivered_mode;
+        dedup.expected = last;
+        let mut reader = Self {
+            batches: stream::unfold(dedup, |mut dedup| async { Some((dedup.next().await, dedup)) }).boxed(),
+            ready: Vec::new().into_iter(),
+            is_ready_provisional: false,
+            ready_lease: None,
+            start: start.head,
+            end: start,
+            origin: cursor.origin,
+            provisional_deliveries: cursor.provisional_deliveries,
+            source: source.clone(),
+            pruning: None,
+        };
         reader.prune_provisional_deliveries(Duration::ZERO);
         reader
     }
@@ -142,25 +181,27 @@ impl Reader {
                 return Ok(Some(record));
             }
             self.prune_provisional_deliveries(self.source.client.config().finalize_timeout);
-            let Some(RecordBatch { records, end, is_provisional, .. }) =
+            let Some(RecordBatch { records, lease, end, is_provisional, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {
                 return Ok(None);
             };
-            (self.ready, self.is_ready_provisional) = (records.into_iter(), is_provisional);
-            if end >= self.cursor.offset {
-                (self.cursor.offset, self.cursor.is_boundary) = (end, true);
-            }
+            self.ready = records.into_iter();
+            self.is_ready_provisional = is_provisional;
+            self.ready_lease = lease;
+            self.end = end;
         }
     }
 
     /// Returns the next record if it is already buffered, without waiting. `None` is not the end of the file, but it
     /// is a good time for the caller to flush its output.
     pub fn next_ready(&mut self) -> Option<Record> {
+        if self.origin.is_none() {
+            self.origin = Some(self.origin_given(self.ready.as_slice().first()?.offset));
+        }
         let record = self.ready.next()?;
-        self.cursor.origin.get_or_insert(record.offset);
         if record.kind == RecordKind::Record {
-            self.cursor.provisional_deliveries.handle_delivery(&record, self.is_ready_provisional);
+            self.provisional_deliveries.handle_delivery(&record, self.is_ready_provisional);
         }
         Some(record)
     }
@@ -168,20 +209,46 @@ impl Reader {
     /// The position after the last record that was returned, to resume from with [`Start::Cursor`]. Save it only once
     /// every record returned so far has been processed.
     pub fn cursor(&self) -> Cursor {
-        let next = self.ready.as_slice().first();
-        Cursor { offset: next.map_or(self.cursor.offset, |record| record.offset), ..self.cursor.clone() }
+        Cursor {
+            origin: self.origin,
+            provisional_deliveries: self.provisional_deliveries.clone(),
+            ..Cursor::new(self.source.file, self.position())
+        }
+    }
+
+    fn position(&self) -> Position {
+        let mut position = self.end.clone();
+        if let Some(next) = self.ready.as_slice().first() {
+            *position.place_mut(self.ready_lease) = Place::boundary(next.offset);
+        }
+        position
+    }
+
+    /// The cursor's origin, if the first record to be returned is at `first`: a frame boundary from which on nothing
+    /// was passed unread.
+    ///
+    /// What the reader delivers below its origin, from leases that were open when it started, later counts as before
+    /// its start. That is safe: a look-back then trusts a copy only once it is finalized.
+    fn origin_given(&self, first: Offset) -> Offset {
+        if first >= self.start.offset && first == self.position().lowest() {
+            first
+        } else if self.start.is_boundary {
+            self.start.offset
+        } else {
+            self.source.chunk_end(self.start.offset)
+        }
     }
 
     /// Drops the cursor's provisional deliveries whose chunks have been finalized, to keep the cursor short. The
     /// look-up runs in the background, so no record waits for it.
     fn prune_provisional_deliveries(&mut self, delay: Duration) {
         if let Some(chunks) = self.pruning.as_mut().and_then(FutureExt::now_or_never) {
-            self.cursor.provisional_deliveries.handle_chunks(&chunks, self.source.chunk_size);
+            self.provisional_deliveries.handle_chunks(&chunks, self.source.chunk_size);
             self.pruning = None;
         }
-        if self.pruning.is_none() && !self.cursor.provisional_deliveries.is_empty() {
+        if self.pruning.is_none() && !self.provisional_deliveries.is_empty() {
             let (source, offset) =
-                (self.source.clone(), self.cursor.provisional_deliveries.random_offset().unwrap_or_default());
+                (self.source.clone(), self.provisional_deliveries.random_offset().unwrap_or_default());
             self.pruning = Some(Task::spawn(async move {
                 runtime::sleep(delay).await;
                 let layout = source.locate(source.chunk_size.index_of(offset), u32::MAX).await;

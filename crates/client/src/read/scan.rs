@@ -16,7 +16,9 @@ use super::visibility::ReadMode;
 use crate::Error;
 
 pub struct FrameScanner {
-    locator: Locator,
+    pub locator: Locator,
+    /// How many fetches to keep in flight.
+    pub reads_ahead: usize,
     /// The scanner's position, a frame boundary. All the frames before it have been returned.
     at: Offset,
     /// Frames that start here or later aren't wanted.
@@ -40,11 +42,16 @@ enum Fetch {
 
 impl FrameScanner {
     /// `from` must be a frame boundary.
-    pub fn new(source: &SourceFile, mode: ReadMode, from: Offset, until: Option<Offset>) -> Self {
+    pub fn new(source: &SourceFile, mode: ReadMode, from: Offset, until: Offset) -> Self {
+        Self::with_locator(Locator::new(source.clone(), mode), from, until)
+    }
+
+    pub fn with_locator(locator: Locator, from: Offset, until: Offset) -> Self {
         Self {
-            locator: Locator::new(source.clone(), mode),
+            reads_ahead: locator.source.client.config().reads_ahead,
+            locator,
             at: from,
-            until: until.unwrap_or(Offset(u64::MAX)),
+            until,
             fetches: VecDeque::new(),
             extents: VecDeque::new(),
             planned_to: from,
@@ -61,10 +68,6 @@ impl FrameScanner {
     /// Whether the frames that were returned last could yet be truncated by a second seal (S13).
     pub fn is_provisional(&self) -> bool {
         self.is_provisional
-    }
-
-    pub fn follows(&self) -> bool {
-        self.locator.mode == ReadMode::Follow
     }
 
     /// Moves on to a later frame boundary.
@@ -135,6 +138,7 @@ impl FrameScanner {
         if plan.is_last && self.locator.mode != ReadMode::Follow {
             self.until = self.until.min(plan.end);
         }
+        self.until = self.locator.within_scope(self.until);
         plan.clip(self.until);
         if let Some(first) = plan.extents.front_mut() {
             if self.refetches_frame {
@@ -155,7 +159,7 @@ impl FrameScanner {
 
     fn read_ahead(&mut self) {
         let client = &self.locator.source.client;
-        while self.fetches.len() < client.config().reads_ahead.max(1)
+        while self.fetches.len() < self.reads_ahead.max(1)
             && let Some(extent) = self.extents.front_mut()
         {
             let piece = extent.split_to(client.config().read_bytes);

@@ -1,18 +1,21 @@
 //! Seeking without reading the whole file: to its end, to its last records, and to one record.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use futures::future::try_join_all;
 use protocol::frame::Kind;
-use protocol::messages::layout::LayoutTail;
-use protocol::{ChunkIndex, Offset, Sequence, WriterId};
+use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
+use protocol::{ChunkIndex, Offset, Sequence, Version, WriterId};
 
 use super::decode::{Frame, FrameDecoder};
 use super::dedup::{DedupReader, RecordBatch};
+use super::file_scan::{FileScanner, Order};
 use super::locate::Locator;
+use super::position::{LeasePosition, Place, Position};
 use super::scan::FrameScanner;
-use super::source_file::SourceFile;
+use super::source_file::{SourceFile, next_to_locate};
 use super::visibility::ReadMode;
-use super::{Cursor, Record, RecordKind};
+use super::{Record, RecordKind};
 use crate::{Client, Error};
 
 /// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
@@ -25,36 +28,68 @@ pub struct LastRecords {
 }
 
 impl SourceFile {
-    /// Finds a frame boundary that is after every acknowledged record.
-    pub async fn find_end(&self) -> Result<Offset, Error> {
-        let mut locator = Locator::new(self.clone(), ReadMode::Snapshot);
+    /// Finds a position that is after every acknowledged record, and before every record that is appended later.
+    pub async fn find_end(&self) -> Result<Position, Error> {
+        let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
+        // Each lease's locator remembers whether its primary is out of reach.
+        let mut locators = BTreeMap::new();
         loop {
-            let end = match self.locate(ChunkIndex(u32::MAX), 1).await?.tail {
-                LayoutTail::End { next } => Ok(self.chunk_size.start_of(next)),
-                LayoutTail::Open(lease) => locator.commit_mark(&lease).await,
-                LayoutTail::Unsealed { indices, .. } => {
-                    Err(Error::Unsealed { offset: self.chunk_size.start_of(indices.start) })
-                }
-                LayoutTail::More => Err(Error::Invalid("the file has used up its chunk indices".to_owned())),
-            };
-            match end {
+            let timeout = self.give_up_after.min(self.client.config().timeout);
+            let list = self.client.call_within(&ListLeases { file: self.file }, timeout).await?;
+            retries.handle_version(list.version);
+            match self.end_of(list, &mut locators).await {
                 Ok(end) => return Ok(end),
-                Err(error) => locator.handle_failure(error).await?,
+                Err(error) => retries.handle_failure(error).await?,
             }
         }
     }
 
-    /// Where the last `count` records before `end` start. It reads a chunk at a time, backwards.
-    pub async fn find_last(&self, count: u64, end: Offset) -> Result<LastRecords, Error> {
-        let (mut found, mut until) = (LastRecords { start: end, ..LastRecords::default() }, end);
+    /// Asks every lease of one list for its commit mark (W5). A skipped lease acknowledges no more, and is passed.
+    async fn end_of(
+        &self,
+        mut list: LeaseList,
+        locators: &mut BTreeMap<Version, Locator>,
+    ) -> Result<Position, Error> {
+        list.leases.retain(|it| !it.is_skipped);
+        if let Some(ending) = list.leases.iter().find(|it| !it.is_open) {
+            return Err(Error::Unsealed { offset: self.chunk_size.start_of(ending.lease.unrecorded) });
+        }
+        let listed = list.leases.iter().map(|it| it.lease.id.version).map(|version| {
+            let mut locator =
+                locators.remove(&version).unwrap_or_else(|| Locator::new(self.clone(), ReadMode::Snapshot));
+            locator.handle_version(list.version);
+            (version, locator)
+        });
+        *locators = listed.collect();
+        let asking =
+            locators.values_mut().zip(&list.leases).map(|(it, listed)| it.commit_mark(&listed.lease));
+        let marks = try_join_all(asking).await?;
+
+        let mut end = Position::new(Place::boundary(self.chunk_size.start_of(list.next)));
+        for (UnsealedLease { lease, concurrent, .. }, mark) in list.leases.iter().zip(marks) {
+            let (version, next) = (lease.id.version, Place::boundary(mark));
+            if concurrent.is_some() {
+                end.leases.push(LeasePosition { version, next, end: self.chunk_size.start_of(lease.limit) });
+                end.version = Some(list.version);
+            } else {
+                end.head = next;
+            }
+        }
+        end.leases.retain(|lease| !lease.is_finished());
+        Ok(end)
+    }
+
+    /// Where the `count` records with the highest offsets before `end` start. It reads a chunk at a time, backwards.
+    pub async fn find_last(&self, count: u64, end: &Position) -> Result<LastRecords, Error> {
+        let (mut found, passed) =
+            (LastRecords { start: end.head.offset, ..Default::default() }, end.passed());
+        let mut until = end.head.offset;
         while found.records < count
-            && let Some(from) = self.chunk_before(until).await?
+            && let Some((from, _)) = self.chunk_before(passed.end_below(until)).await?
         {
-            let mut dedup = DedupReader::new(
-                self,
-                FrameScanner::new(self, ReadMode::Snapshot, from, Some(until)),
-                &Cursor::at_boundary(self.file, from),
-            );
+            let to = end.clone().intersection(Position::before(until));
+            let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
+            let mut dedup = DedupReader::new(self, scan, None, Default::default());
             // Each has its offset, and its writer and sequence too if it was resent.
             let mut last = VecDeque::new();
             loop {
@@ -77,30 +112,48 @@ impl SourceFile {
         Ok(found)
     }
 
-    /// The start of the last chunk that may hold something before `offset`. Indices can skip by thousands (S12).
-    async fn chunk_before(&self, offset: Offset) -> Result<Option<Offset>, Error> {
+    /// The start of the last chunk that may hold something before `offset`, and its lease. Indices can skip by
+    /// thousands (S12, W1).
+    async fn chunk_before(&self, offset: Offset) -> Result<Option<(Offset, Version)>, Error> {
         let Some(before) = offset.0.checked_sub(1) else { return Ok(None) };
         let last = self.chunk_size.index_of(Offset(before));
-        let (mut from, mut found) = (last, None);
+        let (mut lowest, mut from, mut found) = (last, last, None);
         loop {
             let layout = self.locate(from, last.0 - from.0 + 1).await?;
-            let recorded = layout.chunks.iter().map(|chunk| chunk.handle.index);
-            found = recorded.clone().rfind(|index| *index <= last).or(found);
-            match (layout.tail, recorded.max()) {
-                (LayoutTail::More, Some(listed)) if listed < last => from = listed + 1,
-                (LayoutTail::Open(lease), _) if lease.unrecorded <= last => {
-                    break Ok(Some(self.chunk_size.start_of(last)));
+            let recorded = layout.chunks.iter().map(|chunk| (chunk.handle.index, chunk.handle.lease.version));
+            let next = next_to_locate(&layout).filter(|next| from < *next && *next <= last);
+            let unsealed = match &layout.tail {
+                LayoutTail::Open(lease) if lease.unrecorded <= last => {
+                    Some((next.map_or(last, |next| ChunkIndex(next.0 - 1)), lease.id.version))
                 }
                 // Reading from the unsealed lease gives the caller the right error.
-                (LayoutTail::Unsealed { indices, .. }, _) if indices.start <= last => {
-                    break Ok(Some(self.chunk_size.start_of(indices.start)));
-                }
-                _ if found.is_some() || self.chunk_size.start_of(from) <= layout.start => {
-                    break Ok(found.map(|index| self.chunk_size.start_of(index)));
-                }
-                _ => from = ChunkIndex(last.0.saturating_sub((last.0 - from.0 + 1).saturating_mul(8))),
+                LayoutTail::Unsealed { lease, indices, .. } => Some((indices.start, lease.version)),
+                _ => None,
+            };
+            found = recorded.chain(unsealed).filter(|(index, _)| *index <= last).max().max(found);
+            if let Some(next) = next {
+                from = next;
+            } else if found.is_some() || self.chunk_size.start_of(lowest) <= layout.start {
+                return Ok(found.map(|(index, lease)| (self.chunk_size.start_of(index), lease)));
+            } else {
+                lowest = ChunkIndex(last.0.saturating_sub((last.0 - lowest.0 + 1).saturating_mul(8)));
+                from = lowest;
             }
         }
+    }
+
+    /// Fails if a lease that is newer than `version` lies below `head`, or one could be granted there. That happens
+    /// only if the file's history was lost after a reader had got to `head` (S19).
+    pub async fn check_nothing_newer(&self, version: Version, head: Offset) -> Result<(), Error> {
+        let tail = self.locate(self.chunk_size.index_of(head), 1).await?.tail;
+        let ends_below = matches!(tail, LayoutTail::End { next } if self.chunk_size.start_of(next) < head);
+        if ends_below || self.chunk_before(head).await?.is_some_and(|(_, lease)| lease > version) {
+            return Err(Error::Invalid(format!(
+                "the cluster was restored from a backup after the reader had got to offset {head}, and the file's \
+                 new records go below that; read it again without the cursor"
+            )));
+        }
+        Ok(())
     }
 
     /// Fetches the frame at `offset`, with no retries. It fails if no frame starts exactly there.
@@ -120,8 +173,7 @@ impl SourceFile {
     /// Finds the frame at `offset` by scanning from the start of its chunk. Only that can tell a wrong offset from a
     /// damaged frame.
     async fn walk_to(&self, offset: Offset) -> Result<Option<Frame>, Error> {
-        let mut scan =
-            FrameScanner::new(self, ReadMode::Snapshot, self.chunk_start(offset), Some(offset + 1));
+        let mut scan = FrameScanner::new(self, ReadMode::Snapshot, self.chunk_start(offset), offset + 1);
         let mut last = None;
         while let Some(mut frames) = scan.next().await? {
             last = frames.pop().or(last);

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use protocol::messages::layout::{Layout, LayoutTail, Locate};
-use protocol::{ChunkIndex, ChunkSize, FileId, Offset};
+use protocol::{ChunkIndex, ChunkSize, ConcurrentLease, FileId, Offset, Version};
 
+use super::position::Place;
 use crate::{Client, Error};
 
 #[derive(Clone)]
@@ -27,40 +28,70 @@ impl SourceFile {
         self.client.call_within(&Locate { file: self.file, from, limit }, timeout).await
     }
 
-    /// Whether at most `limit` bytes are stored in `range`. Offsets don't tell, since a failover can skip many (S12).
-    pub async fn stores_at_most(&self, range: Range<Offset>, limit: u64) -> Result<bool, Error> {
+    /// Whether at most `limit` bytes are stored in `range`, not counting the leases that are `left_out`. Offsets don't
+    /// tell, since a failover can skip many (S12).
+    pub async fn stores_at_most(
+        &self,
+        range: Range<Offset>,
+        left_out: &[Version],
+        limit: u64,
+    ) -> Result<bool, Error> {
         let bytes_from = |start: Offset| range.end.0.saturating_sub(start.0);
         let (mut at, mut stored) = (range.start, 0);
         while stored <= limit && stored.saturating_add(bytes_from(at)) > limit {
             let layout = self.locate(self.chunk_size.index_of(at), u32::MAX).await?;
-            for chunk in &layout.chunks {
-                let start = self.chunk_size.start_of(chunk.handle.index);
+            for chunk in layout.chunks.iter().filter(|chunk| !left_out.contains(&chunk.handle.lease.version))
+            {
                 // However short a chunk is, it takes a request to read it.
                 let bytes = chunk.digest.length.max(self.chunk_size.bytes() / 64);
-                stored += bytes_from(start).min(bytes.into());
-                at = self.chunk_size.start_of(chunk.handle.index + 1);
+                stored += bytes_from(self.chunk_size.start_of(chunk.handle.index)).min(bytes.into());
             }
+            let next = next_to_locate(&layout).map(|index| self.chunk_size.start_of(index));
             at = match layout.tail {
-                LayoutTail::More => at,
-                LayoutTail::Unsealed { indices, .. } if self.chunk_size.index_of(at) < indices.end => {
-                    self.chunk_size.start_of(indices.end)
-                }
-                LayoutTail::Open(lease) => {
+                LayoutTail::Open(lease) if !left_out.contains(&lease.id.version) => {
                     stored += bytes_from(self.chunk_size.start_of(lease.unrecorded).max(at));
                     range.end
                 }
-                LayoutTail::Unsealed { .. } | LayoutTail::End { .. } => range.end,
+                _ => next.filter(|next| *next > at).unwrap_or(range.end),
             };
         }
         Ok(stored <= limit)
     }
 
+    /// The ranges of those of these concurrent leases that reach into `range`, and perhaps of others of them.
+    pub async fn ranges_of(
+        &self,
+        leases: &[Version],
+        range: Range<Offset>,
+    ) -> Result<Vec<Range<Offset>>, Error> {
+        let (mut ranges, mut from) = (Vec::new(), self.chunk_size.index_of(range.start));
+        let mut unseen = leases.to_vec();
+        while !unseen.is_empty() && self.chunk_size.start_of(from) < range.end {
+            let layout = self.locate(from, u32::MAX).await?;
+            for ConcurrentLease { version, chunks, .. } in &layout.concurrent {
+                if unseen.contains(version) {
+                    ranges.push(self.chunk_size.start_of(chunks.start)..self.chunk_size.start_of(chunks.end));
+                }
+                unseen.retain(|later| later > version);
+            }
+            let Some(next) = next_to_locate(&layout).filter(|next| *next > from) else { break };
+            from = next;
+        }
+        Ok(ranges)
+    }
+
     /// The start of the earliest chunk from which at most `limit` bytes are stored before `end`.
-    pub async fn look_back_horizon(&self, end: Offset, limit: u64) -> Result<Offset, Error> {
+    pub async fn look_back_horizon(
+        &self,
+        end: Offset,
+        left_out: &[Version],
+        limit: u64,
+    ) -> Result<Offset, Error> {
         let (mut low, mut high) = (0, self.chunk_size.index_of(end).0);
         while low < high {
             let middle = low.midpoint(high);
-            if self.stores_at_most(self.chunk_size.start_of(ChunkIndex(middle))..end, limit).await? {
+            if self.stores_at_most(self.chunk_size.start_of(ChunkIndex(middle))..end, left_out, limit).await?
+            {
                 high = middle;
             } else {
                 low = middle + 1;
@@ -71,5 +102,35 @@ impl SourceFile {
 
     pub fn chunk_start(&self, offset: Offset) -> Offset {
         self.chunk_size.start_of(self.chunk_size.index_of(offset))
+    }
+
+    pub fn chunk_end(&self, offset: Offset) -> Offset {
+        self.chunk_start(offset) + u64::from(self.chunk_size.bytes())
+    }
+
+    /// The place at an offset that a user gave.
+    pub fn place_at(&self, offset: Offset) -> Place {
+        Place { offset, is_boundary: self.chunk_start(offset) == offset }
+    }
+
+    pub fn boundary_at_or_before(&self, place: Place) -> Offset {
+        if place.is_boundary { place.offset } else { self.chunk_start(place.offset) }
+    }
+}
+
+/// Where to locate from, to go on past this layout and any unsealed lease at its end. `None` if nothing can follow.
+pub fn next_to_locate(layout: &Layout) -> Option<ChunkIndex> {
+    let last_lease = layout.concurrent.last();
+    match &layout.tail {
+        LayoutTail::More => {
+            let after_chunks = layout.chunks.last().map(|chunk| chunk.handle.index + 1);
+            // A layout with no chunks can still have as many leases as it has room for.
+            after_chunks.or(last_lease.map(|lease| lease.chunks.end))
+        }
+        LayoutTail::Open(open) => {
+            last_lease.filter(|it| it.version == open.id.version).map(|it| it.chunks.end)
+        }
+        LayoutTail::Unsealed { indices, .. } => Some(indices.end),
+        LayoutTail::End { .. } => None,
     }
 }

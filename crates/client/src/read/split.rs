@@ -5,7 +5,8 @@ use protocol::{Addr, ChunkSize, FileId, Offset};
 use serde::{Deserialize, Serialize};
 
 use super::locate::Locator;
-use super::plan::ReadPlan;
+use super::plan::{Extent, ReadPlan};
+use super::position::Position;
 use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions, Reader, Start};
 use crate::{Client, Error};
@@ -40,21 +41,16 @@ impl Client {
     /// next split's look-back. So this waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) for such a
     /// chunk to be finalized, and otherwise makes one split of it and all that follows.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
-        let opened @ Opened { file, chunk_size } = self.open(path, false).await?;
-        let mut locator = Locator::new(self.source(opened, self.config().timeout), ReadMode::Snapshot);
-        let (mut splits, mut at) = (Vec::<Split>::new(), Offset(0));
-        let (finalize_deadline, mut is_unfinalized) =
-            (runtime::now() + self.config().finalize_timeout, false);
+        let opened = self.open(path, false).await?;
+        let mut locator =
+            Locator::new(self.source(opened.clone(), self.config().timeout), ReadMode::Snapshot);
+        let mut splitter = Splitter::new(opened.clone(), target_bytes);
+        let (mut at, finalize_deadline) = (Offset(0), runtime::now() + self.config().finalize_timeout);
         loop {
-            let plan = match locator.next(at, Offset(u64::MAX)).await {
-                Ok(plan) if runtime::now() < finalize_deadline && goes_past_provisional_chunk(&plan) => {
-                    runtime::sleep(self.config().stall_timeout).await;
-                    locator = Locator::new(locator.source, ReadMode::Snapshot);
-                    continue;
-                }
+            let mut plan = match locator.next(at, Offset(u64::MAX)).await {
                 Ok(plan) => plan,
                 Err(Error::Trimmed { start }) => {
-                    (splits, at) = (Vec::new(), start);
+                    (splitter, at) = (Splitter::new(opened.clone(), target_bytes), start);
                     continue;
                 }
                 Err(error) => {
@@ -63,35 +59,19 @@ impl Client {
                 }
             };
             locator.handle_progress();
-            for extent in &plan.extents {
-                let (from, bytes) = (extent.start(), u64::from(extent.to - extent.from));
-                let origin = splits.first().map_or(from, |first| first.from);
-                match splits.last_mut() {
-                    Some(last)
-                        if is_unfinalized || extent.from > 0 || last.bytes + bytes / 2 <= target_bytes =>
-                    {
-                        (last.to, last.bytes) = (from + bytes, last.bytes + bytes);
-                    }
-                    _ => {
-                        let servers =
-                            extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
-                        splits.push(Split {
-                            file,
-                            chunk_size,
-                            from,
-                            to: from + bytes,
-                            origin,
-                            bytes,
-                            servers,
-                        });
-                    }
-                }
-                is_unfinalized |= extent.is_provisional;
+            let after_open_lease = locator.pass_open_lease();
+            plan.is_last &= after_open_lease.is_none();
+            if runtime::now() < finalize_deadline && goes_past_provisional_chunk(&plan) {
+                runtime::sleep(self.config().stall_timeout).await;
+                locator.forget_open_lease();
+                continue;
             }
+            plan.extents.iter().for_each(|extent| splitter.add(extent));
             if plan.is_last {
-                return Ok(splits);
+                return Ok(splitter.splits);
             }
-            at = plan.end;
+            splitter.is_at_commit_mark |= after_open_lease.is_some();
+            at = after_open_lease.unwrap_or(plan.end);
         }
     }
 
@@ -100,10 +80,45 @@ impl Client {
         let options = ReadOptions { from: Start::Seek(split.from), ..ReadOptions::default() };
         let source =
             self.source(Opened { file: split.file, chunk_size: split.chunk_size }, options.give_up_after);
-        let is_boundary = source.chunk_start(split.from) == split.from;
-        let cursor =
-            Cursor { origin: Some(split.origin), ..Cursor::new(split.file, split.from, is_boundary) };
-        Ok(Reader::new(&source, cursor, Some(split.to), &options, ReadMode::OtherSplits, Default::default()))
+        let from = Position::new(source.place_at(split.from));
+        let cursor = Cursor { origin: Some(split.origin), ..Cursor::new(split.file, from) };
+        let to = Some(Position::before(split.to));
+        Ok(Reader::new(&source, cursor, to, &options, ReadMode::OtherSplits, Default::default()))
+    }
+}
+
+/// Groups a file's extents into splits, in offset order.
+struct Splitter {
+    opened: Opened,
+    target_bytes: u64,
+    splits: Vec<Split>,
+    /// A provisional chunk has been added, and no split may begin above it (W8).
+    is_unfinalized: bool,
+    /// The last split reaches an open lease's commit mark. It ends there, so that it doesn't grow with the lease.
+    is_at_commit_mark: bool,
+}
+
+impl Splitter {
+    fn new(opened: Opened, target_bytes: u64) -> Self {
+        Self { opened, target_bytes, splits: Vec::new(), is_unfinalized: false, is_at_commit_mark: false }
+    }
+
+    fn add(&mut self, extent: &Extent) {
+        let (from, bytes) = (extent.start(), u64::from(extent.to - extent.from));
+        let origin = self.splits.first().map_or(from, |first| first.from);
+        let has_room = |last: &Split| !self.is_at_commit_mark && last.bytes + bytes / 2 <= self.target_bytes;
+        match self.splits.last_mut() {
+            Some(last) if self.is_unfinalized || extent.from > 0 || has_room(last) => {
+                (last.to, last.bytes) = (from + bytes, last.bytes + bytes);
+            }
+            _ => {
+                let Opened { file, chunk_size } = self.opened;
+                let servers = extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
+                self.splits.push(Split { file, chunk_size, from, to: from + bytes, origin, bytes, servers });
+            }
+        }
+        self.is_unfinalized |= extent.is_provisional;
+        self.is_at_commit_mark = false;
     }
 }
 

@@ -7,6 +7,7 @@ use protocol::{ChunkIndex, FileId, Handle, LeaseId, Offset, Sequence, Version, W
 
 use super::decode::{Frame, FrameDecoder};
 use super::dedup::filter::{Classification, DuplicateFilter};
+use super::position::{Place, Position};
 use super::{Cursor, Record, RecordKind};
 
 const HANDLE: Handle =
@@ -59,7 +60,7 @@ fn one_look_back_serves_more_writers_than_a_reader_usually_remembers() {
 #[test]
 fn a_cursor_survives_being_text_but_not_being_edited() {
     for is_boundary in [true, false] {
-        let cursor = Cursor::new(FileId(7), Offset(4096), is_boundary);
+        let cursor = Cursor::new(FileId(7), Position::new(Place { offset: Offset(4096), is_boundary }));
         let text = cursor.to_string();
         assert_eq!(format!("{text}\n").parse(), Ok(cursor));
         for bad in [&text.replace("4096", "4097"), &text[..text.len() - 1], "", "4096"] {
@@ -70,7 +71,8 @@ fn a_cursor_survives_being_text_but_not_being_edited() {
 
 #[test]
 fn a_cursor_stays_short_however_many_writers_it_has_seen() {
-    let mut cursor = Cursor { origin: Some(Offset(0)), ..Cursor::at_boundary(FileId(7), Offset(0)) };
+    let mut cursor =
+        Cursor { origin: Some(Offset(0)), ..Cursor::new(FileId(7), Position::before(Offset(0))) };
     for writer in 0..100_000 {
         let frame =
             Frame { offset: Offset(writer), header: header(!writer, 1 << 62, None), payload: Bytes::new() };

@@ -1,10 +1,13 @@
 //! The rules for how much of a file's layout a reader may see, given its [`ReadMode`] (S14, S16). They are pure
 //! functions.
 
+use std::ops::Range;
+
 use protocol::messages::layout::{Layout, LayoutTail};
 use protocol::{Chunk, Lease, LeaseId, Offset, Version};
 
 use super::plan::ReadPlan;
+use super::source_file::next_to_locate;
 
 /// What a scan is for, which decides how it treats provisional chunks and newer leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +52,11 @@ impl Visibility {
     /// Adds to `plan` what may be read of `layout`.
     pub fn extend_plan(&self, layout: Layout, plan: &mut ReadPlan) -> StopReason {
         plan.end = self.at.max(layout.start);
+        if let (LayoutTail::More, [], Some(next)) =
+            (&layout.tail, &layout.chunks[..], next_to_locate(&layout))
+        {
+            plan.skip_to(next);
+        }
         self.plan_chunks(layout.chunks, plan).unwrap_or_else(|| self.plan_tail(layout.tail, plan))
     }
 
@@ -84,9 +92,11 @@ impl Visibility {
                 plan.skip_to(next);
                 plan.is_last = true;
             }
-            LayoutTail::Open(Lease { id: lease, .. }) | LayoutTail::Unsealed { lease, .. }
+            LayoutTail::Open(Lease { id: lease, unrecorded: start, .. })
+            | LayoutTail::Unsealed { lease, indices: Range { start, .. }, .. }
                 if self.is_too_new(lease) =>
             {
+                plan.skip_to(start);
                 plan.is_last = true;
             }
             LayoutTail::Open(lease) => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use protocol::frame::{Header, Kind};
 use protocol::messages::data::{Read, ReportDamage};
-use protocol::messages::layout::{Layout, LayoutTail, Locate, Watch};
+use protocol::messages::layout::{Layout, LayoutTail, LeaseList, ListLeases, Locate, Watch};
 use protocol::messages::namespace::Open;
 use protocol::{Chunk, ChunkDigest, ChunkIndex, DiskId, Handle, Holder, LeaseId, Refusal, Version};
 use rpc::{Identity, Router};
@@ -172,6 +172,12 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
                 layout.tail = LayoutTail::More;
             }
             Ok(layout)
+        })
+        .call(script, |script, _: ListLeases| async move {
+            let Layout { version, tail: LayoutTail::End { next }, .. } = script.lock().layout else {
+                unimplemented!("no test asks for the end of a file that has an unsealed lease");
+            };
+            Ok(LeaseList { version, leases: Vec::new(), next })
         })
         .call(script, |script, _: Watch| async move {
             runtime::sleep(Duration::from_millis(20)).await;

@@ -4,7 +4,7 @@ use protocol::messages::layout::{Layout, LayoutTail, LeaseList, Locate, Unsealed
 use protocol::{Chunk, ChunkIndex, FileId, Holder, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, DiskNumber, File, Grant, Holders, Row};
+use super::{Catalog, DiskNumber, File, Grant, Holders, Row, Stage};
 
 /// Keeps a layout within its size, since each of these lists up to as many others.
 const CONCURRENT_LEASES_PER_LAYOUT: usize = 64;
@@ -107,6 +107,7 @@ impl Catalog {
         let describe = |grant: &Grant| UnsealedLease {
             lease: grant.lease.clone(),
             is_open: grant.stage.is_open(),
+            is_skipped: grant.stage == Stage::Skipped,
             concurrent: self.concurrent_lease(grant).cloned(),
         };
         Ok(LeaseList {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use protocol::messages::recovery::CatalogInfo;
+use protocol::messages::recovery::{CatalogInfo, LOST_VERSIONS_MIN};
 use protocol::messages::width::MAX_SUCCESSORS;
 use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ const VERSIONS_PER_ENTRY: u64 = 1 + MAX_SUCCESSORS as u64;
 const FILES_PER_ENTRY: u64 = 4096;
 /// A margin for lost entries after the last that any server acted on.
 const MARGIN_ENTRIES: u64 = 1 << 20;
+const _: () = assert!(MARGIN_ENTRIES * VERSIONS_PER_ENTRY >= 2 * LOST_VERSIONS_MIN as u64);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LostHistory {
@@ -90,7 +91,8 @@ impl Catalog {
     }
 
     /// Moves a file's version and next chunk past anything that the lost entries could have used. No promise rests on
-    /// the leap in offsets, a chunk for each entry, but it keeps saved cursors behind new records.
+    /// the leap in offsets, a chunk for each entry, but it keeps most saved cursors behind new records. A reader of a
+    /// wide file, whose ranges use up chunks faster, checks that for itself.
     fn skip_file_ahead(&mut self, id: FileId, entries: u32) {
         let next = self.first_unleased_chunk(id) + entries;
         let exclusive = self.current_leases(id).find(|grant| self.concurrent_lease(grant).is_none());

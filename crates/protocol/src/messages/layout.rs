@@ -105,6 +105,8 @@ pub struct UnsealedLease {
     pub lease: Lease,
     /// It takes appends. Otherwise it is being failed over, or has been skipped.
     pub is_open: bool,
+    /// It has run out with its end unknown, and will acknowledge nothing more (S12).
+    pub is_skipped: bool,
     /// `None` if it is exclusive.
     pub concurrent: Option<ConcurrentLease>,
 }

@@ -14,6 +14,9 @@ requests! {
     705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15);
 }
 
+/// Accepting a loss raises each file's version by at least this much, which is how a reader notices it (S19).
+pub const LOST_VERSIONS_MIN: u32 = 1 << 20;
+
 /// Has the leader set aside the catalog as it is now. It keeps one at a time, for as long as that is being read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BeginBackup {

@@ -3,6 +3,8 @@
 //! A primary takes a writer's records only in order, a seal keeps a prefix of what it took, and a writer resends from
 //! its oldest outstanding record (S8). So when a copy of record n is in the file, each earlier record that could
 //! still be resent is there before it, and the filter needs only a few sequence numbers for each writer.
+//!
+//! On a wide file, offsets don't come in order. But each writer's frames do (W2, W3), and that is all that this needs.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -11,6 +13,7 @@ use protocol::{Offset, Sequence, WriterId};
 
 use super::provisional::ProvisionalDeliveries;
 use crate::Record;
+use crate::read::offset_set::OffsetSet;
 
 /// The table of writers. Its hash is seeded, since clients choose the ids and could make them collide.
 #[expect(clippy::disallowed_types, reason = "nothing here depends on the order of its entries")]
@@ -31,15 +34,15 @@ pub enum Classification {
     LookBack(Range<Offset>),
 }
 
-/// Classifies a reader's records, in file order, in bounded memory.
+/// Classifies a reader's records, each writer's in file order, in bounded memory.
 pub struct DuplicateFilter {
     writers: Writers,
-    /// Where the reader started, or the first of the readers that it was resumed from.
-    start: Offset,
+    /// The offsets before where the reader started, or the first of the readers that it was resumed from.
+    before_start: OffsetSet,
     /// What those readers delivered from provisional chunks, which a look-back may not find.
     provisional_deliveries: ProvisionalDeliveries,
-    /// Every frame from here up to the reader's position is accounted for in `writers`.
-    covered_from: Offset,
+    /// Every frame that the reader has passed is accounted for in `writers`, unless it is at one of these offsets.
+    uncovered: OffsetSet,
     /// Above this many writers, the half that were seen longest ago are evicted.
     writers_limit: usize,
     /// What a look-back that finds many writers may raise `writers_limit` to.
@@ -62,7 +65,7 @@ struct WriterHistory {
     earlier: Option<Sequence>,
     /// The writer's last frame is no later than this.
     last_offset: Offset,
-    /// This writer's frames are accounted for from here, which may be before the filter's own `covered_from`.
+    /// This writer's frames are accounted for from here, even where those of other writers aren't.
     covered_from: Option<Offset>,
 }
 
@@ -108,10 +111,12 @@ impl WriterHistory {
 /// What a scan of earlier frames found. The caller shows it, in order, the frames that the reader has scanned itself,
 /// and of those before the reader's start only the ones that can no longer be truncated.
 pub struct LookBack {
-    range: Range<Offset>,
+    /// The resender has no frame from here on that isn't in `wanted`, or accounted for already.
+    from: Offset,
+    wanted: OffsetSet,
     /// The writer whose resent record caused the look-back. It is kept even if the table is full.
     resender: WriterId,
-    start: Offset,
+    before_start: OffsetSet,
     writers: Writers,
     capacity: usize,
     overflowed: bool,
@@ -121,6 +126,16 @@ pub struct LookBack {
 impl LookBack {
     pub(crate) fn is_empty(&self) -> bool {
         self.scanned_bytes == 0
+    }
+
+    /// The offsets that are to be scanned.
+    pub(in crate::read) fn wanted(&self) -> &OffsetSet {
+        &self.wanted
+    }
+
+    /// Leaves out offsets at which the resender can have no frame.
+    pub(in crate::read) fn without(self, offsets: &OffsetSet) -> Self {
+        Self { wanted: self.wanted.without(offsets), ..self }
     }
 
     /// Notes the next frame of the scan.
@@ -137,7 +152,7 @@ impl LookBack {
             return;
         }
         let history = self.writers.entry(header.writer).or_default();
-        if offset >= self.start {
+        if !self.before_start.contains(offset) {
             history.add_scanned(header.sequence, offset);
         } else {
             (history.earlier, history.last_offset) = (history.earlier.max(Some(header.sequence)), offset);
@@ -148,12 +163,23 @@ impl LookBack {
 impl DuplicateFilter {
     /// For a reader that will show it every record from `start` on. It remembers about `writers_limit` writers.
     pub fn new(start: Offset, writers_limit: usize) -> Self {
-        let (writers, provisional_deliveries) = Default::default();
+        let passed = OffsetSet::from(Offset(0)..start);
+        Self::resume(passed.clone(), passed, ProvisionalDeliveries::default(), writers_limit)
+    }
+
+    /// For a reader that starts having `passed` some offsets. Earlier readers have scanned every frame at those that
+    /// aren't in `before_start`.
+    pub(in crate::read) fn resume(
+        passed: OffsetSet,
+        before_start: OffsetSet,
+        provisional_deliveries: ProvisionalDeliveries,
+        writers_limit: usize,
+    ) -> Self {
         Self {
-            writers,
-            start,
+            writers: Writers::default(),
+            before_start,
             provisional_deliveries,
-            covered_from: start,
+            uncovered: passed,
             writers_limit,
             writers_limit_max: writers_limit,
             credit_bytes: LOOK_BACK_CREDIT_BYTES,
@@ -165,22 +191,18 @@ impl DuplicateFilter {
         Self { writers_limit_max: writers_limit_max.max(self.writers_limit), ..self }
     }
 
-    /// Resumes from readers that had scanned every frame from `origin` to this one's start.
-    pub(crate) fn inherit(&mut self, origin: Offset, provisional_deliveries: ProvisionalDeliveries) {
-        (self.start, self.provisional_deliveries) = (origin, provisional_deliveries);
-    }
-
     /// Classifies the next record. Unless the result is a look-back, the filter then counts the record as scanned.
     pub fn classify(&mut self, offset: Offset, header: &Header) -> Classification {
         let history = self.writers.entry(header.writer).or_default();
-        let covered_from = history.extend_coverage(self.covered_from);
+        let uncovered_to = self.uncovered.end_below(offset);
+        let covered_from = history.extend_coverage(uncovered_to);
         let classification = match header.kind {
             Kind::Resent { .. } if history.contains(header.sequence) => Classification::Duplicate,
             Kind::Resent { .. } if self.provisional_deliveries.contains(header.writer, header.sequence) => {
                 Classification::Duplicate
             }
             Kind::Resent { look_back_to } if look_back_to < covered_from && self.credit_bytes >= 0 => {
-                return Classification::LookBack(look_back_to..self.covered_from);
+                return Classification::LookBack(look_back_to..uncovered_to);
             }
             // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
             _ => Classification::First,
@@ -203,9 +225,10 @@ impl DuplicateFilter {
     pub fn begin_look_back(&self, range: Range<Offset>, resender: WriterId) -> LookBack {
         let capacity = self.writers_limit_max.saturating_sub(self.writers.len());
         LookBack {
-            range,
+            from: range.start,
+            wanted: self.uncovered.within(range),
             resender,
-            start: self.start,
+            before_start: self.before_start.clone(),
             writers: Writers::default(),
             capacity,
             overflowed: false,
@@ -216,13 +239,17 @@ impl DuplicateFilter {
     /// Merges what a look-back found. Even one that overflowed missed nothing of the writers that it kept.
     pub fn handle_look_back(&mut self, mut found: LookBack) {
         found.writers.entry(found.resender).or_default();
+        // Another writer may have frames in a lease that was left out, or is above the resender's (W6).
+        let suits_every_writer = self.uncovered.within(found.from..Offset(u64::MAX)) == found.wanted;
         for (writer, history) in found.writers {
             let known = self.writers.entry(writer).or_default();
             known.merge(history);
-            known.extend_coverage(found.range.start);
+            if suits_every_writer || writer == found.resender {
+                known.extend_coverage(found.from);
+            }
         }
         if !found.overflowed {
-            self.covered_from = found.range.start;
+            self.uncovered = self.uncovered.without(&found.wanted);
         }
         self.writers_limit = (2 * self.writers.len()).clamp(self.writers_limit, self.writers_limit_max);
         if self.writers_limit == self.writers_limit_max {
@@ -236,14 +263,14 @@ impl DuplicateFilter {
         }
     }
 
-    /// Evicts the writers that were seen longest ago, and shrinks the covered range to match.
+    /// Evicts the writers that were seen longest ago, and counts the offsets up to their last frames as uncovered.
     fn evict_half(&mut self) {
         runtime::cover("a reader forgets writers");
         let mut offsets: Vec<_> = self.writers.values().map(|history| history.last_offset).collect();
         let middle = (offsets.len() - 1) / 2;
         let evicted_to = *offsets.select_nth_unstable(middle).1;
         self.writers.retain(|_, history| history.last_offset > evicted_to);
-        self.covered_from = self.covered_from.max(evicted_to + 1);
+        self.uncovered.insert(Offset(0)..evicted_to + 1);
     }
 
     /// How many writers are in the table.

@@ -1,0 +1,226 @@
+//! Look-backs: scanning earlier frames for a resent record's first copy, within a bound on the work (S16, W6).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use protocol::frame::{Header, Kind};
+use protocol::{Offset, Version, WriterId};
+
+use super::filter::{DuplicateFilter, LookBack};
+use crate::Error;
+use crate::read::offset_set::OffsetSet;
+use crate::read::position::{Place, Position};
+use crate::read::scan::FrameScanner;
+use crate::read::source_file::SourceFile;
+use crate::read::visibility::ReadMode;
+
+/// After this many look-backs that found no frame, the next goes to the horizon. Otherwise a writer could lead a reader
+/// back through a trimmed part of the file, one chunk for each record.
+const EMPTY_LOOK_BACKS_MAX: usize = 8;
+
+/// A resent record that the filter can't classify yet.
+pub struct Resend<'a> {
+    pub offset: Offset,
+    pub writer: WriterId,
+    /// Its lease, if that is concurrent.
+    pub lease: Option<Version>,
+    /// The earlier leases that don't precede its own. Its writer has used none of them (W2), and they may hold
+    /// records that the reader has yet to deliver, so the look-back leaves them out (W6).
+    pub overlaps: &'a [Version],
+}
+
+/// What limits the look-backs from one concurrent lease, or from any exclusive one.
+#[derive(Default)]
+struct Limits {
+    /// A look-back to before this offset would read more than `Config::look_back_bytes_max`.
+    horizon: Offset,
+    /// The ranges of the leases that it overlaps, as far as they have been looked up.
+    overlapped: OffsetSet,
+}
+
+/// Plans and runs one reader's look-backs.
+pub struct LookBacks {
+    source: SourceFile,
+    follows: bool,
+    /// Where this reader started.
+    start: Position,
+    /// What `start` has passed from here on is delivered by the readers that this one was resumed from, or by earlier
+    /// splits.
+    origin: Offset,
+    /// How that part is read.
+    pub delivered_mode: ReadMode,
+    limits: BTreeMap<Option<Version>, Limits>,
+    empty_count: usize,
+}
+
+impl LookBacks {
+    pub fn new(source: &SourceFile, follows: bool, start: Position, origin: Offset) -> Self {
+        Self {
+            source: source.clone(),
+            follows,
+            start,
+            origin,
+            delivered_mode: ReadMode::Delivered,
+            limits: BTreeMap::new(),
+            empty_count: 0,
+        }
+    }
+
+    /// The offsets that were passed without being delivered, by this reader or any before it.
+    pub fn before_origin(&self) -> OffsetSet {
+        self.start.passed().within(Offset(0)..self.origin)
+    }
+
+    /// Clears the look-back of a record that was first sent before the horizon, so that the filter classifies it by
+    /// what it knows already.
+    pub fn within_horizon(&self, lease: Option<Version>, header: Header) -> Header {
+        let horizon = || self.limits.get(&lease).map_or(Offset(0), |limits| limits.horizon);
+        match header.kind {
+            Kind::Resent { look_back_to } if look_back_to < horizon() => {
+                Header { kind: Kind::Resent { look_back_to: Offset(u64::MAX) }, ..header }
+            }
+            _ => header,
+        }
+    }
+
+    /// Forgets the limits of the leases that the reader has finished.
+    pub fn forget_finished(&mut self, position: &Position) {
+        let is_unfinished = |version| position.leases.iter().any(|lease| lease.version == version);
+        self.limits.retain(|lease, _| lease.is_none_or(is_unfinished));
+    }
+
+    /// Shows the filter the frames in `range` that it needs to classify `resend`. If that is too much to read, it moves
+    /// the horizon instead.
+    pub async fn run(
+        &mut self,
+        filter: &mut DuplicateFilter,
+        range: Range<Offset>,
+        resend: Resend<'_>,
+    ) -> Result<(), Error> {
+        let mut found = match self.plan(filter, range, &resend).await {
+            Ok(Some(found)) => found,
+            Ok(None) => return Ok(()),
+            Err(error) if self.follows && error.is_transient() => {
+                runtime::sleep(self.source.client.config().backoff_max).await;
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+        };
+        let parts = self.parts(found.wanted());
+        for (mode, part) in &parts {
+            runtime::cover("a reader looks back");
+            Box::pin(self.scan_into(*mode, part.clone(), &mut found)).await?;
+        }
+        self.empty_count += usize::from(!parts.is_empty() && found.is_empty());
+        filter.handle_look_back(found);
+        Ok(())
+    }
+
+    /// Decides what to scan. `None` if the record was first sent beyond the horizon.
+    async fn plan(
+        &mut self,
+        filter: &DuplicateFilter,
+        range: Range<Offset>,
+        resend: &Resend<'_>,
+    ) -> Result<Option<LookBack>, Error> {
+        let begin = |start, limits: &Limits| {
+            filter.begin_look_back(start..range.end, resend.writer).without(&limits.overlapped)
+        };
+        let nearest = begin(self.boundary_before(range.start), self.limits.entry(resend.lease).or_default());
+        if nearest.wanted().is_empty() {
+            return Ok(Some(nearest));
+        }
+        let Some(start) = self.choose_start(range.start, resend).await? else { return Ok(None) };
+        let overlapped = self.source.ranges_of(resend.overlaps, start..range.end).await?;
+        let limits = self.limits.entry(resend.lease).or_default();
+        for range in overlapped {
+            runtime::cover("a look-back leaves out an overlapping lease");
+            limits.overlapped.insert(range);
+        }
+        Ok(Some(begin(start, limits)))
+    }
+
+    /// Where a look-back to `wanted` is to start. `None` if that is beyond the horizon.
+    async fn choose_start(&mut self, wanted: Offset, resend: &Resend<'_>) -> Result<Option<Offset>, Error> {
+        let (start, at) = (self.boundary_before(wanted), resend.offset);
+        let limit = self.source.client.config().look_back_bytes_max;
+        let is_near = self.source.stores_at_most(start..at, resend.overlaps, limit).await?;
+        if is_near && self.empty_count < EMPTY_LOOK_BACKS_MAX {
+            return Ok(Some(start));
+        }
+        let horizon = self.source.look_back_horizon(at, resend.overlaps, limit).await?;
+        let limits = self.limits.entry(resend.lease).or_default();
+        limits.horizon = limits.horizon.max(horizon);
+        if !is_near {
+            tracing::warn!(%at, limit, "a record was first sent too far back to look; it may be a repeat");
+            limits.horizon = limits.horizon.max(wanted + 1);
+        }
+        self.empty_count = 0;
+        Ok(is_near.then_some(start.min(horizon)))
+    }
+
+    /// An offset at or before `offset` that can be scanned from. A writer's `look_back_to` can't be trusted to be a
+    /// frame boundary: it may point into a payload that the writer has made to look like another writer's frame.
+    fn boundary_before(&self, offset: Offset) -> Offset {
+        let known = self.start.places().map(|place| place.offset).chain([self.origin]);
+        known.filter(|known| *known <= offset).fold(self.source.chunk_start(offset), Offset::max)
+    }
+
+    /// Divides what is to be scanned by who delivers it, which decides whether a provisional copy counts. The parts
+    /// are in offset order, and so in each writer's.
+    fn parts(&self, wanted: &OffsetSet) -> Vec<(ReadMode, Range<Offset>)> {
+        let (passed, before_origin) = (self.start.passed(), self.before_origin());
+        let mut parts = Vec::new();
+        for (mode, offsets) in [
+            (ReadMode::LookBack, wanted.intersection(&before_origin)),
+            (self.delivered_mode, wanted.intersection(&passed).without(&before_origin)),
+            // What this reader has delivered itself counts, even if it is provisional.
+            (ReadMode::Snapshot, wanted.without(&passed)),
+        ] {
+            parts.extend(offsets.ranges().iter().map(|range| (mode, range.clone())));
+        }
+        parts.sort_by_key(|(_, range)| range.start);
+        parts
+    }
+
+    /// Scans `range` into a look-back.
+    ///
+    /// Data that is trimmed or damaged on every replica is skipped, since a copy that is gone for good is no reason to
+    /// withhold a record. Data that is unreachable or not finalized is waited for, or is an error. In another split's
+    /// range nothing is skipped, because that split may have delivered the copy before it went.
+    async fn scan_into(
+        &self,
+        mode: ReadMode,
+        range: Range<Offset>,
+        found: &mut LookBack,
+    ) -> Result<(), Error> {
+        let source = &self.source;
+        let known = self.start.places().find(|place| place.offset == range.start);
+        let from = source.boundary_at_or_before(known.unwrap_or(Place::boundary(range.start)));
+        let mut scan = FrameScanner::new(source, mode, from, range.end);
+        loop {
+            match scan.next().await {
+                Ok(Some(frames)) => {
+                    let wanted = frames.iter().filter(|frame| frame.offset >= range.start);
+                    wanted.for_each(|frame| found.observe(frame.offset, &frame.header));
+                }
+                Ok(None) => return Ok(()),
+                Err(error) if mode == ReadMode::OtherSplits => return Err(error),
+                Err(Error::Trimmed { start }) => {
+                    runtime::cover("a look-back meets a trim");
+                    scan.skip_to(start);
+                }
+                Err(error @ Error::Damaged { .. }) => {
+                    runtime::cover("a look-back passes over a damaged chunk");
+                    tracing::warn!(%error, "can't look for a record's earlier copy; it may be delivered twice");
+                    scan.skip_to(source.chunk_end(scan.at()));
+                }
+                Err(error) if self.follows && error.is_transient() => {
+                    runtime::sleep(source.client.config().backoff_max).await
+                }
+                Err(Error::Unsealed { offset }) => return Err(Error::Unfinalized { offset }),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

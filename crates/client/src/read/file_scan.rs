@@ -1,0 +1,301 @@
+//! Scanning a file that may be wide, in an order that keeps each writer's (W3, W5, W7).
+//!
+//! The *head* goes through the file in offset order, and reads exclusive leases itself. It steps over the range of a
+//! concurrent lease, and leaves a [`FrameScanner`] there to read it. A follower runs those side by side, and its head
+//! moves on while every unfinished lease overlaps the next one. Any other reader runs one at a time.
+
+use std::collections::VecDeque;
+use std::future::pending;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use protocol::{ConcurrentLease, Offset, Version};
+
+use super::cursor::not_a_cursor;
+use super::decode::Frame;
+use super::lease_watch::LeaseWatch;
+use super::locate::{History, Locator, Scope};
+use super::position::{LeasePosition, Place, Position};
+use super::scan::FrameScanner;
+use super::source_file::SourceFile;
+use super::visibility::ReadMode;
+use crate::Error;
+
+/// However many leases share a reader's read-ahead, each may have this many reads in flight.
+const READS_AHEAD_MIN: usize = 2;
+
+/// How a [`FileScanner`] goes through concurrent leases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// One at a time, each to its seal or its commit mark, and none that is granted after the read began (W5).
+    Bounded,
+    /// One at a time, each to its seal (W7).
+    Offsets,
+    /// All at once, except that each waits for those that precede it (W3).
+    SideBySide,
+}
+
+/// Some frames of one lease. There may be none, if only the position has moved.
+pub struct FrameBatch {
+    pub frames: Vec<Frame>,
+    /// The concurrent lease that they are from, or `None` for the head.
+    pub lease: Option<Version>,
+    /// The frames could yet be truncated by a second seal (S13).
+    pub is_provisional: bool,
+}
+
+type Scanned = Result<Option<Vec<Frame>>, Error>;
+
+struct LeaseScan {
+    version: Version,
+    scanner: Box<FrameScanner>,
+}
+
+pub struct FileScanner {
+    source: SourceFile,
+    order: Order,
+    /// Every frame that this has passed has been returned, or was before the start.
+    position: Position,
+    /// Only what this has passed is wanted.
+    to: Position,
+    /// The file's version when the read began, which stands for W5's list. It is known before any commit mark is.
+    first_version: Option<Version>,
+    /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
+    pub from_beginning: bool,
+    /// The scan of exclusive leases. There is none while a concurrent lease is being read.
+    head: Option<FrameScanner>,
+    /// The scans of concurrent leases that aren't running, starting with the one that ran last.
+    idle: VecDeque<LeaseScan>,
+    running: FuturesUnordered<BoxFuture<'static, (LeaseScan, Scanned)>>,
+    /// The next concurrent leases at or above the head, with none left out.
+    upcoming: VecDeque<ConcurrentLease>,
+    /// The wait for `upcoming` to be filled, while leases are read side by side.
+    discovery: Option<BoxFuture<'static, Vec<ConcurrentLease>>>,
+    watch: Option<LeaseWatch>,
+}
+
+impl FileScanner {
+    pub fn new(source: &SourceFile, order: Order, from: Position, to: Option<Position>) -> Self {
+        let mut scanner = Self {
+            source: source.clone(),
+            order,
+            position: from.clone(),
+            to: to.unwrap_or(Position::before(Offset(u64::MAX))),
+            first_version: None,
+            from_beginning: false,
+            head: None,
+            idle: VecDeque::new(),
+            running: FuturesUnordered::new(),
+            upcoming: VecDeque::new(),
+            discovery: None,
+            watch: None,
+        };
+        from.leases.iter().for_each(|lease| scanner.add_scan(lease));
+        scanner
+    }
+
+    pub fn position(&self) -> &Position {
+        &self.position
+    }
+
+    pub fn follows(&self) -> bool {
+        self.order != Order::Bounded
+    }
+
+    /// The earlier leases that overlap `lease`, which the last batch was from.
+    pub fn overlaps_of(&self, lease: Option<Version>) -> &[Version] {
+        let described = self.idle.front().map_or(&[][..], |scan| scan.scanner.locator.concurrent());
+        described.iter().find(|it| Some(it.version) == lease).map_or(&[], |it| &it.overlaps)
+    }
+
+    /// The next frames. `None` is the end. After an error, it can be asked again.
+    pub async fn next(&mut self) -> Result<Option<FrameBatch>, Error> {
+        loop {
+            let batch = if self.lease_count() > 0 {
+                self.scan_leases().await?
+            } else {
+                match self.scan_head().await? {
+                    None if !self.leave_head()? => return Ok(None),
+                    batch => batch,
+                }
+            };
+            if batch.is_some() {
+                return Ok(batch);
+            }
+        }
+    }
+
+    fn lease_count(&self) -> usize {
+        self.idle.len() + self.running.len()
+    }
+
+    /// Reads on at the head. `None` at the end of the read, or at a concurrent lease.
+    async fn scan_head(&mut self) -> Result<Option<FrameBatch>, Error> {
+        if self.head.is_none() {
+            self.upcoming.clear();
+            self.discovery = None;
+            self.watch = None;
+            self.head = Some(self.scanner(Scope::Exclusive, self.position.head, self.to.head.offset));
+        }
+        let head = self.head.as_mut().expect("it was just made");
+        let scanned = head.next().await;
+        let frames = skip_trim(scanned, head, self.from_beginning)?;
+        self.first_version = head.locator.first_version;
+        self.position.version = head.locator.history.map(|history| history.version);
+        let (at, is_provisional) = (head.at(), head.is_provisional());
+        Ok(frames.map(|frames| self.advance(None, at, frames, is_provisional)))
+    }
+
+    /// Enters the concurrent lease at which the head has stopped. False if it stopped because the read is over.
+    fn leave_head(&mut self) -> Result<bool, Error> {
+        let head = self.head.as_ref().expect("it has just stopped");
+        let Some(next) = head.locator.concurrent().first() else { return Ok(false) };
+        let is_too_new = self.order == Order::Bounded && Some(next.version) > self.first_version;
+        let is_reached = self.source.chunk_size.start_of(next.chunks.start) <= head.at();
+        if is_too_new || !is_reached || self.position.head.offset >= self.to.head.offset {
+            return Ok(false);
+        }
+        self.upcoming = head.locator.concurrent().iter().cloned().collect();
+        self.head = None;
+        self.enter_next().map(|()| true)
+    }
+
+    /// Whether the next lease may be begun beside those that are being read (W3).
+    ///
+    /// If so, no exclusive lease lies in between, since all of them would precede whatever follows it.
+    fn may_enter_next(&self) -> bool {
+        let Some(next) = self.upcoming.front() else { return false };
+        self.order == Order::SideBySide
+            && self.source.chunk_size.start_of(next.chunks.start) < self.to.head.offset
+            && !self.position.leases.iter().any(|unfinished| next.is_preceded_by(unfinished.version))
+    }
+
+    fn enter_next(&mut self) -> Result<(), Error> {
+        let ConcurrentLease { version, chunks, .. } = self.upcoming.pop_front().expect("there is a next");
+        let start = Place::boundary(self.source.chunk_size.start_of(chunks.start));
+        let next = if start.offset < self.position.head.offset { self.position.head } else { start };
+        let lease = LeasePosition { version, next, end: self.source.chunk_size.start_of(chunks.end) };
+        // Only a forged cursor has a position in a lease that is yet to come.
+        if self.position.leases.iter().any(|entered| entered.version >= version) {
+            self.upcoming.clear();
+            return Err(not_a_cursor());
+        }
+        if !lease.is_finished() {
+            self.position.enter(lease);
+            self.add_scan(&lease);
+        }
+        Ok(())
+    }
+
+    fn add_scan(&mut self, lease: &LeasePosition) {
+        if self.order == Order::SideBySide {
+            self.watch.get_or_insert_with(|| LeaseWatch::start(&self.source));
+        }
+        let scope = Scope::Lease { version: lease.version, watch: self.watch.clone() };
+        let scanner = Box::new(self.scanner(scope, lease.next, self.to.end_in(lease)));
+        self.idle.push_back(LeaseScan { version: lease.version, scanner });
+    }
+
+    fn scanner(&self, scope: Scope, from: Place, until: Offset) -> FrameScanner {
+        let mode = if self.follows() { ReadMode::Follow } else { ReadMode::Snapshot };
+        let mut locator = Locator::new(self.source.clone(), mode);
+        locator.scope = scope;
+        locator.first_version = self.first_version;
+        locator.history =
+            self.position.version.map(|version| History { version, head: self.position.head.offset });
+        FrameScanner::with_locator(locator, self.source.boundary_at_or_before(from), until)
+    }
+
+    /// Waits for any concurrent lease to give frames or end. `None` if more leases were found first.
+    async fn scan_leases(&mut self) -> Result<Option<FrameBatch>, Error> {
+        while self.may_enter_next() {
+            runtime::cover("a follower reads leases side by side");
+            self.enter_next()?;
+        }
+        self.run_idle_scans();
+        self.start_discovery();
+        let discovery = self.discovery.as_mut();
+        let found = async { if let Some(discovery) = discovery { discovery.await } else { pending().await } };
+        tokio::select! {
+            biased;
+            leases = found => {
+                self.upcoming = leases.into();
+                self.discovery = None;
+                Ok(None)
+            }
+            finished = self.running.next() => {
+                let (scan, scanned) = finished.expect("a scan is running");
+                self.handle_scanned(scan, scanned).map(Some)
+            }
+        }
+    }
+
+    /// A scan that has just given frames runs again behind the others that are ready, so each gets its turn.
+    fn run_idle_scans(&mut self) {
+        let is_side_by_side = self.order == Order::SideBySide;
+        let reads_ahead = self.source.client.config().reads_ahead;
+        let sharers = if is_side_by_side { self.lease_count() } else { 1 };
+        while (is_side_by_side || self.running.is_empty())
+            && let Some(mut scan) = self.idle.pop_front()
+        {
+            scan.scanner.reads_ahead = (reads_ahead / sharers).max(READS_AHEAD_MIN.min(reads_ahead));
+            scan.scanner.locator.first_version = self.first_version;
+            self.running.push(Box::pin(async move {
+                let scanned = scan.scanner.next().await;
+                (scan, scanned)
+            }));
+        }
+    }
+
+    fn start_discovery(&mut self) {
+        let head = self.position.head.offset;
+        if let Some(watch) = &self.watch
+            && self.upcoming.is_empty()
+            && self.discovery.is_none()
+            && head < self.to.head.offset
+        {
+            self.discovery = Some(watch.clone().await_leases_from(self.source.clone(), head).boxed());
+        }
+    }
+
+    fn handle_scanned(&mut self, mut scan: LeaseScan, scanned: Scanned) -> Result<FrameBatch, Error> {
+        self.first_version = self.first_version.or(scan.scanner.locator.first_version);
+        let (version, is_provisional) = (scan.version, scan.scanner.is_provisional());
+        let Some(scanned) = skip_trim(scanned, &mut scan.scanner, self.from_beginning).transpose() else {
+            // A lease that was read only to a commit mark, or to the reader's bound, keeps its position (W4).
+            self.position.leases.retain(|lease| lease.version != version || !lease.is_finished());
+            return Ok(FrameBatch { frames: Vec::new(), lease: None, is_provisional: false });
+        };
+        let at = scan.scanner.at();
+        self.idle.push_front(scan);
+        Ok(self.advance(Some(version), at, scanned?, is_provisional))
+    }
+
+    fn advance(
+        &mut self,
+        lease: Option<Version>,
+        at: Offset,
+        mut frames: Vec<Frame>,
+        is_provisional: bool,
+    ) -> FrameBatch {
+        self.from_beginning &= frames.is_empty();
+        let place = self.position.place_mut(lease);
+        // Frames before the reader's start are scanned only to find where the next one starts.
+        frames.drain(..frames.partition_point(|frame| frame.offset < place.offset));
+        if at >= place.offset {
+            *place = Place::boundary(at);
+        }
+        FrameBatch { frames, lease, is_provisional }
+    }
+}
+
+fn skip_trim(scanned: Scanned, scanner: &mut FrameScanner, may_skip: bool) -> Scanned {
+    match scanned {
+        Err(Error::Trimmed { start }) if may_skip => {
+            scanner.skip_to(start);
+            Ok(Some(Vec::new()))
+        }
+        scanned => scanned,
+    }
+}
