@@ -42,6 +42,7 @@ pub struct Config {
     /// access to a file that has left their scope.
     pub file_token_lifetime: Duration,
     pub connections: rpc::Limits,
+    pub balance: crate::balance::Config,
     pub repair: crate::RepairConfig,
     pub consensus: consensus::Config,
 }
@@ -67,6 +68,7 @@ impl Default for Config {
             concurrent_lookups_max: 256,
             file_token_lifetime: Duration::from_secs(60),
             connections: rpc::Limits::default(),
+            balance: crate::balance::Config::default(),
             repair: crate::RepairConfig::default(),
             consensus: consensus::Config::default(),
         }

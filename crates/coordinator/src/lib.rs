@@ -1,9 +1,10 @@
 //! The coordinator: a replicated [`catalog`] of files, chunks and leases, and the work of its leader.
 //!
 //! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`](lease::seal) of a failed lease,
-//! and placement on [`servers`]. The `service` moves messages for them: it routes each request to this member's
+//! placement on [`servers`], and the [`balance`] of load. The `service` moves messages for them: it routes each request to this member's
 //! `Leader`, or says which member leads. A `Leader` lasts for one leader epoch, and also runs [`repair`].
 
+pub mod balance;
 pub mod catalog;
 mod config;
 mod failure_streak;

@@ -77,6 +77,9 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
     }
     scrape.counter("failovers", "Leases that have had to be fenced", status.failover_count);
     scrape.counter("lease_moves", "Leases that have ended, for any reason", status.lease_move_count);
+    scrape.counter("lease_splits", "Leases that this leader has split", status.balance.splits);
+    scrape.counter("lease_merges", "Merges of leases under this leader", status.balance.merges);
+    scrape.counter("lease_rebalances", "Leases that it has moved off busy disks", status.balance.moves);
 }
 
 fn describe_members(scrape: &mut Scrape, members: &[Member]) {

@@ -7,6 +7,11 @@ pub enum HandOverCause {
     Vacating,
     OneRack,
     Overloaded,
+    Split,
+    Merge,
+    Rebalance,
+    MinimumWidth,
+    RangeEnding,
     /// The primary released the lease unasked, because the file is idle.
     Idle,
     /// The primary released the lease unasked, because it has no room for more writers or chunks.
@@ -20,6 +25,11 @@ impl HandOverCause {
             Self::Vacating => "a server is stopping, out of service or nearly full",
             Self::OneRack => "its replicas were all in one rack",
             Self::Overloaded => "a disk is overloaded",
+            Self::Split => "a lease took a large share of its slowest disk, and other disks have room",
+            Self::Merge => "the file's load has fallen",
+            Self::Rebalance => "a disk is busy, and others have room",
+            Self::MinimumWidth => "the file is below its minimum width",
+            Self::RangeEnding => "its range was nearly used up",
             Self::Idle => "the file is idle",
             Self::Exhausted => {
                 "the primary's table of writers was full, or it reached the lease's last chunk"

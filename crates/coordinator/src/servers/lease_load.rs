@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::messages::heartbeat::Progress;
+use protocol::messages::heartbeat::{LeaseDemand, Progress};
 use protocol::{FileId, LeaseId, Offset, Version};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -15,7 +15,9 @@ use crate::catalog::DiskNumber;
 
 /// Bounds what a primary can claim, in bytes a second, so that the sums can't overflow.
 const RATE_MAX: u64 = 1 << 36;
-/// A rate taken over less time than this is mostly noise.
+/// A report that is within this factor of a lease's rate is averaged with it. One that isn't shows a new load.
+const STEADY_FACTOR: u64 = 4;
+/// A lease's commit mark is sampled no more often than this.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(500);
 
 /// Three disks on three servers, the primary's first.
@@ -41,6 +43,7 @@ pub struct LeaseRate {
     pub disks: ReplicaDisks,
     /// In bytes a second.
     pub rate: u64,
+    pub demand: Option<LeaseDemand>,
     last_sample: Option<(Offset, Instant)>,
 }
 
@@ -117,7 +120,7 @@ impl LeaseLoad {
             load.end_lease(*version, &mut self.totals);
         }
         for &disks in successors {
-            let lease = LeaseRate { disks, rate, last_sample: None };
+            let lease = LeaseRate { disks, rate, demand: None, last_sample: None };
             self.totals.add(&lease, 1);
             load.placed.push(lease);
         }
@@ -142,26 +145,35 @@ impl LeaseLoad {
         let rate = self.successor_rate(file, &[], new.len() as u32);
         let load = self.files.get_mut(&file).expect("it was just put back");
         for &(version, disks) in new {
-            let lease = LeaseRate { disks, rate, last_sample: None };
+            let lease = LeaseRate { disks, rate, demand: None, last_sample: None };
             self.totals.add(&lease, 1);
             load.leases.insert(version, lease);
             load.bequeathed = None;
         }
     }
 
-    /// Updates the lease's rate. If its commit mark has advanced, returns its disks and the time of the previous sample.
+    /// If the lease's commit mark has advanced, returns its disks and the time of the previous sample.
     pub fn handle_progress(&mut self, progress: &Progress, now: Instant) -> Option<(ReplicaDisks, Instant)> {
         let lease = self.files.get_mut(&progress.lease.file)?.leases.get_mut(&progress.lease.version)?;
         let (commit, then) = *lease.last_sample.get_or_insert((progress.commit, now));
         if now - then < SAMPLE_INTERVAL_MIN {
             return None;
         }
-        let sampled = progress.commit.0.saturating_sub(commit.0) as f64 / (now - then).as_secs_f64();
-        self.totals.add(lease, -1);
-        lease.rate = lease.rate.midpoint((sampled as u64).min(RATE_MAX));
         lease.last_sample = Some((progress.commit, now));
-        self.totals.add(lease, 1);
         (progress.commit > commit).then_some((lease.disks, then))
+    }
+
+    /// Updates the lease's rate. The first report replaces what it inherited, and a backlog's isn't smoothed.
+    pub fn handle_demand(&mut self, demand: LeaseDemand) {
+        let file = self.files.get_mut(&demand.lease.file);
+        let Some(lease) = file.and_then(|file| file.leases.get_mut(&demand.lease.version)) else { return };
+        let reported = demand.bytes_per_second.min(RATE_MAX);
+        let is_near = (lease.rate / STEADY_FACTOR..=lease.rate * STEADY_FACTOR).contains(&reported);
+        let is_steady = is_near && lease.demand.is_some() && !demand.is_backlogged;
+        self.totals.add(lease, -1);
+        lease.rate = if is_steady { lease.rate.midpoint(reported) } else { reported };
+        lease.demand = Some(demand);
+        self.totals.add(lease, 1);
     }
 }
 

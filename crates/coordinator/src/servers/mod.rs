@@ -193,6 +193,7 @@ impl ServerRegistry {
                 entry.report = report.cloned().map(DiskReport::clamped);
             }
         }
+        heartbeat.demand.iter().for_each(|demand| self.lease_load.handle_demand(*demand));
         for progress in &heartbeat.progress {
             if let Some((disks, since)) = self.lease_load.handle_progress(progress, now) {
                 disks.into_iter().for_each(|disk| self.reset_failures(disk, since));

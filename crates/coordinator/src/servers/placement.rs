@@ -45,6 +45,8 @@ pub struct Placement {
     pub rate: u64,
     /// The utilisation that the busiest of their disks would have.
     pub utilisation: f64,
+    /// The capacity of the slowest of their disks.
+    pub capacity: u64,
     disks: Vec<ReplicaDisks>,
 }
 
@@ -80,6 +82,7 @@ impl ServerRegistry {
             replicas: disks.iter().map(|disks| disks.map(|disk| self.replica_slot(disk))).collect(),
             rate: planner.rate,
             utilisation: disks.iter().flatten().map(utilisation).fold(0.0, f64::max),
+            capacity: disks.iter().flatten().map(|disk| self.disk_capacity(*disk)).min().unwrap_or(0),
             disks,
         })
     }

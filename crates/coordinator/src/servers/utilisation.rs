@@ -1,5 +1,6 @@
 //! How much each disk can take, and how much of that its leases use. Rates are in bytes a second.
 
+use protocol::messages::heartbeat::LeaseDemand;
 use protocol::{FileId, LeaseId};
 
 use super::capacities::Capacities;
@@ -49,6 +50,11 @@ impl ServerRegistry {
     /// How many distinct devices can be given leases.
     pub fn device_count(&self) -> u32 {
         self.capacities.device_count
+    }
+
+    /// Its primary's latest report.
+    pub fn lease_demand(&self, lease: LeaseId) -> Option<LeaseDemand> {
+        self.lease_load.lease(lease)?.demand
     }
 
     /// The capacity of the slowest of the lease's disks.

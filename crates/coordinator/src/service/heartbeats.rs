@@ -26,6 +26,9 @@ impl Leader {
                 registry.handle_heartbeat(number, &heartbeat, runtime::now())
             })
         });
+        if is_known {
+            self.balancer.handle_demand(&heartbeat.demand);
+        }
         if let Some(appends) = heartbeat.appends.as_ref().filter(|_| is_known) {
             self.traffic_history.lock().record(appends, self.began.elapsed());
         }

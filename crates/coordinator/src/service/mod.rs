@@ -9,6 +9,7 @@
 
 mod alarms;
 mod backups;
+mod balancer;
 mod combined_prefix;
 mod failover;
 mod failure_reports;
@@ -84,6 +85,7 @@ pub(crate) struct Leader {
 
     lookup_permits: Semaphore,
     file_watchers: FileWatchers,
+    balancer: balancer::BalancerHandle,
     /// One for each lease that has a lease task.
     lease_states: Mutex<FxHashMap<LeaseId, LeaseState>>,
     /// The files for which a grant is being proposed.
@@ -146,6 +148,7 @@ impl Leader {
             backup: Default::default(),
             lookup_permits: Semaphore::new(config.concurrent_lookups_max),
             file_watchers: FileWatchers::default(),
+            balancer: Default::default(),
             lease_states: Mutex::default(),
             granting: Mutex::default(),
             failover_limiter: Mutex::default(),
@@ -172,6 +175,7 @@ impl Leader {
         self.spawn(self.clone().expire_missing_servers());
         self.spawn(self.clone().record_progress());
         self.spawn(self.clone().record_uptime());
+        self.spawn(balancer::run(self.clone()));
         repair::start(self);
         self.during_epoch(self.leadership.lost()).await;
         self.step_down();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use protocol::{FileId, LeaseId, Refusal, Version};
 
 use super::Leader;
+use crate::balance::ranges;
 use crate::catalog::{Catalog, Command, Grant, LeaseTerms};
 use crate::servers::PlacementRequest;
 
@@ -38,11 +39,18 @@ fn place(
     count: u32,
 ) -> Result<Vec<LeaseTerms>, Refusal> {
     let unreachable_primaries = &super::leases::unreachable_primaries(leader, file);
-    let chunk_allowance = leader.read(|catalog| {
-        catalog.live_file(file).map(|_| leader.config.chunk_allowance(catalog.chunk_size()))
+    let (chunk_size, lease_duration, staying) = leader.read(|catalog| {
+        catalog.live_file(file)?;
+        let staying = catalog.current_leases(file).filter(|it| !predecessors.contains(&it.lease.id.version));
+        Ok::<_, Refusal>((catalog.chunk_size(), catalog.settings().lease_duration, staying.count() as u32))
     })?;
     let request = PlacementRequest { file, count, predecessors, rate: None, unreachable_primaries };
     let placement = leader.registry.write().place(request, runtime::now())?;
+    let chunk_allowance = if staying + count > 1 {
+        ranges::chunks_for(placement.rate, placement.capacity, lease_duration, chunk_size, &leader.config)
+    } else {
+        leader.config.chunk_allowance(chunk_size)
+    };
     Ok(placement.replicas.into_iter().map(|replicas| LeaseTerms { replicas, chunk_allowance }).collect())
 }
 

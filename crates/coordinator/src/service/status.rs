@@ -75,6 +75,7 @@ impl Leader {
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
             lease_move_count: catalog.lease_move_count(),
+            balance: self.balancer.totals(),
             degraded,
             notices,
             coordinators: members.len(),

@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LeaseDemand};
 use runtime::Instant;
 use tallyfs_coordinator::Config;
 use tallyfs_coordinator::catalog::ServerNumber;
@@ -44,6 +44,10 @@ impl Harness {
     }
 
     fn heartbeat(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>) {
+        self.send(server, free_bytes, progress, Vec::new());
+    }
+
+    fn send(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>, demand: Vec<LeaseDemand>) {
         let report = DiskReport {
             disk: DiskId(server),
             health: DiskHealth::Healthy,
@@ -64,7 +68,7 @@ impl Harness {
             progress,
             leaving: false,
             appends: None,
-            demand: Vec::new(),
+            demand,
             failed_disks: Vec::new(),
         };
         assert!(self.registry.handle_heartbeat(self.number(server), &heartbeat, self.now));
@@ -118,9 +122,14 @@ impl Harness {
 
     /// Has each of these leases commit so many bytes a second, for long enough that the registry knows it.
     fn run_at(&mut self, rates: &[(LeaseId, u64)]) {
-        for second in 0..16 {
-            let report = |&(lease, rate)| Progress { commit: Offset(second * rate), ..progress(lease, 0, 0) };
-            self.heartbeat(0, TERABYTE, rates.iter().map(report).collect());
+        for _ in 0..16 {
+            let report = |&(lease, bytes_per_second)| LeaseDemand {
+                lease,
+                bytes_per_second,
+                divisible_into: 1,
+                is_backlogged: false,
+            };
+            self.send(0, TERABYTE, Vec::new(), rates.iter().map(report).collect());
             self.now = self.now + Duration::from_secs(1);
         }
     }

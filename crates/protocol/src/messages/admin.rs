@@ -57,12 +57,22 @@ pub struct ClusterStatus {
     pub failovers: Vec<Failover>,
     /// How many leases have ever ended: by a failover, by a hand-over, or with their file's removal.
     pub lease_move_count: u64,
+    pub balance: BalanceTotals,
     /// It isn't healthy, but for all that the leader knows, appends can be placed and everything can be read.
     pub degraded: bool,
     /// What is worth knowing and no cause for alarm, such as a server that is down and no longer needed.
     pub notices: Vec<String>,
     pub coordinators: usize,
     pub coordinators_up: usize,
+}
+
+/// The hand-overs that this leader has begun in order to spread load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BalanceTotals {
+    pub splits: u64,
+    pub merges: u64,
+    /// Leases moved off a busy disk.
+    pub moves: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

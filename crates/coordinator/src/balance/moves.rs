@@ -1,0 +1,102 @@
+//! Which leases are moved off a disk that is busy while others have room.
+//!
+//! A move stalls its writers for a moment, and leaves a short chunk. So the imbalance has to last, the lease has to have
+//! a better place to go, and a disk loses one lease at a time.
+
+use std::collections::BTreeMap;
+
+use protocol::{LeaseId, Version};
+use runtime::Instant;
+
+use super::{ClusterLoad, Config, FileLoad, GAIN, HandOver, LeaseLoad};
+use crate::catalog::DiskNumber;
+use crate::lease::hand_over::HandOverCause;
+
+/// The most moves, and the most trial placements, for each poll.
+const MOVES_MAX: usize = 16;
+const TRIALS_MAX: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Moves {
+    candidates: BTreeMap<LeaseId, Candidate>,
+    /// The disks that are losing a lease, and since when. Until that has settled, their utilisation is out of date.
+    relieved: BTreeMap<DiskNumber, Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    load: LeaseLoad,
+    /// Since when it has been badly placed, or was last found to have nowhere better to go.
+    since: Instant,
+}
+
+impl Moves {
+    /// Notes which of a file's leases are badly placed, apart from those that `hand_overs` end anyway.
+    pub fn review(
+        &mut self,
+        load: &FileLoad,
+        hand_overs: &[HandOver],
+        cluster: ClusterLoad,
+        config: &Config,
+        now: Instant,
+    ) {
+        let id = |version| LeaseId { file: load.file, version };
+        let before: BTreeMap<_, _> =
+            self.candidates.extract_if(id(Version(0))..=id(Version(u32::MAX)), |_, _| true).collect();
+        for lease in load.leases.iter().filter(|lease| is_badly_placed(lease, cluster, config)) {
+            if hand_overs.iter().any(|it| it.leases.contains(&lease.version)) {
+                self.relieved.extend(lease.disks.map(|disk| (disk, now)));
+            } else {
+                let since = before.get(&id(lease.version)).map_or(now, |candidate| candidate.since);
+                self.candidates.insert(id(lease.version), Candidate { load: *lease, since });
+            }
+        }
+    }
+
+    /// Tries the busiest disks first, and on each the busiest lease.
+    pub fn poll(
+        &mut self,
+        mut utilisation_elsewhere: impl FnMut(LeaseId) -> f64,
+        config: &Config,
+        now: Instant,
+    ) -> Vec<HandOver> {
+        self.relieved.retain(|_, since| now - *since < config.settle_delay);
+        let mut due: Vec<_> =
+            self.candidates.iter_mut().filter(|(_, it)| now - it.since >= config.settle_delay).collect();
+        due.sort_by(|(_, Candidate { load: a, .. }), (_, Candidate { load: b, .. })| {
+            b.utilisation.total_cmp(&a.utilisation).then(b.share.total_cmp(&a.share))
+        });
+        let mut moves = Vec::new();
+        let mut trials = 0;
+        for (lease, Candidate { load, since }) in due {
+            if moves.len() == MOVES_MAX || trials == TRIALS_MAX {
+                break;
+            }
+            if load.disks.iter().any(|disk| self.relieved.contains_key(disk)) {
+                continue;
+            }
+            trials += 1;
+            *since = now;
+            if utilisation_elsewhere(*lease) < GAIN * load.utilisation {
+                self.relieved.extend(load.disks.map(|disk| (disk, now)));
+                let leases = vec![lease.version];
+                moves.push(HandOver {
+                    file: lease.file,
+                    leases,
+                    successors: 1,
+                    cause: HandOverCause::Rebalance,
+                });
+            }
+        }
+        moves
+    }
+}
+
+/// Whether a move would relieve a busy disk. A lease that is too small for that moves only for its own sake, from a disk
+/// that is twice as busy.
+fn is_badly_placed(lease: &LeaseLoad, cluster: ClusterLoad, config: &Config) -> bool {
+    let relieves = lease.share >= (1.0 - GAIN) / 2.0 * lease.utilisation;
+    let busy_share = if relieves { config.busy_share } else { 2.0 * config.busy_share };
+    let is_in_use = lease.is_active && lease.share > 0.0;
+    is_in_use && lease.utilisation > busy_share && cluster.has_more_room_than(lease.utilisation)
+}

@@ -1,0 +1,32 @@
+//! How many chunks a concurrent lease is given, and when it is handed over for want of more (W1).
+//!
+//! A range that runs out with no leader stops its writers. What a range leaves unused is lost from the file's 2^32
+//! indices. Rates are in bytes a second.
+
+use std::time::Duration;
+
+use protocol::ChunkSize;
+
+use crate::Config;
+
+/// A range for a lease of this rate, on disks of this capacity. It lasts until the lease is rotated, and an idle one
+/// lasts through an election at any rate that wouldn't have it split.
+pub fn chunks_for(
+    rate: u64,
+    capacity: u64,
+    lease_duration: Duration,
+    size: ChunkSize,
+    config: &Config,
+) -> u32 {
+    let until_rotation = rate as f64 * (2 * config.rotation_interval).as_secs_f64();
+    let through_election =
+        (rate as f64).max(capacity as f64 * config.balance.busy_share) * lease_duration.as_secs_f64();
+    let chunks = ((until_rotation + through_election) / f64::from(size.bytes())).ceil() as u32;
+    chunks.clamp(2, config.chunk_allowance(size))
+}
+
+/// Whether a lease would use up its range before it expired, if the leader were lost now. Half of the range is used in
+/// any case, since the largest may be too small for that.
+pub fn is_running_out(used_bytes: u64, left_bytes: u64, rate: u64, lease_duration: Duration) -> bool {
+    left_bytes <= used_bytes && left_bytes as f64 <= rate as f64 * lease_duration.as_secs_f64()
+}

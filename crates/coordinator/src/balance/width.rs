@@ -1,0 +1,156 @@
+//! When a file's leases are split, and when they are merged.
+//!
+//! A split follows a lease's present load, and a merge the file's highest over a minute. Between the two lies a
+//! margin, so neither noise nor bursts make a file flap.
+
+use std::collections::VecDeque;
+
+use protocol::Version;
+use protocol::messages::width::MAX_SUCCESSORS;
+use runtime::Instant;
+
+use super::{ClusterLoad, Config, FileLoad, HandOver, LeaseLoad};
+use crate::lease::hand_over::HandOverCause;
+
+/// A file goes back to one lease if that would stay below this part of the share at which it is split.
+const EXCLUSIVE_MARGIN: f64 = 0.75;
+/// The highest load is kept for each of this many parts of `narrow_delay`.
+const PERIODS: u32 = 4;
+
+pub(super) struct FileHistory {
+    /// When each period began, oldest first, and the highest sum of the leases' shares in it.
+    peaks: VecDeque<(Instant, f64)>,
+    last_split: Option<Instant>,
+    /// The leases that have a backlog, and since when.
+    backlogs: Vec<(Version, Instant)>,
+    /// The utilisation at which one of the file's leases last had a lasting backlog. That is all that its servers can do
+    /// for it, whatever their disks could take: the limit may be a processor or a link. Shares are taken of this.
+    saturated_at: f64,
+}
+
+impl FileHistory {
+    pub fn new(now: Instant) -> Self {
+        // For all that is known, the file was busy until now.
+        let peaks = VecDeque::from([(now, f64::INFINITY)]);
+        Self { peaks, last_split: None, backlogs: Vec::new(), saturated_at: 1.0 }
+    }
+
+    pub fn review(
+        &mut self,
+        load: &FileLoad,
+        cluster: ClusterLoad,
+        config: &Config,
+        now: Instant,
+    ) -> Vec<HandOver> {
+        self.record_backlogs(load, config, now);
+        let corrected = |lease: &LeaseLoad| LeaseLoad { share: lease.share / self.saturated_at, ..*lease };
+        let load = &FileLoad { leases: load.leases.iter().map(corrected).collect(), ..*load };
+        let peak_share = self.record_peak(load.leases.iter().map(|lease| lease.share).sum(), config, now);
+
+        if load.leases.iter().all(|lease| lease.is_active)
+            && let Some(hand_over) = widen_to_min(load).or_else(|| merge(load, peak_share, config))
+        {
+            return vec![hand_over];
+        }
+        let is_settled = self.last_split.is_none_or(|split| now - split >= config.settle_delay);
+        let splits = if is_settled { splits(load, cluster, config) } else { Vec::new() };
+        if !splits.is_empty() {
+            self.last_split = Some(now);
+            return splits;
+        }
+        let running_out = load.leases.iter().filter(|lease| lease.is_active && lease.is_running_out);
+        running_out.map(|lease| hand_over(load, [lease], 1, HandOverCause::RangeEnding)).collect()
+    }
+
+    fn record_backlogs(&mut self, load: &FileLoad, config: &Config, now: Instant) {
+        let before = std::mem::take(&mut self.backlogs);
+        for lease in load.leases.iter().filter(|lease| lease.is_backlogged && lease.utilisation > 0.0) {
+            let since = before.iter().find(|(version, _)| *version == lease.version).map_or(now, |it| it.1);
+            self.backlogs.push((lease.version, since));
+            if now - since >= config.settle_delay {
+                self.saturated_at = lease.utilisation.min(1.0);
+            }
+        }
+    }
+
+    /// Returns the highest share over the last `narrow_delay`, or a little longer.
+    fn record_peak(&mut self, share: f64, config: &Config, now: Instant) -> f64 {
+        match self.peaks.back_mut().filter(|(began, _)| now - *began < config.narrow_delay / PERIODS) {
+            Some((_, peak)) => *peak = peak.max(share),
+            None => self.peaks.push_back((now, share)),
+        }
+        while self.peaks.get(1).is_some_and(|(began, _)| now - *began >= config.narrow_delay) {
+            self.peaks.pop_front();
+        }
+        self.peaks.iter().map(|(_, peak)| *peak).fold(0.0, f64::max)
+    }
+}
+
+/// Widens a file that is below its minimum, as after a rename. Leases without writers lapse, so it waits until there
+/// are plainly enough writers to keep them all.
+fn widen_to_min(load: &FileLoad) -> Option<HandOver> {
+    let min = load.limits.min;
+    let writers = load.leases.iter().map(|lease| lease.divisible_into).fold(0, u32::saturating_add);
+    let is_due = (1..min).contains(&(load.leases.len() as u32)) && writers >= min;
+    is_due.then(|| hand_over(load, &load.leases, min, HandOverCause::MinimumWidth))
+}
+
+/// Merges the quietest leases, if the file has twice as many as its highest load calls for, or needs only its minimum.
+fn merge(load: &FileLoad, peak_share: f64, config: &Config) -> Option<HandOver> {
+    let width = load.leases.len() as u32;
+    let fits_one = peak_share <= EXCLUSIVE_MARGIN * config.busy_share;
+    let needed = if fits_one { 1 } else { leases_for(peak_share, config) }.max(load.limits.min);
+    let is_due = match &load.leases[..] {
+        // A concurrent lease stays so when its siblings have gone, and readers can't resume from an offset in it.
+        [last] => last.is_concurrent && needed == 1,
+        _ => needed <= width / 2 || (needed == load.limits.min && needed < width),
+    };
+    is_due.then(|| {
+        let successors = needed.min(MAX_SUCCESSORS);
+        let mut leases: Vec<_> = load.leases.iter().collect();
+        leases.sort_by(|a, b| a.share.total_cmp(&b.share));
+        leases.truncate((width - needed + successors) as usize);
+        hand_over(load, leases, successors, HandOverCause::Merge)
+    })
+}
+
+/// Splits each lease that is busy, if other disks have more room. Where the file's maximum doesn't allow them all, each
+/// further lease goes to the one whose successors would be the busiest.
+fn splits(load: &FileLoad, cluster: ClusterLoad, config: &Config) -> Vec<HandOver> {
+    let is_busy = |lease: &&LeaseLoad| {
+        lease.is_active && lease.share > config.busy_share && cluster.has_more_room_than(lease.utilisation)
+    };
+    let useful_successors = |lease: &LeaseLoad| {
+        let disjoint = cluster.device_count.div_ceil(3);
+        leases_for(lease.share, config).min(lease.divisible_into).min(disjoint).min(MAX_SUCCESSORS)
+    };
+    let mut splits: Vec<_> = load.leases.iter().filter(is_busy).map(|lease| (lease, 1)).collect();
+    for _ in load.leases.len() as u32..load.limits.max {
+        let share_each = |(lease, successors): &(&LeaseLoad, u32)| lease.share / f64::from(*successors);
+        let wanting = splits.iter_mut().filter(|(lease, successors)| *successors < useful_successors(lease));
+        let Some((_, successors)) = wanting.max_by(|a, b| share_each(a).total_cmp(&share_each(b))) else {
+            break;
+        };
+        *successors += 1;
+    }
+    splits.retain(|(_, successors)| *successors > 1);
+    splits
+        .into_iter()
+        .map(|(lease, successors)| hand_over(load, [lease], successors, HandOverCause::Split))
+        .collect()
+}
+
+/// How many leases carry this much with room to double before they are split.
+fn leases_for(share: f64, config: &Config) -> u32 {
+    (2.0 * share / config.busy_share).ceil() as u32
+}
+
+fn hand_over<'a>(
+    load: &FileLoad,
+    leases: impl IntoIterator<Item = &'a LeaseLoad>,
+    successors: u32,
+    cause: HandOverCause,
+) -> HandOver {
+    let leases = leases.into_iter().map(|lease| lease.version).collect();
+    HandOver { file: load.file, leases, successors, cause }
+}

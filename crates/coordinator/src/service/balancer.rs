@@ -1,0 +1,146 @@
+//! The task that shows the [`Balancer`] the load of files, and proposes the hand-overs that it asks for.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use protocol::messages::admin::BalanceTotals;
+use protocol::messages::heartbeat::LeaseDemand;
+use protocol::{FileId, LeaseId};
+use tokio::sync::Notify;
+
+use super::{Leader, leases};
+use crate::balance::{Balancer, ClusterLoad, FileLoad, HandOver, LeaseLoad, ranges};
+use crate::catalog::{Catalog, Grant, Stage};
+use crate::lease::hand_over::HandOverCause;
+use crate::servers::{PlacementRequest, ServerRegistry};
+
+/// Reports are reviewed in at most this many batches in each heartbeat interval.
+const REVIEWS_PER_INTERVAL: u32 = 50;
+
+/// What the task shares with the rest of the leader.
+#[derive(Default)]
+pub(super) struct BalancerHandle {
+    /// The files for which appends have been reported since the last review.
+    reported: Mutex<BTreeSet<FileId>>,
+    report_arrived: Notify,
+    totals: Mutex<BalanceTotals>,
+}
+
+impl BalancerHandle {
+    /// To be called once the registry has the demand.
+    pub fn handle_demand(&self, demand: &[LeaseDemand]) {
+        for demand in demand.iter().filter(|demand| demand.bytes_per_second > 0) {
+            self.reported.lock().insert(demand.lease.file);
+            self.report_arrived.notify_one();
+        }
+    }
+
+    pub fn totals(&self) -> BalanceTotals {
+        *self.totals.lock()
+    }
+}
+
+/// Reviews each file as it is reported, and the watched files once a heartbeat interval.
+pub(super) async fn run(leader: Arc<Leader>) {
+    let interval = leader.config.heartbeat_interval;
+    let mut balancer = Balancer::new(leader.config.balance);
+    let mut next_round = runtime::now() + interval;
+    loop {
+        let _ = runtime::timeout_at(next_round, leader.balancer.report_arrived.notified()).await;
+        let now = runtime::now();
+        let mut files = std::mem::take(&mut *leader.balancer.reported.lock());
+        if now >= next_round {
+            files.extend(balancer.watched_files());
+        }
+        for file in files {
+            let (load, cluster) = leader.read(|catalog| snapshot(catalog, &leader.registry.read(), file));
+            balancer.review(&load, cluster, now).into_iter().for_each(|it| propose(&leader, it));
+        }
+        if now >= next_round {
+            let moves = balancer.poll_moves(|lease| utilisation_elsewhere(&leader, lease), now);
+            moves.into_iter().for_each(|it| propose(&leader, it));
+            next_round = now + interval;
+        }
+        runtime::sleep(interval / REVIEWS_PER_INTERVAL).await;
+    }
+}
+
+fn snapshot(catalog: &Catalog, registry: &ServerRegistry, file: FileId) -> (FileLoad, ClusterLoad) {
+    let leases = catalog.current_leases(file).map(|grant| lease_load(catalog, registry, grant)).collect();
+    let load = FileLoad { file, limits: catalog.width_limits(file), leases };
+    (load, ClusterLoad { utilisation: registry.cluster_utilisation(), device_count: registry.device_count() })
+}
+
+fn lease_load(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> LeaseLoad {
+    let id = grant.lease.id;
+    let rate = registry.lease_rate(id).unwrap_or(0);
+    let demand = registry.lease_demand(id);
+    let is_concurrent = catalog.concurrent_lease(grant).is_some();
+    let used_bytes = grant.commit.0 - catalog.chunk_size().start_of(grant.lease.first).0;
+    let left_bytes = catalog.chunk_size().start_of(grant.lease.limit).0 - grant.commit.0;
+    LeaseLoad {
+        version: id.version,
+        disks: grant.disks,
+        is_active: grant.stage == Stage::Active,
+        is_concurrent,
+        share: registry.lease_capacity(id).map_or(0.0, |capacity| rate as f64 / capacity as f64),
+        utilisation: registry.lease_utilisation(id).unwrap_or(0.0),
+        divisible_into: demand.map_or(1, |demand| demand.divisible_into),
+        is_backlogged: demand.is_some_and(|demand| demand.is_backlogged),
+        is_running_out: is_concurrent
+            && ranges::is_running_out(used_bytes, left_bytes, rate, catalog.settings().lease_duration),
+    }
+}
+
+fn utilisation_elsewhere(leader: &Leader, lease: LeaseId) -> f64 {
+    let request = PlacementRequest { predecessors: &[lease.version], ..PlacementRequest::new(lease.file, 1) };
+    leader
+        .registry
+        .read()
+        .plan(request, runtime::now())
+        .map_or(f64::INFINITY, |placement| placement.utilisation)
+}
+
+/// A hand-over that is refused isn't retried, since the balancer asks again if it is still needed.
+fn propose(leader: &Arc<Leader>, HandOver { file, leases, successors, cause }: HandOver) {
+    let task_leader = leader.clone();
+    leader.spawn(async move {
+        let leader = task_leader;
+        let predecessors = leases.len();
+        if leases::hand_over(&leader, file, leases, successors, cause).await.is_err() {
+            return;
+        }
+        let path = leader.read(|catalog| catalog.path_of(file));
+        let totals = &mut *leader.balancer.totals.lock();
+        match cause {
+            HandOverCause::Split | HandOverCause::MinimumWidth => {
+                runtime::cover("the balancer widens a file");
+                tracing::info!(
+                    file = path,
+                    predecessors,
+                    successors,
+                    "widening, because {}",
+                    cause.describe()
+                );
+                totals.splits += 1;
+            }
+            HandOverCause::Merge => {
+                runtime::cover("the balancer narrows a file");
+                tracing::info!(
+                    file = path,
+                    predecessors,
+                    successors,
+                    "narrowing, because {}",
+                    cause.describe()
+                );
+                totals.merges += 1;
+            }
+            HandOverCause::Rebalance => {
+                runtime::cover("the balancer moves a lease");
+                totals.moves += 1;
+            }
+            _ => runtime::cover("a lease is handed over before its range runs out"),
+        }
+    });
+}
