@@ -45,7 +45,7 @@ use protocol::{Addr, Chunk, ClusterId, FileId, LeaderEpoch, LeaseId, Refusal, Se
 use rpc::{Identity, Pool};
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot};
+use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot, watch};
 
 use self::file_watchers::FileWatchers;
 use self::relay::Relay;
@@ -81,6 +81,8 @@ pub(crate) struct Leader {
     /// When a server was last refused for having a copy of another's disk, and what it was told.
     last_cloned_disk: Mutex<Option<(Instant, String)>>,
     accepting_loss: tokio::sync::Mutex<()>,
+    /// Each proposal holds a receiver until it has its outcome.
+    proposals_under_way: watch::Sender<()>,
     backup: tokio::sync::Mutex<Option<backups::BackupStream>>,
 
     lookup_permits: Semaphore,
@@ -145,6 +147,7 @@ impl Leader {
             history_alarm: Mutex::new(history_alarm::HistoryAlarm::from_catalog(&catalog)),
             last_cloned_disk: Mutex::default(),
             accepting_loss: Default::default(),
+            proposals_under_way: watch::Sender::new(()),
             backup: Default::default(),
             lookup_permits: Semaphore::new(config.concurrent_lookups_max),
             file_watchers: FileWatchers::default(),
@@ -224,7 +227,9 @@ impl Leader {
     pub async fn propose(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
         self.check_history()?;
         let (leader, (reply, answer)) = (self.clone(), oneshot::channel());
+        let under_way = self.proposals_under_way.subscribe();
         self.spawn(async move {
+            let _under_way = under_way;
             // The lease's state may be gone by the time that its release has been applied.
             let hand_over_cause = leader.cause_of_release(&command);
             let outcome = leader.leadership.propose(leader.clock.stamp(command)).await;

@@ -37,6 +37,10 @@ impl Leader {
         let (replication, members) =
             tokio::join!(biased; repair::replication_stats(&self), self.consensus.list_members());
         let (members, stuck_reasons) = (members?, repair::operator::stuck_reasons(&self, &replication));
+        if self.check_history().is_err() {
+            // The alarm says that nothing changes any more, so what was proposed before it has to be applied first.
+            self.proposals_under_way.closed().await;
+        }
         let catalog = self.read(Catalog::clone);
         let registry = self.registry.read();
         let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
