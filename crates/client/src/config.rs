@@ -27,13 +27,13 @@ pub struct Config {
     /// A connection that brings no replies for this long is replaced, even though its server answers pings.
     pub silence_timeout: Duration,
 
-    /// The most bytes that one file may have in flight, so that it can't crowd others out of a shared connection.
+    /// The most bytes that may be in flight to one lease, so that it can't crowd others out of a shared connection.
     pub wire_bytes: usize,
     /// The most bytes that one append request carries, unless a single record is larger.
     pub batch_bytes: usize,
     /// A writer with this many requests in flight sends only full batches.
     pub eager_requests: usize,
-    /// A file is busy if it grows by this much in a second, or has this much in flight. A busy file whose appends are
+    /// A lease is busy if it grows by this much in a second, or has this much in flight. A busy lease whose appends are
     /// slow moves to a separate connection, so that backpressure on it doesn't delay other files.
     pub flood_bytes: usize,
     /// A record is sent with the commit mark that the client last heard, which bounds a reader's look-back for it

@@ -1,6 +1,6 @@
-//! Detects a busy file that is under backpressure.
+//! Detects a busy lease that is under backpressure.
 //!
-//! A server applies backpressure by not reading a connection, which delays every file on that connection. So a file
+//! A server applies backpressure by not reading a connection, which delays every file on that connection. So a lease
 //! that is both busy and slow moves to another connection, and leaves the usual one to the quiet files.
 
 use std::time::Duration;
@@ -11,13 +11,13 @@ use runtime::Instant;
 use crate::Config;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a file stays on the other connection. Each move waits for the file's requests to be answered, so moves
+/// How long a lease stays on the other connection. Each move waits for the lease's requests to be answered, so moves
 /// are kept rare.
 const STAY_DURATION: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Flood {
-    /// The commit mark and the time at the start of this sample. The mark's growth shows what all of the file's
+    /// The commit mark and the time at the start of this sample. The mark's growth shows what all of the lease's
     /// writers are sending, in any client.
     sample_began: Option<(Offset, Instant)>,
     grew_fast: bool,
@@ -29,9 +29,10 @@ impl Flood {
         self.last_seen.is_some_and(|seen| now - seen < STAY_DURATION)
     }
 
-    /// Starts a new sample, since the gap in offsets between two leases isn't growth.
-    pub fn handle_lease(&mut self) {
-        self.sample_began = None;
+    /// What a lease's successor starts with. It takes a new sample, since the gap in offsets between two leases isn't
+    /// growth.
+    pub fn for_next_lease(self) -> Self {
+        Self { sample_began: None, ..self }
     }
 
     pub fn handle_reply(

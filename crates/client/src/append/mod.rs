@@ -1,13 +1,17 @@
 //! The append path.
 //!
-//! [`writer`] is the state machine for one writer's records, and [`route`] the one for a file's lease. [`sender`]
-//! drives both and sends the requests, [`acks`] gives the application its outcomes, and [`supervisor`] handles
-//! timeouts and failover. [`flood`] moves a busy file to a separate connection.
+//! [`writer`] is the state machine for one writer's records, [`queue`] gives the writers on a lease their turns, and
+//! [`route`] is what the client knows of that lease. [`lease_sender`] drives the three and sends the requests, [`acks`]
+//! gives the application its outcomes, and [`supervisor`] handles timeouts and failover. [`flood`] moves a busy lease
+//! to a separate connection. [`file_sender`] puts each writer on one of its file's leases, which [`offers`] picks.
 
 mod acks;
+mod file_sender;
 mod flood;
+mod lease_sender;
+mod offers;
+mod queue;
 mod route;
-mod sender;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -24,8 +28,8 @@ use tokio::sync::{Semaphore, oneshot};
 
 pub use self::acks::Ack;
 use self::acks::AckSender;
-use self::sender::FileSender;
-pub(crate) use self::sender::FileSenders;
+use self::file_sender::FileSender;
+pub(crate) use self::file_sender::FileSenders;
 use crate::{AppendError, Client, Error};
 
 /// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
@@ -52,6 +56,10 @@ impl Default for AppendOptions {
 
 /// One writer of one file. Its records reach the file in the order appended, through any failure (S8).
 ///
+/// A busy file may be *wide*, with several primaries, and each appender picks its own. Two appenders' records are then
+/// not in the order of their acknowledgements, even if one was dropped before the other was opened. Use one appender
+/// for records whose order matters.
+///
 /// It batches, retries and fails over by itself. It is bound to the file, not to its name, and so follows a rename.
 /// Records that are outstanding when it is dropped are still sent, but call [`flush`](Self::flush) before the program
 /// exits.
@@ -61,7 +69,6 @@ pub struct Appender {
     sent_writer: WriterId,
     /// The writer id that the primary stores. Under a token, it is derived from `sent_writer` and the token.
     writer: WriterId,
-    chunk_size: ChunkSize,
     give_up_after: Duration,
     room: Arc<Semaphore>,
     room_bytes: usize,
@@ -84,10 +91,9 @@ impl Client {
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let room = Arc::new(Semaphore::new(room_bytes));
         Ok(Appender {
-            sender: FileSender::attach(self, &opened, writer, room.clone()),
+            sender: FileSender::get(self, &opened),
             sent_writer: writer,
             writer: stored_writer,
-            chunk_size: opened.chunk_size,
             give_up_after: options.give_up_after,
             room,
             room_bytes,
@@ -118,7 +124,7 @@ impl Appender {
         let permit = self.room.acquire_many(room).await.expect("it is never closed");
         let (outcome_sender, outcome) = oneshot::channel();
         let ack = AckSender { outcome: outcome_sender, room };
-        let sequence = self.sender.append(self.sent_writer, data, self.give_up_after, ack)?;
+        let sequence = self.sender.append(self, data, ack)?;
         permit.forget();
         Ok(Ack { sequence, outcome })
     }
@@ -130,7 +136,8 @@ impl Appender {
     /// Fails if any record since the last flush did, and with [`AppendError::Unknown`] if any of those may be in the
     /// file.
     pub async fn flush(&self) -> Result<(), AppendError> {
-        self.sender.flush(self.sent_writer).await.unwrap_or_else(|_| Err(acks::stopped()))
+        let Some(flushed) = self.sender.flush(self.sent_writer) else { return Ok(()) };
+        flushed.await.unwrap_or_else(|_| Err(acks::stopped()))
     }
 
     /// Whether the appender has learned that its file was removed, or that its token no longer allows appending. It
@@ -142,7 +149,7 @@ impl Appender {
 
     /// The error that an outstanding record would fail with if it timed out now.
     pub fn timeout_cause(&self) -> Error {
-        self.sender.timeout_cause()
+        self.sender.timeout_cause(self.sent_writer)
     }
 
     /// The id that readers see on this appender's records, as [`Record::writer`](crate::Record::writer).
@@ -157,13 +164,13 @@ impl Appender {
 
     /// The cluster's chunk size.
     pub fn chunk_size(&self) -> ChunkSize {
-        self.chunk_size
+        self.sender.chunk_size
     }
 
     /// The length of the longest record that [`append`](Self::append) takes: 256 KiB, unless chunks are too small for
     /// that.
     pub fn max_record_bytes(&self) -> usize {
-        self.chunk_size.max_record_bytes()
+        self.sender.chunk_size.max_record_bytes()
     }
 }
 

@@ -1,16 +1,21 @@
-//! The lease that a file's appends go to, with the back-off after failures and the detection of stalls. All of a
-//! client's writers on the file share it.
+//! What a client knows of one lease: its commit mark, the back-off after failures, whether it has stalled, and where
+//! its writers go once it has ended. All of the client's writers on that lease share it.
 
+use protocol::messages::layout::LeaseOffer;
 use protocol::{ChunkSize, Lease, Offset, Version};
 use runtime::Instant;
 
 use super::writer::KnownCommitMark;
 use crate::Config;
 
+/// What new writers have in place of a lease's version, until they are offered one.
+pub const NO_LEASE: Version = Version(0);
+
 pub struct Route {
-    chunk_size: ChunkSize,
-    lease: Option<Lease>,
-    /// The highest commit mark that this client has heard for the file.
+    /// `None` on the route where new writers wait for their first lease.
+    offer: Option<LeaseOffer>,
+    /// The highest commit mark heard from this lease. Another lease's mark says nothing of where this one puts a
+    /// record (W6).
     mark: Offset,
     /// When a commit mark last arrived. It is `None` after a failure, so that an empty request finds out whether the
     /// primary is back.
@@ -19,14 +24,25 @@ pub struct Route {
     backoff_until: Option<Instant>,
     /// Failures since the last acknowledgement.
     failures: u32,
-    /// When the last acknowledgement came, or when the file went from idle to having records outstanding.
+    /// When the last acknowledgement came, or when the lease went from idle to having records outstanding.
     last_progress: Instant,
+    successors: Option<Successors>,
 }
 
-/// The checks that the supervisor should be running for a file that has records outstanding.
+/// Where the writers of a lease that has ended go.
+#[derive(Clone)]
+pub struct Successors {
+    /// Never empty. The coordinator gave them for this very lease, so it precedes each (W2).
+    pub offers: Vec<LeaseOffer>,
+    /// Until then, a writer that has requests in flight waits for their replies. A primary that hands over replies to
+    /// every request first, but the offers can overtake those replies, and a record resent then would be stored twice.
+    pub drain_until: Instant,
+}
+
+/// The checks that the supervisor should be running for a lease that has records outstanding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StallChecks {
-    /// Long-poll the coordinator for a newer lease, while still trying this one.
+    /// Long-poll the coordinator for the lease's successors, while still trying this one.
     pub await_lease: bool,
     /// Ping the primary.
     pub check_primary: bool,
@@ -35,51 +51,65 @@ pub struct StallChecks {
 }
 
 impl Route {
-    pub fn new(chunk_size: ChunkSize) -> Self {
+    pub fn new(offer: Option<LeaseOffer>, chunk_size: ChunkSize, now: Instant) -> Self {
         Self {
-            chunk_size,
-            lease: None,
-            mark: Offset(0),
-            mark_received_at: None,
+            mark: offer.as_ref().map_or(Offset(0), |offer| chunk_size.start_of(offer.lease.unrecorded)),
+            offer,
+            mark_received_at: Some(now),
             backoff_until: None,
             failures: 0,
-            last_progress: Instant::BOOT,
+            last_progress: now,
+            successors: None,
         }
     }
 
     pub fn lease(&self) -> Option<&Lease> {
-        self.lease.as_ref()
+        self.offer.as_ref().map(|offer| &offer.lease)
     }
 
     pub fn version(&self) -> Version {
-        self.lease.as_ref().map_or(Version(0), |lease| lease.id.version)
+        self.lease().map_or(NO_LEASE, |lease| lease.id.version)
     }
 
-    /// The lease to send under, and the commit mark to send with. `None` if there is no lease yet, or during
-    /// back-off.
+    pub fn successors(&self) -> Option<&Successors> {
+        self.successors.as_ref()
+    }
+
+    /// Whether a new writer may join without asking the coordinator: the file has no other lease until this one ends,
+    /// and there is no sign that it has.
+    pub fn takes_new_writers(&self) -> bool {
+        let is_exclusive = self.offer.as_ref().is_some_and(|offer| offer.is_exclusive);
+        is_exclusive && self.successors.is_none()
+    }
+
+    /// The lease to send under, and the commit mark to send with. `None` if there is no lease, during back-off, and
+    /// once the lease has ended.
     pub fn poll_lease(&self, now: Instant, config: &Config) -> Option<(&Lease, KnownCommitMark)> {
         let is_fresh = self.mark_received_at.is_some_and(|heard| now - heard <= config.commit_mark_max_age);
-        let lease = self.lease.as_ref().filter(|_| !self.is_backing_off(now))?;
+        let lease = self.lease().filter(|_| self.successors.is_none() && !self.is_backing_off(now))?;
         Some((lease, KnownCommitMark { offset: self.mark, is_fresh }))
     }
 
-    /// Moves to `lease` if it is newer. Going back would put a writer's records out of order.
-    pub fn handle_lease(&mut self, lease: Lease, now: Instant) -> bool {
-        if lease.id.version <= self.version() {
-            return false;
+    /// Takes the reply to an `AwaitLease` for this lease, and returns whether it shows that the lease has ended.
+    pub fn handle_offers(&mut self, mut offers: Vec<LeaseOffer>, now: Instant, config: &Config) -> bool {
+        // Going back would put a writer's records out of order.
+        offers.retain(|offer| offer.lease.id.version > self.version());
+        if !offers.is_empty() {
+            let was_handed_over = offers.iter().any(|offer| offer.lease.follows_hand_over);
+            let drain_until = if was_handed_over { now + config.ping_interval } else { now };
+            self.successors = Some(Successors { offers, drain_until });
         }
-        self.handle_commit_mark(self.chunk_size.start_of(lease.unrecorded), now);
-        self.handle_progress(now);
-        (self.lease, self.backoff_until) = (Some(lease), None);
-        true
+        self.successors.is_some()
     }
 
     pub fn handle_commit_mark(&mut self, mark: Offset, now: Instant) {
-        (self.mark, self.mark_received_at) = (self.mark.max(mark), Some(now));
+        self.mark = self.mark.max(mark);
+        self.mark_received_at = Some(now);
     }
 
     pub fn handle_progress(&mut self, now: Instant) {
-        (self.last_progress, self.failures) = (now, 0);
+        self.last_progress = now;
+        self.failures = 0;
     }
 
     /// Starts a back-off, unless one is running, and returns whether it did. Many requests fail together, and they
@@ -95,13 +125,17 @@ impl Route {
     }
 
     pub fn stall_checks(&self, now: Instant, config: &Config) -> StallChecks {
+        if let Some(Successors { drain_until, .. }) = self.successors {
+            let next_check = drain_until.min(now + config.stall_timeout);
+            return StallChecks { await_lease: false, check_primary: false, next_check };
+        }
         let waited = now - self.last_progress;
         let stalled = waited >= config.stall_timeout;
         let next_check = if stalled { now } else { self.last_progress } + config.stall_timeout;
         let backoff_end = self.backoff_until.filter(|_| self.is_backing_off(now));
         StallChecks {
-            await_lease: self.lease.is_none() || self.failures > 0 || backoff_end.is_some() || stalled,
-            check_primary: self.lease.is_some() && waited >= config.ping_delay,
+            await_lease: self.offer.is_none() || self.failures > 0 || backoff_end.is_some() || stalled,
+            check_primary: self.offer.is_some() && waited >= config.ping_delay,
             next_check: backoff_end.map_or(next_check, |backoff_end| backoff_end.min(next_check)),
         }
     }

@@ -5,12 +5,14 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use protocol::frame::{Header, Kind};
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
+use protocol::messages::layout::LeaseOffer;
 use protocol::{
     ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, ReplicaSlot, Version,
     WriterId,
 };
 use runtime::Instant;
 
+use super::offers::OfferPicker;
 use super::route::Route;
 use super::writer::{KnownCommitMark, Outcome, Reply, RequestId, Writer};
 use crate::Config;
@@ -151,31 +153,52 @@ fn a_writer_stays_within_what_a_primary_remembers() {
     assert_eq!(sent as u64, MAX_OUTSTANDING_RECORDS);
 }
 
-fn lease(version: u32, first: u32) -> Lease {
+fn offer(version: u32, first: u32) -> LeaseOffer {
     let replica = ReplicaSlot { addr: "a:1".into(), disk: DiskId(1), incarnation: Incarnation(1) };
-    Lease {
+    let lease = Lease {
         id: LeaseId { file: FileId(1), version: Version(version) },
         replicas: [replica.clone(), replica.clone(), replica],
         first: ChunkIndex(first),
         unrecorded: ChunkIndex(first),
         limit: ChunkIndex(first + 100),
         follows_hand_over: false,
-    }
+    };
+    LeaseOffer { lease, weight: 1, is_exclusive: true }
 }
 
 #[test]
 fn a_route_only_moves_forward() {
-    let mut route = Route::new(ChunkSize::try_from(1000).unwrap());
-    assert!(route.handle_lease(lease(3, 7), at(0)));
-    assert!(!route.handle_lease(lease(3, 7), at(0)) && !route.handle_lease(lease(1, 0), at(0)));
-    let (lease, mark) = route.poll_lease(at(0), &Config::default()).unwrap();
+    let config = Config::default();
+    let mut route = Route::new(Some(offer(3, 7)), ChunkSize::try_from(1000).unwrap(), at(0));
+    assert!(!route.handle_offers(vec![offer(3, 7), offer(1, 0)], at(0), &config));
+    let (lease, mark) = route.poll_lease(at(0), &config).unwrap();
     assert_eq!((lease.id.version, mark.offset), (Version(3), Offset(7000)));
+
+    assert!(route.handle_offers(vec![offer(1, 0), offer(4, 9)], at(0), &config));
+    assert_eq!(route.successors().unwrap().offers, [offer(4, 9)]);
+    assert!(route.poll_lease(at(0), &config).is_none() && !route.takes_new_writers());
+}
+
+proptest! {
+    #[test]
+    fn offers_are_picked_in_proportion_to_their_weights(start: u64) {
+        let counts = |weights: [u32; 3]| {
+            let offers = [0, 1, 2].map(|n| LeaseOffer { weight: weights[n as usize], ..offer(n, 0) });
+            let (mut picker, mut counts) = (OfferPicker::new(start), [0u32; 3]);
+            (0..60).for_each(|_| counts[picker.pick(&offers).lease.id.version.0 as usize] += 1);
+            counts
+        };
+        let cases = [([1, 2, 3], [10, 20, 30]), ([0; 3], [20; 3]), ([u32::MAX; 3], [20; 3])];
+        for (weights, expected) in cases {
+            prop_assert!(counts(weights).iter().zip(expected).all(|(count, fair)| count.abs_diff(fair) <= 3));
+        }
+        prop_assert_eq!(counts([0, 5, 0]), [0, 60, 0]);
+    }
 }
 
 #[test]
 fn a_silent_primary_is_checked_in_stages_and_still_sent_to() {
-    let (mut route, config) = (Route::new(ChunkSize::DEFAULT), Config::default());
-    route.handle_lease(lease(1, 0), at(0));
+    let (route, config) = (Route::new(Some(offer(1, 0)), ChunkSize::DEFAULT, at(0)), Config::default());
     let stage =
         |now| (route.stall_checks(now, &config).await_lease, route.stall_checks(now, &config).check_primary);
     assert_eq!([at(99), at(100), at(1000)].map(stage), [(false, false), (true, false), (true, true)]);
@@ -184,8 +207,7 @@ fn a_silent_primary_is_checked_in_stages_and_still_sent_to() {
 
 #[test]
 fn a_failed_lease_is_tried_again_without_the_coordinator() {
-    let (mut route, config) = (Route::new(ChunkSize::DEFAULT), Config::default());
-    route.handle_lease(lease(1, 0), at(0));
+    let (mut route, config) = (Route::new(Some(offer(1, 0)), ChunkSize::DEFAULT, at(0)), Config::default());
     assert!(route.handle_failure(at(1), &config) && !route.handle_failure(at(2), &config));
     assert!(route.poll_lease(at(2), &config).is_none());
     let (_, mark) = route.poll_lease(route.stall_checks(at(2), &config).next_check, &config).unwrap();

@@ -36,7 +36,8 @@ struct OutstandingRecord<T> {
     payload: Bytes,
     payload_checksum: u32,
     deadline: Instant,
-    /// The commit mark that was known when it was first sent. No copy of it can be before that (S9).
+    /// The commit mark of the lease that it was first sent to, as known then. No copy of it can be before that
+    /// (S9, W6).
     look_back_to: Option<Offset>,
     /// Some send of it was not refused.
     may_be_stored: bool,
@@ -78,7 +79,7 @@ pub enum Outcome {
     Unknown,
 }
 
-/// The newest commit mark that this client has heard for the file.
+/// The newest commit mark that this client has heard from the lease that it is sending to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KnownCommitMark {
     pub offset: Offset,
@@ -142,6 +143,11 @@ impl<T> Writer<T> {
     /// The bytes that have been sent and have no reply yet.
     pub fn wire_bytes(&self) -> usize {
         self.wire_bytes
+    }
+
+    /// Whether any request is in flight.
+    pub fn awaits_replies(&self) -> bool {
+        !self.inflight.is_empty()
     }
 
     pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadline: Instant, ack: T) -> Sequence {

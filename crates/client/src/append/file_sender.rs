@@ -1,0 +1,247 @@
+//! All of a client's writers on one file: which lease each is on, and moving them when it ends (W2).
+//!
+//! Each lease in use has a [`LeaseSender`] and a supervisor of its own, so trouble on one holds up no other. Writers
+//! that have no lease yet wait in the sender for [`NO_LEASE`], and leave it as they would a lease that has ended.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use protocol::frame::crc;
+use protocol::messages::layout::LeaseOffer;
+use protocol::messages::namespace::Opened;
+use protocol::{ChunkSize, FileId, Sequence, Version, WriterId};
+use runtime::Instant;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::Appender;
+use super::acks::{AckSender, PendingAcks};
+use super::flood::Flood;
+use super::lease_sender::{LeaseSender, no_primary};
+use super::offers::OfferPicker;
+use super::queue::WriterEntry;
+use super::route::{NO_LEASE, Route, StallChecks, Successors};
+use super::supervisor::supervise;
+use super::writer::Writer;
+use crate::{AppendError, Client, Error};
+
+/// A client's senders, by file. Each is here for as long as it has a writer.
+#[derive(Default)]
+pub struct FileSenders(Mutex<FxHashMap<FileId, Weak<FileSender>>>);
+
+pub struct FileSender {
+    pub client: Client,
+    pub file: FileId,
+    pub chunk_size: ChunkSize,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Each has one supervisor, which alone removes it.
+    leases: BTreeMap<Version, LeaseSender>,
+    /// The lease of each appender, from its first record until it is dropped.
+    lease_of: FxHashMap<WriterId, Version>,
+    picker: OfferPicker,
+    /// Why nothing more can be appended, and since when: the file is removed, or the token no longer allows it.
+    fatal_error: Option<(Error, Instant)>,
+}
+
+/// What a supervisor does after a [`FileSender::tick`].
+pub enum NextAction {
+    /// Records are outstanding: run these checks.
+    Monitor(StallChecks),
+    /// Nothing is outstanding: wait to be woken.
+    Sleep,
+    /// No writer is left on the lease.
+    Exit { abandoned_requests: bool },
+}
+
+impl FileSender {
+    /// The client's sender for the file, which is made if there is none.
+    pub fn get(client: &Client, opened: &Opened) -> Arc<Self> {
+        // Declared before the lock is taken, since dropping a sender takes that lock too.
+        let running;
+        let mut senders = client.shared.senders.0.lock();
+        running = senders.get(&opened.file).and_then(Weak::upgrade);
+        // A removed file can be restored, and its new appenders must not inherit the fatal error.
+        if let Some(sender) = running.as_ref().filter(|sender| !sender.has_fatal_error()) {
+            return sender.clone();
+        }
+        let state = Mutex::new(State {
+            leases: BTreeMap::new(),
+            lease_of: FxHashMap::default(),
+            picker: OfferPicker::new(runtime::random()),
+            fatal_error: None,
+        });
+        let sender = Arc::new(Self {
+            client: client.clone(),
+            file: opened.file,
+            chunk_size: opened.chunk_size,
+            state,
+        });
+        senders.insert(opened.file, Arc::downgrade(&sender));
+        sender
+    }
+
+    pub fn append(
+        self: &Arc<Self>,
+        appender: &Appender,
+        payload: Bytes,
+        ack: AckSender,
+    ) -> Result<Sequence, Error> {
+        let (checksum, now) = (crc(&payload), runtime::now());
+        let mut state = self.state.lock();
+        if let Some((cause, _)) = &state.fatal_error {
+            return Err(cause.clone());
+        }
+        let version = match state.lease_of.get(&appender.sent_writer) {
+            Some(version) => *version,
+            None => self.add_writer(&mut state, appender, now),
+        };
+        let lease = state.lease_mut(version);
+        lease.expect_records(now);
+        let sequence = lease.queue.update(appender.sent_writer, self.client.config(), |entry| {
+            entry.writer.push(payload, checksum, now + appender.give_up_after, ack)
+        });
+        self.send(lease, now);
+        Ok(sequence.expect("a writer's entry outlives its appender"))
+    }
+
+    /// Puts a writer on a lease at its first record, when any open lease will do (W2). On a wide file it waits for
+    /// offers of its own, since the leases that this client is using may be only some of the file's.
+    fn add_writer(self: &Arc<Self>, state: &mut State, appender: &Appender, now: Instant) -> Version {
+        let newest = state.leases.last_key_value().filter(|(_, lease)| lease.route.takes_new_writers());
+        let version = newest.map_or(NO_LEASE, |(version, _)| *version);
+        let lease = state.leases.entry(version).or_insert_with(|| self.start(None, Flood::default(), now));
+        let writer = Writer::new(appender.sent_writer, self.chunk_size);
+        let entry = WriterEntry::new(writer, PendingAcks::new(appender.room.clone()));
+        lease.queue.insert(appender.sent_writer, entry, self.client.config());
+        state.lease_of.insert(appender.sent_writer, version);
+        version
+    }
+
+    /// Makes a lease's sender, and starts its supervisor.
+    fn start(self: &Arc<Self>, offer: Option<LeaseOffer>, flood: Flood, now: Instant) -> LeaseSender {
+        let lease = LeaseSender::new(Route::new(offer, self.chunk_size, now), flood);
+        runtime::spawn(supervise(self.clone(), lease.route.version(), lease.wake_supervisor.clone()));
+        lease
+    }
+
+    /// `None` if the writer has never appended.
+    pub fn flush(&self, id: WriterId) -> Option<oneshot::Receiver<Result<(), AppendError>>> {
+        let mut state = self.state.lock();
+        let version = *state.lease_of.get(&id)?;
+        let flush = |entry: &mut WriterEntry| entry.acks.flush(entry.writer.outstanding().end);
+        state.lease_mut(version).queue.update(id, self.client.config(), flush)
+    }
+
+    pub fn detach(&self, id: WriterId) {
+        let mut state = self.state.lock();
+        let Some(version) = state.lease_of.remove(&id) else { return };
+        let lease = state.lease_mut(version);
+        lease.queue.update(id, self.client.config(), |entry| entry.is_detached = true);
+        lease.wake_supervisor.notify_one();
+    }
+
+    fn send(self: &Arc<Self>, lease: &mut LeaseSender, now: Instant) {
+        let version = lease.route.version();
+        lease.send(&self.client, now, |sent| {
+            let sender = Arc::downgrade(self);
+            move |reply| {
+                let Some(sender) = sender.upgrade() else { return };
+                let (now, state) = (runtime::now(), &mut *sender.state.lock());
+                let Some(lease) = state.leases.get_mut(&version) else { return };
+                lease.handle_reply(sent, reply, now, sender.client.config());
+                if state.fatal_error.is_none() {
+                    sender.send(lease, now);
+                }
+            }
+        });
+    }
+
+    /// Takes the coordinator's reply to an `AwaitLease` for `past`, and returns whether it shows that `past` has ended.
+    pub fn handle_offers(&self, past: Version, reply: Result<Vec<LeaseOffer>, Error>) -> bool {
+        let (now, mut state) = (runtime::now(), self.state.lock());
+        if let Err(cause @ (Error::Removed | Error::Unauthenticated(_) | Error::Forbidden(_))) = &reply {
+            state.fatal_error.get_or_insert((cause.clone(), now));
+        }
+        state.lease_mut(past).handle_offers(reply, now, self.client.config())
+    }
+
+    /// For one lease: fails the records that have timed out, sends what a back-off had delayed, moves its writers on if
+    /// it has ended, and says what its supervisor should do next.
+    pub fn tick(self: &Arc<Self>, version: Version) -> NextAction {
+        let (now, state) = (runtime::now(), &mut *self.state.lock());
+        let lease = state.leases.get_mut(&version).expect("only its supervisor removes a lease's sender");
+        let fatal_error = state.fatal_error.as_ref().map(|(cause, since)| (cause, now - *since));
+        lease.give_up(fatal_error, now, self.client.config());
+        let abandoned_requests = lease.queue.wire_bytes() > 0;
+        if fatal_error.is_none() {
+            self.send(lease, now);
+        }
+        self.move_writers(state, version, now);
+
+        let lease = state.lease_mut(version);
+        if lease.queue.is_empty() {
+            state.leases.remove(&version);
+            return NextAction::Exit { abandoned_requests };
+        }
+        lease.is_supervisor_asleep = !lease.queue.has_outstanding_records();
+        if lease.is_supervisor_asleep {
+            return NextAction::Sleep;
+        }
+        NextAction::Monitor(lease.route.stall_checks(now, self.client.config()))
+    }
+
+    /// If a lease has ended, moves each writer that is ready to one of the offers that were given for it (W2).
+    fn move_writers(self: &Arc<Self>, state: &mut State, from: Version, now: Instant) {
+        let old = state.lease_mut(from);
+        let Some(Successors { offers, .. }) = old.route.successors().cloned() else { return };
+        let flood = old.flood.for_next_lease();
+        for (id, entry) in old.take_leavers(now) {
+            let offer = state.picker.pick(&offers);
+            let to = offer.lease.id.version;
+            state.lease_of.entry(id).and_modify(|version| *version = to);
+            let new = state.leases.entry(to).or_insert_with(|| self.start(Some(offer.clone()), flood, now));
+            new.expect_records(now);
+            new.queue.insert(id, entry, self.client.config());
+            // Its tick sends the writer's records, or moves the writer on if this lease has ended too.
+            new.wake_supervisor.notify_one();
+        }
+    }
+
+    pub fn has_fatal_error(&self) -> bool {
+        self.state.lock().fatal_error.is_some()
+    }
+
+    pub fn timeout_cause(&self, id: WriterId) -> Error {
+        let state = self.state.lock();
+        match (&state.fatal_error, state.lease_of.get(&id)) {
+            (Some((cause, _)), _) => cause.clone(),
+            (None, Some(version)) => state.leases[version].timeout_cause(),
+            (None, None) => no_primary(),
+        }
+    }
+
+    /// Shows a supervisor its lease's sender.
+    pub fn inspect<T>(&self, version: Version, inspect: impl FnOnce(&LeaseSender) -> T) -> T {
+        inspect(&self.state.lock().leases[&version])
+    }
+}
+
+impl Drop for FileSender {
+    fn drop(&mut self) {
+        let mut senders = self.client.shared.senders.0.lock();
+        if senders.get(&self.file).is_some_and(|sender| sender.strong_count() == 0) {
+            senders.remove(&self.file);
+        }
+    }
+}
+
+impl State {
+    fn lease_mut(&mut self, version: Version) -> &mut LeaseSender {
+        self.leases.get_mut(&version).expect("a lease's sender outlives its writers and its supervisor")
+    }
+}

@@ -1,0 +1,217 @@
+//! The sender for one lease: it sends the batches of all of a client's writers that are on that lease, over one
+//! connection, and handles the replies.
+//!
+//! A record is sent by the task that appends it, and acknowledged by the connection's task. No other task runs for
+//! it, and no timer is set. Timeouts and failover are the [`supervisor`](super::supervisor)'s job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::WriterId;
+use protocol::messages::data::{Append, Appended};
+use protocol::messages::layout::LeaseOffer;
+use rpc::{CallError, Connection, Payload};
+use runtime::Instant;
+use tokio::sync::Notify;
+
+use super::acks::AckSender;
+use super::flood::Flood;
+use super::queue::{SendQueue, WriterEntry};
+use super::route::Route;
+use super::writer::{Batch, Reply, RequestId};
+use crate::{Client, Config, Error};
+
+pub struct LeaseSender {
+    pub route: Route,
+    pub queue: SendQueue,
+    pub flood: Flood,
+    /// The connection to the lease's primary.
+    pub connection: Option<Connection>,
+    /// `connection` is from the pool for busy leases, and not the usual one.
+    set_apart: bool,
+    pub wake_supervisor: Arc<Notify>,
+    /// The supervisor has no timer set, so the next record must wake it.
+    pub is_supervisor_asleep: bool,
+    /// The latest errors from the coordinator and the primary, kept to explain a record that times out.
+    last_coordinator_error: Option<Error>,
+    last_primary_error: Option<Error>,
+}
+
+/// An append request that awaits its reply.
+#[derive(Clone, Copy)]
+pub struct SentRequest {
+    writer: WriterId,
+    request_id: RequestId,
+    at: Instant,
+}
+
+impl LeaseSender {
+    pub fn new(route: Route, flood: Flood) -> Self {
+        Self {
+            route,
+            queue: SendQueue::default(),
+            flood,
+            connection: None,
+            set_apart: false,
+            wake_supervisor: Arc::default(),
+            is_supervisor_asleep: false,
+            last_coordinator_error: None,
+            last_primary_error: None,
+        }
+    }
+
+    /// Starts the timing of stalls, before records are queued. An idle lease hasn't stalled, however long ago its last
+    /// acknowledgement was.
+    pub fn expect_records(&mut self, now: Instant) {
+        if !self.queue.has_outstanding_records() {
+            self.route.handle_progress(now);
+        }
+        if std::mem::take(&mut self.is_supervisor_asleep) {
+            self.wake_supervisor.notify_one();
+        }
+    }
+
+    /// Sends batches until there are none, or the lease has [`Config::wire_bytes`] in flight. `on_reply` makes the
+    /// callback for each request's reply.
+    pub fn send<F>(&mut self, client: &Client, now: Instant, on_reply: impl Fn(SentRequest) -> F)
+    where
+        F: FnOnce(Result<Appended, CallError>) + Send + 'static,
+    {
+        let config = client.config();
+        if self.flood.is_on(now) != self.set_apart {
+            // Requests on two connections could overtake each other (S8).
+            if self.queue.wire_bytes() > 0 {
+                return;
+            }
+            runtime::cover("a flooded file changes connections");
+            self.connection = None;
+            self.set_apart = !self.set_apart;
+        }
+        let pool = if self.set_apart { &client.shared.floods } else { &client.shared.appends };
+        while self.queue.wire_bytes() < config.wire_bytes
+            && let Some((lease, mark)) = self.route.poll_lease(now, config)
+        {
+            let send = |writer, batch: Batch<'_, AckSender>| {
+                self.connection.take_if(|connection| connection.is_closed());
+                let connection = self.connection.get_or_insert_with(|| pool.get(&lease.primary().addr));
+                let request =
+                    Append { lease: lease.id, writer, oldest_outstanding: batch.oldest_outstanding };
+                let write = |out: &mut Payload| {
+                    for (header, payload) in batch.frames() {
+                        out.copy(&header.encode());
+                        out.share(payload);
+                    }
+                };
+                let sent = SentRequest { writer, request_id: batch.request_id, at: now };
+                connection
+                    .send_then(&request, batch.bytes, write, on_reply(sent))
+                    .map_err(|error| (sent, error))
+            };
+            match self.queue.send_next(mark, config, send) {
+                Some(Ok(())) => {}
+                Some(Err((sent, error))) => self.handle_reply(sent, Err(error), now, config),
+                None => return,
+            }
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        sent: SentRequest,
+        reply: Result<Appended, CallError>,
+        now: Instant,
+        config: &Config,
+    ) {
+        if !self.queue.writer(sent.writer).is_some_and(|writer| writer.awaits(sent.request_id)) {
+            return;
+        }
+        let reply = match reply {
+            Ok(Appended { offsets, commit }) => {
+                self.route.handle_commit_mark(commit, now);
+                self.flood.handle_reply(commit, sent.at, self.queue.wire_bytes(), now, config);
+                if !offsets.is_empty() {
+                    self.route.handle_progress(now);
+                    self.last_coordinator_error = None;
+                    self.last_primary_error = None;
+                }
+                Reply::Stored(offsets)
+            }
+            Err(error) => self.handle_failure(error, now, config),
+        };
+        self.queue.update(sent.writer, config, |WriterEntry { writer, acks, .. }| {
+            writer.handle_reply(sent.request_id, reply, |ack, outcome| acks.complete(ack, outcome, None));
+        });
+        if self.route.successors().is_some() {
+            self.wake_supervisor.notify_one();
+        }
+    }
+
+    fn handle_failure(&mut self, error: CallError, now: Instant, config: &Config) -> Reply {
+        let reply = if error.is_in_doubt() { Reply::InDoubt } else { Reply::Refused };
+        if self.route.handle_failure(now, config) {
+            self.last_primary_error = Some(match error {
+                CallError::Refused(refusal) => refusal.into(),
+                // Not `Unreachable`, which is for a cluster whose coordinators don't answer.
+                lost => Error::Unavailable(format!("the file has no working primary: {lost}")),
+            });
+            self.wake_supervisor.notify_one();
+        }
+        reply
+    }
+
+    /// Takes the coordinator's reply to `AwaitLease`, and returns whether it shows that the lease has ended.
+    pub fn handle_offers(
+        &mut self,
+        reply: Result<Vec<LeaseOffer>, Error>,
+        now: Instant,
+        config: &Config,
+    ) -> bool {
+        self.last_coordinator_error = reply.as_ref().err().cloned();
+        self.route.handle_offers(reply.unwrap_or_default(), now, config)
+    }
+
+    /// Fails the records that have timed out. After a fatal error that is all of them, though requests in flight get a
+    /// short wait, since without a reply the outcome is unknown.
+    pub fn give_up(&mut self, fatal_error: Option<(&Error, Duration)>, now: Instant, config: &Config) {
+        let cause = fatal_error.map_or_else(|| self.timeout_cause(), |(cause, _)| cause.clone());
+        for id in self.queue.writer_ids() {
+            self.queue.update(id, config, |WriterEntry { writer, acks, .. }| {
+                let is_abandoned = fatal_error
+                    .is_some_and(|(_, age)| writer.wire_bytes() == 0 || age >= config.connect_timeout);
+                let is_due = |deadline| is_abandoned || deadline <= now;
+                writer.give_up(is_due, |ack, outcome| acks.complete(ack, outcome, Some(&cause)));
+            });
+        }
+    }
+
+    /// Takes out the writers that are ready to leave a lease that has ended, each set to resend what is outstanding.
+    pub fn take_leavers(&mut self, now: Instant) -> Vec<(WriterId, WriterEntry)> {
+        let Some(successors) = self.route.successors() else { return Vec::new() };
+        let mut leavers = Vec::new();
+        for id in self.queue.writer_ids() {
+            if now < successors.drain_until && self.queue.writer(id).is_some_and(|it| it.awaits_replies()) {
+                runtime::cover("an appender waits for a former primary's answers");
+            } else if let Some(mut entry) = self.queue.remove(id) {
+                entry.writer.resend_outstanding();
+                leavers.push((id, entry));
+            }
+        }
+        leavers
+    }
+
+    pub fn timeout_cause(&self) -> Error {
+        let silence = || match self.route.lease() {
+            Some(lease) => Error::Unavailable(format!(
+                "the file's primary, {}, didn't answer in time",
+                lease.primary().addr
+            )),
+            None => no_primary(),
+        };
+        let last_error = self.last_coordinator_error.as_ref().or(self.last_primary_error.as_ref());
+        last_error.cloned().unwrap_or_else(silence)
+    }
+}
+
+pub fn no_primary() -> Error {
+    Error::Unavailable("the coordinator didn't give the file a primary in time".to_owned())
+}

@@ -1,0 +1,178 @@
+//! A fake coordinator, and a fake primary for each lease, whose leases are granted and ended by the test.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use protocol::frame::{HEADER_BYTES, Header};
+use protocol::messages::LONG_POLL;
+use protocol::messages::data::{Append, Appended, Ping};
+use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer};
+use protocol::messages::namespace::Open;
+use protocol::{ChunkIndex, DiskId, Incarnation, Lease, LeaseId, Refusal, ReplicaSlot, Version};
+use rpc::{Identity, Router};
+use sim_runtime::{Machine, World};
+use tallyfs_client::*;
+
+const FILE: FileId = FileId(1);
+const CHUNK_BYTES: u32 = 1 << 20;
+/// Lease `n` has the chunks from `n` times this.
+const RANGE_CHUNKS: u32 = 100;
+const LEASES_MAX: u32 = 8;
+
+#[derive(Default)]
+pub struct Script {
+    pub leases: BTreeMap<u32, FakeLease>,
+    /// The `past` of every `AwaitLease` so far.
+    pub asked: Vec<u32>,
+}
+
+pub struct FakeLease {
+    offer: LeaseOffer,
+    overlaps: Vec<u32>,
+    has_ended: bool,
+    /// How long the primary takes to answer what it has stored.
+    pub reply_delay: Duration,
+    /// What it has stored. Each frame takes up one offset.
+    pub frames: Vec<Header>,
+}
+
+pub struct FakeCluster {
+    pub client: Client,
+    primaries: BTreeMap<u32, Machine>,
+    script: Arc<Mutex<Script>>,
+}
+
+pub fn on_fake_cluster(test: impl AsyncFn(FakeCluster) + Copy + 'static) {
+    for seed in 0..12 {
+        sim_runtime::run(seed, move |world| async move { test(FakeCluster::new(&world)).await });
+    }
+}
+
+/// The lease whose range holds `offset`.
+pub fn lease_at(offset: Offset) -> u32 {
+    (offset.0 / u64::from(RANGE_CHUNKS) / u64::from(CHUNK_BYTES)) as u32
+}
+
+impl FakeCluster {
+    fn new(world: &World) -> Self {
+        let script = Arc::default();
+        let serve = |name: &str| {
+            let (machine, router, addr) = (world.machine(name), router(&script), format!("{name}:1"));
+            machine.spawn(async move {
+                rpc::serve(runtime::net::listen(&addr).await.unwrap(), Identity::default(), router).await;
+            });
+            machine
+        };
+        serve("coordinator");
+        let primaries = (1..=LEASES_MAX).map(|lease| (lease, serve(&format!("s{lease}")))).collect();
+        Self { client: Client::new([Addr::from("coordinator:1")], Config::default()), primaries, script }
+    }
+
+    pub fn script(&self) -> MutexGuard<'_, Script> {
+        self.script.lock()
+    }
+
+    pub fn primary(&self, lease: u32) -> &Machine {
+        &self.primaries[&lease]
+    }
+
+    pub async fn appenders(&self, count: usize) -> Vec<Appender> {
+        futures::future::try_join_all((0..count).map(|_| self.client.appender("/file"))).await.unwrap()
+    }
+
+    /// Ends leases in good order, and grants a successor for each weight. Leases are numbered from 1.
+    pub fn hand_over(&self, ending: &[u32], weights: &[u32]) {
+        self.script().replace(ending, weights, true);
+    }
+
+    pub fn fail_over(&self, ending: u32) {
+        self.script().replace(&[ending], &[1], false);
+    }
+}
+
+impl Script {
+    fn open_leases(&self) -> impl Iterator<Item = (u32, &FakeLease)> {
+        self.leases.iter().filter(|(_, lease)| !lease.has_ended).map(|(version, lease)| (*version, lease))
+    }
+
+    fn replace(&mut self, ending: &[u32], weights: &[u32], follows_hand_over: bool) {
+        for version in ending {
+            self.leases.get_mut(version).unwrap().has_ended = true;
+        }
+        let is_exclusive = self.open_leases().count() + weights.len() == 1;
+        for &weight in weights {
+            let version = self.leases.len() as u32 + 1;
+            let replica = ReplicaSlot {
+                addr: format!("s{version}:1").into(),
+                disk: DiskId(1),
+                incarnation: Incarnation(1),
+            };
+            let first = ChunkIndex(version * RANGE_CHUNKS);
+            let lease = Lease {
+                id: LeaseId { file: FILE, version: Version(version) },
+                replicas: [replica.clone(), replica.clone(), replica],
+                first,
+                unrecorded: first,
+                limit: first + RANGE_CHUNKS,
+                follows_hand_over,
+            };
+            let lease = FakeLease {
+                offer: LeaseOffer { lease, weight, is_exclusive },
+                overlaps: self.open_leases().map(|(version, _)| version).collect(),
+                has_ended: false,
+                reply_delay: Duration::ZERO,
+                frames: Vec::new(),
+            };
+            self.leases.insert(version, lease);
+        }
+    }
+
+    fn offers(&self, past: u32) -> Vec<LeaseOffer> {
+        let lawful =
+            self.open_leases().filter(|(version, lease)| past < *version && !lease.overlaps.contains(&past));
+        lawful.map(|(_, lease)| lease.offer.clone()).collect()
+    }
+
+    fn append(&mut self, request: &Append, mut payload: &[u8]) -> Result<(Appended, Duration), Refusal> {
+        let lease = self.leases.get_mut(&request.lease.version.0).filter(|lease| !lease.has_ended);
+        let lease = lease.ok_or(Refusal::NoLease)?;
+        let start = u64::from(lease.offer.lease.first.0) * u64::from(CHUNK_BYTES);
+        let mut offsets = Vec::new();
+        while !payload.is_empty() {
+            let header = Header::decode(payload).unwrap();
+            payload = &payload[HEADER_BYTES + header.payload_bytes as usize..];
+            offsets.push(Offset(start + lease.frames.len() as u64));
+            lease.frames.push(header);
+        }
+        Ok((Appended { offsets, commit: Offset(start + lease.frames.len() as u64) }, lease.reply_delay))
+    }
+}
+
+fn router(script: &Arc<Mutex<Script>>) -> Router {
+    let mut router = Router::default();
+    router
+        .call(script, |_, _: Open| async {
+            Ok(Opened { file: FILE, chunk_size: ChunkSize::try_from(CHUNK_BYTES).unwrap() })
+        })
+        .call(script, |_, _: Ping| async { Ok(Incarnation(1)) })
+        .call(script, |_, _: CannotReach| async { Ok(()) })
+        .call(script, |script, AwaitLease { past, .. }| async move {
+            script.lock().asked.push(past.0);
+            let deadline = runtime::now() + LONG_POLL;
+            while script.lock().offers(past.0).is_empty() && runtime::now() < deadline {
+                runtime::sleep(Duration::from_millis(1)).await;
+            }
+            Ok(script.lock().offers(past.0))
+        })
+        .transfer(script, |script, request: Append, payload| {
+            let taken = script.lock().append(&request, &payload);
+            async move {
+                let (appended, delay) = taken?;
+                runtime::sleep(delay).await;
+                Ok((appended, Bytes::new()))
+            }
+        });
+    router
+}

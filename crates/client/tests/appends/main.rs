@@ -1,0 +1,219 @@
+//! Where a client's writers send their records, as a file is widened, failed over and narrowed.
+
+mod fake_cluster;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use fake_cluster::{FakeCluster, lease_at, on_fake_cluster};
+use futures::FutureExt;
+use futures::future::join_all;
+use protocol::frame::Kind;
+use tallyfs_client::{Ack, Appender};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+async fn queue_one_each(appenders: &[Appender]) -> Vec<Ack> {
+    join_all(appenders.iter().map(|appender| appender.append("record").map(Result::unwrap))).await
+}
+
+async fn leases_of(acks: Vec<Ack>) -> Vec<u32> {
+    join_all(acks).await.into_iter().map(|offset| lease_at(offset.unwrap())).collect()
+}
+
+/// Appends a record with each appender, and gives the leases that acknowledged them.
+async fn append_one_each(appenders: &[Appender]) -> Vec<u32> {
+    leases_of(queue_one_each(appenders).await).await
+}
+
+fn count(leases: &[u32], lease: u32) -> usize {
+    leases.iter().filter(|other| **other == lease).count()
+}
+
+/// Makes a file of leases 1 and 2, and gives the writers of each.
+async fn writers_on_two_leases(cluster: &FakeCluster) -> (Vec<Appender>, Vec<Appender>) {
+    cluster.hand_over(&[], &[1, 1]);
+    let appenders = cluster.appenders(10).await;
+    let leases = append_one_each(&appenders).await;
+    let mut leases = leases.into_iter();
+    appenders.into_iter().partition(|_| leases.next() == Some(1))
+}
+
+#[test]
+fn one_clients_writers_spread_by_weight_and_ask_once_between_them() {
+    on_fake_cluster(async |cluster| {
+        cluster.hand_over(&[], &[1]);
+        let appenders = cluster.appenders(80).await;
+        assert_eq!(append_one_each(&appenders).await, [1; 80]);
+
+        cluster.hand_over(&[1], &[1, 3]);
+        let leases = append_one_each(&appenders).await;
+        assert!(count(&leases, 2).abs_diff(20) <= 3 && count(&leases, 3).abs_diff(60) <= 3, "{leases:?}");
+        assert_eq!(append_one_each(&appenders).await, leases);
+        assert_eq!(cluster.script().asked, [0, 1]);
+    });
+}
+
+#[test]
+fn a_writer_moves_only_to_a_lease_that_its_own_precedes() {
+    on_fake_cluster(async |cluster| {
+        let (on_first, on_second) = writers_on_two_leases(&cluster).await;
+        // Lease 3 is newer than lease 2, and the client is using it, but the two overlap.
+        cluster.hand_over(&[1], &[1000]);
+        assert_eq!(append_one_each(&on_first).await, vec![3; on_first.len()]);
+        assert_eq!(append_one_each(&on_second).await, vec![2; on_second.len()]);
+        cluster.hand_over(&[2], &[1]);
+        assert_eq!(append_one_each(&on_second).await, vec![4; on_second.len()]);
+    });
+}
+
+#[test]
+fn a_resend_is_bounded_by_a_mark_of_the_lease_that_it_was_first_sent_to() {
+    on_fake_cluster(async |cluster| {
+        let (on_first, on_second) = writers_on_two_leases(&cluster).await;
+        append_one_each(&on_second).await;
+        cluster.primary(1).pause();
+        let acks = queue_one_each(&on_first).await;
+        cluster.primary(3).pause();
+        cluster.fail_over(1);
+        while !cluster.script().asked.contains(&3) {
+            runtime::sleep(MILLISECOND).await;
+        }
+        cluster.fail_over(3);
+        assert_eq!(leases_of(acks).await, vec![4; on_first.len()]);
+        for frame in &cluster.script().leases[&4].frames {
+            assert!(matches!(frame.kind, Kind::Resent { look_back_to } if lease_at(look_back_to) == 1));
+        }
+    });
+}
+
+#[test]
+fn a_stalled_lease_with_a_full_window_holds_up_no_writer_on_another() {
+    on_fake_cluster(async |cluster| {
+        let (on_first, on_second) = writers_on_two_leases(&cluster).await;
+        cluster.primary(1).pause();
+        for _ in 0..2 * cluster.client.config().wire_bytes / (128 << 10) {
+            on_first[0].append(vec![0; 128 << 10]).await.unwrap();
+        }
+        // This lasts through every stage of the stalled lease's checks.
+        let began = runtime::now();
+        while began.elapsed() < 2 * cluster.client.config().silence_timeout {
+            let leases = runtime::timeout(cluster.client.config().stall_timeout, append_one_each(&on_second));
+            assert_eq!(leases.await.unwrap(), vec![2; on_second.len()]);
+            runtime::sleep(20 * MILLISECOND).await;
+        }
+        cluster.fail_over(1);
+        on_first[0].flush().await.unwrap();
+        assert!(!cluster.script().asked.contains(&2));
+    });
+}
+
+#[test]
+fn splits_and_merges_store_no_record_twice_though_offers_overtake_acknowledgements() {
+    on_fake_cluster(async |cluster| {
+        cluster.hand_over(&[], &[1]);
+        let appenders = cluster.appenders(12).await;
+        let mut records = 0;
+        let steps: [(&[u32], &[u32]); 5] =
+            [(&[1], &[1, 1]), (&[2], &[1, 1]), (&[3, 4], &[1]), (&[5, 6], &[1]), (&[], &[])];
+        for (ending, weights) in steps {
+            for lease in cluster.script().leases.values_mut() {
+                lease.reply_delay = runtime::random_below(600) as u32 * MILLISECOND;
+            }
+            for _ in 0..1 + runtime::random_below(100) {
+                records += queue_one_each(&appenders).await.len();
+                runtime::sleep(5 * MILLISECOND).await;
+            }
+            cluster.hand_over(ending, weights);
+        }
+        for appender in &appenders {
+            appender.flush().await.unwrap();
+        }
+
+        let mut next_sequences = BTreeMap::new();
+        for frame in cluster.script().leases.values().flat_map(|lease| &lease.frames) {
+            let next = next_sequences.entry(frame.writer).or_insert(0);
+            assert_eq!(frame.sequence.0, *next);
+            *next += 1;
+        }
+        assert_eq!(next_sequences.values().sum::<u64>(), records as u64);
+    });
+}
+
+#[test]
+fn a_writer_that_has_all_its_answers_does_not_wait_for_another_at_a_hand_over() {
+    on_fake_cluster(async |cluster| {
+        cluster.hand_over(&[], &[1]);
+        let appenders = cluster.appenders(2).await;
+        append_one_each(&appenders).await;
+        cluster.script().leases.get_mut(&1).unwrap().reply_delay = 800 * MILLISECOND;
+        let mut slow = appenders[0].append("record").await.unwrap();
+        while cluster.script().leases[&1].frames.len() < 3 {
+            runtime::sleep(MILLISECOND).await;
+        }
+        cluster.hand_over(&[1], &[1]);
+        assert_eq!(append_one_each(&appenders[1..]).await, [2]);
+        assert!((&mut slow).now_or_never().is_none());
+        assert_eq!(lease_at(slow.await.unwrap()), 1);
+    });
+}
+
+#[test]
+fn a_writer_that_was_idle_through_several_leases_catches_up_with_one_question() {
+    on_fake_cluster(async |cluster| {
+        let (on_first, _) = writers_on_two_leases(&cluster).await;
+        cluster.hand_over(&[1], &[1]);
+        cluster.hand_over(&[2, 3], &[1]);
+        cluster.hand_over(&[4], &[1]);
+        runtime::sleep(Duration::from_secs(60)).await;
+        let leases = runtime::timeout(cluster.client.config().stall_timeout, append_one_each(&on_first));
+        assert_eq!(leases.await.unwrap(), vec![5; on_first.len()]);
+        assert_eq!(cluster.script().asked, [0, 1]);
+        assert!(cluster.script().leases[&5].frames.iter().all(|frame| frame.kind == Kind::Record));
+    });
+}
+
+#[test]
+fn a_new_writer_joins_an_exclusive_lease_without_asking_even_if_it_is_stale() {
+    on_fake_cluster(async |cluster| {
+        cluster.hand_over(&[], &[1]);
+        let appenders = cluster.appenders(3).await;
+        assert_eq!(append_one_each(&appenders[..1]).await, [1]);
+        assert_eq!(append_one_each(&appenders[1..2]).await, [1]);
+        assert_eq!(cluster.script().asked, [0]);
+
+        cluster.hand_over(&[1], &[0, 1]);
+        let leases =
+            runtime::timeout(cluster.client.config().stall_timeout, append_one_each(&appenders[2..]));
+        assert_eq!(leases.await.unwrap(), [3]);
+    });
+}
+
+#[test]
+fn new_writers_on_a_wide_file_take_its_current_leases_and_not_only_the_clients() {
+    on_fake_cluster(async |cluster| {
+        let _idle = writers_on_two_leases(&cluster).await;
+        let late = cluster.appenders(9).await;
+        cluster.primary(1).pause();
+        cluster.hand_over(&[1], &[1, 1]);
+        let mut leases = BTreeSet::new();
+        for appender in late.chunks(1) {
+            leases.extend(append_one_each(appender).await);
+        }
+        assert_eq!(leases, BTreeSet::from([2, 3, 4]));
+        assert!(!cluster.script().asked.contains(&1));
+    });
+}
+
+#[test]
+fn the_records_of_a_dropped_appender_follow_a_split() {
+    on_fake_cluster(async |cluster| {
+        cluster.hand_over(&[], &[1]);
+        let appenders = cluster.appenders(4).await;
+        append_one_each(&appenders).await;
+        cluster.hand_over(&[1], &[1, 1]);
+        let acks = queue_one_each(&appenders).await;
+        drop(appenders);
+        assert_eq!(BTreeSet::from_iter(leases_of(acks).await), BTreeSet::from([2, 3]));
+    });
+}
