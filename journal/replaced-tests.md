@@ -377,3 +377,11 @@ The reader wrote none of these changes, and judged them from the code alone: it 
 | The tighter `a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening`, 57a6437 | **Stricter.** It forbids the seal for 19 s, where it did for 15 s at most, and keeps the limit of 25 s. The new append is over by 15 s, so the seal must still come with no writer to prompt it |
 | [One checker](one-checker.md), d5fd108 and e6d0529 | **At least as strict as each of the three.** Compared rule by rule, the reader found no history that clients can record which an old one rejected and the new one accepts, and no rule that can no longer fail. The simulator's exemptions have the same conditions, and the lab and `bench` claim none. The simulator leaves out acknowledgements of records that its history doesn't know, but such a record still fails on disk or when it is read. The lab's own tests of its checker are unchanged |
 | The renames, 6d43693 to 4acd49f | **Nothing was loosened.** A script compared the numbers, comparisons and assertions of every test and scenario, and its differences were read. It would miss one named constant being swapped for another. The scenarios changed only in their prose, and there are as many mutants. The two tests of finding the leader moved to a new crate with their assertions |
+
+
+## A seal that raced the failed replica's answer
+
+`replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit` needs a seal that leaves a chunk out. It failed one secondary's write, and
+relied on that replica's empty report. But a seal doesn't wait for the replica that was reported, so it may lawfully keep the chunk from the other two. Seed 1 did
+once the appender drew other random numbers, and the test failed at its check of that premise. It now fails the write on both secondaries, so the seal waits for an
+empty replica whichever is reported. Its seeds, limits and assertions are the same, and it passed once on 60 seeds. Not yet checked by anybody else.

@@ -139,7 +139,10 @@ fn replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit() {
         let appender = cluster.appender(20 * SECOND).await;
         let request = AwaitLease { file: appender.file(), past: Version(0) };
         let lease = cluster.client.call(&request).await.unwrap().remove(0).lease;
-        cluster.world.machine(lease.replicas[1].addr.trim_end_matches(":1")).disk().fail_writes(1);
+        // The seal doesn't wait for the replica that is reported, so a second one has to be empty too.
+        for secondary in lease.secondaries() {
+            cluster.world.machine(secondary.addr.trim_end_matches(":1")).disk().fail_writes(1);
+        }
         append(&appender, 1).await;
 
         let orphan = format!("/data/chunks/{}.", lease.id.handle(lease.first));
