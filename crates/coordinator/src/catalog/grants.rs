@@ -5,6 +5,7 @@ use std::sync::Arc;
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{
     ChunkDigest, ChunkIndex, ConcurrentLease, FileId, Incarnation, Lease, LeaseId, Refusal, ReplicaSlot,
+    Version,
 };
 
 use super::leases::index_after;
@@ -29,7 +30,7 @@ impl Catalog {
             return Err(Refusal::Unavailable("the file has a lease already".to_owned()));
         }
         terms.truncate(self.grant_count(past.file) as usize);
-        self.grant_all(past.file, terms, self.caller).map(drop)
+        self.grant_all(past.file, terms, &[past.version], self.caller).map(drop)
     }
 
     /// Grants as many of these leases as it can, and fails if that isn't even the first.
@@ -37,6 +38,7 @@ impl Catalog {
         &mut self,
         file: FileId,
         terms: Vec<LeaseTerms>,
+        predecessors: &[Version],
         owner: Owner,
     ) -> Result<Vec<LeaseId>, Refusal> {
         let is_concurrent = self.width(file) as usize + terms.len() > 1;
@@ -44,7 +46,7 @@ impl Catalog {
         for terms in terms {
             // The first takes the place of a lease that has just ended, or has had its quota checked.
             let within_quota = if granted.is_empty() { Ok(()) } else { self.check_lease_quota(owner) };
-            match within_quota.and_then(|()| self.grant(file, terms, is_concurrent, owner)) {
+            match within_quota.and_then(|()| self.grant(file, terms, predecessors, is_concurrent, owner)) {
                 Ok(lease) => granted.push(lease),
                 Err(refusal) if granted.is_empty() => return Err(refusal),
                 Err(_) => {}
@@ -57,6 +59,7 @@ impl Catalog {
         &mut self,
         file: FileId,
         LeaseTerms { replicas, chunk_allowance }: LeaseTerms,
+        predecessors: &[Version],
         is_concurrent: bool,
         owner: Owner,
     ) -> Result<LeaseId, Refusal> {
@@ -93,7 +96,9 @@ impl Catalog {
             stage: Stage::Active,
             commit: self.chunk_size().start_of(first),
             open_chunk: ChunkDigest::default(),
-            succession: Succession { group: id.version, successors: 1 },
+            predecessors: predecessors.to_vec(),
+            follows_every_end: true,
+            succession: Succession { group: vec![id.version], successors: 1 },
         };
         self.leases.insert(id, Arc::new(grant));
         Ok(id)
@@ -143,7 +148,7 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use protocol::messages::heartbeat::Register;
-    use protocol::{DiskId, LeaderEpoch, LogIndex, Nonce, Version};
+    use protocol::{DiskId, LeaderEpoch, LogIndex, Nonce};
 
     use super::*;
     use crate::catalog::{Command, Proposal, Settings, Uptime};
@@ -173,7 +178,7 @@ mod tests {
         }
         let file = catalog.resolve(&path).unwrap();
         catalog.file_mut(file).version = Version(version);
-        catalog.grant_all(file, vec![LeaseTerms { replicas, chunk_allowance: 1 }], None).map(drop)
+        catalog.grant_all(file, vec![LeaseTerms { replicas, chunk_allowance: 1 }], &[], None).map(drop)
     }
 
     #[test]

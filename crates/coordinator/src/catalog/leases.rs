@@ -30,6 +30,10 @@ pub struct Grant {
     pub commit: Offset,
     /// What the chunk `unrecorded` holds below that mark.
     pub open_chunk: ChunkDigest,
+    /// The leases whose writers it was granted for: a group that was handed over, or the one that a writer came from.
+    pub predecessors: Vec<Version>,
+    /// None of the file's leases has ended since it was granted, so any writer may move to it (W2).
+    pub follows_every_end: bool,
     pub succession: Succession,
 }
 
@@ -159,11 +163,14 @@ impl Catalog {
         let ids = leases.iter().map(|&version| LeaseId { file, version });
         let are_active =
             ids.clone().all(|id| self.lease(id).is_some_and(|grant| grant.stage == Stage::Active));
-        let group = *leases.first().filter(|_| are_active).ok_or(Refusal::NoLease)?;
+        if leases.is_empty() || !are_active {
+            return Err(Refusal::NoLease);
+        }
         for id in ids {
             let grant = self.grant_mut(id);
             grant.stage = Stage::HandOver;
-            grant.succession = Succession { group, successors: successors.clamp(1, MAX_SUCCESSORS) };
+            grant.succession =
+                Succession { group: leases.to_vec(), successors: successors.clamp(1, MAX_SUCCESSORS) };
         }
         self.changes.push(Change::File(file));
         Ok(())
@@ -248,6 +255,7 @@ impl Catalog {
     pub(super) fn skip(&mut self, id: LeaseId) -> Result<(), Refusal> {
         self.transition_lease(id, |stage| matches!(stage, Stage::Ending { .. }), Stage::Skipped)?;
         self.advance_frontier(id.file, self.leases[&id].lease.limit);
+        self.note_lease_end(id.file);
         self.raise_version(id.file);
         Ok(())
     }
@@ -275,11 +283,22 @@ impl Catalog {
         let owner = self.ledgers.leases.refund(&id, 1);
         self.advance_frontier(id.file, until);
         self.record_seal(id);
+        if grant.stage != Stage::Skipped {
+            self.note_lease_end(id.file);
+        }
         if self.current_leases(id.file).any(|other| other.succession.group == grant.succession.group) {
             return Vec::new();
         }
         // If the grants are refused the seal still holds, and the next writer to ask gets a new placement.
-        self.grant_all(id.file, next, owner).unwrap_or_default()
+        self.grant_all(id.file, next, &grant.succession.group, owner).unwrap_or_default()
+    }
+
+    /// Records that one of the file's leases has been sealed or skipped, and so precedes none of the others.
+    fn note_lease_end(&mut self, file: FileId) {
+        let overlapping = self.leases_of(file).filter(|grant| grant.follows_every_end);
+        for id in overlapping.map(|grant| grant.lease.id).collect::<Vec<_>>() {
+            self.grant_mut(id).follows_every_end = false;
+        }
     }
 
     fn transition_lease(

@@ -18,10 +18,10 @@ pub(super) struct ConcurrentRecord {
 
 /// What follows a lease when it ends. Leases that are handed over together share one: a split is one lease with
 /// several successors, and a merge is several with one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Succession {
-    /// Names the group, by one of its leases. The successors are granted when the last of them ends (W2).
-    pub group: Version,
+    /// Those leases, this one among them. The successors are granted when the last of them ends (W2).
+    pub group: Vec<Version>,
     pub successors: u32,
 }
 
@@ -29,6 +29,10 @@ impl Catalog {
     /// The file's leases that are neither sealed nor skipped, oldest first.
     pub fn current_leases(&self, file: FileId) -> impl Iterator<Item = &Grant> {
         self.leases_of(file).filter(|grant| grant.stage != Stage::Skipped)
+    }
+
+    pub fn is_current(&self, lease: LeaseId) -> bool {
+        self.lease(lease).is_some_and(|grant| grant.stage != Stage::Skipped)
     }
 
     pub fn width(&self, file: FileId) -> u32 {
@@ -59,12 +63,19 @@ impl Catalog {
         })
     }
 
-    /// Whether a writer that comes from `past` has nowhere to go, and nothing to wait for (W2).
+    /// Whether a writer that comes from `past` has no open lease to go to, and can be granted one (W2).
+    ///
+    /// `past` is only the writer's word. But a lease that follows every end will do for any honest writer, so a file gets
+    /// no more of these grants than it has had leases end.
     pub fn needs_grant(&self, past: LeaseId) -> bool {
         let is_known = self.file(past.file).is_some_and(|file| past.version <= file.version);
-        let leaves_room =
-            |grant: &Grant| is_known && grant.lease.id != past && self.concurrent_lease(grant).is_some();
-        self.current_leases(past.file).all(leaves_room) && self.leases_after(past).next().is_none()
+        let is_full = self.width(past.file) >= self.width_limits(past.file).max;
+        let leaves_room = |grant: &Grant| {
+            let will_do = grant.follows_every_end && (grant.stage.is_open() || is_full);
+            is_known && grant.lease.id != past && self.concurrent_lease(grant).is_some() && !will_do
+        };
+        self.current_leases(past.file).all(leaves_room)
+            && !self.leases_after(past).any(|grant| grant.stage.is_open())
     }
 
     /// Whether `past` was handed over, if it is one of the file's latest concurrent leases.
@@ -78,10 +89,10 @@ impl Catalog {
         if grant.stage == Stage::Skipped {
             return 0;
         }
-        let Succession { group, successors } = grant.succession;
+        let Succession { ref group, successors } = grant.succession;
         let file = grant.lease.id.file;
         let staying =
-            self.current_leases(file).filter(|other| other.succession.group != group).count() as u32;
+            self.current_leases(file).filter(|other| other.succession.group != *group).count() as u32;
         let WidthLimits { min, max } = self.width_limits(file);
         successors.max(min.saturating_sub(staying)).min(max.saturating_sub(staying))
     }
@@ -108,22 +119,29 @@ impl Catalog {
         self.ancestors(id).find_map(|above| Some((above, *self.width_rules.get(&above)?)))
     }
 
-    /// Whether the file has more leases than its maximum. With a maximum of 1, its lease has to be exclusive too.
+    /// Whether the file's maximum has yet to take effect: it has more leases than that, or it has that many and a writer
+    /// may still need another (W2). With a maximum of 1, its lease has to be exclusive.
     pub fn is_too_wide(&self, file: FileId) -> bool {
-        match self.width_limits(file).max {
-            1 => self.current_leases(file).any(|grant| self.concurrent_lease(grant).is_some()),
-            max => self.width(file) > max,
+        let max = self.width_limits(file).max;
+        if max == 1 {
+            return self.current_leases(file).any(|grant| self.concurrent_lease(grant).is_some());
         }
+        let may_need_grant = !self.current_leases(file).any(|grant| grant.follows_every_end);
+        self.width(file) + u32::from(may_need_grant) > max
     }
 
-    /// The hand-over that would bring a file within its limits, if it is outside them.
+    /// The hand-over that would bring a file within its limits, if it is outside them. There is none while one of its
+    /// leases is being ended, since the others would have no successor, and their writers would be granted new ones.
     pub fn hand_over_to_fit(&self, file: FileId) -> Option<Command> {
         let WidthLimits { min, max } = self.width_limits(file);
-        let active = self.current_leases(file).filter(|grant| grant.stage == Stage::Active);
-        let leases: Vec<_> = active.map(|grant| grant.lease.id.version).collect();
-        let successors = if self.is_too_wide(file) { max.min(MAX_SUCCESSORS) } else { min };
-        let is_outside = self.is_too_wide(file) || self.width(file) < min;
-        (is_outside && !leases.is_empty()).then_some(Command::HandOver { file, leases, successors })
+        let is_too_wide = self.is_too_wide(file);
+        let is_outside = is_too_wide || (1..min).contains(&self.width(file));
+        if !is_outside || self.current_leases(file).any(|grant| grant.stage != Stage::Active) {
+            return None;
+        }
+        let leases = self.current_leases(file).map(|grant| grant.lease.id.version).collect();
+        let successors = if is_too_wide { max.min(MAX_SUCCESSORS) } else { min };
+        Some(Command::HandOver { file, leases, successors })
     }
 
     pub(super) fn set_width(&mut self, path: &FilePath, limits: Option<WidthLimits>) -> Result<(), Refusal> {

@@ -283,7 +283,14 @@ impl ChunkRecovery {
         let disks: Vec<_> =
             (0..3).filter_map(|slot| verified[slot].map(|_| self.lease_disks[slot])).collect();
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
-        let Some(merged) = leader.combined_prefix(self.handle, &disks, longest, row.digest().length).await
+        let Some(merged) = crate::service::leases::combined_prefix(
+            leader,
+            self.handle,
+            &disks,
+            longest,
+            row.digest().length,
+        )
+        .await
         else {
             return "a disk that has part of a sealed chunk doesn't answer".to_owned();
         };

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use protocol::messages::admin::Reason;
-use protocol::messages::heartbeat::{DiskHealth, Heartbeat, HeartbeatReply};
-use protocol::{Handle, Refusal};
+use protocol::Refusal;
+use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply};
 
-use super::{HandOverCause, Leader};
-use crate::catalog::{Catalog, Command, Grant, ServerNumber, Stage};
+use super::{Leader, leases};
+use crate::catalog::Catalog;
 
 /// Routine heartbeats share this many quorum rounds in each interval, however many servers there are.
 const QUORUM_ROUNDS_PER_INTERVAL: u32 = 50;
@@ -34,7 +33,8 @@ impl Leader {
         }
         let server_addr =
             |it: &Catalog| Some(it.server(it.server_of_incarnation(heartbeat.incarnation)?)?.addr.clone());
-        let confirmed = if is_known && self.is_routine(&heartbeat) {
+        let is_routine = is_known && self.leases.manager().is_routine(&heartbeat);
+        let confirmed = if is_routine {
             self.leadership.confirm_batched(self.config.heartbeat_interval / QUORUM_ROUNDS_PER_INTERVAL).await
         } else {
             self.leadership.confirm().await
@@ -44,15 +44,12 @@ impl Leader {
             // Once the leader has stopped for lost history, an unknown server is told to register, and so says who it is.
             checked?;
         }
-        self.read(|catalog| {
+        leases::step(&self, |manager, cx| {
+            let catalog = cx.catalog;
             if !is_known || catalog.server_of_incarnation(heartbeat.incarnation).is_none() {
                 return Err(Refusal::NotRegistered);
             }
-            let leases = catalog.leases_on(heartbeat.incarnation);
-            leases
-                .filter_map(|grant| self.lease_command_for(catalog, grant, &heartbeat))
-                .for_each(|command| self.propose_in_background(command));
-            self.queue_progress(catalog, &heartbeat);
+            manager.handle_heartbeat(&heartbeat, cx);
             Ok(HeartbeatReply {
                 log_position: catalog.log_position(),
                 assignments: catalog.assignments(heartbeat.incarnation),
@@ -66,59 +63,18 @@ impl Leader {
         })
     }
 
-    /// Whether the reply can wait for a shared quorum round, because no lease is waiting for this server to hear of it.
-    fn is_routine(&self, heartbeat: &Heartbeat) -> bool {
-        let is_steady = |grant: &Grant| grant.stage == Stage::Active && self.is_announced(grant.lease.id);
-        !heartbeat.leaving && self.read(|catalog| catalog.leases_on(heartbeat.incarnation).all(is_steady))
-    }
-
-    /// The command to end or hand over a lease, if the heartbeat of one of its servers calls for that.
-    fn lease_command_for(&self, catalog: &Catalog, grant: &Grant, heartbeat: &Heartbeat) -> Option<Command> {
-        let lease = Some(&grant.lease).filter(|_| grant.stage.is_open())?;
-        let slot = lease.replicas.iter().position(|replica| replica.incarnation == heartbeat.incarnation)?;
-        let report = heartbeat.disks.iter().find(|report| report.disk == lease.replicas[slot].disk)?;
-        let is_open = |handle: &Handle| handle.lease == lease.id && handle.index >= lease.unrecorded;
-        let reason = match report.health {
-            DiskHealth::Failed => Reason::DiskFailed,
-            DiskHealth::Full => Reason::DiskFull,
-            DiskHealth::Healthy if report.damaged.iter().any(is_open) => Reason::Damaged,
-            DiskHealth::Healthy => {
-                let registry = self.registry.read();
-                let cause = if registry.should_vacate(grant.disks[slot]) {
-                    HandOverCause::Vacating
-                } else if registry.can_spread() && catalog.rack_count(grant) == 1 {
-                    HandOverCause::OneRack
-                } else {
-                    return None;
-                };
-                return (grant.stage == Stage::Active).then(|| self.hand_over_command(lease.id, cause));
-            }
-        };
-        Some(Command::End { lease: lease.id, reason, suspect: Some(heartbeat.incarnation) })
-    }
-
-    /// Ends the leases of servers that go missing. Its peers usually report a server long before this, unless it is
-    /// cut off from the coordinator alone, or all three are gone.
+    /// Ends the leases of servers that go missing.
     pub(super) async fn expire_missing_servers(self: Arc<Self>) {
         let interval = self.registry.read().tick_interval();
         loop {
-            let now = runtime::now();
-            let missing = self.registry.write().tick(now);
-            missing
-                .into_iter()
-                .for_each(|number| self.read(|catalog| self.handle_missing_server(catalog, number)));
-            self.failover_limiter.lock().prune(now, &self.config);
+            let missing = self.registry.write().tick(runtime::now());
+            for server in missing.into_iter().filter_map(|number| self.read(|it| it.server(number).cloned()))
+            {
+                tracing::warn!(server = %server.addr, "a server has missed its heartbeats");
+                leases::step(&self, |manager, cx| manager.handle_missing_server(server.incarnation, cx));
+            }
             self.file_watchers.prune();
             runtime::sleep(interval).await;
-        }
-    }
-
-    fn handle_missing_server(self: &Arc<Self>, catalog: &Catalog, number: ServerNumber) {
-        let Some(server) = catalog.server(number) else { return };
-        tracing::warn!(server = %server.addr, "a server has missed its heartbeats");
-        for grant in catalog.leases_on(server.incarnation).filter(|grant| grant.stage.is_open()) {
-            let (lease, suspect) = (grant.lease.id, Some(server.incarnation));
-            self.propose_in_background(Command::End { lease, reason: Reason::MissedHeartbeats, suspect });
         }
     }
 }

@@ -17,7 +17,8 @@ impl Leader {
         TailViaLeader { lease, from, wait }: TailViaLeader,
         principal: Principal,
     ) -> Result<CommitMark, Refusal> {
-        let grant = self.grant_of(lease).filter(|grant| grant.stage.is_open()).ok_or(Refusal::NoLease)?;
+        let grant = self.read(|catalog| catalog.lease(lease).cloned());
+        let grant = grant.filter(|grant| grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let request = Tail { lease, from, max_bytes: 0, wait };
         match self
             .tail_relay
@@ -38,18 +39,19 @@ impl Leader {
         drop(permit);
         // Wait for an open lease to be announced, or the reader would go to a primary that hasn't heard of it.
         while let LayoutTail::Open(lease) = &layout.tail
-            && !self.is_announced(lease.id)
+            && !self.leases.manager().is_announced(lease.id)
         {
             let changed = self.file_watchers.changed(locate.file);
             layout = self.layout(&locate)?;
-            if matches!(&layout.tail, LayoutTail::Open(lease) if !self.is_announced(lease.id)) {
+            if matches!(&layout.tail, LayoutTail::Open(lease) if !self.leases.manager().is_announced(lease.id))
+            {
                 runtime::timeout(LONG_POLL, changed).await.map_err(|_| Refusal::InDoubt)?;
             }
         }
-        if let LayoutTail::Unsealed { lease, verified, .. } = &mut layout.tail
-            && let Some(state) = self.lease_states.lock().get(lease)
-        {
-            verified.extend(state.verified.iter().filter(|chunk| chunk.handle.index >= locate.from).cloned());
+        if let LayoutTail::Unsealed { lease, verified, .. } = &mut layout.tail {
+            let manager = self.leases.manager();
+            let chunks = manager.verified_chunks(*lease).iter();
+            verified.extend(chunks.filter(|chunk| chunk.handle.index >= locate.from).cloned());
         }
         Ok(layout)
     }
@@ -68,7 +70,7 @@ impl Leader {
         loop {
             let changed = self.file_watchers.changed(file);
             let list = self.read(|catalog| catalog.lease_list(file))?;
-            if list.leases.iter().all(|it| !it.is_open || self.is_announced(it.lease.id)) {
+            if list.leases.iter().all(|it| !it.is_open || self.leases.manager().is_announced(it.lease.id)) {
                 return Ok(list);
             }
             runtime::timeout_at(deadline, changed).await.map_err(|_| Refusal::InDoubt)?;

@@ -2,26 +2,19 @@
 //!
 //! All that the leader keeps in memory can be rebuilt from the catalog and heartbeats.
 //!
-//! Each lease has a [`lease_task`], which drives it from grant to seal. Everything else proposes a command,
-//! and [`Leader::handle_change`] wakes whoever is waiting on what that changed.
+//! Work begins by proposing a command, and [`Leader::handle_change`] tells [`leases`] and any waiting requests what that
+//! changed.
 //!
 //! Locks are taken in this order: the catalog, then the server registry, then any other.
 
 mod alarms;
 mod backups;
 mod balancer;
-mod combined_prefix;
-mod failover;
-mod failure_reports;
 mod file_watchers;
 mod heartbeats;
 mod history_alarm;
 mod layout;
 mod leadership_transfer;
-mod lease_end_log;
-mod lease_grants;
-mod lease_progress;
-mod lease_task;
 pub(crate) mod leases;
 mod namespace;
 mod placement;
@@ -33,29 +26,25 @@ mod tokens;
 mod uptime;
 mod width;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
-use protocol::messages::heartbeat::Progress;
 use protocol::messages::members::FindLeader;
-use protocol::{Addr, Chunk, ClusterId, FileId, LeaderEpoch, LeaseId, Refusal, Secret};
-use rpc::{Identity, Pool};
+use protocol::{Addr, ClusterId, LeaderEpoch, LeaseId, Refusal, Secret};
+use rpc::Identity;
 use runtime::Instant;
-use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Notify, Semaphore, SetOnce, broadcast, oneshot, watch};
+use tokio::sync::{Semaphore, SetOnce, broadcast, oneshot, watch};
 
 use self::file_watchers::FileWatchers;
+use self::leases::LeaseDriver;
 use self::relay::Relay;
 pub(crate) use self::routes::CoordinatorService;
 use self::uptime::UptimeClock;
 use crate::Config;
 use crate::catalog::{Answer, Catalog, Change, Command};
-use crate::lease::failover_limiter::FailoverLimiter;
-use crate::lease::failover_storm::FailoverStormDetector;
-use crate::lease::hand_over::HandOverCause;
+use crate::lease::{Context, LeaseManager};
 use crate::repair::{self, Repair};
 use crate::servers::ServerRegistry;
 use crate::traffic::TrafficHistory;
@@ -88,37 +77,12 @@ pub(crate) struct Leader {
     lookup_permits: Semaphore,
     file_watchers: FileWatchers,
     balancer: balancer::BalancerHandle,
-    /// One for each lease that has a lease task.
-    lease_states: Mutex<FxHashMap<LeaseId, LeaseState>>,
-    /// The files for which a grant is being proposed.
-    granting: Mutex<FxHashSet<FileId>>,
-    failover_limiter: Mutex<FailoverLimiter>,
-    failover_storm: Mutex<FailoverStormDetector>,
-    pending_progress: Mutex<BTreeMap<LeaseId, Progress>>,
-    progress_arrived: Notify,
+    leases: LeaseDriver,
     traffic_history: Mutex<TrafficHistory>,
     /// When this leader was elected, by the wall clock.
     elected: SystemTime,
-    /// A notification that times out closes its connection, so fences have their own.
-    notifications: Pool,
-    fences: Pool,
     /// For readers that can't reach a primary.
     tail_relay: Relay,
-}
-
-/// What the leader keeps in memory about one unsealed lease.
-struct LeaseState {
-    /// When this leader granted it, or inherited it.
-    since: Instant,
-    /// All three servers have acknowledged it, so clients may be told.
-    announced: bool,
-    /// One of its disks was found overloaded, so it is handed over however slow that disk then is.
-    overloaded: bool,
-    hand_over_cause: Option<HandOverCause>,
-    /// When this leader began to fence it.
-    fenced: Option<Instant>,
-    /// What its replicas have verified, once the seal is overdue.
-    verified: Vec<Chunk>,
 }
 
 impl Leader {
@@ -132,9 +96,19 @@ impl Leader {
         let clock = consensus.read(UptimeClock::resume);
         open_epoch(&consensus, &leadership, &clock, identity).await?;
         let (catalog, began) = (consensus.read(Catalog::clone), runtime::now());
-        let leader = Arc::new(Self {
+        let registry = ServerRegistry::new(&catalog, config.clone(), began);
+        let cx = Context {
+            catalog: &catalog,
+            servers: &registry,
+            config,
+            now: began,
+            uptime: clock.uptime(),
+            elected: began,
+        };
+        let manager = LeaseManager::new(cx, runtime::wall_time());
+        Ok(Arc::new(Self {
             config: config.clone(),
-            registry: RwLock::new(ServerRegistry::new(&catalog, config.clone(), began)),
+            registry: RwLock::new(registry),
             seals: broadcast::Sender::new(SEALS_QUEUED_MAX),
             identity: identity.clone(),
             repair: Repair::new(identity.clone(), catalog.limits(), &config.repair),
@@ -152,31 +126,18 @@ impl Leader {
             lookup_permits: Semaphore::new(config.concurrent_lookups_max),
             file_watchers: FileWatchers::default(),
             balancer: Default::default(),
-            lease_states: Mutex::default(),
-            granting: Mutex::default(),
-            failover_limiter: Mutex::default(),
-            failover_storm: Mutex::new(FailoverStormDetector::from_catalog(&catalog, runtime::wall_time())),
-            pending_progress: Mutex::default(),
-            progress_arrived: Notify::new(),
+            leases: LeaseDriver::new(manager, identity),
             traffic_history: Mutex::default(),
             elected: runtime::wall_time(),
-            notifications: Pool::new(identity.clone()),
-            fences: Pool::new(identity.clone()),
             tail_relay: Relay::new(identity.clone()),
-        });
-        for grant in catalog.leases() {
-            // A lease that has committed nothing may have been granted just before the election, so announce it again.
-            let is_announced = grant.commit > catalog.chunk_size().start_of(grant.lease.first);
-            leader.spawn_lease_task(grant.lease.id, is_announced);
-        }
-        Ok(leader)
+        }))
     }
 
     /// Starts the leader's background tasks, and returns when its leader epoch is over.
     pub async fn run(self: &Arc<Self>) {
         tracing::info!("leading the cluster");
         self.spawn(self.clone().expire_missing_servers());
-        self.spawn(self.clone().record_progress());
+        self.spawn(leases::run(self.clone()));
         self.spawn(self.clone().record_uptime());
         self.spawn(balancer::run(self.clone()));
         repair::start(self);
@@ -230,13 +191,9 @@ impl Leader {
         let under_way = self.proposals_under_way.subscribe();
         self.spawn(async move {
             let _under_way = under_way;
-            // The lease's state may be gone by the time that its release has been applied.
-            let hand_over_cause = leader.cause_of_release(&command);
             let outcome = leader.leadership.propose(leader.clock.stamp(command)).await;
             match &outcome {
-                Ok(outcome) => {
-                    outcome.changes.iter().for_each(|change| leader.handle_change(change, hand_over_cause))
-                }
+                Ok(outcome) => outcome.changes.iter().for_each(|change| leader.handle_change(change)),
                 // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
                 Err(Refusal::InDoubt) => leader.step_down(),
                 Err(_) => {}
@@ -253,13 +210,11 @@ impl Leader {
     }
 
     /// Reacts to a change in the catalog. Changes can arrive out of order, so this goes by how the catalog is now.
-    fn handle_change(self: &Arc<Self>, change: &Change, hand_over_cause: Option<HandOverCause>) {
+    fn handle_change(&self, change: &Change) {
         match *change {
-            Change::LeaseEnded(ref grant) => self.log_lease_end(grant, hand_over_cause),
+            Change::LeaseEnded(ref grant) => leases::handle_lease_ended(self, grant),
             Change::File(file) => {
-                self.read(|it| {
-                    it.leases_of(file).for_each(|grant| self.spawn_lease_task(grant.lease.id, false))
-                });
+                leases::step(self, |manager, cx| manager.handle_file_change(file, cx));
                 self.file_watchers.notify(file);
             }
             Change::Sealed(lease) => _ = self.seals.send(lease),

@@ -81,7 +81,13 @@ impl Leader {
     async fn wait_for_lease_ends(&self, leases: Vec<LeaseId>) -> Result<(), Refusal> {
         let waiting = async {
             for lease in leases {
-                self.until_sealed_or(lease, |stage| stage == Stage::Skipped).await;
+                loop {
+                    let changed = self.file_watchers.changed(lease.file);
+                    if !self.read(|catalog| catalog.is_current(lease)) {
+                        break;
+                    }
+                    changed.await;
+                }
             }
         };
         // Callers don't expect this request to be held, so they hear well before they would give up on it.

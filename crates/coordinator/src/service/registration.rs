@@ -52,9 +52,9 @@ impl Leader {
     /// A power cut closes no connection, and TCP backs off during a partition. A call that is waiting on an old
     /// connection could use up its whole timeout, and a fence's is as long as a lease.
     pub(super) fn reconnect(&self, server: &Addr) {
-        for pool in [&self.fences, &self.notifications, &self.repair.connections] {
-            pool.disconnect(server, "the server has been away");
-        }
+        let why = "the server has been away";
+        self.leases.disconnect(server, why);
+        self.repair.connections.disconnect(server, why);
     }
 
     /// A disk may move to another server. But if the last one is still running it, this is a copy, and each would
@@ -68,7 +68,8 @@ impl Leader {
             let Some(owner) = owner.filter(|owner| owner.incarnation != register.incarnation) else {
                 continue;
             };
-            if self.fences.call(&owner.addr, &Ping, self.config.notify_timeout).await == Ok(owner.incarnation)
+            if self.leases.fences.call(&owner.addr, &Ping, self.config.notify_timeout).await
+                == Ok(owner.incarnation)
             {
                 let message = format!(
                     "{} can't join: its disk {id} is a copy of one that {} is running; empty its directory",

@@ -11,8 +11,9 @@ use protocol::stats::CoordinatorStats;
 use protocol::{Access, Addr, Authorization, Principal, Refusal, Request, TokenId};
 use rpc::{Authorizer, Identity, Router};
 
-use super::Leader;
+use super::leases::requests;
 use super::relay::Relay;
+use super::{Leader, width};
 use crate::Config;
 use crate::catalog::Catalog;
 use crate::repair::operator;
@@ -46,29 +47,29 @@ impl CoordinatorService {
         self.route_with_token(router, Leader::rename);
         self.route_with_token(router, Leader::remove);
 
-        self.route_with_token(router, Leader::await_lease);
+        self.route_with_token(router, requests::await_lease);
         self.route(router, Leader::locate);
         self.route(router, Leader::list_leases);
         self.route(router, Leader::watch);
-        self.route_with_principal(router, Leader::cannot_reach);
+        self.route_with_principal(router, requests::cannot_reach);
         self.route_with_principal(router, Leader::tail_via_leader);
 
         self.route(router, Leader::register);
         self.route(router, Leader::register_partial);
         self.route(router, Leader::heartbeat);
-        self.route(router, Leader::report_failure);
-        self.route(router, Leader::release);
+        self.route(router, requests::report_failure);
+        self.route(router, requests::release);
 
         self.route(router, Leader::status);
-        self.route(router, Leader::request_failover);
+        self.route(router, requests::request_failover);
         self.route(router, Leader::traffic);
         self.route(router, Leader::begin_backup);
         self.route(router, Leader::read_backup);
         self.route(router, Leader::get_loss);
         self.route(router, Leader::accept_loss);
 
-        self.route(router, Leader::get_width);
-        self.route(router, Leader::set_width);
+        self.route(router, width::get_width);
+        self.route(router, width::set_width);
 
         self.route(router, Leader::create_token);
         self.route(router, Leader::revoke_token);

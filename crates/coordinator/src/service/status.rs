@@ -99,7 +99,7 @@ impl Leader {
         let refusals = [self.check_history(), registry.can_place()].into_iter().filter_map(Result::err);
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
         alarms.add_leases(catalog, registry, |grant| {
-            let fenced = self.lease_states.lock().get(&grant.lease.id).and_then(|state| state.fenced);
+            let fenced = self.leases.manager().fenced_at(grant.lease.id);
             grant.stage == Stage::Skipped
                 || fenced.is_some_and(|at| now - at >= self.config.heartbeat_timeout)
         });
@@ -108,7 +108,7 @@ impl Leader {
         alarms.add_failed_disks(registry);
         alarms.add_coordinators(members);
         alarms.warnings.extend(self.cloned_disk_alarm());
-        if let Some(count) = self.failover_storm.lock().excess(self.clock.uptime(), open_leases) {
+        if let Some(count) = self.leases.manager().excess_failovers(self.clock.uptime(), open_leases) {
             let window = failover_storm::WINDOW.as_secs();
             alarms.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
         }

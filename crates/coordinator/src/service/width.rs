@@ -7,39 +7,47 @@ use protocol::messages::LONG_POLL;
 use protocol::messages::width::{GetWidth, SetWidth, WidthInfo};
 use protocol::{FileId, Refusal};
 
-use super::Leader;
+use super::{Leader, leases};
 use crate::catalog::{Catalog, Command};
 
-impl Leader {
-    pub async fn get_width(self: Arc<Self>, GetWidth { path }: GetWidth) -> Result<WidthInfo, Refusal> {
-        self.confirm().await?;
-        self.read(|catalog| catalog.width_info(&path))
-    }
-
-    pub async fn set_width(self: Arc<Self>, request: SetWidth) -> Result<(), Refusal> {
-        let deadline = runtime::now() + LONG_POLL;
-        self.propose(Command::SetWidth(request.clone())).await?;
-        let catalog = self.read(Catalog::clone);
-        let mut files = leased_files_within(&catalog, catalog.resolve(&request.path)?);
-        loop {
-            let catalog = self.read(Catalog::clone);
-            let hand_overs = files.iter().filter_map(|file| catalog.hand_over_to_fit(*file));
-            hand_overs.for_each(|command| self.propose_in_background(command));
-            files.retain(|file| catalog.is_too_wide(*file));
-            if files.is_empty() {
-                return Ok(());
-            }
-            if runtime::now() >= deadline {
-                return Err(Refusal::InDoubt);
-            }
-            runtime::sleep(self.config.progress_interval).await;
-        }
-    }
+pub async fn get_width(leader: Arc<Leader>, GetWidth { path }: GetWidth) -> Result<WidthInfo, Refusal> {
+    leader.confirm().await?;
+    leader.read(|catalog| catalog.width_info(&path))
 }
 
-fn leased_files_within(catalog: &Catalog, top: FileId) -> BTreeSet<FileId> {
-    if catalog.file(top).is_some() {
-        return BTreeSet::from([top]);
+/// Whichever member leads narrows the files that are too wide. This only starts that at once, and waits for it.
+pub async fn set_width(leader: Arc<Leader>, request: SetWidth) -> Result<(), Refusal> {
+    let deadline = runtime::now() + LONG_POLL;
+    leader.propose(Command::SetWidth(request.clone())).await?;
+    let files = files_outside_limits(&leader.read(Catalog::clone), &request)?;
+    for file in &files {
+        leases::step(&leader, |manager, cx| manager.fit_width(*file, cx));
     }
-    catalog.leases().map(|grant| grant.lease.id.file).filter(|file| catalog.is_within(*file, top)).collect()
+    for file in files {
+        runtime::timeout_at(deadline, until_narrow_enough(&leader, file))
+            .await
+            .map_err(|_| Refusal::InDoubt)?;
+    }
+    Ok(())
+}
+
+/// One pass over the unsealed leases, however many files the directory has. It holds no lock, given a clone.
+fn files_outside_limits(catalog: &Catalog, request: &SetWidth) -> Result<Vec<FileId>, Refusal> {
+    let top = catalog.resolve(&request.path)?;
+    let leased: BTreeSet<_> = match catalog.file(top) {
+        Some(_) => BTreeSet::from([top]),
+        None => catalog.leases().map(|grant| grant.lease.id.file).collect(),
+    };
+    let is_outside = |file: &FileId| catalog.is_too_wide(*file) || catalog.hand_over_to_fit(*file).is_some();
+    Ok(leased.into_iter().filter(|file| catalog.is_within(*file, top)).filter(is_outside).collect())
+}
+
+async fn until_narrow_enough(leader: &Leader, file: FileId) {
+    loop {
+        let changed = leader.file_watchers.changed(file);
+        if !leader.read(|catalog| catalog.is_too_wide(file)) {
+            return;
+        }
+        changed.await;
+    }
 }

@@ -1,0 +1,282 @@
+//! Fencing a lease whose end is committed, collecting its replicas' reports, and sealing it (S10 to S12).
+//!
+//! Nothing here waits for a tick: the seal is proposed as soon as the replies allow.
+
+use std::time::Duration;
+
+use protocol::messages::chunkserver_control::{Fence, FenceReply};
+use protocol::{Chunk, ChunkDigest, ChunkIndex, Incarnation};
+use runtime::Instant;
+
+use super::seal::{self, ReplicaReport, SealInput};
+use super::{Call, Context, LeaseAction};
+use crate::catalog::{DiskState, Grant, Stage};
+
+const FENCE_BACKOFF_MAX: Duration = Duration::from_millis(250);
+const FENCE_BACKOFF: runtime::Backoff = runtime::Backoff::new(Duration::from_millis(5), FENCE_BACKOFF_MAX);
+
+pub struct Failover {
+    pub began: Instant,
+    /// What the replicas have verified, once the lease is skipped.
+    pub verified: Vec<Chunk>,
+    fences: [FenceState; 3],
+    /// The replicas worth a brief wait: not the suspect, not known to be down, and with their first fence still out.
+    is_expected: [bool; 3],
+    /// When that wait ends. Set by the first reply.
+    wait_deadline: Option<Instant>,
+    /// The time by which the lease has certainly expired.
+    expiry: Instant,
+    step: Step,
+}
+
+enum FenceState {
+    Sent {
+        failures: u32,
+    },
+    BackingOff {
+        failures: u32,
+        until: Instant,
+    },
+    /// `run_by` is the process that ran the disk when the reply came.
+    Replied {
+        reply: FenceReply,
+        run_by: Option<Incarnation>,
+    },
+}
+
+enum Step {
+    /// Waiting for a reply, but only until `check_at`, since nothing signals that a disk is destroyed or that the lease
+    /// has expired.
+    Collecting {
+        check_at: Instant,
+    },
+    /// The replicas that gave these reports are being asked what they hold between them.
+    Merging([ReplicaReport; 3]),
+    Skipping,
+    Sealing,
+}
+
+impl Failover {
+    pub fn start(grant: &Grant, cx: Context, actions: &mut Vec<LeaseAction>) -> Self {
+        let is_expected = |slot: usize| {
+            grant.suspect() != Some(&grant.lease.replicas[slot])
+                && cx.servers.is_responsive(grant.disks[slot])
+        };
+        Self {
+            began: cx.now,
+            verified: Vec::new(),
+            fences: std::array::from_fn(|slot| fence(grant, slot, 0, cx, actions)),
+            is_expected: std::array::from_fn(is_expected),
+            wait_deadline: None,
+            expiry: expiry_of(grant, cx),
+            step: Step::Collecting { check_at: cx.now + FENCE_BACKOFF_MAX },
+        }
+    }
+
+    pub fn handle_fenced(
+        &mut self,
+        grant: &Grant,
+        slot: usize,
+        reply: Option<FenceReply>,
+        cx: Context,
+        actions: &mut Vec<LeaseAction>,
+    ) {
+        let FenceState::Sent { failures } = self.fences[slot] else { return };
+        self.is_expected[slot] = false;
+        self.fences[slot] = match reply {
+            Some(reply) => {
+                self.wait_deadline.get_or_insert(cx.now + cx.config.seal_delay_max);
+                FenceState::Replied { reply, run_by: cx.catalog.incarnation_of(grant.disks[slot]) }
+            }
+            None => FenceState::BackingOff {
+                failures: failures.saturating_add(1),
+                until: cx.now + FENCE_BACKOFF.delay(failures),
+            },
+        };
+        self.check(grant, cx, actions);
+    }
+
+    pub fn handle_timeout(&mut self, grant: &Grant, cx: Context, actions: &mut Vec<LeaseAction>) {
+        for (slot, state) in self.fences.iter_mut().enumerate() {
+            if let FenceState::BackingOff { failures, until } = *state
+                && until <= cx.now
+            {
+                *state = fence(grant, slot, failures, cx, actions);
+            }
+        }
+        if matches!(self.step, Step::Collecting { check_at } if check_at <= cx.now) {
+            self.check(grant, cx, actions);
+        }
+    }
+
+    /// A merge counts only if it was of the reports as they are now.
+    pub fn handle_merged(
+        &mut self,
+        grant: &Grant,
+        merged: Option<Vec<ChunkDigest>>,
+        cx: Context,
+        actions: &mut Vec<LeaseAction>,
+    ) {
+        self.withdraw_outdated_replies(grant, cx, actions);
+        let input = self.seal_input(grant, cx);
+        let is_current = matches!(&self.step, Step::Merging(reports) if *reports == input.reports);
+        match merged.filter(|_| is_current) {
+            Some(merged) => self.decide(grant, SealInput { merged, ..input }, cx, actions),
+            None => self.go_on_undecided(grant, &input, cx, actions),
+        }
+    }
+
+    /// A failover carries on through being skipped, with the replies that it has.
+    pub fn handle_skipped(&mut self, grant: &Grant, cx: Context, actions: &mut Vec<LeaseAction>) {
+        if matches!(self.step, Step::Skipping) {
+            self.keep_collecting(cx.now);
+            self.check(grant, cx, actions);
+        }
+    }
+
+    pub fn handle_decision_refused(&mut self, now: Instant) {
+        self.keep_collecting(now);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let retries = self.fences.iter().filter_map(|state| match state {
+            FenceState::BackingOff { until, .. } => Some(*until),
+            FenceState::Sent { .. } | FenceState::Replied { .. } => None,
+        });
+        let check_at = if let Step::Collecting { check_at } = self.step { Some(check_at) } else { None };
+        retries.chain(check_at).min()
+    }
+
+    /// Does what the replies so far allow, unless something is under way.
+    fn check(&mut self, grant: &Grant, cx: Context, actions: &mut Vec<LeaseAction>) {
+        if !matches!(self.step, Step::Collecting { .. }) {
+            return;
+        }
+        self.withdraw_outdated_replies(grant, cx, actions);
+        let input = self.seal_input(grant, cx);
+        if !input.all_restarted_or_destroyed() {
+            return self.decide(grant, input, cx, actions);
+        }
+        // With no live replica, the seal mustn't stop at a bad frame which another disk has whole.
+        let replied = (0..3).filter(|slot| matches!(input.reports[*slot], ReplicaReport::Replied(_)));
+        let disks = replied.map(|slot| grant.disks[slot]).collect();
+        self.step = Step::Merging(input.reports.clone());
+        actions.push(LeaseAction::Call(Call::Merge { input, disks }));
+    }
+
+    fn decide(&mut self, grant: &Grant, input: SealInput, cx: Context, actions: &mut Vec<LeaseAction>) {
+        match seal::choose_end(&input) {
+            Some(_) if self.is_waiting(cx.now) => self.keep_collecting(cx.now),
+            Some(decision) => {
+                self.step = Step::Sealing;
+                actions.push(LeaseAction::Seal(decision));
+            }
+            None => self.go_on_undecided(grant, &input, cx, actions),
+        }
+    }
+
+    /// Readers get what is verified only once the file has gone on past this lease, so that no offset that a reader saw
+    /// is ever used again.
+    fn go_on_undecided(
+        &mut self,
+        grant: &Grant,
+        input: &SealInput,
+        cx: Context,
+        actions: &mut Vec<LeaseAction>,
+    ) {
+        self.keep_collecting(cx.now);
+        if grant.stage == Stage::Skipped {
+            self.verified = verified_chunks(grant, input, cx);
+        } else if cx.now >= self.expiry {
+            runtime::cover("a lease that can't be sealed is skipped");
+            self.step = Step::Skipping;
+            actions.push(LeaseAction::Skip);
+        }
+    }
+
+    fn keep_collecting(&mut self, now: Instant) {
+        let wait_deadline = self.wait_deadline.filter(|_| self.is_waiting(now));
+        self.step = Step::Collecting { check_at: wait_deadline.unwrap_or(now + FENCE_BACKOFF_MAX) };
+    }
+
+    fn is_waiting(&self, now: Instant) -> bool {
+        self.is_expected.contains(&true) && self.wait_deadline.is_none_or(|end| now < end)
+    }
+
+    /// Asks a restarted replica again if it has restarted again, since its disk may now hold more, or less.
+    fn withdraw_outdated_replies(&mut self, grant: &Grant, cx: Context, actions: &mut Vec<LeaseAction>) {
+        for (slot, state) in self.fences.iter_mut().enumerate() {
+            if let FenceState::Replied { reply: FenceReply::Restarted { .. }, run_by } = *state
+                && cx.catalog.incarnation_of(grant.disks[slot]).is_some_and(|now| Some(now) != run_by)
+            {
+                runtime::cover("a replica that restarts again is asked again");
+                *state = fence(grant, slot, 0, cx, actions);
+            }
+        }
+    }
+
+    fn seal_input(&self, grant: &Grant, cx: Context) -> SealInput {
+        let reports = std::array::from_fn(|slot| {
+            let is_destroyed = cx.catalog.disk(grant.disks[slot]).state == DiskState::Destroyed;
+            match &self.fences[slot] {
+                FenceState::Replied { reply: reply @ FenceReply::Live { .. }, .. } => {
+                    ReplicaReport::Replied(reply.clone())
+                }
+                _ if is_destroyed => ReplicaReport::Destroyed,
+                FenceState::Replied { reply, .. } => ReplicaReport::Replied(reply.clone()),
+                FenceState::Sent { .. } | FenceState::BackingOff { .. } => ReplicaReport::Silent,
+            }
+        });
+        let chunk_size = cx.catalog.chunk_size();
+        SealInput {
+            chunk_size,
+            from: grant.lease.unrecorded,
+            commit: grant.commit,
+            reports,
+            merged: Vec::new(),
+        }
+    }
+}
+
+fn fence(
+    grant: &Grant,
+    slot: usize,
+    failures: u32,
+    cx: Context,
+    actions: &mut Vec<LeaseAction>,
+) -> FenceState {
+    assert!(!grant.stage.is_open(), "a lease is fenced only once its end is committed");
+    let replica = grant.lease.replicas[slot].clone();
+    // The disk may have moved to another address since.
+    let addr =
+        cx.catalog.holder(grant.disks[slot]).map_or_else(|| replica.addr.clone(), |holder| holder.addr);
+    let log_position = cx.catalog.log_position();
+    let request = Fence { log_position, lease: grant.lease.id, replica, from: grant.lease.unrecorded };
+    actions.push(LeaseAction::Call(Call::Fence { slot, addr, request }));
+    FenceState::Sent { failures }
+}
+
+/// A renewal counts from when the primary asked, which is before we last heard from it, and no heartbeat reply renews a
+/// lease that is ending. An earlier leader's renewals were all asked for before this leader epoch began (S3).
+fn expiry_of(grant: &Grant, cx: Context) -> Instant {
+    let renewed = match cx.server_state(grant.lease.primary().incarnation) {
+        Some(state) => state.last_heard.unwrap_or(cx.elected),
+        None => cx.now,
+    };
+    renewed + cx.catalog.settings().lease_duration_max()
+}
+
+fn verified_chunks(grant: &Grant, input: &SealInput, cx: Context) -> Vec<Chunk> {
+    let lease = &grant.lease;
+    let describe = |(index, chunk): (u32, seal::SealedChunk)| Chunk {
+        handle: lease.id.handle(ChunkIndex(index)),
+        version: lease.id.version,
+        digest: chunk.digest,
+        holders: (0..3)
+            .filter(|slot| chunk.held[*slot])
+            .filter_map(|slot| cx.catalog.holder(grant.disks[slot]))
+            .collect(),
+        provisional: true,
+    };
+    (lease.unrecorded.0..lease.limit.0).zip(seal::verified(input)).map(describe).collect()
+}

@@ -1,0 +1,261 @@
+//! One lease, from its grant to its seal.
+//!
+//! ```text
+//! Announcing ──▶ Serving ──▶ HandingOver ──release──▶ sealed
+//!      └────────────┴─────────────┴──▶ FailingOver ──seal──▶ sealed
+//! ```
+//!
+//! Only the catalog moves a lease to `HandingOver` or `FailingOver`, whoever proposed that.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::Cause;
+use protocol::{Incarnation, LeaseId};
+use runtime::Instant;
+use rustc_hash::FxBuildHasher;
+
+use super::announcement::{Announcement, Outcome};
+use super::failover::Failover;
+use super::failover_limiter::{FailoverLimiter, Lineage};
+use super::hand_over::HandOverCause;
+use super::{Call, Context, Event, LeaseAction};
+use crate::catalog::{Command, Grant, Stage};
+
+/// A lease that hasn't finished a chunk stays for this many rotation intervals, so that a slow file isn't all short
+/// chunks.
+const SLOW_FILE_ROTATION_INTERVALS: u32 = 10;
+
+pub struct Lifecycle {
+    /// When this leader granted it, or inherited it.
+    pub since: Instant,
+    pub lineage: Lineage,
+    /// All three servers have acknowledged it, so clients may be told.
+    pub is_announced: bool,
+    /// One of its disks was found overloaded, so it is handed over however slow that disk then is.
+    pub is_overloaded: bool,
+    /// The first cause that was given.
+    pub hand_over_cause: Option<HandOverCause>,
+    phase: Phase,
+    /// What [`poll_actions`](Self::poll_actions) has yet to give out.
+    actions: Vec<LeaseAction>,
+}
+
+enum Phase {
+    /// It has yet to be told its stage.
+    New,
+    Announcing(Announcement),
+    /// It is rotated at `check_at` if it has finished a chunk by then, or has no more checks left.
+    Serving {
+        check_at: Instant,
+        interval: Duration,
+        checks_left: u32,
+    },
+    /// It is failed over unless its primary releases it by the deadline.
+    HandingOver {
+        deadline: Instant,
+    },
+    /// A move to another stage is proposed until the catalog shows one.
+    Proposing {
+        command: Box<Command>,
+        from: Stage,
+        retry_at: Option<Instant>,
+    },
+    FailingOver(Box<Failover>),
+}
+
+impl Lifecycle {
+    /// To be followed by [`handle_stage`](Self::handle_stage).
+    pub fn new(lineage: Lineage, is_announced: bool, now: Instant) -> Self {
+        Self {
+            since: now,
+            lineage,
+            is_announced,
+            is_overloaded: false,
+            hand_over_cause: None,
+            phase: Phase::New,
+            actions: Vec::new(),
+        }
+    }
+
+    /// Begins what the lease's stage in the catalog calls for, unless that is under way.
+    pub fn handle_stage(&mut self, grant: &Grant, limiter: &mut FailoverLimiter, cx: Context) {
+        match (&mut self.phase, grant.stage) {
+            (Phase::FailingOver(failover), Stage::Skipped) => {
+                failover.handle_skipped(grant, cx, &mut self.actions)
+            }
+            (Phase::FailingOver(_), _) => {}
+            (_, Stage::Ending { .. } | Stage::Skipped) => self.fail_over(grant, limiter, cx),
+            (Phase::New, _) if !self.is_announced => {
+                let timeout = limiter.notify_timeout(self.lineage, cx.now, cx.config);
+                self.phase =
+                    Phase::Announcing(Announcement::start(&grant.lease, timeout, cx, &mut self.actions));
+            }
+            (Phase::New, _) | (Phase::Serving { .. }, Stage::HandOver) => self.serve(grant, cx),
+            (Phase::Proposing { from: Stage::Active, .. }, Stage::HandOver) if self.is_announced => {
+                self.serve(grant, cx);
+            }
+            _ => {}
+        }
+    }
+
+    /// An event that belongs to an earlier phase is ignored.
+    pub fn handle_event(&mut self, grant: &Grant, event: Event, cx: Context) {
+        match (&mut self.phase, event) {
+            (Phase::Announcing(announcement), Event::Notified { slot, is_acknowledged }) => {
+                let outcome = announcement.handle_notified(&grant.lease, slot, is_acknowledged);
+                self.finish_announcing(grant, outcome, cx);
+            }
+            (Phase::Announcing(announcement), Event::QuorumConfirmed) => {
+                let outcome = announcement.handle_quorum_confirmed(&grant.lease, cx);
+                self.finish_announcing(grant, outcome, cx);
+            }
+            (Phase::Proposing { retry_at, .. }, Event::Refused) => {
+                *retry_at = Some(cx.now + cx.config.progress_interval);
+            }
+            (Phase::FailingOver(failover), Event::Fenced { slot, reply }) => {
+                failover.handle_fenced(grant, slot, reply, cx, &mut self.actions);
+            }
+            (Phase::FailingOver(failover), Event::Merged(merged)) => {
+                failover.handle_merged(grant, merged, cx, &mut self.actions);
+            }
+            (Phase::FailingOver(failover), Event::DecisionRefused) => {
+                failover.handle_decision_refused(cx.now)
+            }
+            _ => {}
+        }
+    }
+
+    /// Does nothing before the time that [`poll_timeout`](Self::poll_timeout) gives.
+    pub fn handle_timeout(&mut self, grant: &Grant, cx: Context) {
+        if self.poll_timeout().is_none_or(|due| cx.now < due) {
+            return;
+        }
+        match &mut self.phase {
+            Phase::New => {}
+            Phase::Announcing(announcement) => announcement.handle_timeout(&mut self.actions),
+            Phase::Serving { check_at, interval, checks_left: checks_left @ 1.. }
+                if grant.lease.unrecorded == grant.lease.first =>
+            {
+                *check_at = cx.now + *interval;
+                *checks_left -= 1;
+            }
+            Phase::Serving { .. } => {
+                self.hand_over_cause.get_or_insert(HandOverCause::Rotation);
+                self.propose(grant, Command::hand_over(grant.lease.id));
+            }
+            Phase::HandingOver { .. } => {
+                runtime::cover("a hand-over is overdue");
+                self.propose_end(grant, Reason::HandOverOverdue, None);
+            }
+            Phase::Proposing { command, retry_at, .. } => {
+                *retry_at = None;
+                self.actions.push(LeaseAction::Propose((**command).clone()));
+            }
+            Phase::FailingOver(failover) => failover.handle_timeout(grant, cx, &mut self.actions),
+        }
+    }
+
+    pub fn poll_actions(&mut self) -> Vec<LeaseAction> {
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match &self.phase {
+            Phase::New => None,
+            Phase::Announcing(announcement) => announcement.poll_timeout(),
+            Phase::Serving { check_at, .. } => Some(*check_at),
+            Phase::HandingOver { deadline } => Some(*deadline),
+            Phase::Proposing { retry_at, .. } => *retry_at,
+            Phase::FailingOver(failover) => failover.poll_timeout(),
+        }
+    }
+
+    /// Whether its servers have nothing to hear of it but its renewal.
+    pub fn is_serving(&self) -> bool {
+        matches!(self.phase, Phase::Serving { .. })
+    }
+
+    pub fn failover(&self) -> Option<&Failover> {
+        if let Phase::FailingOver(failover) = &self.phase { Some(failover) } else { None }
+    }
+
+    /// Counts the lease against its servers, so that the next lease avoids the cause of its end.
+    pub fn penalize(&mut self, grant: &Grant, suspect: Option<Incarnation>, cx: Context) {
+        let incarnations = grant.lease.replicas.iter().map(|replica| replica.incarnation);
+        let servers =
+            incarnations.filter_map(|it| Some((cx.catalog.server_of_incarnation(it)?, Some(it) == suspect)));
+        self.actions.push(LeaseAction::Penalize { servers: servers.collect(), granted: self.since });
+    }
+
+    fn finish_announcing(&mut self, grant: &Grant, outcome: Option<Outcome>, cx: Context) {
+        match outcome {
+            None => {}
+            Some(Outcome::Acknowledged) => {
+                self.is_announced = true;
+                self.actions.extend([LeaseAction::CancelCalls, LeaseAction::Announced]);
+                self.serve(grant, cx);
+            }
+            Some(Outcome::Failed { suspect }) => {
+                runtime::cover("a server doesn't acknowledge a new lease");
+                self.actions.push(LeaseAction::CancelCalls);
+                self.propose_end(grant, Reason::LeaseUnacknowledged, Some(suspect));
+            }
+        }
+    }
+
+    /// Runs an announced lease until its rotation, or has it released if it is being handed over.
+    fn serve(&mut self, grant: &Grant, cx: Context) {
+        if grant.stage == Stage::HandOver {
+            // If the notification fails, the primary learns of the hand-over at its next heartbeat.
+            let timeout = cx.config.hand_over_timeout.max(cx.config.heartbeat_timeout);
+            let addr = grant.lease.primary().addr.clone();
+            self.actions.push(LeaseAction::Call(Call::Notify { slot: 0, addr, timeout }));
+            self.phase = Phase::HandingOver { deadline: cx.now + cx.config.hand_over_timeout };
+        } else {
+            let interval = rotation_delay(grant, cx);
+            let checks_left = SLOW_FILE_ROTATION_INTERVALS - 1;
+            self.phase = Phase::Serving { check_at: cx.now + interval, interval, checks_left };
+        }
+    }
+
+    fn fail_over(&mut self, grant: &Grant, limiter: &mut FailoverLimiter, cx: Context) {
+        self.actions.push(LeaseAction::CancelCalls);
+        if let Stage::Ending { reason, suspect } = grant.stage {
+            if matches!(reason, Reason::Reported(Cause::Silent | Cause::Slow) | Reason::LeaseUnacknowledged) {
+                limiter.record_timeout(self.lineage, cx.now, cx.config);
+            }
+            if matches!(
+                reason,
+                Reason::Reported(_) | Reason::LeaseUnacknowledged | Reason::HandOverOverdue | Reason::Damaged
+            ) {
+                self.penalize(grant, suspect, cx);
+            }
+        }
+        self.phase = Phase::FailingOver(Box::new(Failover::start(grant, cx, &mut self.actions)));
+    }
+
+    fn propose_end(&mut self, grant: &Grant, reason: Reason, suspect: Option<Incarnation>) {
+        self.propose(grant, Command::End { lease: grant.lease.id, reason, suspect });
+    }
+
+    fn propose(&mut self, grant: &Grant, command: Command) {
+        self.actions.push(LeaseAction::Propose(command.clone()));
+        self.phase = Phase::Proposing { command: Box::new(command), from: grant.stage, retry_at: None };
+    }
+}
+
+/// How long until a lease is handed over, so that its file's chunks spread over the cluster.
+fn rotation_delay(grant: &Grant, cx: Context) -> Duration {
+    // An inherited lease is at least as old as its first chunk, so elections can't keep putting this off.
+    let first_chunk = cx.catalog.table().row(grant.lease.id.file, grant.lease.first);
+    let age = first_chunk.and_then(|row| cx.uptime.since(row.finished())).unwrap_or_default();
+    let delay_max = (2 * cx.config.rotation_interval).saturating_sub(age);
+    jitter(cx.config.rotation_interval, grant.lease.id).min(delay_max)
+}
+
+/// Three to five quarters of `mean`, by the lease's id, so that leases which start together drift apart.
+fn jitter(mean: Duration, lease: LeaseId) -> Duration {
+    mean * (768 + (FxBuildHasher.hash_one(lease) % 512) as u32) / 1024
+}

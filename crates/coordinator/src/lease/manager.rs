@@ -1,0 +1,272 @@
+//! The owner of every lease's [`Lifecycle`], with one queue of timers and one of actions for them all.
+//!
+//! An event costs a few lookups, and a walk of one file's leases at most, however many leases the cluster has.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use protocol::messages::admin::Reason;
+use protocol::{Chunk, FileId, LeaseId, Version};
+use runtime::Instant;
+
+use super::failover_limiter::{FailoverLimiter, Lineage};
+use super::failover_storm::FailoverStormDetector;
+use super::hand_over::HandOverCause;
+use super::heartbeats::{LeasesByDisk, Listing};
+use super::lifecycle::Lifecycle;
+use super::progress::ProgressQueue;
+use super::{Action, Context, Event, LeaseAction};
+use crate::catalog::{Command, DiskNumber, Grant, ServerNumber, Stage, Uptime};
+
+pub struct LeaseManager {
+    leases: BTreeMap<LeaseId, Entry>,
+    timers: BTreeSet<(Instant, LeaseId)>,
+    pub(super) by_disk: LeasesByDisk,
+    /// The files that have concurrent leases, which alone can be too wide.
+    wide_files: BTreeSet<FileId>,
+    /// The files for which a grant is being proposed, each with the version that it had then.
+    granting: BTreeSet<(FileId, Version)>,
+    pub(super) limiter: FailoverLimiter,
+    storm: FailoverStormDetector,
+    pub(super) progress: ProgressQueue,
+    sweep_at: Instant,
+    pub(super) actions: VecDeque<Action>,
+}
+
+/// A lease's machine, and where the manager's indices have it.
+struct Entry {
+    lifecycle: Lifecycle,
+    disks: [DiskNumber; 3],
+    timer: Option<Instant>,
+    listing: Option<Listing>,
+}
+
+impl LeaseManager {
+    /// Takes over the leases of earlier leaders.
+    pub fn new(cx: Context, time_of_day: std::time::SystemTime) -> Self {
+        let mut manager = Self {
+            leases: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            by_disk: LeasesByDisk::default(),
+            wide_files: BTreeSet::new(),
+            granting: BTreeSet::new(),
+            limiter: FailoverLimiter::default(),
+            storm: FailoverStormDetector::from_catalog(cx.catalog, time_of_day),
+            progress: ProgressQueue::default(),
+            sweep_at: cx.now + cx.servers.tick_interval(),
+            actions: VecDeque::new(),
+        };
+        for grant in cx.catalog.leases() {
+            // A lease that has committed nothing may have been granted just before the election, so announce it again.
+            let is_announced = grant.commit > cx.catalog.chunk_size().start_of(grant.lease.first);
+            manager.insert(grant, is_announced, cx);
+            manager.step(grant.lease.id, cx, |_, _, _| ());
+        }
+        manager
+    }
+
+    /// Follows a change to a file's leases. Changes can arrive out of order, so this goes by how the catalog is now.
+    pub fn handle_file_change(&mut self, file: FileId, cx: Context) {
+        for grant in cx.catalog.leases_of(file) {
+            if !self.leases.contains_key(&grant.lease.id) {
+                self.insert(grant, false, cx);
+            }
+            self.step(grant.lease.id, cx, |_, _, _| ());
+        }
+        // One that was released stays until `handle_lease_ended`, which gives the cause of its hand-over.
+        let id = |version| LeaseId { file, version: Version(version) };
+        let failed_over =
+            self.leases.range(id(0)..=id(u32::MAX)).filter(|(_, it)| it.lifecycle.failover().is_some());
+        for id in failed_over.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close_if_sealed(id, cx);
+        }
+    }
+
+    /// Follows the end of a lease's service, and returns why it was handed over, if this leader knows.
+    /// `ended` is the grant as it was then.
+    pub fn handle_lease_ended(&mut self, ended: &Grant, cx: Context) -> Option<HandOverCause> {
+        let id = ended.lease.id;
+        if matches!(ended.stage, Stage::Ending { reason, .. } if reason != Reason::Removed) {
+            self.storm.record(cx.uptime);
+        }
+        let cause = self.lifecycle(id).and_then(|lifecycle| lifecycle.hand_over_cause);
+        self.handle_file_change(id.file, cx);
+        self.close_if_sealed(id, cx);
+        cause
+    }
+
+    pub fn handle_event(&mut self, lease: LeaseId, event: Event, cx: Context) {
+        self.step(lease, cx, |lifecycle, grant, _| lifecycle.handle_event(grant, event, cx));
+    }
+
+    pub fn handle_timeout(&mut self, cx: Context) {
+        while let Some(&(due, lease)) = self.timers.first()
+            && due <= cx.now
+        {
+            self.timers.pop_first();
+            self.leases.get_mut(&lease).expect("a timer goes with its lease").timer = None;
+            self.step(lease, cx, |lifecycle, grant, _| lifecycle.handle_timeout(grant, cx));
+        }
+        self.actions.extend(self.progress.handle_timeout(cx).map(Action::RecordProgress));
+        if self.sweep_at <= cx.now {
+            self.sweep(cx);
+        }
+    }
+
+    pub fn handle_progress_recorded(&mut self, cx: Context) {
+        self.progress.handle_recorded(cx.now + cx.config.progress_interval);
+    }
+
+    /// Returns the command that hands `leases` over to `successors` new ones, and keeps its cause for the log.
+    pub fn hand_over(
+        &mut self,
+        file: FileId,
+        leases: Vec<Version>,
+        successors: u32,
+        cause: HandOverCause,
+    ) -> Command {
+        leases.iter().for_each(|&version| self.record_cause(LeaseId { file, version }, cause));
+        Command::HandOver { file, leases, successors }
+    }
+
+    /// The first cause given for a lease stands.
+    pub fn record_cause(&mut self, lease: LeaseId, cause: HandOverCause) {
+        if let Some(entry) = self.leases.get_mut(&lease) {
+            entry.lifecycle.hand_over_cause.get_or_insert(cause);
+        }
+    }
+
+    /// Hands a file's leases over, if it is outside its limits on width.
+    pub fn fit_width(&mut self, file: FileId, cx: Context) {
+        if let Some(Command::HandOver { leases, successors, .. }) = cx.catalog.hand_over_to_fit(file) {
+            let command = self.hand_over(file, leases, successors, HandOverCause::WidthLimits);
+            self.actions.push_back(Action::Propose(command));
+        }
+    }
+
+    /// Of all the writers that find a file in need of a grant at one version, only the first gets `true`, until it calls
+    /// [`finish_grant`](Self::finish_grant).
+    pub fn begin_grant(&mut self, file: FileId, version: Version) -> bool {
+        self.granting.insert((file, version))
+    }
+
+    pub fn finish_grant(&mut self, file: FileId, version: Version) {
+        self.granting.remove(&(file, version));
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next due.
+    pub fn poll_timeout(&self) -> Instant {
+        let timers = self.timers.first().map(|(due, _)| *due).into_iter().chain(self.progress.poll_timeout());
+        timers.fold(self.sweep_at, Instant::min)
+    }
+
+    pub fn has_actions(&self) -> bool {
+        !self.actions.is_empty()
+    }
+
+    pub fn is_announced(&self, lease: LeaseId) -> bool {
+        self.lifecycle(lease).is_some_and(|lifecycle| lifecycle.is_announced)
+    }
+
+    /// When this leader began to fence the lease.
+    pub fn fenced_at(&self, lease: LeaseId) -> Option<Instant> {
+        Some(self.lifecycle(lease)?.failover()?.began)
+    }
+
+    /// What the replicas of a skipped lease have verified.
+    pub fn verified_chunks(&self, lease: LeaseId) -> &[Chunk] {
+        self.lifecycle(lease).and_then(Lifecycle::failover).map_or(&[], |failover| &failover.verified)
+    }
+
+    /// The servers that the file's clients couldn't reach as primaries, oldest first.
+    pub fn unreachable_primaries(&self, file: FileId) -> &[ServerNumber] {
+        self.limiter.unreachable_primaries(file)
+    }
+
+    /// The number of recent failovers, if it is too high for one event.
+    pub fn excess_failovers(&self, now: Uptime, open_leases: u64) -> Option<u64> {
+        self.storm.excess(now, open_leases)
+    }
+
+    pub(super) fn lifecycle(&self, lease: LeaseId) -> Option<&Lifecycle> {
+        self.leases.get(&lease).map(|entry| &entry.lifecycle)
+    }
+
+    /// Brings a lease's machine up to its stage in the catalog, gives it an `input`, and collects what it then wants.
+    /// `None` if the lease is sealed, or its grant has yet to be followed.
+    pub(super) fn step<T>(
+        &mut self,
+        id: LeaseId,
+        cx: Context,
+        input: impl FnOnce(&mut Lifecycle, &Grant, &mut FailoverLimiter) -> T,
+    ) -> Option<T> {
+        let grant = cx.catalog.lease(id)?;
+        let entry = self.leases.get_mut(&id)?;
+        entry.lifecycle.handle_stage(grant, &mut self.limiter, cx);
+        let output = input(&mut entry.lifecycle, grant, &mut self.limiter);
+        self.actions
+            .extend(entry.lifecycle.poll_actions().into_iter().map(|action| Action::Lease(id, action)));
+
+        let timer = entry.lifecycle.poll_timeout();
+        if timer != entry.timer {
+            entry.timer.inspect(|due| _ = self.timers.remove(&(*due, id)));
+            self.timers.extend(timer.map(|due| (due, id)));
+            entry.timer = timer;
+        }
+        self.by_disk.update(&mut entry.listing, grant, entry.lifecycle.is_serving(), cx);
+        Some(output)
+    }
+
+    fn insert(&mut self, grant: &Grant, is_announced: bool, cx: Context) {
+        let id = grant.lease.id;
+        let lineage = if cx.catalog.concurrent_lease(grant).is_some() {
+            self.wide_files.insert(id.file);
+            self.lineage_of_concurrent(grant, cx)
+        } else {
+            Lineage::exclusive(id.file)
+        };
+        let lifecycle = Lifecycle::new(lineage, is_announced, cx.now);
+        self.leases.insert(id, Entry { lifecycle, disks: grant.disks, timer: None, listing: None });
+    }
+
+    /// A lease carries on the lineage of the one whose place it takes, unless a sibling has done so.
+    fn lineage_of_concurrent(&self, grant: &Grant, cx: Context) -> Lineage {
+        let LeaseId { file, version } = grant.lease.id;
+        let lineage_of = |version| Some(self.lifecycle(LeaseId { file, version })?.lineage);
+        let is_taken = |lineage: &Lineage| {
+            cx.catalog.current_leases(file).any(|other| lineage_of(other.lease.id.version) == Some(*lineage))
+        };
+        let inherited = grant.predecessors.iter().find_map(|predecessor| lineage_of(*predecessor));
+        inherited.filter(|lineage| !is_taken(lineage)).unwrap_or(Lineage { file, first: version })
+    }
+
+    fn close_if_sealed(&mut self, id: LeaseId, cx: Context) {
+        if cx.catalog.lease(id).is_some() {
+            return;
+        }
+        let Some(entry) = self.leases.remove(&id) else { return };
+        entry.timer.inspect(|due| _ = self.timers.remove(&(*due, id)));
+        entry.listing.inspect(|listing| self.by_disk.remove(listing));
+        // A seal at a chunk's edge has nothing to finalize, but may leave replicas of the chunk beyond it.
+        if entry.lifecycle.failover().is_some() && cx.catalog.provisional(id).is_none() {
+            self.actions.push_back(Action::Lease(id, LeaseAction::Audit(entry.disks)));
+        }
+        self.actions.push_back(Action::Lease(id, LeaseAction::Closed));
+    }
+
+    /// Narrows the files that are too wide, whether a limit was lowered, under any leader, or a file was moved under one.
+    fn sweep(&mut self, cx: Context) {
+        self.sweep_at = cx.now + cx.servers.tick_interval();
+        self.limiter.prune(cx.now, cx.config);
+        let catalog = cx.catalog;
+        self.wide_files
+            .retain(|file| catalog.leases_of(*file).any(|it| catalog.concurrent_lease(it).is_some()));
+        let too_wide = self.wide_files.iter().copied().filter(|file| catalog.is_too_wide(*file));
+        for file in too_wide.collect::<Vec<_>>() {
+            self.fit_width(file, cx);
+        }
+    }
+}

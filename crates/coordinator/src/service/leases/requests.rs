@@ -1,0 +1,151 @@
+//! The requests that ask for a lease, give one back, or want one ended.
+
+use std::sync::Arc;
+
+use protocol::messages::LONG_POLL;
+use protocol::messages::admin::{FailOver, Reason};
+use protocol::messages::heartbeat::{Release, ReportFailure};
+use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer};
+use protocol::{Access, FileId, Lease, LeaseId, Principal, Refusal, Rights, TokenId, Version};
+use runtime::Instant;
+
+use super::step;
+use crate::catalog::{Catalog, Command, Grant, Stage};
+use crate::lease::hand_over::HandOverCause;
+use crate::lease::offers::{Decision, WaitingWriter};
+use crate::service::{Leader, placement};
+
+/// A [`Decision`] that has let go of the catalog.
+enum Next {
+    Answer(Vec<LeaseOffer>),
+    Wait(Option<Instant>),
+    /// With the file's version.
+    Grant(Version),
+}
+
+pub async fn await_lease(
+    leader: Arc<Leader>,
+    AwaitLease { file, past }: AwaitLease,
+    token: Option<TokenId>,
+) -> Result<Vec<LeaseOffer>, Refusal> {
+    let deadline = runtime::now() + LONG_POLL;
+    let past = LeaseId { file, version: past };
+    let mut writer = WaitingWriter::new(past, runtime::random());
+    leader.confirm().await?;
+    loop {
+        let changed = leader.file_watchers.changed(file);
+        let next = leader.read(|catalog| {
+            let version = catalog.live_file(file)?.version;
+            let decision = writer.poll(catalog, &leader.leases.manager(), runtime::now());
+            Ok::<_, Refusal>(match decision {
+                Decision::Offer(grants) => Next::Answer(offers(&leader, catalog, past, &grants)),
+                Decision::Wait(until) => Next::Wait(until),
+                Decision::Grant => Next::Grant(version),
+            })
+        });
+        let (answer, retry_at) = match next? {
+            Next::Answer(offers) => return Ok(offers),
+            Next::Wait(until) => (Ok(()), until.unwrap_or(deadline)),
+            // No file's watchers are notified when a server turns healthy, so this has to poll.
+            Next::Grant(version) => match grant(&leader, past, version, token).await {
+                Err(Refusal::Full) => return Err(Refusal::Full),
+                granted => (granted, runtime::now() + leader.config.progress_interval),
+            },
+        };
+        let _ = runtime::timeout_at(retry_at.min(deadline), changed).await;
+        if runtime::now() >= deadline {
+            return answer.map(|()| Vec::new());
+        }
+    }
+}
+
+fn offers(leader: &Leader, catalog: &Catalog, past: LeaseId, grants: &[&Grant]) -> Vec<LeaseOffer> {
+    let was_handed_over = catalog.was_handed_over(past);
+    let offer = |grant: &&Grant| LeaseOffer {
+        lease: Lease {
+            follows_hand_over: was_handed_over.unwrap_or(grant.lease.follows_hand_over),
+            ..grant.lease.clone()
+        },
+        weight: placement::offer_weight(leader, catalog, grant),
+        is_exclusive: catalog.concurrent_lease(grant).is_none(),
+    };
+    grants.iter().map(offer).collect()
+}
+
+/// Of all the writers that find a file at `version` in need of a grant, one proposes it.
+async fn grant(
+    leader: &Arc<Leader>,
+    past: LeaseId,
+    version: Version,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
+    let file = past.file;
+    leader.read(|catalog| catalog.check_lease_quota(token))?;
+    leader.registry.read().can_place()?;
+    if !leader.leases.manager().begin_grant(file, version) {
+        return Ok(());
+    }
+    let _granting = Granting { leader, file, version };
+    if !leader.read(|catalog| catalog.needs_grant(past)) {
+        return Ok(());
+    }
+    let terms = placement::grant_terms(leader, file)?;
+    placement::propose_placed(leader, file, Command::Grant { file, past: past.version, terms }.by(token))
+        .await
+}
+
+/// Lets another writer propose the grant, however this one's request ends.
+struct Granting<'a> {
+    leader: &'a Leader,
+    file: FileId,
+    version: Version,
+}
+
+impl Drop for Granting<'_> {
+    fn drop(&mut self) {
+        self.leader.leases.manager().finish_grant(self.file, self.version);
+    }
+}
+
+pub async fn release(leader: Arc<Leader>, Release { progress, idle }: Release) -> Result<(), Refusal> {
+    let lease = progress.lease;
+    if leader.read(|catalog| catalog.lease(lease).is_some_and(|grant| grant.stage == Stage::Active)) {
+        let cause = if idle { HandOverCause::Idle } else { HandOverCause::Exhausted };
+        leader.leases.manager().record_cause(lease, cause);
+    }
+    let next = if idle { Vec::new() } else { placement::successor_terms(&leader, lease) };
+    unless_ended(placement::propose_placed(&leader, lease.file, Command::Release { progress, next }).await)
+}
+
+pub async fn report_failure(leader: Arc<Leader>, report: ReportFailure) -> Result<(), Refusal> {
+    match step(&leader, |manager, cx| manager.handle_failure_report(&report, cx))? {
+        Some(command) => unless_ended(leader.propose(command).await),
+        None => leader.confirm().await,
+    }
+}
+
+pub async fn cannot_reach(
+    leader: Arc<Leader>,
+    CannotReach { lease }: CannotReach,
+    principal: Principal,
+) -> Result<(), Refusal> {
+    if leader.authorise(principal.token(), Access::File(Rights::APPEND, lease.file)).is_err() {
+        return Ok(());
+    }
+    match step(&leader, |manager, cx| manager.handle_cannot_reach(lease, principal, cx)) {
+        Some(command) => unless_ended(leader.propose(command).await),
+        None => Ok(()),
+    }
+}
+
+pub async fn request_failover(leader: Arc<Leader>, FailOver { lease }: FailOver) -> Result<(), Refusal> {
+    unless_ended(leader.propose(Command::End { lease, reason: Reason::Requested, suspect: None }).await)
+}
+
+/// A request to end a lease also succeeds if something else, or an earlier copy of it, has ended the lease first.
+fn unless_ended<T>(outcome: Result<T, Refusal>) -> Result<(), Refusal> {
+    match outcome {
+        Ok(_) | Err(Refusal::NoLease) => Ok(()),
+        Err(refusal) => Err(refusal),
+    }
+}
