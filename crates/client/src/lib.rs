@@ -70,6 +70,7 @@ mod error;
 mod lines;
 mod locations;
 mod read;
+mod width;
 
 pub use append::{Ack, AppendOptions, Appender};
 pub use bytes::Bytes;
@@ -79,6 +80,7 @@ pub use error::{AppendError, Error, ErrorKind};
 pub use lines::{Line, LineSplitter};
 pub use locations::{ChunkState, Location};
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
+pub use protocol::messages::width::{WidthInfo, WidthLimits};
 pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, Token, WriterId};
 pub use rpc::Credentials;
 // For the model checker and the fuzzer, which run the real filter.

@@ -1,5 +1,6 @@
 //! Where a file's chunks are, for operators and tools.
 
+use futures::future::join_all;
 use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
 use protocol::messages::data::{CommitMark, Read, Tail};
 use protocol::messages::layout::{LayoutTail, Locate};
@@ -38,7 +39,7 @@ pub enum ChunkState {
     },
     /// The chunk is full, but the coordinator hasn't recorded it yet.
     Finished,
-    /// The next append goes to this chunk.
+    /// The next append under its lease goes to this chunk.
     Open {
         /// The replica that orders the appends.
         primary: Addr,
@@ -65,47 +66,56 @@ impl Location {
     fn new(Chunk { handle, version, digest, holders, .. }: Chunk, state: ChunkState) -> Self {
         Self { handle, version, length: digest.length, holders, state }
     }
+
+    fn recorded(chunk: Chunk) -> Self {
+        let state = ChunkState::Recorded { digest: chunk.digest, provisional: chunk.provisional };
+        Self::new(chunk, state)
+    }
+
+    /// The first chunk of an unsealed lease, of which no replica has said anything yet.
+    fn unknown(handle: Handle) -> Self {
+        Self {
+            handle,
+            version: handle.lease.version,
+            length: 0,
+            holders: Vec::new(),
+            state: ChunkState::Unsealed,
+        }
+    }
 }
 
 impl Client {
-    /// Lists all of a file's chunks, in order. If the file has a lease, the last chunk is open, even if it is still
-    /// empty.
+    /// Lists all of a file's chunks, in order. Each of its leases has an open chunk, even if that is still empty, and on a
+    /// wide file other chunks may follow one that is open.
     pub async fn locate(&self, path: &str) -> Result<Vec<Location>, Error> {
         let opened = self.open(path, false).await?;
-        let mut request =
-            Locate { file: opened.file, from: ChunkIndex(0), limit: self.config().locate_chunks };
-        let mut locations = Vec::new();
-        loop {
-            let layout = self.call(&request).await?;
-            for chunk in layout.chunks {
-                request.from = chunk.handle.index + 1;
-                let state = ChunkState::Recorded { digest: chunk.digest, provisional: chunk.provisional };
-                locations.push(Location::new(chunk, state));
-            }
+        let (mut locations, mut open_leases) = (Vec::new(), Vec::new());
+        let mut next_page = Some(ChunkIndex(0));
+        while let Some(from) = next_page {
+            let layout =
+                self.call(&Locate { file: opened.file, from, limit: self.config().locate_chunks }).await?;
+            next_page = layout.next_page().filter(|next| *next > from);
+            locations.extend(layout.chunks.into_iter().map(Location::recorded));
             match layout.tail {
-                LayoutTail::More => continue,
-                LayoutTail::Open(lease) => {
-                    locations.extend(self.locate_open(&lease, opened.chunk_size).await)
-                }
-                LayoutTail::Unsealed { lease, indices, verified } if request.from < indices.end => {
-                    let (handle, version) = (lease.handle(indices.start), lease.version);
-                    let unknown = Location {
-                        handle,
-                        version,
-                        length: 0,
-                        holders: Vec::new(),
-                        state: ChunkState::Unsealed,
-                    };
-                    locations.extend(verified.is_empty().then_some(unknown));
+                LayoutTail::Open(lease) => open_leases.push((lease, next_page)),
+                LayoutTail::Unsealed { lease, indices, verified } if next_page.is_some() => {
+                    locations
+                        .extend(verified.is_empty().then(|| Location::unknown(lease.handle(indices.start))));
                     locations
                         .extend(verified.into_iter().map(|chunk| Location::new(chunk, ChunkState::Unsealed)));
-                    request.from = indices.end;
-                    continue;
                 }
-                LayoutTail::End { .. } | LayoutTail::Unsealed { .. } => {}
+                LayoutTail::More | LayoutTail::End { .. } | LayoutTail::Unsealed { .. } => {}
             }
-            return Ok(locations);
         }
+        let open = open_leases.into_iter().map(|(lease, range_end)| async move {
+            let mut chunks = self.locate_open(&lease, opened.chunk_size).await;
+            // A concurrent lease that has filled its range has no next chunk.
+            chunks.retain(|chunk| range_end.is_none_or(|end| chunk.index() < end));
+            chunks
+        });
+        locations.extend(join_all(open).await.into_iter().flatten());
+        locations.sort_by_key(Location::index);
+        Ok(locations)
     }
 
     async fn locate_open(&self, lease: &Lease, chunk_size: ChunkSize) -> Vec<Location> {

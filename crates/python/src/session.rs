@@ -4,7 +4,9 @@
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
-use client::{Addr, AppendOptions, Client, Config, Entry, Error, Offset, ReadOptions, Split, Start, Token};
+use client::{
+    Addr, AppendOptions, Client, Config, Entry, Error, Offset, ReadOptions, Split, Start, Token, WidthLimits,
+};
 use pyo3::prelude::*;
 use pyo3::types::{PyCapsule, PyDict};
 
@@ -141,6 +143,23 @@ impl Session {
         entries.into_iter().map(|entry| fields(py, entry)).collect()
     }
 
+    /// The minimum, the maximum unless it is automatic, and where they were set.
+    fn width_limits(&self, py: Python<'_>, path: &str) -> PyResult<(u32, Option<u32>, Option<String>)> {
+        let info = self.run(py, async |client| client.width_limits(path).await)?;
+        let max = Some(info.limits.max).filter(|max| *max < WidthLimits::default().max);
+        Ok((info.limits.min, max, info.set_on.map(|path| path.to_string())))
+    }
+
+    fn set_width_limits(
+        &self,
+        py: Python<'_>,
+        path: &str,
+        limits: Option<(u32, Option<u32>)>,
+    ) -> PyResult<()> {
+        let limits = limits.map(|(min, max)| WidthLimits::default().with(Some(min), max));
+        self.run(py, async |client| client.set_width_limits(path, limits).await)
+    }
+
     fn make_directory(&self, py: Python<'_>, path: &str) -> PyResult<()> {
         self.run(py, async |client| client.make_directory(path).await)
     }
@@ -170,7 +189,8 @@ fn fields(py: Python<'_>, entry: Entry) -> PyResult<Bound<'_, PyDict>> {
     fields.set_item("is_directory", entry.file.is_none())?;
     if let Some(file) = entry.file {
         fields.set_item("start", file.start.0)?;
-        fields.set_item("stop", file.end.0)?;
+        fields.set_item("stop", file.end.map(|end| end.0))?;
+        fields.set_item("width", file.width)?;
         fields.set_item("records", file.records)?;
         fields.set_item("size", file.payload_bytes)?;
     }

@@ -22,7 +22,7 @@ from ._native import Ack, Appender, Reader, Record
 from .errors import Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable
 
 __all__ = [
-    "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry",
+    "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry", "WidthLimits",
     "Denied", "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
 ]  # fmt: skip
 
@@ -115,6 +115,24 @@ class FileSystem:
         """A directory's entries, in order of name."""
         return [Entry(**fields) for fields in self._session.entries(path)]
 
+    def width_limits(self, path: str) -> WidthLimits:
+        """How many leases a file, or each file beneath a directory, may have at once. `stat` has its present width."""
+        return WidthLimits(*self._session.width_limits(path))
+
+    def set_width_limits(self, path: str, *, min: int = 1, max: int | None = None) -> None:
+        """Sets both limits, on a file or for each file beneath a directory that has none nearer.
+
+        `max=1` keeps all writers' records in the order of their acknowledgements, and returns once that holds. With
+        no `max`, the cluster widens a file as far as its load needs.
+        """
+        if min < 1 or (max is not None and max < 1):
+            raise Invalid("a width is at least 1")
+        self._session.set_width_limits(path, (min, max))
+
+    def clear_width_limits(self, path: str) -> None:
+        """Goes back to the limits of the directories above."""
+        self._session.set_width_limits(path, None)
+
     def mkdir(self, path: str) -> None:
         """Makes a directory and those above it, unless they are there already."""
         self._session.make_directory(path)
@@ -165,6 +183,20 @@ class Entry:
     created: float
     is_directory: bool
     start: int = 0
-    stop: int = 0
+    stop: int | None = 0
+    """The offset after its last record, or None if the file is wide there, since no offset is then its end."""
     records: int = 0
     size: int = 0
+    width: int = 0
+    """How many leases it has now."""
+
+
+@dataclass(frozen=True)
+class WidthLimits:
+    """The bounds within which the cluster widens and narrows a file."""
+
+    min: int
+    max: int | None
+    """None if it is left to the cluster."""
+    set_on: str | None
+    """The file or directory where they were set, or None for the defaults."""

@@ -184,6 +184,9 @@ impl Catalog {
             totals.add(&grant.open_chunk);
             end = end.max(grant.commit);
         }
+        let last_concurrent = self.concurrent_records(id, ChunkIndex(0)).next_back();
+        let wide_until = last_concurrent.map(|record| self.chunk_size().start_of(record.lease.chunks.end));
+        let end = Some(end).filter(|end| wide_until.is_none_or(|wide_until| *end > wide_until));
         let Totals { chunks, records, payload_bytes } = totals;
         FileInfo { id, start: file.start, end, chunks, records, payload_bytes, width: self.width(id) }
     }

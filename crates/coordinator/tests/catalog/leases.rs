@@ -53,7 +53,7 @@ fn progress_records_each_finished_chunk_once_and_keeps_the_limit_ahead() {
     let LayoutTail::Open(open) = layout.tail else { panic!("{layout:?}") };
     assert_eq!((open.unrecorded, open.limit), (ChunkIndex(3), ChunkIndex(3 + CHUNK_ALLOWANCE)));
     let info = log.stat(&path("/file")).unwrap().file.unwrap();
-    assert_eq!((info.end, info.chunks, info.records, info.width), (Offset(3100), 4, 4, 1));
+    assert_eq!((info.end, info.chunks, info.records, info.width), (Some(Offset(3100)), 4, 4, 1));
 }
 
 #[test]

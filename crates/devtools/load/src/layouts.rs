@@ -1,7 +1,7 @@
 //! A whole file's layout, which the coordinator gives a page at a time.
 
 use client::{Client, Error};
-use protocol::messages::layout::{Layout, LayoutTail, Locate};
+use protocol::messages::layout::{Layout, Locate};
 use protocol::{ChunkIndex, ConcurrentLease, FileId};
 
 /// Every page, from the file's start and past each unsealed lease. `locate` asks the coordinator for one.
@@ -13,22 +13,10 @@ pub async fn layouts<E, F: Future<Output = Result<Layout, E>>>(
     let mut from = Some(ChunkIndex(0));
     while let Some(asked) = from {
         let layout = locate(Locate { file, from: asked, limit: u32::MAX }).await?;
-        from = next_page(&layout).filter(|next| *next > asked);
+        from = layout.next_page().filter(|next| *next > asked);
         pages.push(layout);
     }
     Ok(pages)
-}
-
-fn next_page(layout: &Layout) -> Option<ChunkIndex> {
-    match &layout.tail {
-        LayoutTail::More => layout.chunks.last().map(|chunk| chunk.handle.index + 1),
-        LayoutTail::End { .. } => None,
-        LayoutTail::Open(lease) => {
-            let is_concurrent = layout.concurrent.iter().any(|it| it.version == lease.id.version);
-            is_concurrent.then_some(lease.limit)
-        }
-        LayoutTail::Unsealed { indices, .. } => Some(indices.end),
-    }
 }
 
 /// The file's concurrent leases, sealed or not, in order. There are none if it was never wide.

@@ -64,6 +64,25 @@ pub struct Layout {
     pub concurrent: Vec<ConcurrentLease>,
 }
 
+impl Layout {
+    /// Where to ask from next, to list the whole file past its unsealed leases. An exclusive lease that is being failed
+    /// over is the tail of every later page too, so stop if this doesn't advance.
+    pub fn next_page(&self) -> Option<ChunkIndex> {
+        match &self.tail {
+            LayoutTail::More => match self.chunks.last() {
+                Some(chunk) => Some(chunk.handle.index + 1),
+                // The page is full of concurrent leases that have no chunks.
+                None => self.concurrent.last().map(|lease| lease.chunks.end),
+            },
+            LayoutTail::End { .. } => None,
+            LayoutTail::Open(lease) => {
+                self.concurrent.iter().any(|it| it.version == lease.id.version).then_some(lease.limit)
+            }
+            LayoutTail::Unsealed { indices, .. } => Some(indices.end),
+        }
+    }
+}
+
 /// What comes after the chunks of a [`Layout`]. On a wide file, later leases may follow a concurrent one: ask again
 /// from the end of its range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,7 +58,10 @@ pub struct FileInfo {
     /// The file's first offset. Everything before this has been trimmed.
     pub start: Offset,
     /// The offset after its last known record. Offsets can skip, so `end - start` is not its size.
-    pub end: Offset,
+    ///
+    /// `None` if the file is wide there. Records may then be added below the highest one, so no offset is a place to
+    /// resume from (W7).
+    pub end: Option<Offset>,
     /// How many chunks it has.
     pub chunks: u64,
     /// How many records it stores.

@@ -26,6 +26,14 @@ pub struct WidthLimits {
     pub max: u32,
 }
 
+impl WidthLimits {
+    /// These limits with either one changed. A new maximum takes the old minimum down with it.
+    pub fn with(self, min: Option<u32>, max: Option<u32>) -> Self {
+        let max = max.unwrap_or(self.max);
+        Self { min: min.unwrap_or(self.min.min(max)), max }
+    }
+}
+
 impl Default for WidthLimits {
     fn default() -> Self {
         Self { min: 1, max: MAX_WIDTH }

@@ -6,10 +6,10 @@ use client::{Client, Config};
 use indicatif::{ProgressBar, ProgressStyle};
 use load::{Crowd, Figures, Offer, ReadBack, Window, Workload};
 use local::{LocalCluster, Plan, Shape};
-use protocol::Addr;
+use protocol::{Addr, Version};
 use serde_json::json;
 
-use super::bench::primary_of;
+use super::bench::lease_after;
 use crate::output::{self, say, show};
 use crate::units::{show_bytes, show_count};
 use crate::{Global, cluster, signals};
@@ -80,15 +80,18 @@ async fn play(cluster: &mut LocalCluster) -> Result<Story> {
     let bar = ProgressBar::new((WARMUP + LENGTH).as_millis() as u64).with_style(style);
     let killing = async {
         runtime::sleep_until(window.from + KILL_AT).await;
-        let primary = primary_of(&client, path).await?;
-        cluster.kill(cluster.index_of(&primary).context("the primary isn't one of ours")?);
+        let lease = lease_after(&client, path, Version(0)).await?;
+        let primary = &lease.primary().addr;
+        cluster.kill(cluster.index_of(primary).context("the primary isn't one of ours")?);
         bar.suspend(|| say!("Killed the file's primary, {primary}, with SIGKILL"));
-        anyhow::Ok(primary)
+        anyhow::Ok(lease)
     };
     let ((), killed, ()) =
         tokio::join!(crowd.run(Offer::Open { mb_s: RATE_MB_S }, &window), killing, draw(&bar, &window));
     bar.finish_and_clear();
-    let (killed, successor) = (killed?, primary_of(&client, path).await?);
+    let killed = killed?;
+    let successor = lease_after(&client, path, killed.id.version).await?;
+    let [killed, successor] = [killed, successor].map(|lease| lease.primary().addr.clone());
 
     say!("Reading everything back, and comparing every byte");
     let read_back = crowd.read_back(vec![new_client()]).await?;

@@ -6,6 +6,8 @@ use serde_json::{Value, json};
 use crate::{Global, output};
 
 /// Show a file's chunks, and the servers that hold them
+///
+/// A wide file has several open chunks, each with its own primary.
 #[derive(clap::Args)]
 pub struct Locate {
     path: FilePath,

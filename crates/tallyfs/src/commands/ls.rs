@@ -12,7 +12,7 @@ use crate::{Global, output};
 pub struct Ls {
     #[arg(default_value = "/")]
     path: FilePath,
-    /// Show records, sizes and times too
+    /// Show records, sizes, widths and times too
     #[arg(short, long)]
     long: bool,
     /// List everything below it, by full path
@@ -33,13 +33,14 @@ impl Ls {
             let created = show_time(entry.created);
             match &entry.file {
                 Some(file) => {
-                    [show_count(file.records), show_bytes(file.payload_bytes), created, name.into()]
+                    let width = file.width.to_string();
+                    [show_count(file.records), show_bytes(file.payload_bytes), width, created, name.into()]
                 }
-                None => ["-".into(), "-".into(), created, format!("{name}/")],
+                None => ["-".into(), "-".into(), "-".into(), created, format!("{name}/")],
             }
         });
         if self.long {
-            output::listing(["RECORDS", "SIZE", "CREATED", "NAME"], rows)
+            output::listing(["RECORDS", "SIZE", "WIDTH", "CREATED", "NAME"], rows)
         } else {
             output::table(rows.map(|[.., name]| [name]))
         }

@@ -33,6 +33,7 @@ mod token;
 mod trash;
 mod trim;
 mod undelete;
+mod width;
 
 use std::num::NonZero;
 
@@ -63,6 +64,7 @@ pub enum Command {
     Trash(trash::Trash),
     Trim(trim::Trim),
     Retention(retention::Retention),
+    Width(width::Width),
     Status(status::Status),
     Member(member::Member),
     #[command(subcommand)]
@@ -121,6 +123,7 @@ impl Command {
             Self::Trash(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Trim(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Retention(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Width(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Fsck(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Server(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Repair(command) => block_on(FEW_THREADS, command.run(global)),

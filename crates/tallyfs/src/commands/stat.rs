@@ -1,6 +1,6 @@
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::namespace::Entry;
+use protocol::messages::namespace::{Entry, FileInfo};
 use serde_json::{Value, json};
 
 use crate::units::{show_bytes, show_count, show_time};
@@ -8,7 +8,8 @@ use crate::{Global, output};
 
 /// Describe a file or directory
 ///
-/// A file's counts include duplicates, and while it is open for appends they can be a moment behind.
+/// A file's counts include duplicates, and while it is open for appends they can be a moment behind. Its width is how many
+/// leases it has now. A wide file has no one end, and its JSON has `"end": null`.
 #[derive(clap::Args)]
 pub struct Stat {
     path: FilePath,
@@ -31,11 +32,19 @@ impl Stat {
                 ("records", show_count(file.records)),
                 ("size", show_bytes(file.payload_bytes)),
                 ("chunks", show_count(file.chunks)),
-                ("offsets", format!("{} to {}", file.start, file.end)),
+                ("offsets", show_offsets(&file)),
                 ("open", if file.width > 0 { "yes" } else { "no" }.into()),
+                ("width", file.width.to_string()),
             ]);
         }
         output::info(info)
+    }
+}
+
+fn show_offsets(FileInfo { start, end, .. }: &FileInfo) -> String {
+    match end {
+        Some(end) => format!("{start} to {end}"),
+        None => format!("from {start}; the file is wide at its end, so resume from a cursor"),
     }
 }
 

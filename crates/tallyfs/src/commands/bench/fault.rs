@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use client::Client;
 use local::process::Signal;
-use protocol::Addr;
 use protocol::messages::admin::Status;
 use protocol::messages::layout::AwaitLease;
+use protocol::{Addr, Lease, Version};
 use serde::Serialize;
 
 use super::servers::Servers;
@@ -16,9 +16,9 @@ use super::servers::Servers;
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
     None,
-    /// Kill the hottest file's primary
+    /// Kill the hottest file's primary, or one of them if it is wide
     Kill,
-    /// Pause the hottest file's primary
+    /// Pause the hottest file's primary, or one of them if it is wide
     Pause,
     /// Kill the coordinators' leader
     KillLeader,
@@ -30,7 +30,7 @@ impl Fault {
     pub async fn strike(self, client: &Client, path: &str, servers: &Servers, pause: Duration) -> Result<()> {
         let victim = match self {
             Self::None => return Ok(()),
-            Self::Kill | Self::Pause => primary_of(client, path).await?,
+            Self::Kill | Self::Pause => lease_after(client, path, Version(0)).await?.primary().addr.clone(),
             Self::KillLeader | Self::PauseLeader => client.call(&Status).await?.leader,
         };
         if matches!(self, Self::Kill | Self::KillLeader) {
@@ -55,8 +55,9 @@ impl Drop for Paused<'_> {
     }
 }
 
-pub async fn primary_of(client: &Client, path: &str) -> Result<Addr> {
+/// The newest of a file's leases that follow `past`. With version 0, that is of all its leases.
+pub async fn lease_after(client: &Client, path: &str, past: Version) -> Result<Lease> {
     let file = client.open(path, false).await?.file;
-    let offer = client.call(&AwaitLease { file, past: Default::default() }).await?.pop();
-    Ok(offer.with_context(|| format!("{path} has no primary at the moment"))?.lease.primary().addr.clone())
+    let offer = client.call(&AwaitLease { file, past }).await?.pop();
+    Ok(offer.with_context(|| format!("{path} has no primary at the moment"))?.lease)
 }

@@ -14,7 +14,7 @@ use protocol::FilePath;
 use serde::{Serialize, Serializer};
 
 use self::fault::Fault;
-pub use self::fault::primary_of;
+pub use self::fault::lease_after;
 use self::report::{Report, Step};
 use self::servers::Servers;
 use crate::exit::Exit;
