@@ -111,12 +111,12 @@ pub fn check_file(catalog: &Catalog, file: FileId) {
     let leases: Vec<_> = catalog.leases_of(file).collect();
     assert!(leases.is_sorted_by(|a, b| a.lease.limit <= b.lease.first), "W1: ranges overlap");
     assert!(catalog.width(file) <= MAX_WIDTH);
+    let start = catalog.file(file).expect("it is a file").start;
     for grant in &leases {
         let id = grant.lease.id;
         let range = grant.lease.first..grant.lease.limit;
         let mut rows = catalog.table().rows(file, range.start).take_while(|row| row.index < range.end);
         assert!(rows.all(|row| row.lease == id.version), "W1: a range holds another lease's chunk");
-        let start = catalog.file(file).expect("a lease has a file").start;
         assert!(start <= catalog.chunk_size().start_of(grant.lease.unrecorded), "W8: a trim passed {id}");
     }
     for grant in catalog.current_leases(file) {
@@ -129,11 +129,10 @@ pub fn check_file(catalog: &Catalog, file: FileId) {
         assert!(!catalog.needs_grant(grant.lease.id), "W2: a current lease's writer gets another");
     }
     if let Some(shown) = leases_in_layouts(catalog, file) {
-        assert_eq!(
-            shown,
-            Vec::from_iter(leases.iter().map(|it| it.lease.id)),
-            "a reader passes an unsealed lease"
-        );
+        // A lease that has filled its range can be trimmed away before it is sealed.
+        let is_trimmed = |grant: &Grant| catalog.chunk_size().start_of(grant.lease.limit) <= start;
+        let mut hidden = leases.iter().filter(|grant| !shown.contains(&grant.lease.id));
+        assert!(hidden.all(|grant| is_trimmed(grant)), "a reader passes an unsealed lease");
     }
 }
 
