@@ -74,7 +74,7 @@ impl<'a> ReadCheck<'a> {
             // A look-back can't find a copy that was trimmed. And a reader of the last records doesn't wait long for
             // a seal to be finalized.
             allows_later_copies: checker.is_trimmed()
-                || saw_provisional && read.from == ReadStart::LastRecords,
+                || saw_provisional && !matches!(read.from, ReadStart::Offset(_)),
             // A reader that starts among records that then drop out gets those before its start when they are resent.
             allows_disorder: checker.is_trimmed()
                 || saw_provisional && read.from != ReadStart::Offset(Offset(0)),

@@ -1,12 +1,14 @@
 //! The nodes of one run, and all that is recorded about them.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use chunkserver::Chunkserver;
 use client::Client;
 use coordinator::Coordinator;
+use coordinator::catalog::Catalog;
 use futures::FutureExt;
 use protocol::messages::tokens::CreateToken;
 use protocol::{Addr, ChunkSize, FileId, Lease, Rights, Secret, TokenId, TokenKey};
@@ -44,7 +46,11 @@ pub struct Cluster {
     /// The workload's token, in a secured cluster.
     token: Cell<Option<TokenKey>>,
     exchange_waiters: RefCell<Vec<(u16, oneshot::Sender<Exchange>)>>,
+    running_coordinators: RunningCoordinators,
 }
+
+/// The coordinators' processes, by the names of their machines.
+type RunningCoordinators = Rc<RefCell<BTreeMap<String, Weak<Coordinator>>>>;
 
 #[derive(Clone, Debug)]
 pub struct QueueFile {
@@ -75,6 +81,7 @@ impl Cluster {
             append_now: Notify::new(),
             token: Cell::new(None),
             exchange_waiters: RefCell::default(),
+            running_coordinators: Rc::default(),
             settings,
         });
         world.network().set_conditions(cluster.settings.network.clone());
@@ -111,6 +118,7 @@ impl Cluster {
             let id = client.open(&path, true).await.expect("a file can be created").file;
             self.files.borrow_mut().push(QueueFile { path, id });
         }
+        self.set_first_widths().await;
     }
 
     fn coordinator_program(&self, node: &Node) -> Program {
@@ -122,11 +130,16 @@ impl Cluster {
             peers: self.coordinator_addrs(),
             config: self.settings.coordinator.clone(),
         };
-        let run = async |options, node: Rc<Node>| match Coordinator::start(options).await {
-            Ok(coordinator) => serve(&node, coordinator.failed(), async || coordinator.leave().await).await,
-            Err(error) => tracing::warn!(%error, "can't start"),
+        let run = async |options, node: Rc<Node>, running: RunningCoordinators| {
+            let coordinator = match Coordinator::start(options).await {
+                Ok(coordinator) => Rc::new(coordinator),
+                Err(error) => return tracing::warn!(%error, "can't start"),
+            };
+            running.borrow_mut().insert(node.name().to_owned(), Rc::downgrade(&coordinator));
+            serve(&node, coordinator.failed(), async || coordinator.leave().await).await;
         };
-        Box::new(move |node| run(options.clone(), node).boxed_local())
+        let running = self.running_coordinators.clone();
+        Box::new(move |node| run(options.clone(), node, running.clone()).boxed_local())
     }
 
     fn chunkserver_program(&self, node: &Node, rack: usize) -> Program {
@@ -198,6 +211,20 @@ impl Cluster {
     /// The coordinator that last answered a heartbeat.
     pub fn leader(&self) -> &Rc<Node> {
         self.node(&self.wire_state.borrow().leader).unwrap_or(&self.coordinators[0])
+    }
+
+    /// The catalog of the coordinator with this name, if it is running.
+    pub(crate) fn catalog(&self, name: &str) -> Option<Catalog> {
+        Some(self.running_coordinators.borrow().get(name)?.upgrade()?.catalog())
+    }
+
+    /// The file's newest lease, or else one that overlaps it.
+    pub(crate) fn recent_lease(&self, file: FileId) -> Option<Lease> {
+        let newest = self.lease(file)?.id.version;
+        let wire_state = self.wire_state.borrow();
+        let overlaps = |lease: &&Lease| !wire_state.files[&file].precedes(lease.id.version, newest);
+        let leases: Vec<_> = wire_state.leases_of(file).filter(overlaps).collect();
+        Some((*self.random().pick(&leases)).clone())
     }
 
     /// The file's newest lease that any server has been told of.

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use checker::{AppendId, Delivery, Payload, Read, RecordsByOffset, WriterHistory};
+use checker::{AppendId, Delivery, Payload, Read, RecordsByOffset, Time, WriterHistory};
 use protocol::frame::Header;
 use protocol::{FileId, Offset, Sequence, WriterId};
 
@@ -36,12 +36,17 @@ struct SentRecord {
     data: Bytes,
 }
 
+#[derive(Clone)]
 pub(crate) struct RecordedRead {
     pub file: FileId,
     pub read: Read,
     pub deliveries: Vec<Delivery>,
     pub last_writer: Option<WriterId>,
     pub reached_end: bool,
+    /// When a new reader last took over from a cursor.
+    pub resumed_at: Option<Time>,
+    /// The highest offset of any cursor that its readers have given.
+    pub cursor_offset: Offset,
 }
 
 /// A record as its header names it.

@@ -58,7 +58,12 @@ impl LivenessPhase<'_> {
 
         eventually("the writers' outcomes", async || self.are_done(|actor| actor == "writer")).await;
         for file in &files {
-            eventually("one more append", async || self.append_last_record(file).await).await;
+            // A follower may get a wide file's last record before others in overlapping leases, so those end first.
+            if !self.cluster.wire_state.borrow_mut().file(file.id).concurrent.is_empty() {
+                eventually("an append to a wide file", async || self.append(file, false).await).await;
+                eventually("the end of a wide file's leases", async || self.locate(file.id).await).await;
+            }
+            eventually("one more append", async || self.append(file, true).await).await;
         }
         eventually("the end of every client's work", async || self.are_done(|_| true)).await;
         let contents = eventually("three good copies of each chunk, and no more", async || {
@@ -108,11 +113,13 @@ impl LivenessPhase<'_> {
             .map_or(Ok(()), |actor| Err(format!("a {actor} is still busy")))
     }
 
-    async fn append_last_record(&self, file: &QueueFile) -> Result<(), Error> {
+    async fn append(&self, file: &QueueFile, is_last: bool) -> Result<(), Error> {
         let options =
             AppendOptions { create: false, give_up_after: RECOVERY_TIMEOUT, ..AppendOptions::default() };
         let appender = self.client.appender_with(&file.path, options).await?;
-        self.cluster.history.borrow_mut().closers.insert(file.id, appender.writer());
+        if is_last {
+            self.cluster.history.borrow_mut().closers.insert(file.id, appender.writer());
+        }
         self.cluster.append(&appender, "the end".into()).await?.await?;
         Ok(())
     }
@@ -139,7 +146,7 @@ impl LivenessPhase<'_> {
         Ok(contents)
     }
 
-    /// All of a file's chunks, once its last lease has been given back.
+    /// All of a file's chunks, once every lease has been given back.
     async fn locate(&self, file: FileId) -> Result<Vec<Chunk>, String> {
         let mut chunks = Vec::<Chunk>::new();
         loop {
@@ -183,9 +190,7 @@ impl LivenessPhase<'_> {
         reader.scan_splits().await?;
         reader.scan_by_cursors().await?;
         for _ in 0..3 {
-            for outcome in
-                [reader.scan(Start::Offset(reader.recent_offset()), None).await, reader.read_at().await]
-            {
+            for outcome in [reader.scan_from(reader.recent_offset(), None).await, reader.read_at().await] {
                 match outcome {
                     Err(error @ Error::Trimmed { .. }) => reader.check_error(&error),
                     other => other?,

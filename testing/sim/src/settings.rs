@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use protocol::ChunkSize;
+use protocol::messages::width::WidthLimits;
 use sim_runtime::{Conditions, DiskLatency, Random};
 
 /// Longer than any run.
@@ -34,6 +35,9 @@ pub struct Settings {
 
     pub safety_phase_duration: Duration,
     pub nemesis_tasks: usize,
+    /// The files' first limits on width. In the safety phase an operator keeps changing them, and never above this
+    /// maximum. `None` leaves the defaults.
+    pub width_limits: Option<WidthLimits>,
     /// Nodes have roles, and the workload has a token.
     pub secured: bool,
 }
@@ -61,6 +65,7 @@ impl Settings {
             burst_interval: Duration::ZERO,
             safety_phase_duration: Duration::ZERO,
             nemesis_tasks: 0,
+            width_limits: None,
             secured: false,
         }
     }
@@ -89,6 +94,7 @@ impl Settings {
             burst_interval: randomizer.time_ms(150, 1500),
             safety_phase_duration: randomizer.time_ms(4000, 16_000),
             nemesis_tasks: random.between(1..=3),
+            width_limits: (!random.one_in(4)).then(|| randomizer.width_limits()),
             ..Self::plain(chunk_bytes as u32)
         };
         let most_record_bytes = settings.cluster.chunk_size.max_record_bytes();
@@ -114,6 +120,11 @@ impl Settings {
 struct ConfigRandomizer<'a>(&'a Random);
 
 impl ConfigRandomizer<'_> {
+    fn width_limits(&self) -> WidthLimits {
+        let max = *self.0.pick(&[2, 2, 3, 3, 4, 8]);
+        WidthLimits { min: self.0.between(1..=max) as u32, max: max as u32 }
+    }
+
     fn vary_coordinator(
         &self,
         config: &mut coordinator::Config,

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::{
-    ChunkIndex, ChunkSize, FileId, Handle, LeaderEpoch, Lease, LeaseId, LogIndex, Offset, Version,
+    ChunkIndex, ChunkSize, ConcurrentLease, FileId, Handle, LeaderEpoch, Lease, LeaseId, LogIndex, Offset,
+    Version,
 };
 
 use crate::history::RecordId;
@@ -42,8 +43,12 @@ pub(crate) struct FileWireState {
     pub acknowledged: BTreeMap<Offset, RecordId>,
     /// For a record that was acknowledged as resent, how far back an earlier copy may be (S9).
     pub look_backs: BTreeMap<RecordId, Offset>,
-    /// How far acknowledgements had got, and when.
-    frontiers: Vec<(Duration, Frontier)>,
+    /// For each lease, how far its acknowledgements had got, and when.
+    progress: BTreeMap<Version, Vec<(Duration, Offset)>>,
+    /// Its concurrent leases. Any other that a server has been told of is exclusive.
+    pub concurrent: BTreeMap<Version, ConcurrentLease>,
+    /// Each start that a layout has shown, and when it first did.
+    pub starts: BTreeMap<Offset, Duration>,
     /// The lease under which each chunk has acknowledged appends.
     pub owners: BTreeMap<ChunkIndex, Version>,
     /// The newest version that the coordinator has given for each chunk, and when it first did.
@@ -61,24 +66,34 @@ pub(crate) struct FileWireState {
     pub undeletes_done: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Frontier {
-    pub lease: Version,
-    pub end: Offset,
-}
-
 impl FileWireState {
     pub const ALL: Offset = Offset(u64::MAX);
 
     pub fn advance(&mut self, now: Duration, lease: Version, end: Offset) {
-        let before = self.frontier_before(Duration::MAX);
-        self.frontiers.push((now, Frontier { lease: lease.max(before.lease), end: end.max(before.end) }));
+        let progress = self.progress.entry(lease).or_default();
+        progress.push((now, progress.last().map_or(end, |(_, before)| end.max(*before))));
     }
 
-    /// The newest lease and the furthest offset that had been acknowledged by `time`.
-    pub fn frontier_before(&self, time: Duration) -> Frontier {
-        let earlier = &self.frontiers[..self.frontiers.partition_point(|(at, _)| *at < time)];
-        earlier.last().map(|(_, frontier)| *frontier).unwrap_or_default()
+    /// Each lease that had acknowledged anything by `time`, with the furthest offset.
+    pub fn ends_before(&self, time: Duration) -> impl Iterator<Item = (Version, Offset)> {
+        self.progress.iter().filter_map(move |(&lease, progress)| {
+            let earlier = &progress[..progress.partition_point(|(at, _)| *at < time)];
+            earlier.last().map(|&(_, end)| (lease, end))
+        })
+    }
+
+    /// The furthest offset that any lease had acknowledged by `time`.
+    pub fn end_before(&self, time: Duration) -> Offset {
+        self.ends_before(time).map(|(_, end)| end).max().unwrap_or_default()
+    }
+
+    /// Whether `earlier` had ended when `later` was granted.
+    pub fn precedes(&self, earlier: Version, later: Version) -> bool {
+        self.concurrent.get(&later).map_or(earlier < later, |later| later.is_preceded_by(earlier))
+    }
+
+    pub fn is_in_concurrent_range(&self, index: ChunkIndex) -> bool {
+        self.concurrent.values().any(|lease| lease.chunks.contains(&index))
     }
 }
 

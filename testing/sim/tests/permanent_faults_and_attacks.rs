@@ -3,10 +3,21 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use protocol::messages::width::WidthLimits;
 use tallyfs_sim::{Attack, Cluster, Fault, Settings, Victim};
 
 /// Runs `trial` on a few seeds, and checks that each reached the coverage mark.
 fn under_load(secured: bool, mark: &'static str, trial: impl AsyncFn(&Rc<Cluster>) + Copy + 'static) {
+    under_load_at_width(None, secured, mark, trial);
+}
+
+/// The same, with the file made this wide.
+fn under_load_at_width(
+    width: Option<u32>,
+    secured: bool,
+    mark: &'static str,
+    trial: impl AsyncFn(&Rc<Cluster>) + Copy + 'static,
+) {
     for seed in 0..3 {
         let mut settings = Settings {
             disks_by_server: vec![2, 1, 2, 1, 2],
@@ -17,6 +28,7 @@ fn under_load(secured: bool, mark: &'static str, trial: impl AsyncFn(&Rc<Cluster
             burst_records: 4,
             burst_interval: Duration::from_millis(500),
             secured,
+            width_limits: width.map(|width| WidthLimits { min: width, max: width }),
             ..Settings::plain(16 << 10)
         };
         // These only shorten the waiting, and lower the number of connections that an attack needs.
@@ -120,4 +132,25 @@ fn silent_sockets_keep_nobody_out() {
 #[test]
 fn extreme_numbers_stop_no_node() {
     survives_attack(Attack::ExtremeNumbers, "a hostile client sends extreme numbers");
+}
+
+#[test]
+fn false_pasts_make_no_file_wider_than_its_maximum() {
+    under_load_at_width(Some(2), true, "a hostile client claims a false past", async |cluster| {
+        cluster.run_under_attack(vec![Attack::FalsePasts, Attack::FalseReports]).await;
+    });
+}
+
+#[test]
+fn one_writer_in_overlapping_leases_stops_no_reader() {
+    survives_attack(Attack::OverlappingAppends, "a hostile client appends to overlapping leases");
+}
+
+#[test]
+fn a_wide_files_primary_that_is_dead_frozen_or_cut_off_for_good_needs_no_operator() {
+    for fault in [Fault::Crash, Fault::Pause, Fault::Isolate] {
+        under_load_at_width(Some(3), false, "a permanent fault is injected", async move |cluster| {
+            cluster.run_with_permanent_faults(vec![(fault, Victim::Primary)]).await;
+        });
+    }
 }

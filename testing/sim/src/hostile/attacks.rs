@@ -39,10 +39,14 @@ pub enum Attack {
     SilentSockets,
     /// Puts extreme numbers in any field of any request.
     ExtremeNumbers,
+    /// Asks for leases in the name of writers that come from anywhere.
+    FalsePasts,
+    /// Widens a file of its own, sends one writer's records to all of its leases at once, and reads it.
+    OverlappingAppends,
 }
 
 impl Attack {
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 11] = {
         use Attack::*;
         [
             ForgedWriter,
@@ -54,6 +58,8 @@ impl Attack {
             UnreadReplies,
             SilentSockets,
             ExtremeNumbers,
+            FalsePasts,
+            OverlappingAppends,
         ]
     };
 }
@@ -70,6 +76,8 @@ impl Attacker {
             Attack::UnreadReplies => self.leave_replies_unread().await,
             Attack::SilentSockets => self.open_silent_sockets().await,
             Attack::ExtremeNumbers => self.send_extreme_numbers().await,
+            Attack::FalsePasts => self.claim_false_pasts().await,
+            Attack::OverlappingAppends => self.append_to_overlapping_leases().await,
         }
     }
 
@@ -82,6 +90,9 @@ impl Attacker {
         let Some(RecordId { writer, .. }) = recent.filter(|_| self.cluster.settings.secured) else {
             return Ok(());
         };
+        if !self.keeps_its_order(&lease) {
+            return Ok(());
+        }
         runtime::cover("a hostile client forges a writer id");
         let sequence = Sequence((1 << 40) + self.cluster.world.steps());
         self.append_to_victim(&lease, writer, sequence, [Kind::Record]).await?;
@@ -89,11 +100,20 @@ impl Attacker {
         self.queues.client.call(&CannotReach { lease: lease.id }).await
     }
 
+    /// Whether its forgeries stay in order if the next goes to this lease (W2). Nobody else's depend on that, but the
+    /// checkers judge every record in an honest file.
+    fn keeps_its_order(&self, lease: &Lease) -> bool {
+        let (past, next) = (self.forged_in.get(), lease.id.version);
+        let is_lawful =
+            past == next || self.cluster.wire_state.borrow_mut().file(self.victim.id).precedes(past, next);
+        self.forged_in.set(if is_lawful { next } else { past });
+        is_lawful
+    }
+
     async fn poison_look_backs(&self) -> Result<(), Error> {
         let (random, writer) = (self.cluster.random(), WriterId(runtime::random()));
         let lease = self.queues.lease(self.victim.id).await?;
-        let end =
-            self.cluster.wire_state.borrow_mut().file(self.victim.id).frontier_before(Duration::MAX).end.0;
+        let end = self.cluster.wire_state.borrow_mut().file(self.victim.id).end_before(Duration::MAX).0;
         runtime::cover("a hostile client poisons look-backs");
         // Each points further back than the one before, so that no look-back serves the next.
         let mut offset = *random.pick(&[end, end, end / 2, end + 1000, u64::MAX]);

@@ -8,8 +8,9 @@ use client::Error;
 use protocol::frame::{Header, Kind};
 use protocol::messages::data::{Append, Check, Read, ReportDamage, Tail};
 use protocol::messages::housekeeping::{Keep, PreviewDrop, Retention, SetRetention, Trim};
-use protocol::messages::layout::{AwaitLease, CannotReach, Locate, TailViaLeader, Watch};
+use protocol::messages::layout::{AwaitLease, CannotReach, ListLeases, Locate, TailViaLeader, Watch};
 use protocol::messages::namespace::{MakeDirectory, Open};
+use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::wire::decode_message;
 use protocol::{ChunkIndex, FilePath, Nonce, Offset, Request, Sequence, WriterId};
 use sim_runtime::Random;
@@ -28,6 +29,7 @@ impl Attacker {
         let (id, handle, disk) = (lease.id, first_chunk(&lease), lease.primary().disk);
         let retention = Retention { age: Some(Duration::from_secs(1)), bytes: Some(1) };
         let (from, keep) = (Offset(0), Keep::Within(retention));
+        let limits = Some(WidthLimits { min: 2, max: 3 });
         let read = Read { disk, handle, version: id.version, position: 0, length: 1 };
         let mut leader = self.to_coordinator(&self.cluster.leader().addr).await?.discarding_replies();
         let mut primary =
@@ -36,7 +38,7 @@ impl Attacker {
         runtime::cover("a hostile client sends extreme numbers");
         for _ in 0..100 {
             let (path, nonce, past) = (path.clone(), Nonce(random.number()), id.version);
-            match random.below(18) {
+            match random.below(20) {
                 0 => send_mutated(random, &mut leader, Open { path, create: Some(nonce) }).await,
                 1 => send_mutated(random, &mut leader, MakeDirectory { nonce, path: HOME.parse()? }).await,
                 2 => send_mutated(random, &mut leader, AwaitLease { file, past }).await,
@@ -57,6 +59,8 @@ impl Attacker {
                 }
                 13 => send_mutated(random, &mut primary, ReportDamage { disk, handle }).await,
                 14 => send_mutated(random, &mut primary, Check { disk, handle }).await,
+                15 => send_mutated(random, &mut leader, ListLeases { file }).await,
+                16 => send_mutated(random, &mut leader, SetWidth { path, limits }).await,
                 _ => {
                     let next = Sequence(sequence.0.wrapping_add(1));
                     sequence = *random.pick(&[next, Sequence(extreme(random))]);

@@ -6,7 +6,9 @@
 mod attacks;
 mod extreme_numbers;
 mod socket;
+mod wide_files;
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,6 +35,8 @@ struct Attacker {
     home: Access,
     /// Its access to the honest clients' files.
     queues: Access,
+    /// The lease that it last sent a forged record to.
+    forged_in: Cell<Version>,
 }
 
 /// A client, and the token that it has in a secured cluster.
@@ -63,7 +67,8 @@ impl Cluster {
                 client: token.map_or_else(|| cluster.operator_client(), |token| cluster.client_of(token)),
                 token,
             });
-            let attacker = Attacker { victim: cluster.files()[0].clone(), cluster, home, queues };
+            let victim = cluster.files()[0].clone();
+            let attacker = Attacker { victim, cluster, home, queues, forged_in: Cell::default() };
             join_all(attacks.iter().map(|attack| attacker.keep_making(*attack))).await;
         });
         self.operator.run(no_denial::honest_clients_go_on(self.clone(), ATTACK_DURATION)).await;

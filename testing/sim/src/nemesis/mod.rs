@@ -7,6 +7,7 @@ mod faults;
 mod operator;
 pub(crate) mod permanent;
 mod schedules;
+mod widths;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -42,7 +43,7 @@ pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
     tracing::info!("the safety phase begins, with {:?}", nemesis.faults);
     cluster.nodes().for_each(|node| nemesis.save_disk_images(node));
     let nemesis_tasks = join_all((0..cluster.settings.nemesis_tasks).map(|_| nemesis.run_schedules()));
-    futures::join!(nemesis_tasks, nemesis.save_images_and_check_replicas());
+    futures::join!(nemesis_tasks, nemesis.change_widths(), nemesis.save_images_and_check_replicas());
 }
 
 impl Nemesis {

@@ -78,11 +78,11 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
     runtime::sleep(time).await;
 }
 
-async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
+pub(super) async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
     let from = {
         let mut wire_state = cluster.wire_state.borrow_mut();
         let wire_state = wire_state.file(file.id);
-        let end = wire_state.frontier_before(cluster.world.now()).end;
+        let end = wire_state.end_before(cluster.world.now());
         let from = Offset(cluster.random().below(end.0 as usize) as u64);
         wire_state.released_below = wire_state.released_below.max(from);
         from

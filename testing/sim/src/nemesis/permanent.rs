@@ -51,7 +51,7 @@ impl Cluster {
     /// Picks the node for `victim`. `None` for a server, if the others would be too few to hold three replicas.
     fn find(&self, victim: Victim) -> Option<Rc<Node>> {
         let destroyed = &self.loss_budget.borrow().destroyed;
-        let mut nodes = match (victim, self.lease(self.files()[0].id)) {
+        let mut nodes = match (victim, self.recent_lease(self.files()[0].id)) {
             (Victim::Leader, _) => vec![self.leader().clone()],
             (Victim::Follower, _) => {
                 self.coordinators.iter().filter(|it| it.addr != self.leader().addr).cloned().collect()

@@ -219,7 +219,7 @@ impl Nemesis {
     }
 
     fn any_replicas(&self) -> Option<[Rc<Node>; 3]> {
-        Some(self.cluster.replicas(&self.cluster.lease(self.cluster.any_file().id)?))
+        Some(self.cluster.replicas(&self.cluster.recent_lease(self.cluster.any_file().id)?))
     }
 
     fn outside(&self, group: &[Rc<Node>]) -> Vec<Rc<Node>> {

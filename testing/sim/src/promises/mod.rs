@@ -48,6 +48,7 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 /// Judges a reply at the moment that it is sent, and enters it in the wire state.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     if let Some((_, heartbeat_reply)) = exchange.granted::<Heartbeat>() {
+        one_primary::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
         one_history::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
         if let Some(rules) = &heartbeat_reply.file_tokens {
             cluster.wire_state.borrow_mut().writer_key.get_or_insert(rules.writer_key);

@@ -36,6 +36,14 @@ pub(crate) fn on_acknowledgement(
         "{record} is acknowledged, though it was sent after file {} was removed",
         lease.file
     );
+    // W8. A resent record may be answered with its first offset, which can have been trimmed since.
+    let start =
+        file.starts.iter().rfind(|(_, shown_at)| **shown_at < exchange.asked_at).map(|(start, _)| *start);
+    require!(
+        header.kind != Kind::Record || start.is_none_or(|start| start <= offset),
+        "{record} is acknowledged at {offset}, though it was sent after file {} was trimmed to {start:?}",
+        lease.file
+    );
     file.acknowledged.insert(offset, record);
     if let Kind::Resent { look_back_to } = header.kind {
         file.look_backs.insert(record, look_back_to);

@@ -23,7 +23,7 @@ pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
         };
         let offset = promptly("append", append).await;
         runtime::sleep(Duration::from_millis(500)).await;
-        promptly("read", cluster.scan(&file, Start::Offset(offset))).await;
+        promptly("read", cluster.scan(&file, Start::Seek(offset))).await;
     }
 }
 

@@ -1,12 +1,64 @@
 //! "Each chunk has at most one primary accepting appends at a time."
 //!
-//! Here it is so for a whole file, and a chunk has only one primary ever.
+//! Here a chunk has only one primary ever, and a file has several at a time only if their leases were granted to overlap.
 
+use coordinator::catalog::{Catalog, Stage};
+use protocol::messages::heartbeat::{Assignment, HeartbeatReply};
 use protocol::messages::replication::Replicate;
-use protocol::{LeaseId, Offset};
+use protocol::{Lease, LeaseId, Offset};
 
 use crate::Cluster;
 use crate::wiretap::Exchange;
+
+/// No lease's range reaches into a concurrent lease's, and that never changes (W1).
+pub(crate) fn on_heartbeat_reply(cluster: &Cluster, exchange: &Exchange, reply: &HeartbeatReply) {
+    for Assignment { lease, .. } in &reply.assignments {
+        if !cluster.wire_state.borrow().leases.contains_key(&lease.id) {
+            let catalog = cluster.catalog(&exchange.callee).expect("it has just answered");
+            on_grant(cluster, &catalog, lease);
+        }
+        let range = lease.first..lease.limit;
+        for other in cluster.wire_state.borrow_mut().file(lease.id.file).concurrent.values() {
+            let is_apart = other.chunks.end <= range.start || range.end <= other.chunks.start;
+            require!(
+                if other.version == lease.id.version { other.chunks == range } else { is_apart },
+                "lease {} covers chunks {range:?}, and version {} was granted {:?}",
+                lease.id,
+                other.version,
+                other.chunks,
+            );
+        }
+    }
+}
+
+/// Notes whether a new lease is concurrent. Chunkservers aren't told, so this is the one thing that the checkers take
+/// from a coordinator's memory. A lease that is gone from there already can never acknowledge anything.
+fn on_grant(cluster: &Cluster, catalog: &Catalog, lease: &Lease) {
+    let (id, mut wire_state) = (lease.id, cluster.wire_state.borrow_mut());
+    let Some(grant) = catalog.lease(id) else { return };
+    let file = wire_state.file(id.file);
+    let previous = file.ends_before(cluster.world.now()).map(|(version, _)| version).last();
+    let was_wide = previous.map(|previous| file.concurrent.contains_key(&previous));
+    let concurrent = catalog.concurrent_lease(grant);
+    match (was_wide, concurrent) {
+        (Some(false), Some(_)) if lease.follows_hand_over => runtime::cover("a lease is split"),
+        (Some(true), None) if lease.follows_hand_over => runtime::cover("leases are merged into one"),
+        _ => {}
+    }
+    let mut skipped = catalog.leases_of(id.file).filter(|other| other.stage == Stage::Skipped);
+    if skipped.any(|other| catalog.concurrent_lease(other).is_some()) {
+        runtime::cover("a file goes on past a skipped concurrent lease");
+    }
+    if let Some(concurrent) = concurrent {
+        let width = concurrent.overlaps.len() as u32 + 1;
+        let width_max = cluster.settings.width_limits.map(|limits| limits.max);
+        require!(
+            file.is_hostile || width_max.is_none_or(|max| width <= max),
+            "lease {id} makes its file {width} wide, and no maximum was ever above {width_max:?}"
+        );
+        file.concurrent.insert(id.version, concurrent.clone());
+    }
+}
 
 /// Secondaries take a chunk from its primary alone, in order, and both take the same bytes (S4).
 pub(crate) fn on_batch(cluster: &Cluster, exchange: &Exchange, &Replicate { lease, offset, .. }: &Replicate) {
@@ -37,17 +89,19 @@ pub(crate) fn on_acknowledgement(cluster: &Cluster, exchange: &Exchange, lease: 
         owner == lease.version,
         "chunk {index} has appends from lease {lease}, and from version {owner}"
     );
-    let before = file.frontier_before(exchange.asked_at);
-    require!(
-        before.lease <= lease.version,
-        "lease {lease} acknowledged an append that was sent after version {} had acknowledged one",
-        before.lease,
-    );
-    require!(
-        before.lease == lease.version || before.end <= offset,
-        "lease {lease} acknowledged offset {offset}, after an older lease had reached {}",
-        before.end,
-    );
+    for (other, end) in file.ends_before(exchange.asked_at) {
+        require!(
+            !file.precedes(lease.version, other),
+            "lease {lease} acknowledged an append that was sent after version {other} had acknowledged one"
+        );
+        require!(
+            other >= lease.version || end <= offset,
+            "lease {lease} acknowledged offset {offset}, after an older lease had reached {end}"
+        );
+        if other > lease.version {
+            runtime::cover("two leases of a file acknowledge side by side");
+        }
+    }
 }
 
 fn is_primary(cluster: &Cluster, name: &str, lease: LeaseId) {

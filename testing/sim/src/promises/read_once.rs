@@ -4,6 +4,7 @@
 //! The rules are the `checker` crate's, as are all the others about what clients see. This module applies them to the
 //! simulator's history, and tells them what only the wiretap and the disks know.
 
+use std::collections::BTreeSet;
 use std::fmt::Arguments;
 
 use checker::{Anomaly, Checker, Delivery, Exemptions, ReadCheck};
@@ -12,7 +13,7 @@ use protocol::{FileId, Offset};
 
 use super::{Contents, same_bytes};
 use crate::Cluster;
-use crate::history::RecordId;
+use crate::history::{RecordId, RecordedRead};
 
 /// Ends the run, naming the module here whose promise the anomaly breaks, as `require!` does.
 fn fail(anomaly: Anomaly, what: Arguments<'_>) {
@@ -60,7 +61,11 @@ pub(crate) fn on_read_at(
 
 /// Judges a file's appends, its contents on disk, and every read of it so far.
 pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
-    let mut checker = Checker::new(cluster.history.borrow_mut().file(file).appends.clone(), 0.0);
+    let mut appends = cluster.history.borrow_mut().file(file).appends.clone();
+    for lease in cluster.wire_state.borrow_mut().file(file).concurrent.values() {
+        appends.add_concurrent_lease(lease, cluster.chunk_size());
+    }
+    let mut checker = Checker::new(appends, 0.0);
     checker.exemptions = exemptions(cluster, file);
     checker.check_appends(&mut fail);
 
@@ -73,11 +78,78 @@ pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
         let mut check = ReadCheck::new(&checker, recorded.read);
         recorded.deliveries.iter().for_each(|delivery| _ = check.deliver(delivery, &mut fail));
         if recorded.reached_end {
+            recorded.resumed_at.into_iter().for_each(|began| check.resume(began));
             check.end(&mut fail);
         } else {
             check.stop(&mut fail);
         }
     }
+}
+
+/// A bare offset is refused in the range of a concurrent lease, and nowhere else (W7).
+pub(crate) fn on_bare_offsets(cluster: &Cluster, file: FileId, offsets: &[Offset], refused: Option<Offset>) {
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let wire_state = wire_state.file(file);
+    let is_ambiguous = |offset| wire_state.is_in_concurrent_range(cluster.chunk_size().index_of(offset));
+    if let Some(offset) = refused {
+        require!(
+            offsets.contains(&offset) && is_ambiguous(offset),
+            "offset {offset} of file {file} was refused, though no concurrent lease has it"
+        );
+        return;
+    }
+    // Any lower offset may be the file's start, or have been trimmed. And a lease that took nothing may be forgotten.
+    for &offset in offsets.iter().filter(|offset| **offset > wire_state.released_below) {
+        let is_used = wire_state.owners.contains_key(&cluster.chunk_size().index_of(offset));
+        require!(
+            !(is_used && is_ambiguous(offset)),
+            "offset {offset} of file {file} was taken as a place to resume from, in a concurrent lease"
+        );
+    }
+}
+
+/// A reader gets nothing below the offset of a cursor that it gave, so a trim to that takes nothing unread (W8).
+pub(crate) fn is_above_cursor(recorded: &RecordedRead, offset: Offset) {
+    let RecordedRead { read, file, cursor_offset, .. } = recorded;
+    require!(
+        offset >= *cursor_offset,
+        "a {} of file {file} got offset {offset}, after giving a cursor at {cursor_offset}",
+        read.name
+    );
+}
+
+/// A follower that has come to the end with no error has had every first send from `from` on. A trim is no excuse,
+/// since it would have been told of that (W8).
+pub(crate) fn on_follower_done(cluster: &Cluster, read: usize, from: Offset) {
+    let (history, mut wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow_mut());
+    let RecordedRead { file, deliveries, read, .. } = &history.reads[read];
+    let delivered: BTreeSet<_> = deliveries.iter().map(|delivery| delivery.offset).collect();
+    let wire_state = wire_state.file(*file);
+    for (offset, record) in wire_state.acknowledged.range(from..) {
+        require!(
+            delivered.contains(offset) || wire_state.look_backs.contains_key(record),
+            "a {} of file {file} from {from} came to the end without {record}, at offset {offset}",
+            read.name
+        );
+    }
+}
+
+/// A read up to a cursor gives what the reader that gave the cursor had, unless that has dropped out since.
+pub(crate) fn on_read_to_cursor(cluster: &Cluster, giver: usize, read: usize) {
+    let history = cluster.history.borrow();
+    let (giver, read) = (&history.reads[giver], &history.reads[read]);
+    let offsets = |read: &RecordedRead| BTreeSet::from_iter(read.deliveries.iter().map(|it| it.offset));
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let wire_state = wire_state.file(read.file);
+    let is_excused = wire_state.released_below > Offset(0)
+        || wire_state.last_provisional_at.is_some_and(|at| at.as_secs_f64() >= giver.read.began);
+    let (given, got) = (offsets(giver), offsets(read));
+    require!(
+        is_excused || given == got,
+        "a read of file {} up to a cursor differs from the reader that gave it, at offsets {:?}",
+        read.file,
+        given.symmetric_difference(&got).collect::<Vec<_>>()
+    );
 }
 
 fn exemptions(cluster: &Cluster, file: FileId) -> Exemptions {

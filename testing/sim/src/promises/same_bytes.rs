@@ -17,9 +17,14 @@ pub(crate) fn on_delivery(cluster: &Cluster, file: FileId, offset: Offset, recor
     }
 }
 
-/// A primary's "the file ends here" takes in all that had been acknowledged when it was asked (S15).
+/// A primary's "the file ends here" takes in all that had been acknowledged when it was asked (S15), but for what is
+/// in later leases that overlap its own.
 pub(crate) fn on_commit_mark(cluster: &Cluster, exchange: &Exchange, lease: LeaseId, mark: Offset) {
-    let end = cluster.wire_state.borrow_mut().file(lease.file).frontier_before(exchange.asked_at).end;
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let file = &*wire_state.file(lease.file);
+    let counts = |other| other <= lease.version || file.precedes(lease.version, other);
+    let ends = file.ends_before(exchange.asked_at).filter(|(other, _)| counts(*other));
+    let end = ends.map(|(_, end)| end).max().unwrap_or_default();
     require!(
         mark >= end,
         "the primary of {lease} says that the file ends at {mark}, but it had reached {end}"
@@ -61,6 +66,16 @@ pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt)
 pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate, layout: &Layout) {
     let mut wire_state = cluster.wire_state.borrow_mut();
     let (file, now) = (wire_state.file(locate.file), cluster.world.now());
+    file.starts.entry(layout.start).or_insert(now);
+    for lease in &layout.concurrent {
+        // No server may have heard of it. But if one has acknowledged anything under it, its kind is known.
+        let is_used = file.owners.range(lease.chunks.clone()).next().is_some();
+        require!(
+            file.concurrent.insert(lease.version, lease.clone()).map_or(!is_used, |known| known == *lease),
+            "{lease:?} of file {} isn't as it was granted",
+            locate.file
+        );
+    }
     for chunk in &layout.chunks {
         let newest = file.versions.entry(chunk.handle.index).or_insert((chunk.version, now));
         let is_stale = chunk.version < newest.0 && newest.1 < exchange.asked_at;
@@ -72,11 +87,15 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
             chunk.version
         );
         if chunk.version > newest.0 {
+            let lease = chunk.handle.lease.version;
+            if newest.0 > lease && file.concurrent.contains_key(&lease) {
+                runtime::cover("a reader is told that a concurrent lease was sealed again");
+            }
             *newest = (chunk.version, now);
         }
     }
     if let LayoutTail::End { next } = layout.tail {
-        let (said, end) = (cluster.chunk_size().start_of(next), file.frontier_before(exchange.asked_at).end);
+        let (said, end) = (cluster.chunk_size().start_of(next), file.end_before(exchange.asked_at));
         require!(
             said >= end,
             "the coordinator says that file {} ends by {said}, but it had reached {end}",

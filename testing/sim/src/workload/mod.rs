@@ -1,5 +1,6 @@
 //! What the clients do during the safety phase. All of it goes into the history.
 
+mod cursors;
 mod namespace;
 pub(crate) mod readers;
 mod stale_reader;

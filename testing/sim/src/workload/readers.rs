@@ -1,10 +1,9 @@
-//! The workload's readers: scans, splits, cursors, tails and reads at an offset.
+//! The workload's readers: scans, splits and reads at an offset, and those of [`cursors`](super::cursors).
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use checker::{Read, ReadStart};
-use client::{Client, Error, ReadOptions, Reader, Record, Start};
+use client::{Client, Error, ReadOptions, Reader, Record, Start, Stop};
 use protocol::Offset;
 
 use crate::history::{RecordId, RecordedRead};
@@ -14,14 +13,16 @@ use crate::{Cluster, QueueFile};
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     while !cluster.is_liveness_phase.get() {
         let reader = FileReader { cluster: &cluster, client: &client, file: cluster.any_file() };
-        let outcome = match cluster.random().below(12) {
-            0 => reader.follow().await,
-            1 => reader.scan(Start::Beginning, None).await,
-            2 => reader.scan_splits().await,
-            3 => reader.scan_by_cursors().await,
-            4 => reader.scan(Start::Last(cluster.random().spread(1..=20) as u64), None).await,
-            5 | 6 => reader.scan(Start::Offset(reader.recent_offset()), Some(reader.recent_offset())).await,
-            7..=9 => reader.scan(Start::Offset(reader.recent_offset()), None).await,
+        let outcome = match cluster.random().below(16) {
+            0 | 1 => reader.follow().await,
+            2 => reader.scan(Start::Beginning, None).await,
+            3 => reader.scan_splits().await,
+            4 => reader.scan_by_cursors().await,
+            5 => reader.poll_by_cursors().await,
+            6 => reader.scan_to_a_cursor().await,
+            7 => reader.scan(Start::Last(cluster.random().spread(1..=20) as u64), None).await,
+            8 | 9 => reader.scan_from(reader.recent_offset(), Some(reader.recent_offset())).await,
+            10..=13 => reader.scan_from(reader.recent_offset(), None).await,
             _ => reader.read_at().await,
         };
         if let Err(error) = outcome {
@@ -49,23 +50,40 @@ pub(crate) struct FileReader<'a> {
 
 impl FileReader<'_> {
     /// Reads to the end of the file, or to `to`.
-    pub async fn scan(&self, from: Start, to: Option<Offset>) -> Result<(), Error> {
+    pub async fn scan(&self, from: Start, to: Option<Stop>) -> Result<(), Error> {
         let (kind, start) = match from {
-            Start::Beginning => ("scan", Some(Offset(0))),
-            Start::Offset(offset) => ("mid-file scan", Some(offset)),
-            _ => ("read of the last records", None),
+            Start::Beginning => ("scan", ReadStart::Offset(Offset(0))),
+            Start::Offset(offset) | Start::Seek(offset) => ("mid-file scan", ReadStart::Offset(offset)),
+            _ => ("read of the last records", ReadStart::LastRecords),
         };
-        let read = self.begin(kind, start, to);
-        let mut reader = self
-            .open(ReadOptions { from, to: to.map(client::Stop::Offset), ..ReadOptions::default() })
-            .await?;
+        let end = match to {
+            Some(Stop::Offset(offset) | Stop::Seek(offset)) => Some(offset),
+            _ => None,
+        };
+        let read = self.begin(Read { name: kind, from: start, to: end, ..Read::FINAL });
+        let mut reader = self.open(ReadOptions { from, to, ..ReadOptions::default() }).await?;
         while self.advance(read, &mut reader).await? {}
+        Ok(())
+    }
+
+    /// Reads from a bare offset, and seeks there if that is refused.
+    pub async fn scan_from(&self, from: Offset, to: Option<Offset>) -> Result<(), Error> {
+        let outcome = self.scan(Start::Offset(from), to.map(Stop::Offset)).await;
+        let offsets = Vec::from_iter(to.into_iter().chain([from]));
+        match outcome {
+            Ok(()) => read_once::on_bare_offsets(self.cluster, self.file.id, &offsets, None),
+            Err(Error::AmbiguousOffset { offset }) => {
+                read_once::on_bare_offsets(self.cluster, self.file.id, &offsets, Some(offset));
+                self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
+            }
+            Err(error) => return Err(error),
+        }
         Ok(())
     }
 
     /// Splits together make one read, as they do for a batch job.
     pub async fn scan_splits(&self) -> Result<(), Error> {
-        let read = self.begin("scan by splits", Some(Offset(0)), None);
+        let read = self.begin(Read { name: "scan by splits", ..Read::FINAL });
         let chunk_bytes = self.cluster.chunk_size().bytes() as usize;
         let target_bytes = self.cluster.random().spread(chunk_bytes..=16 * chunk_bytes) as u64;
         for split in self.client.splits(&self.file.path, target_bytes).await? {
@@ -75,42 +93,6 @@ impl FileReader<'_> {
             }
         }
         self.cluster.history.borrow_mut().reads[read].reached_end = true;
-        Ok(())
-    }
-
-    /// Every so often, a new reader takes over from the last one's cursor.
-    pub async fn scan_by_cursors(&self) -> Result<(), Error> {
-        let read = self.begin("scan by cursors", Some(Offset(0)), None);
-        let mut reader = self.open(ReadOptions::default()).await?;
-        while self.advance(read, &mut reader).await? {
-            if self.cluster.random().one_in(30) {
-                reader = self.open(ReadOptions { from: resume(&reader), ..ReadOptions::default() }).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Follows the file through everything, until the record that closes it in the liveness phase.
-    async fn follow(&self) -> Result<(), Error> {
-        let from = if self.cluster.random().one_in(2) { Offset(0) } else { self.recent_offset() };
-        let options = |from| ReadOptions { from, follow: true, ..ReadOptions::default() };
-        let read = self.begin("tail", Some(from), None);
-        let mut reader = self.open(options(Start::Offset(from))).await?;
-        while !self.has_passed_closing_record(read) {
-            let timeout = self.cluster.random().time(Duration::from_millis(1)..=Duration::from_secs(5));
-            match runtime::timeout(timeout, self.advance(read, &mut reader)).await {
-                Ok(Ok(more)) => assert!(more, "a reader that follows a file came to its end"),
-                Ok(Err(error)) if error.is_transient() => {
-                    self.cluster.sleep_between_ms(10, 500).await;
-                    if self.cluster.random().one_in(2) {
-                        reader = self.open(options(resume(&reader))).await?;
-                    }
-                }
-                Ok(Err(error)) => return Err(error),
-                Err(runtime::Elapsed) => {}
-            }
-        }
-        runtime::cover("a tail lasts to the end of the safety phase");
         Ok(())
     }
 
@@ -134,28 +116,29 @@ impl FileReader<'_> {
         assert!(is_true, "a reader of file {} was wrongly told: {error}", self.file.id);
     }
 
-    async fn open(&self, options: ReadOptions) -> Result<Reader, Error> {
+    pub(super) async fn open(&self, options: ReadOptions) -> Result<Reader, Error> {
         self.client.reader(&self.file.path, options).await
     }
 
-    fn begin(&self, kind: &'static str, from: Option<Offset>, to: Option<Offset>) -> usize {
-        let (file, began) = (self.file.id, self.cluster.world.now());
-        tracing::debug!(%file, ?from, ?to, "a {kind} begins");
-        let from = from.map_or(ReadStart::LastRecords, ReadStart::Offset);
-        let read = Read { name: kind, from, to, began: began.as_secs_f64(), ..Read::FINAL };
+    /// Enters a read that begins now in the history, and returns its index there.
+    pub(super) fn begin(&self, read: Read) -> usize {
+        let file = self.file.id;
+        tracing::debug!(%file, from = ?read.from, to = ?read.to, "a {} begins", read.name);
         let reads = &mut self.cluster.history.borrow_mut().reads;
         reads.push(RecordedRead {
             file,
-            read,
+            read: Read { began: self.cluster.world.now().as_secs_f64(), ..read },
             deliveries: Vec::new(),
             last_writer: None,
             reached_end: false,
+            resumed_at: None,
+            cursor_offset: Offset(0),
         });
         reads.len() - 1
     }
 
     /// Reads and records the next record. False at the end of the file.
-    async fn advance(&self, read: usize, reader: &mut Reader) -> Result<bool, Error> {
+    pub(super) async fn advance(&self, read: usize, reader: &mut Reader) -> Result<bool, Error> {
         let record = reader.next().await?;
         match &record {
             Some(record) => self.deliver(read, record),
@@ -165,17 +148,15 @@ impl FileReader<'_> {
     }
 
     fn deliver(&self, read: usize, record: &Record) {
+        tracing::trace!(read, offset = %record.offset, writer = %record.writer, sequence = %record.sequence, "delivered");
         let delivery = read_once::on_delivery(self.cluster, self.file.id, record);
         let recorded = &mut self.cluster.history.borrow_mut().reads[read];
+        read_once::is_above_cursor(recorded, record.offset);
+        if recorded.deliveries.last().is_some_and(|last| last.offset > record.offset) {
+            runtime::cover("a reader goes back to a lower lease");
+        }
         recorded.deliveries.push(delivery);
         recorded.last_writer = Some(record.writer);
-    }
-
-    fn has_passed_closing_record(&self, read: usize) -> bool {
-        let history = self.cluster.history.borrow();
-        history.reads[read]
-            .last_writer
-            .is_some_and(|writer| history.closers.get(&self.file.id) == Some(&writer))
     }
 
     /// A record that a primary has acknowledged, the latest being the likeliest.
@@ -195,9 +176,4 @@ impl FileReader<'_> {
             Offset(offset.0.saturating_sub(self.cluster.random().below(100) as u64))
         }
     }
-}
-
-/// Where a reader has got to. The cursor goes through text, as a saved one would.
-fn resume(reader: &Reader) -> Start {
-    Start::Cursor(reader.cursor().to_string().parse().expect("a cursor can be read back"))
 }

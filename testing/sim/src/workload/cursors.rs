@@ -1,0 +1,163 @@
+//! The workload's readers that take over from cursors: tails, scans, and consumers that poll.
+
+use std::time::Duration;
+
+use checker::{Read, ReadStart};
+use client::{Cursor, Error, ReadOptions, Reader, Start, Stop};
+use protocol::Offset;
+
+use super::readers::FileReader;
+use crate::promises::read_once;
+
+impl FileReader<'_> {
+    /// Every so often, a new reader takes over from the last one's cursor.
+    pub async fn scan_by_cursors(&self) -> Result<(), Error> {
+        let read = self.begin(Read { name: "scan by cursors", ..Read::FINAL });
+        let mut reader = self.open(ReadOptions::default()).await?;
+        while self.advance(read, &mut reader).await? {
+            if self.cluster.random().one_in(30) {
+                reader = self.resume(read, &reader, ReadOptions::default()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads to the end a few times, each from the cursor that the last gave, and then perhaps follows the file.
+    pub async fn poll_by_cursors(&self) -> Result<(), Error> {
+        let mut read = self.begin(Read { name: "poll by cursors", ..Read::FINAL });
+        let mut reader = self.open(ReadOptions::default()).await?;
+        for _ in 0..self.cluster.random().between(1..=4) {
+            while self.advance(read, &mut reader).await? {}
+            read = self.go_on_after(read);
+            self.cluster.sleep_between_ms(10, 1000).await;
+            reader = self.resume(read, &reader, ReadOptions::default()).await?;
+        }
+        if self.cluster.random().one_in(2) {
+            let options = ReadOptions { follow: true, ..ReadOptions::default() };
+            reader = self.resume(read, &reader, options.clone()).await?;
+            self.follow_to_closing_record(read, reader, options).await?;
+        }
+        Ok(())
+    }
+
+    /// Follows the file for a while, and then reads it again up to that follower's cursor.
+    pub async fn scan_to_a_cursor(&self) -> Result<(), Error> {
+        let giver = self.begin(Read { name: "short tail", ..Read::FINAL });
+        let mut follower = self.open(ReadOptions { follow: true, ..ReadOptions::default() }).await?;
+        for _ in 0..self.cluster.random().spread(1..=200) {
+            match runtime::timeout(Duration::from_millis(300), self.advance(giver, &mut follower)).await {
+                Ok(more) => drop(more?),
+                Err(runtime::Elapsed) => break,
+            }
+        }
+        let to = Some(Stop::Cursor(self.save_cursor(giver, &follower)));
+        drop(follower);
+
+        let read = self.begin(Read { name: "scan to a cursor", ..Read::FINAL });
+        let mut reader = self.open(ReadOptions { to, ..ReadOptions::default() }).await?;
+        while self.advance(read, &mut reader).await? {}
+        self.cluster.history.borrow_mut().reads[read].reached_end = false;
+        read_once::on_read_to_cursor(self.cluster, giver, read);
+        Ok(())
+    }
+
+    /// Follows the file from its start, its middle or its end, with leases side by side or in offset order.
+    pub async fn follow(&self) -> Result<(), Error> {
+        let random = self.cluster.random();
+        let offset = if random.one_in(2) { Offset(0) } else { self.recent_offset() };
+        let offset_order = random.one_in(4);
+        let options = ReadOptions { follow: true, offset_order, ..ReadOptions::default() };
+        if random.one_in(6) {
+            return self.follow_from_the_end(options).await;
+        }
+        let name = if offset_order { "tail in offset order" } else { "tail" };
+        let from = ReadStart::Offset(offset);
+        let read = self.begin(Read { name, from, in_offset_order: offset_order, ..Read::FINAL });
+        let reader = self.open(ReadOptions { from: Start::Seek(offset), ..options.clone() }).await?;
+        self.follow_to_closing_record(read, reader, options).await?;
+        read_once::on_follower_done(self.cluster, read, offset);
+        Ok(())
+    }
+
+    async fn follow_from_the_end(&self, options: ReadOptions) -> Result<(), Error> {
+        let in_offset_order = options.offset_order;
+        let read = self.begin(Read { name: "tail from the end", in_offset_order, ..Read::FINAL });
+        let reader = self.open(ReadOptions { from: Start::End, ..options.clone() }).await?;
+        let opened = self.cluster.world.now().as_secs_f64();
+        self.cluster.history.borrow_mut().reads[read].read.from = ReadStart::End { opened };
+        if self.cluster.history.borrow().closers.contains_key(&self.file.id) {
+            return Ok(());
+        }
+        self.follow_to_closing_record(read, reader, options).await
+    }
+
+    /// Follows the file through everything, until the record that closes it in the liveness phase. New readers take
+    /// over now and then, at any point in the last one's work.
+    async fn follow_to_closing_record(
+        &self,
+        read: usize,
+        mut reader: Reader,
+        options: ReadOptions,
+    ) -> Result<(), Error> {
+        let random = self.cluster.random();
+        let resumes_one_in = *random.pick(&[3, 20, 1_000_000]);
+        while !self.has_passed_closing_record(read) {
+            let timeout = random.time(Duration::from_millis(1)..=Duration::from_secs(5));
+            match runtime::timeout(timeout, self.advance(read, &mut reader)).await {
+                Ok(Ok(more)) => assert!(more, "a reader that follows a file came to its end"),
+                Ok(Err(error)) if error.is_transient() => {
+                    self.cluster.sleep_between_ms(10, 500).await;
+                    if random.one_in(2) {
+                        reader = self.resume(read, &reader, options.clone()).await?;
+                    }
+                }
+                Ok(Err(error)) => return Err(error),
+                Err(runtime::Elapsed) => {}
+            }
+            if !self.cluster.is_liveness_phase.get() && random.one_in(resumes_one_in) {
+                match self.resume(read, &reader, options.clone()).await {
+                    Ok(successor) => reader = successor,
+                    Err(error) => self.check_error(&error),
+                }
+            }
+        }
+        runtime::cover("a tail lasts to the end of the safety phase");
+        Ok(())
+    }
+
+    /// Opens a reader that takes over from this one.
+    async fn resume(&self, read: usize, reader: &Reader, options: ReadOptions) -> Result<Reader, Error> {
+        let from = Start::Cursor(self.save_cursor(read, reader));
+        self.cluster.history.borrow_mut().reads[read].resumed_at =
+            Some(self.cluster.world.now().as_secs_f64());
+        self.open(ReadOptions { from, ..options }).await
+    }
+
+    /// Where a reader has got to. The cursor goes through text, as a saved one would.
+    fn save_cursor(&self, read: usize, reader: &Reader) -> Cursor {
+        let cursor: Cursor = reader.cursor().to_string().parse().expect("a cursor can be read back");
+        tracing::debug!(read, %cursor, "a cursor is saved");
+        let recorded = &mut self.cluster.history.borrow_mut().reads[read];
+        recorded.cursor_offset = recorded.cursor_offset.max(cursor.offset());
+        if recorded.deliveries.iter().any(|delivery| delivery.offset > cursor.offset()) {
+            runtime::cover("a cursor has several positions");
+        }
+        cursor
+    }
+
+    /// Leaves a read that has reached its end to be judged as it is, and returns a copy that goes on.
+    fn go_on_after(&self, read: usize) -> usize {
+        let reads = &mut self.cluster.history.borrow_mut().reads;
+        let mut copy = reads[read].clone();
+        copy.reached_end = false;
+        reads.push(copy);
+        reads.len() - 1
+    }
+
+    fn has_passed_closing_record(&self, read: usize) -> bool {
+        let history = self.cluster.history.borrow();
+        history.reads[read]
+            .last_writer
+            .is_some_and(|writer| history.closers.get(&self.file.id) == Some(&writer))
+    }
+}
