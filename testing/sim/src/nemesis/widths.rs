@@ -25,7 +25,7 @@ impl Nemesis {
         let interval_ms = *self.random().pick(&[1000, 3000, 10_000]);
         let changing = keep_changing(self.cluster.clone(), limits.max, interval_ms);
         let time = self.ends - self.cluster.world.now();
-        self.cluster.operator.run(async move { drop(runtime::timeout(time, changing).await) }).await;
+        self.cluster.operator.run(async move { _ = runtime::timeout(time, changing).await }).await;
     }
 }
 
