@@ -46,7 +46,7 @@ A coordinator that couldn't read a sector of its data failed at every start, unt
 Doing that for any failed read would be simpler, but a fault that fails every read for a minute on all members would then cost the whole catalog. So the read must fail five more times, a second
 apart, and before each the disk must write and read back another sector. The mutants `never-start-on-a-bad-sector` and `take-any-failed-read-for-damage` show the two tests failing.
 
-## Fresh seeds, and one that still fails
+## Fresh seeds, and one that failed
 
 | Commit | Seeds | Failed |
 |---|---|---|
@@ -55,9 +55,9 @@ apart, and before each the disk must write and read back another sector. The mut
 
 Of the first 4,000, 725 had a permanent fault, 998 a hung disk, 914 a bad sector and 486 a starved process. Each attack ran in 148 to 183, but for the forged writer, which needs a secured cluster and ran in 35.
 
-**Seed 2020957 isn't fixed.** A coordinator starves for good, at 31 steps in each 100 ms. A reader that locates one chunk at a time and remembers one writer is still scanning
-after the liveness phase's 120 s. No promise is broken. The cause is that a starved leader keeps its place for as long as its quorum answers: nothing has it hand over, as it does when its disk hangs.
-The test is as it was, so about one seed in several thousand fails in this way.
+**In seed 2020957** a coordinator starves for good, at 31 steps in each 100 ms. A reader that locates one chunk at a time and remembers one writer is still scanning
+after the liveness phase's 120 s. No promise is broken. The cause is that a starved leader kept its place for as long as its quorum answered.
+About one seed in several thousand failed in this way.
 
 The seed was replayed at 837e3bd with the limit lifted, to confirm that:
 
@@ -66,10 +66,4 @@ The seed was replayed at 837e3bd with the limit lifted, to confirm that:
 | As it failed: the leader keeps its first term throughout | About 5 a second | 176 s |
 | The leader is paused for 2 s, 20 s into its starvation, and starves on as a follower | Over 1,000 in the 3 s after the election | 17 s, which was 2.7 s after the election |
 
-[`starved_coordinators.rs`](../testing/sim/tests/starved_coordinators.rs) scripts it. With a follower starved it passes. With the leader starved it fails, and is marked as ignored:
-`cargo test -p tallyfs-sim --test starved_coordinators -- --ignored`.
-
-**Why the fix isn't small.** This was reasoned, and not built. A hung disk is a fault that no client can cause. But all that a leader sees of starvation is late timers and slow answers, and a flood of requests
-causes those too. Handing over only to a member whose timers are punctual doesn't help: followers are idle, so they look well even when every machine has the same small share of CPU. The load would follow the leadership round,
-and a client could cause elections. A safe rule has to compare the members' capacity under like load, with a wide margin and a long hold-down, and neither the runtime nor the members' status has such a measure.
-Until then an operator stops the starved coordinator, and another takes over.
+[`starved_coordinators.rs`](../testing/sim/tests/starved_coordinators.rs) scripts it, and [a starved leader now hands over](starved-leader.md).

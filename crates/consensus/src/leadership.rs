@@ -254,6 +254,7 @@ impl<M: StateMachine> Member<M> {
                 tracing::warn!(term = ballot.term, "this coordinator can't reach a quorum, and stops leading");
             }
             never = term.run_read_index_rounds() => match never {},
+            never = self.step_down_if_starved() => match never {},
             never = serving => match never {},
         }
         drop(lost_on_drop);

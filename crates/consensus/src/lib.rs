@@ -23,6 +23,7 @@ mod reply_expiry;
 mod restart_recovery;
 mod restore;
 mod routes;
+mod starvation;
 mod state_machine;
 mod status;
 mod storage;

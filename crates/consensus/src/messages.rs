@@ -33,6 +33,7 @@ requests! {
     901: Bootstrap => (), Operator;
     902: JoinCluster => (), Coordinator;
     903: DiskDestroyed => (), Coordinator;
+    904: MeasureCpu => CpuShare, Coordinator;
 }
 
 /// One of Raft's own RPCs. It is sent in a [`ToMember`], since it is meant for one [`RaftId`] and not just for an
@@ -109,6 +110,14 @@ pub struct MemberStatus {
     pub membership: Option<LoggedMembership>,
     pub is_disk_hung: bool,
 }
+
+/// Has a member compute flat out for up to a second, to see how much CPU time it can get.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MeasureCpu;
+
+/// In thousandths of one core, and at most a whole one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CpuShare(pub u32);
 
 /// Makes a blank member the first and only voter of a new cluster.
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,20 +5,21 @@ use std::sync::Arc;
 use protocol::Refusal;
 use rpc::Router;
 
-use crate::StateMachine;
 use crate::member::Member;
 use crate::membership::MemberIds;
 use crate::messages::{
     AppendEntries, AppendEntriesReply, Bootstrap, DiskDestroyed, GetStatus, InstallSnapshotEnd,
-    InstallSnapshotPiece, JoinCluster, MemberReply, RaftMessage, RequestVote, ToMember, TransferLeader,
-    VoteReply,
+    InstallSnapshotPiece, JoinCluster, MeasureCpu, MemberReply, RaftMessage, RequestVote, ToMember,
+    TransferLeader, VoteReply,
 };
 use crate::raft::Raft;
 use crate::raft_types::{Ballot, Content, Entry, EntryId, Vote};
+use crate::{StateMachine, starvation};
 
 pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
     router
         .call(member, async |member, _: GetStatus| member.disk().map(|_| member.status()))
+        .call(member, async |_, MeasureCpu| Ok(starvation::measure_cpu().await))
         .call(member, bootstrap)
         .call(member, join_cluster)
         .call(member, disk_destroyed);

@@ -10,6 +10,7 @@ use crate::host;
 pub trait Clock {
     fn now(&self) -> Instant;
     fn wall_time(&self) -> SystemTime;
+    fn cpu_time(&self) -> Duration;
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
 }
 
@@ -51,6 +52,11 @@ pub fn now() -> Instant {
 /// The time of day. It can step either way, so it is for people and for retention, never for the protocol.
 pub fn wall_time() -> SystemTime {
     host::with(|host| host.wall_time())
+}
+
+/// The CPU time that this process has used, on all of its threads.
+pub fn cpu_time() -> Duration {
+    host::with(|host| host.cpu_time())
 }
 
 pub fn sleep_until(deadline: Instant) -> BoxFuture<'static, ()> {

@@ -20,6 +20,9 @@ use crate::machine::Hardware;
 use crate::network::MachineId;
 use crate::world::World;
 
+/// What a step counts as in a process's CPU time, so that a quota of 200 steps in 100 ms is a tenth of a core.
+const CPU_MICROS_PER_STEP: u64 = 50;
+
 pub(crate) struct Process {
     this: Weak<Self>,
     world: World,
@@ -127,6 +130,10 @@ impl Clock for Process {
 
     fn wall_time(&self) -> SystemTime {
         self.hardware.clock.wall_time()
+    }
+
+    fn cpu_time(&self) -> Duration {
+        Duration::from_micros(self.steps.get() * CPU_MICROS_PER_STEP)
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

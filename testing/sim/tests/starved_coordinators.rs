@@ -33,7 +33,28 @@ fn a_starved_follower_does_not_hold_up_look_ups() {
 }
 
 #[test]
-#[ignore = "known to fail: a starved leader doesn't hand over (journal/standing-faults-and-hostile-clients.md)"]
 fn a_starved_leader_does_not_hold_up_look_ups_for_good() {
     look_ups_finish(true);
+}
+
+#[test]
+fn coordinators_that_are_all_short_of_cpu_keep_their_leader() {
+    sim_runtime::run(0, move |world| async move {
+        let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+        runtime::sleep(Duration::from_secs(3)).await;
+        let leader = cluster.leader().addr.clone();
+        for member in &cluster.coordinators {
+            member.machine.set_cpu_quota(Some(CpuQuota { steps: 150, period: Duration::from_millis(100) }));
+        }
+        let (operator, began) = (cluster.operator.clone(), world.now());
+        let flooding = operator.run(async move {
+            let (client, file) = (cluster.operator_client(), cluster.files()[0].id);
+            while world.now() < began + Duration::from_secs(90) {
+                client.call(&Locate { file, from: ChunkIndex(0), limit: 1 }).await.unwrap();
+                assert_eq!(cluster.leader().addr, leader);
+            }
+            assert!(world.coverage().contains_key("a leader compares its share of CPU with the others'"));
+        });
+        flooding.await;
+    });
 }

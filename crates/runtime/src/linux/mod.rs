@@ -49,6 +49,11 @@ impl Clock for Linux {
         SystemTime::now()
     }
 
+    fn cpu_time(&self) -> Duration {
+        let time = clock_gettime(ClockId::ProcessCPUTime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         Box::pin(tokio::time::sleep(deadline - self.now()))
     }

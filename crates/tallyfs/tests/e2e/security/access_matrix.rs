@@ -48,7 +48,7 @@ fn needs(method: u16) -> Needs {
         706 | 721 | 722 | 724 | 725 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
         702 | 703 | 705 | 803 | 900 | 901 => Needs::Operator,
         400..=402 | 500..=504 => Needs::Chunkserver,
-        600..=608 | 806 | 902 | 903 | 910..=914 => Needs::Coordinator,
+        600..=608 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
         _ => panic!("method {method} isn't in the access matrix"),
     }
 }
