@@ -1,7 +1,10 @@
 //! What a reader makes of bad replicas, provisional seals and trims.
 
 mod fake_cluster;
+mod fake_wide_file;
 mod look_backs;
+mod wide;
+mod wide_random;
 
 use std::time::Duration;
 
