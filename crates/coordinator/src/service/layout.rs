@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, Watch};
-use protocol::{Principal, Refusal, Version};
+use protocol::{ChunkIndex, Principal, Refusal, Version};
 use rpc::CallError;
 
 use super::Leader;
@@ -37,14 +37,10 @@ impl Leader {
         let locate = Locate { limit: locate.limit.min(self.config.chunks_per_layout), ..locate };
         let mut layout = self.layout(&locate)?;
         drop(permit);
-        // Wait for an open lease to be announced, or the reader would go to a primary that hasn't heard of it.
-        while let LayoutTail::Open(lease) = &layout.tail
-            && !self.leases.manager().is_announced(lease.id)
-        {
+        while self.awaits_announcement(&layout, locate.from) {
             let changed = self.file_watchers.changed(locate.file);
             layout = self.layout(&locate)?;
-            if matches!(&layout.tail, LayoutTail::Open(lease) if !self.leases.manager().is_announced(lease.id))
-            {
+            if self.awaits_announcement(&layout, locate.from) {
                 runtime::timeout(LONG_POLL, changed).await.map_err(|_| Refusal::InDoubt)?;
             }
         }
@@ -56,6 +52,14 @@ impl Leader {
         Ok(layout)
     }
 
+    /// Whether the layout would send a reader to a primary that hasn't heard of its lease. A concurrent lease holds up
+    /// only those who ask from within its range, so that a dead server in it delays no reader of another.
+    fn awaits_announcement(&self, layout: &Layout, from: ChunkIndex) -> bool {
+        let LayoutTail::Open(lease) = &layout.tail else { return false };
+        let is_concurrent = layout.concurrent.last().is_some_and(|it| it.version == lease.id.version);
+        (!is_concurrent || lease.first <= from) && !self.leases.manager().is_announced(lease.id)
+    }
+
     fn layout(&self, locate: &Locate) -> Result<Layout, Refusal> {
         self.read(|catalog| {
             let registry = self.registry.read();
@@ -63,18 +67,10 @@ impl Leader {
         })
     }
 
-    /// Waits for open leases to be announced, as [`locate`](Self::locate) does.
+    /// This waits for no announcement, since a dead server in one lease would hide the others from followers.
     pub async fn list_leases(self: Arc<Self>, ListLeases { file }: ListLeases) -> Result<LeaseList, Refusal> {
-        let deadline = runtime::now() + LONG_POLL;
         self.confirm().await?;
-        loop {
-            let changed = self.file_watchers.changed(file);
-            let list = self.read(|catalog| catalog.lease_list(file))?;
-            if list.leases.iter().all(|it| !it.is_open || self.leases.manager().is_announced(it.lease.id)) {
-                return Ok(list);
-            }
-            runtime::timeout_at(deadline, changed).await.map_err(|_| Refusal::InDoubt)?;
-        }
+        self.read(|catalog| catalog.lease_list(file))
     }
 
     pub async fn watch(self: Arc<Self>, Watch { file, past }: Watch) -> Result<Version, Refusal> {

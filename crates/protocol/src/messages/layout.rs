@@ -122,7 +122,7 @@ pub struct LeaseList {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnsealedLease {
     pub lease: Lease,
-    /// It takes appends. Otherwise it is being failed over, or has been skipped.
+    /// It takes appends, or will once its servers have heard of it. Otherwise it is being failed over, or has been skipped.
     pub is_open: bool,
     /// It has run out with its end unknown, and will acknowledge nothing more (S12).
     pub is_skipped: bool,
