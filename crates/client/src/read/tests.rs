@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use proptest::prelude::*;
@@ -7,7 +8,8 @@ use protocol::{ChunkIndex, FileId, Handle, LeaseId, Offset, Sequence, Version, W
 
 use super::decode::{Frame, FrameDecoder};
 use super::dedup::filter::{Classification, DuplicateFilter};
-use super::position::{Place, Position};
+use super::offset_set::OffsetSet;
+use super::position::{LeasePosition, Place, Position};
 use super::{Cursor, Record, RecordKind};
 
 const HANDLE: Handle =
@@ -66,6 +68,54 @@ fn a_cursor_survives_being_text_but_not_being_edited() {
         for bad in [&text.replace("4096", "4097"), &text[..text.len() - 1], "", "4096"] {
             assert!(bad.parse::<Cursor>().is_err());
         }
+    }
+}
+
+#[test]
+fn the_cursor_of_a_file_that_was_never_wide_is_its_file_offset_origin_and_checksum() {
+    let position = Position::new(Place::boundary(Offset(4096)));
+    let cursor = Cursor { origin: Some(Offset(255)), ..Cursor::new(FileId(7), position) };
+    let checksum = protocol::frame::crc([7, 4096, 1, 255].map(u64::to_le_bytes).as_flattened());
+    assert_eq!(cursor.to_string(), format!("7-4096-ff-{checksum:08x}"));
+}
+
+/// A cursor with a position in each of these leases, given as a version and what is left of its range.
+fn wide_cursor(leases: impl IntoIterator<Item = (u32, Range<u64>)>) -> Cursor {
+    let position = |(version, left): (u32, Range<u64>)| LeasePosition {
+        version: Version(version),
+        next: Place { offset: Offset(left.start), is_boundary: version % 2 == 0 },
+        end: Offset(left.end),
+    };
+    let narrow = Cursor::new(FileId(7), Position::before(Offset(1000)));
+    let leases = leases.into_iter().map(position).collect();
+    Cursor { origin: Some(Offset(5)), version: Some(Version(99)), leases, ..narrow }
+}
+
+#[test]
+fn a_wide_cursor_survives_being_text_but_not_being_edited() {
+    for cursor in [wide_cursor([]), wide_cursor([(1, 10..20), (2, 25..30)])] {
+        let text = cursor.to_string();
+        assert_eq!(text.parse(), Ok(cursor));
+        for at in 0..text.len() {
+            assert!(format!("{}{}", &text[..at], &text[at + 1..]).parse::<Cursor>().is_err());
+        }
+    }
+    for bad in ["7-1-w-0", "7-1-w.-0", "7-1-w1.2-0", "7-1-w\u{e9}-0", "7-1-wfffffffff-0"] {
+        assert!(bad.parse::<Cursor>().is_err());
+    }
+}
+
+#[test]
+fn a_forged_cursor_with_a_good_checksum_is_refused_if_no_reader_could_have_its_positions() {
+    for forged in [
+        wide_cursor([(1, 10..20), (2, 15..30)]),
+        wide_cursor([(1, 10..20), (1, 20..30)]),
+        wide_cursor([(1, 20..20)]),
+        wide_cursor([(1, 10..1001)]),
+        wide_cursor([(100, 10..20)]),
+        wide_cursor((1..=65).map(|n| (n, u64::from(n)..u64::from(n) + 1))),
+    ] {
+        assert!(forged.to_string().parse::<Cursor>().is_err(), "{forged:?}");
     }
 }
 
@@ -177,6 +227,28 @@ fn file_from(steps: Vec<(u8, usize)>) -> Vec<Header> {
 }
 
 proptest! {
+    #[test]
+    fn a_set_of_offsets_holds_what_was_inserted_and_not_removed(
+        changes in prop::collection::vec((any::<bool>(), 0..40u64, 0..40u64), 0..12),
+    ) {
+        let (mut set, mut expected) = (OffsetSet::default(), BTreeSet::new());
+        for (inserts, start, end) in changes {
+            if inserts {
+                set.insert(Offset(start)..Offset(end));
+                expected.extend(start..end);
+            } else {
+                set.remove(Offset(start)..Offset(end));
+                expected.retain(|offset| !(start..end).contains(offset));
+            }
+        }
+        prop_assert!(set.ranges().is_sorted_by(|lower, higher| lower.end < higher.start));
+        for offset in 0..42 {
+            prop_assert_eq!(set.contains(Offset(offset)), expected.contains(&offset));
+            let end_below = expected.range(..offset).next_back().map_or(0, |last| last + 1);
+            prop_assert_eq!(set.end_below(Offset(offset)), Offset(end_below));
+        }
+    }
+
     #[test]
     fn frames_are_the_same_however_the_bytes_arrive(
         lengths in prop::collection::vec(1..200usize, 1..20),

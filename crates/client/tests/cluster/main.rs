@@ -4,6 +4,7 @@ mod abusive_clients;
 mod cluster;
 mod full_start;
 mod housekeeping;
+mod wide_readers;
 
 use std::time::Duration;
 
