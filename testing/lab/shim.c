@@ -176,6 +176,13 @@ static void log_name(int fd, const char *name, const char *old_path) {
     log_line(++knobs->directory_changes, 'N', status_of(fd, name).st_ino, resolve(fd, name, path), old_path);
 }
 
+// A node that starts with a slow disk stands for a machine of its own, so it reads a boot id of its own. Otherwise
+// the coordinator would see that all the servers share one device.
+static const char *own_boot_id(const char *path) {
+    int has_own_device = knobs->sync_ns || knobs->bytes_per_second;
+    return has_own_device && !strcmp(path, "/proc/sys/kernel/random/boot_id") ? "/proc/sys/kernel/random/uuid" : path;
+}
+
 #define OPEN(call, fd, parameters, arguments)                                             \
     int call parameters {                                                                 \
         REAL(call);                                                                       \
@@ -183,6 +190,7 @@ static void log_name(int fd, const char *name, const char *old_path) {
         va_start(rest, how);                                                              \
         mode_t mode = __OPEN_NEEDS_MODE(how) ? va_arg(rest, mode_t) : 0;                  \
         va_end(rest);                                                                     \
+        p = own_boot_id(p);                                                               \
         await_disk(fd, p);                                                                \
         int is_new = (how & O_CREAT) && is_logged(fd, p) && !status_of(fd, p).st_ino;     \
         int opened = real arguments;                                                      \
