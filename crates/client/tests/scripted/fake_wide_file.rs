@@ -51,6 +51,8 @@ pub struct FakeLease {
     pub committed: usize,
     /// Its primary answers nobody.
     pub is_silent: bool,
+    /// It was given back empty, so no layout describes it.
+    is_forgotten: bool,
 }
 
 /// Leases are named by their places in `leases`.
@@ -151,6 +153,7 @@ impl WideFile {
             frames,
             committed: 0,
             is_silent: false,
+            is_forgotten: false,
         });
         self.leases.len() - 1
     }
@@ -192,6 +195,8 @@ impl WideFile {
     }
 
     pub fn seal(&mut self, lease: usize) {
+        let it = &mut self.leases[lease];
+        it.is_forgotten |= it.stage == Stage::Open && it.frames.is_empty();
         self.end(lease, Stage::Finalized);
     }
 
@@ -212,7 +217,7 @@ impl WideFile {
             let (recorded, verified): (Vec<_>, _) =
                 stored.partition(|chunk| it.is_sealed() || chunk.handle.index < lease.unrecorded);
             chunks.extend(recorded);
-            concurrent.extend(it.concurrent());
+            concurrent.extend(it.concurrent().filter(|_| !it.is_forgotten));
             tail = match it.stage {
                 _ if chunks.len() > limit as usize => LayoutTail::More,
                 Stage::Open => LayoutTail::Open(lease),

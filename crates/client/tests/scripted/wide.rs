@@ -173,6 +173,45 @@ fn a_cursor_does_not_repeat_a_record_whose_first_copy_is_truncated() {
 }
 
 #[test]
+fn a_cursor_does_not_trust_a_provisional_copy_that_was_before_its_start_in_a_higher_lease() {
+    on_wide_cluster(async |cluster| {
+        let [a, b] = cluster.grant();
+        let first_copy = cluster.file().store(b, "x0", None);
+        cluster.file().end(b, Stage::Provisional);
+        let mut follower = cluster.follower(Start::End).await;
+        cluster.file().append(a, "y0");
+        assert_eq!(next(&mut follower).await, "y0");
+
+        let [c] = cluster.grant();
+        cluster.file().resend(c, "x0", first_copy);
+        let mut resumed = cluster.follower(saved(&follower)).await;
+        assert_eq!(given(&mut resumed).await, "");
+        cluster.file().seal_without_tail(b);
+        assert_eq!(given(&mut resumed).await, "x0");
+    });
+}
+
+#[test]
+fn a_reader_goes_on_past_an_empty_lease_that_is_forgotten_while_it_reads() {
+    on_wide_cluster(async |cluster| {
+        let exclusive = cluster.file().grant_exclusive();
+        cluster.file().append(exclusive, "x0");
+        cluster.file().store(exclusive, "x1", None);
+        cluster.file().end(exclusive, Stage::Provisional);
+        let [a, b] = cluster.grant();
+        cluster.file().append(b, "y0");
+        let cluster = cluster.with_config(Config { read_bytes: 136, reads_ahead: 1, ..Config::default() });
+        let mut reader = cluster.reader(Start::Beginning).await;
+        assert_eq!(next(&mut reader).await, "x0");
+
+        // The second seal has the reader locate the file again.
+        cluster.file().seal_without_tail(exclusive);
+        cluster.file().seal(a);
+        assert_eq!(given(&mut reader).await, "y0");
+    });
+}
+
+#[test]
 fn a_cursor_forgets_each_lease_that_is_finished() {
     on_wide_cluster(async |cluster| {
         let leases: [_; 8] = cluster.grant();
@@ -215,13 +254,14 @@ fn a_bounded_read_reads_no_lease_that_was_granted_after_it_began() {
             let mut reader = cluster.reader(Start::Beginning).await;
             assert_eq!([next(&mut reader).await, next(&mut reader).await], ["x0", "y0"]);
 
-            cluster.file().append(a, "x1");
+            (1..20).for_each(|n| _ = cluster.file().append(a, &format!("x{n}")));
             [a, b].into_iter().for_each(|lease| cluster.file().seal(lease));
             let c = if is_exclusive { cluster.file().grant_exclusive() } else { cluster.file().grant() };
-            cluster.file().append(c, "x2");
+            cluster.file().append(c, "x20");
             cluster.file().seal(c);
             assert_eq!(given(&mut reader).await, "");
-            assert_eq!(read(&cluster, saved(&reader)).await, "x1 x2");
+            let rest = Vec::from_iter((1..=20).map(|n| format!("x{n}"))).join(" ");
+            assert_eq!(given(&mut cluster.follower(saved(&reader)).await).await, rest);
         });
     }
 }
