@@ -195,14 +195,15 @@ fn a_cursor_does_not_trust_a_provisional_copy_that_was_before_its_start_in_a_hig
 fn a_reader_goes_on_past_an_empty_lease_that_is_forgotten_while_it_reads() {
     on_wide_cluster(async |cluster| {
         let exclusive = cluster.file().grant_exclusive();
-        cluster.file().append(exclusive, "x0");
-        cluster.file().store(exclusive, "x1", None);
+        (0..22).for_each(|n| _ = cluster.file().append(exclusive, &format!("x{n}")));
+        cluster.file().store(exclusive, "x22", None);
         cluster.file().end(exclusive, Stage::Provisional);
         let [a, b] = cluster.grant();
         cluster.file().append(b, "y0");
         let cluster = cluster.with_config(Config { read_bytes: 136, reads_ahead: 1, ..Config::default() });
-        let mut reader = cluster.reader(Start::Beginning).await;
-        assert_eq!(next(&mut reader).await, "x0");
+        let from = Start::Offset(cluster.file().leases[exclusive].offset_of(21));
+        let mut reader = cluster.reader(from).await;
+        assert_eq!(next(&mut reader).await, "x21");
 
         // The second seal has the reader locate the file again.
         cluster.file().seal_without_tail(exclusive);
