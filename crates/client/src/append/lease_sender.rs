@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use super::acks::AckSender;
 use super::flood::Flood;
+use super::offers::OfferPicker;
 use super::queue::{SendQueue, WriterEntry};
 use super::route::Route;
 use super::writer::{Batch, Reply, RequestId};
@@ -25,6 +26,9 @@ pub struct LeaseSender {
     pub route: Route,
     pub queue: SendQueue,
     pub flood: Flood,
+    /// Picks the leases that this one's writers move to. Each starts at random: the clients on a lease all made much the
+    /// same pick to get there, and if they went on from it they would all pick the same successor.
+    pub picker: OfferPicker,
     /// The connection to the lease's primary.
     pub connection: Option<Connection>,
     /// `connection` is from the pool for busy leases, and not the usual one.
@@ -51,6 +55,7 @@ impl LeaseSender {
             route,
             queue: SendQueue::default(),
             flood,
+            picker: OfferPicker::new(runtime::random()),
             connection: None,
             set_apart: false,
             wake_supervisor: Arc::default(),

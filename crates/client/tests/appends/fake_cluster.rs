@@ -82,6 +82,13 @@ impl FakeCluster {
         futures::future::try_join_all((0..count).map(|_| self.client.appender("/file"))).await.unwrap()
     }
 
+    /// Appenders that each have a client of their own.
+    pub async fn separate_appenders(&self, count: usize) -> Vec<Appender> {
+        let open =
+            async |_| Client::new([Addr::from("coordinator:1")], Config::default()).appender("/file").await;
+        futures::future::try_join_all((0..count).map(open)).await.unwrap()
+    }
+
     /// Ends leases in good order, and grants a successor for each weight. Leases are numbered from 1.
     pub fn hand_over(&self, ending: &[u32], weights: &[u32]) {
         self.script().replace(ending, weights, true);

@@ -55,6 +55,19 @@ fn one_clients_writers_spread_by_weight_and_ask_once_between_them() {
 }
 
 #[test]
+fn separate_clients_that_picked_the_same_lease_spread_over_its_successors() {
+    on_fake_cluster(async |cluster| {
+        cluster.hand_over(&[], &[1, 7]);
+        let appenders = cluster.separate_appenders(400).await;
+        append_one_each(&appenders).await;
+
+        cluster.hand_over(&[1], &[1, 1, 1]);
+        let leases = append_one_each(&appenders).await;
+        assert!((3..=5).all(|successor| count(&leases, successor) > 0), "{leases:?}");
+    });
+}
+
+#[test]
 fn a_writer_moves_only_to_a_lease_that_its_own_precedes() {
     on_fake_cluster(async |cluster| {
         let (on_first, on_second) = writers_on_two_leases(&cluster).await;
