@@ -27,6 +27,10 @@ pub(super) struct DemandMeter {
     current: Window,
     previous: Window,
     reported_bytes_per_second: u64,
+    /// When there last was a backlog.
+    last_backlog: Option<Instant>,
+    /// The rate at which a new backlog built up, until it is reported.
+    surge: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,9 +46,16 @@ impl Window {
 }
 
 impl DemandMeter {
-    pub fn new(backlog_bytes: usize, now: Instant) -> Self {
-        let window = Window::new(now);
-        Self { backlog_bytes, current: window, previous: window, reported_bytes_per_second: 0 }
+    /// A lease that `follows_hand_over` starts with what its writers held back meanwhile, which is no surge.
+    pub fn new(backlog_bytes: usize, follows_hand_over: bool, now: Instant) -> Self {
+        Self {
+            backlog_bytes,
+            current: Window::new(now),
+            previous: Window::new(now),
+            reported_bytes_per_second: 0,
+            last_backlog: follows_hand_over.then_some(now),
+            surge: None,
+        }
     }
 
     pub fn handle_append(&mut self, writer: WriterId, bytes: usize, now: Instant) {
@@ -56,35 +67,40 @@ impl DemandMeter {
     pub fn report(&mut self, lease: LeaseId, queue: Queue, now: Instant) -> Option<LeaseDemand> {
         self.roll(now);
         let elapsed = now - self.previous.began;
-        let backlog_rate = self.backlog_rate(queue);
-        if elapsed < WINDOW && backlog_rate.is_none() {
+        let surge = self.surge.take();
+        if elapsed < WINDOW && surge.is_none() {
             return None;
         }
         let by_writer = std::iter::zip(self.previous.bytes_by_writer, self.current.bytes_by_writer)
             .map(|(previous, current)| previous + current);
         let bytes: u64 = by_writer.clone().sum();
         let busiest = by_writer.max().unwrap_or_default().max(1);
-        self.reported_bytes_per_second =
-            rate(bytes, elapsed.max(BACKLOG_DELAY)).max(backlog_rate.unwrap_or(0));
+        self.reported_bytes_per_second = surge.unwrap_or_else(|| rate(bytes, elapsed));
         Some(LeaseDemand {
             lease,
             bytes_per_second: self.reported_bytes_per_second,
             divisible_into: ((bytes + busiest / 2) / busiest).max(1) as u32,
-            is_backlogged: backlog_rate.is_some(),
+            is_backlogged: self.is_backlog(queue),
         })
     }
 
-    /// Whether a backlog is building at twice the rate that the coordinator knows of, so that it should be told at
-    /// once. A steady overload is no news, and so brings no extra heartbeats.
-    pub fn poll_surge(&mut self, queue: Queue) -> bool {
-        let surge = self.backlog_rate(queue).filter(|rate| rate / 2 > self.reported_bytes_per_second);
-        self.reported_bytes_per_second = surge.unwrap_or(self.reported_bytes_per_second);
-        surge.is_some()
+    /// Whether a backlog has just built up, at twice the rate that the coordinator knows of, so that it should be told
+    /// at once. A backlog that lasts is no news, and refills in bursts that say nothing of the demand.
+    pub fn poll_surge(&mut self, queue: Queue, now: Instant) -> bool {
+        if !self.is_backlog(queue) {
+            return false;
+        }
+        let is_new = self.last_backlog.replace(now).is_none_or(|last| now - last >= 2 * WINDOW);
+        let rate = rate(queue.bytes as u64, queue.delay);
+        let is_surge = is_new && rate / 2 > self.reported_bytes_per_second;
+        if is_surge {
+            self.surge = Some(rate);
+        }
+        is_surge
     }
 
-    /// The rate at which the queue filled, if it is a backlog. That shows a surge sooner than the windows do.
-    fn backlog_rate(&self, Queue { bytes, delay }: Queue) -> Option<u64> {
-        (bytes >= self.backlog_bytes && delay >= BACKLOG_DELAY).then(|| rate(bytes as u64, delay))
+    fn is_backlog(&self, queue: Queue) -> bool {
+        queue.bytes >= self.backlog_bytes && queue.delay >= BACKLOG_DELAY
     }
 
     fn roll(&mut self, now: Instant) {
@@ -117,7 +133,7 @@ mod tests {
 
     /// A meter after a second in which each writer sent this many bytes every 100 ms.
     fn after_a_second(writers: &[usize]) -> DemandMeter {
-        let mut meter = DemandMeter::new(2 * MB, at(0));
+        let mut meter = DemandMeter::new(2 * MB, false, at(0));
         for ms in (0..1000).step_by(100) {
             for (id, bytes) in (0..).zip(writers) {
                 meter.handle_append(WriterId(id), *bytes, at(ms));
@@ -145,21 +161,24 @@ mod tests {
     }
 
     #[test]
-    fn a_new_lease_has_a_rate_only_if_it_has_a_backlog() {
-        let mut meter = DemandMeter::new(2 * MB, at(0));
-        meter.handle_append(WriterId(1), 4 * MB, at(0));
-        assert_eq!(meter.report(LEASE, queue(4 * MB, 10), at(10)), None);
-        let demand = meter.report(LEASE, queue(4 * MB, 100), at(100)).unwrap();
-        assert_eq!((demand.bytes_per_second, demand.is_backlogged), (40 * MB as u64, true));
+    fn a_new_lease_has_a_rate_only_if_it_surges() {
+        for (follows_hand_over, expected) in [(false, Some(40 * MB as u64)), (true, None)] {
+            let mut meter = DemandMeter::new(2 * MB, follows_hand_over, at(0));
+            meter.handle_append(WriterId(1), 4 * MB, at(0));
+            assert_eq!(meter.report(LEASE, queue(4 * MB, 10), at(10)), None);
+            assert_eq!(meter.poll_surge(queue(4 * MB, 100), at(100)), expected.is_some());
+            let demand = meter.report(LEASE, queue(4 * MB, 100), at(100));
+            assert_eq!(demand.map(|demand| demand.bytes_per_second), expected);
+        }
     }
 
     #[test]
     fn a_surge_is_news_once_and_a_slow_disk_is_none() {
         let mut meter = after_a_second(&[MB]);
         meter.report(LEASE, Queue::default(), at(1000));
-        assert!(!meter.poll_surge(queue(MB, 60)), "the queue is small");
-        assert!(!meter.poll_surge(queue(10 * MB, 1000)), "it filled at the rate that was reported");
-        assert!(meter.poll_surge(queue(4 * MB, 60)));
-        assert!(!meter.poll_surge(queue(8 * MB, 120)));
+        assert!(!meter.poll_surge(queue(MB, 60), at(1100)), "the queue is small");
+        assert!(!meter.poll_surge(queue(10 * MB, 1000), at(2000)), "it filled at the rate that was reported");
+        assert!(meter.poll_surge(queue(4 * MB, 60), at(4000)));
+        assert!(!meter.poll_surge(queue(16 * MB, 60), at(4500)), "the backlog has lasted");
     }
 }

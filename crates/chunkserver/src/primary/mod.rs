@@ -134,7 +134,11 @@ impl Primary {
             last_append: runtime::now(),
             sequencer: Sequencer::new(lease, replica.chunk_size, &server.config, writers),
             flights: Flights::new(replica.chunk_size, lease.first),
-            demand: DemandMeter::new(server.config.lease_queue_bytes / 8, runtime::now()),
+            demand: DemandMeter::new(
+                server.config.lease_queue_bytes / 8,
+                lease.follows_hand_over,
+                runtime::now(),
+            ),
             unanswered: VecDeque::new(),
             round_wanted: Round::default(),
             failure: None,

@@ -105,7 +105,7 @@ impl Pipeline {
             Stage::HandingOver { idle } if state.is_drained() => return Err(End::Drained { idle }),
             Stage::Serving | Stage::HandingOver { .. } => {}
         }
-        if state.demand.poll_surge(primary.queue(state)) {
+        if state.demand.poll_surge(primary.queue(state), runtime::now()) {
             runtime::cover("a primary reports a surge at once");
             self.server.heartbeat.send_now();
         }

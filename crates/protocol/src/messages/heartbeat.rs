@@ -118,7 +118,7 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseDemand {
     pub lease: LeaseId,
-    /// Over about the last second, or since the backlog began if that is more. Padding isn't counted.
+    /// Over about the last second, or since a surge began. Padding isn't counted.
     pub bytes_per_second: u64,
     /// That rate over its busiest writer's. A writer uses one lease, so more leases than this wouldn't help.
     pub divisible_into: u32,
