@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
@@ -18,7 +19,9 @@ use crate::dedup::Label;
 use crate::failure::Failure;
 use crate::quota::Claim;
 use crate::request::{Deadline, Parameters, Target};
+use crate::server::ConnectionPermit;
 use crate::session::{Admitted, Session};
+use crate::shipper::Shipper;
 
 /// How many of a request's records may be without an outcome, and what the client spends on each of those.
 const WINDOW_RECORDS: usize = 16_384;
@@ -56,6 +59,7 @@ pub async fn handle(
     State(shared): State<Arc<Shared>>,
     Target(path): Target,
     Admitted { session, deadline, request_claim }: Admitted,
+    Extension(connection): Extension<ConnectionPermit>,
     options: Result<Parameters<Options>, Failure>,
     headers: HeaderMap,
     body: Body,
@@ -66,7 +70,8 @@ pub async fn handle(
     };
     let mut batch = receive(&shared, &session, &headers, body, deadline).await?;
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
-    let opening = session.appender(&path, options.create.unwrap_or(true));
+    let shipper = Shipper::new(label.as_ref(), connection.peer);
+    let opening = session.appender(&path, options.create.unwrap_or(true), shipper);
     let appender = deadline.run("asking the coordinators for the file", opening).await?;
     let limit = appender.max_record_bytes();
     check_sizes(&batch.records, limit, options.oversized)?;

@@ -27,7 +27,7 @@ const ENTRY_BYTES: usize = 256;
 /// The producer's name and the sequence number that a shipper gives a batch.
 #[derive(Hash)]
 pub struct Label {
-    producer: Vec<u8>,
+    pub producer: Vec<u8>,
     sequence: u64,
 }
 

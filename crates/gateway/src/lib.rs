@@ -14,6 +14,7 @@ mod read;
 mod request;
 mod server;
 mod session;
+mod shipper;
 
 use std::sync::Arc;
 use std::time::Duration;

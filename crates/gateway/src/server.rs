@@ -68,7 +68,7 @@ impl Gateway {
 #[derive(Clone)]
 pub(crate) struct ConnectionPermit {
     permit: Arc<Mutex<rpc::ConnectionPermit>>,
-    peer: IpAddr,
+    pub peer: IpAddr,
 }
 
 impl ConnectionPermit {

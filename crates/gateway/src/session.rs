@@ -17,10 +17,11 @@ use crate::failure::Failure;
 use crate::quota::{Claim, Owner, Quota};
 use crate::request::Deadline;
 use crate::server::ConnectionPermit;
+use crate::shipper::{Shipper, WRITERS_PER_FILE};
 use crate::{Config, Shared};
 
-/// How many appenders all sessions together keep between requests.
-const KEPT_APPENDERS: usize = 8192;
+/// How many files all sessions together keep appenders for between requests.
+const KEPT_FILES: usize = 8192;
 /// How many unknown tokens may be being checked at once. Anyone can make up a token, and finding that out takes a client and a connection to a coordinator.
 const NEW_TOKEN_CHECKS_MAX: usize = 64;
 /// Beyond this many tokens, the one that was used longest ago loses its session.
@@ -35,7 +36,7 @@ pub struct Sessions {
     /// The cluster's, if this gateway has a certificate.
     authority: Option<Fingerprint>,
     config: Config,
-    kept_appenders: Arc<Quota>,
+    kept_files: Arc<Quota>,
     new_token_checks: Semaphore,
     anonymous: Arc<Session>,
     by_token: Mutex<FxHashMap<TokenId, Kept>>,
@@ -53,9 +54,16 @@ pub struct Session {
     pub owner: Owner,
     /// A token's share of [`Config::unpackers`]. Its other bodies wait here, and not ahead of other tokens'.
     pub unpackers: Arc<Semaphore>,
-    /// Appenders are kept between requests, since a writer for each request would soon fill a primary's table of them, and end its lease (S8).
-    appenders: Mutex<FxHashMap<FileId, (Arc<Appender>, Claim)>>,
-    kept_appenders: Arc<Quota>,
+    /// Appenders are kept between requests. A writer for each request would soon fill a primary's table of them, and end its
+    /// lease (S8), and on a wide file it would put a shipper's batches out of order.
+    files: Mutex<FxHashMap<FileId, KeptFile>>,
+    kept_files: Arc<Quota>,
+}
+
+/// A file's appenders, each made when a shipper first needs it.
+struct KeptFile {
+    appenders: [Option<Arc<Appender>>; WRITERS_PER_FILE],
+    _claim: Claim,
 }
 
 /// A request whose token has been checked, and which is within that token's share of requests.
@@ -68,13 +76,13 @@ pub struct Admitted {
 
 impl Sessions {
     pub fn new(coordinators: Vec<Addr>, authority: Option<Fingerprint>, config: &Config) -> Self {
-        let kept_appenders = Quota::new(KEPT_APPENDERS, "appenders");
+        let kept_files = Quota::new(KEPT_FILES, "files with appenders");
         Self {
-            anonymous: Session::new(&coordinators, config, &kept_appenders, None),
+            anonymous: Session::new(&coordinators, config, &kept_files, None),
             coordinators,
             authority,
             config: config.clone(),
-            kept_appenders,
+            kept_files,
             new_token_checks: Semaphore::new(NEW_TOKEN_CHECKS_MAX),
             by_token: Mutex::default(),
         }
@@ -101,7 +109,7 @@ impl Sessions {
             Some(kept) => (kept.session, None),
             None => {
                 let turn = self.new_token_checks.acquire().await.ok();
-                (Session::new(&self.coordinators, &self.config, &self.kept_appenders, Some(&token)), turn)
+                (Session::new(&self.coordinators, &self.config, &self.kept_files, Some(&token)), turn)
             }
         };
         match session.client.stat("/").await {
@@ -145,7 +153,7 @@ impl Session {
     fn new(
         coordinators: &[Addr],
         config: &Config,
-        kept_appenders: &Arc<Quota>,
+        kept_files: &Arc<Quota>,
         token: Option<&Token>,
     ) -> Arc<Self> {
         let client = Client::with_credentials(
@@ -158,39 +166,56 @@ impl Session {
             client,
             owner: token.map(|token| token.key.id),
             unpackers: Arc::new(Semaphore::new(unpackers)),
-            appenders: Mutex::default(),
-            kept_appenders: kept_appenders.clone(),
+            files: Mutex::default(),
+            kept_files: kept_files.clone(),
         })
     }
 
-    /// Looks the name up every time, so that a request made after a rename or removal never reaches the old file.
-    pub async fn appender(&self, path: &FilePath, create: bool) -> Result<Arc<Appender>, Error> {
+    /// The appender that a shipper's batches for a file go through. It looks the name up every time, so that a request made
+    /// after a rename or removal never reaches the old file.
+    pub async fn appender(
+        &self,
+        path: &FilePath,
+        create: bool,
+        shipper: Shipper,
+    ) -> Result<Arc<Appender>, Error> {
         let file = self.client.open(path.as_str(), create).await?.file;
         // One that has closed on finding the file removed is of no use now that the file is back.
-        let find = |appenders: &FxHashMap<_, (Arc<Appender>, _)>, file| {
-            appenders
-                .get(&file)
-                .map(|(appender, _)| appender.clone())
+        let find = |files: &FxHashMap<FileId, KeptFile>, file| {
+            files.get(&file)?.appenders[shipper.writer_index()]
+                .clone()
                 .filter(|appender| !appender.is_closed())
         };
-        if let Some(appender) = find(&self.appenders.lock(), file) {
+        if let Some(appender) = find(&self.files.lock(), file) {
             return Ok(appender);
         }
         let give_up_after = self.client.config().timeout;
         let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
         let appender = Arc::new(self.client.appender_with(path.as_str(), options).await?);
-        let mut appenders = self.appenders.lock();
-        if let Some(appender) = find(&appenders, appender.file()) {
+        let mut files = self.files.lock();
+        if let Some(appender) = find(&files, appender.file()) {
             return Ok(appender);
         }
-        let claim = self.kept_appenders.claim(self.owner, 1).or_else(|_| {
-            appenders.retain(|_, (appender, _)| Arc::strong_count(appender) > 1);
-            self.kept_appenders.claim(self.owner, 1)
-        });
         // With no room to keep it, the appender serves this request alone.
-        if let Ok(claim) = claim {
-            appenders.insert(appender.file(), (appender.clone(), claim));
+        if let Some(kept) = self.keep_file(&mut files, appender.file()) {
+            kept.appenders[shipper.writer_index()] = Some(appender.clone());
         }
         Ok(appender)
+    }
+
+    /// Finds or makes a file's entry. To make room, it drops the files that no request is using.
+    fn keep_file<'a>(
+        &self,
+        files: &'a mut FxHashMap<FileId, KeptFile>,
+        file: FileId,
+    ) -> Option<&'a mut KeptFile> {
+        if !files.contains_key(&file) {
+            let claim = self.kept_files.claim(self.owner, 1).or_else(|_| {
+                files.retain(|_, kept| kept.appenders.iter().flatten().any(|it| Arc::strong_count(it) > 1));
+                self.kept_files.claim(self.owner, 1)
+            });
+            files.insert(file, KeptFile { appenders: Default::default(), _claim: claim.ok()? });
+        }
+        files.get_mut(&file)
     }
 }

@@ -185,6 +185,7 @@ impl LeaseSender {
                     .is_some_and(|(_, age)| writer.wire_bytes() == 0 || age >= config.connect_timeout);
                 let is_due = |deadline| is_abandoned || deadline <= now;
                 writer.give_up(is_due, |ack, outcome| acks.complete(ack, outcome, Some(&cause)));
+                writer.shrink_if_idle();
             });
         }
     }

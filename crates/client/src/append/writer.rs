@@ -12,6 +12,9 @@ use runtime::Instant;
 
 use crate::Config;
 
+/// How many records an idle writer keeps room for.
+const IDLE_QUEUE_RECORDS: usize = 16;
+
 /// One writer's queue of outstanding records. Each record carries a `T`, which comes back with its [`Outcome`].
 /// Outcomes come in the records' order.
 pub struct Writer<T> {
@@ -266,6 +269,13 @@ impl<T> Writer<T> {
                 record.ack,
                 if record.may_be_stored || is_inflight { Outcome::Unknown } else { Outcome::Refused },
             );
+        }
+    }
+
+    /// Frees the queue's memory if it is empty, since a client may keep thousands of writers that were once busy.
+    pub fn shrink_if_idle(&mut self) {
+        if self.records.is_empty() {
+            self.records.shrink_to(IDLE_QUEUE_RECORDS);
         }
     }
 
