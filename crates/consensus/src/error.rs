@@ -13,7 +13,7 @@ pub enum StartError {
     Locked { dir: PathBuf },
     #[error("can't use {dir}: {reason}; check the disk, and start the coordinator again")]
     Disk { dir: PathBuf, reason: String },
-    #[error("{dir} has format version {found}, and this program reads {FORMAT_VERSION}; upgrade it")]
+    #[error("can't use {dir}: {}", other_format(*found))]
     Version { dir: PathBuf, found: u16 },
     #[error(
         "{dir} belongs to the coordinator at {owner}; start it at that address, or empty the directory and \
@@ -29,4 +29,14 @@ pub enum StartError {
     Config(String),
     #[error("the coordinator in {dir} has stopped: {reason}; check the disk, and start it again")]
     Stopped { dir: PathBuf, reason: String },
+}
+
+/// What to say of a directory or a backup that is in another format than this program's.
+pub(crate) fn other_format(found: u16) -> String {
+    let remedy = if found < FORMAT_VERSION {
+        "nothing converts it, so use the older Tallyfs that wrote it, and copy the files to a new cluster"
+    } else {
+        "upgrade Tallyfs"
+    };
+    format!("it has format version {found}, and this program reads only {FORMAT_VERSION}; {remedy}")
 }

@@ -39,7 +39,7 @@ pub enum StorageError {
     /// What the disk holds isn't what was written.
     #[error("{0}")]
     Damaged(String),
-    #[error("format version {0}")]
+    #[error("{}", crate::error::other_format(*.0))]
     Version(u16),
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -227,6 +227,26 @@ fn data_that_this_program_does_not_understand_is_left_alone() {
 }
 
 #[test]
+fn a_directory_or_a_backup_in_an_older_format_is_refused_and_says_what_to_do() {
+    on_a_disk(async |disk| {
+        drop(open().await.unwrap());
+        let older =
+            |magic: &[u8; 8]| block::encode(Default::default(), &(*magic, FORMAT_VERSION - 1, ClusterId(1)));
+        disk::replace(Path::new("/data/member"), older(b"TLFSRAFT")).await.unwrap();
+        disk::replace(Path::new("/data/backup"), older(b"TLFSBKUP")).await.unwrap();
+        let mut errors = vec![open().await.err().unwrap().to_string()];
+        for path in ["/data", "/data/backup"] {
+            errors.push(Backup::<Slots>::read(Path::new(path)).await.err().unwrap().to_string());
+        }
+        for error in errors {
+            assert!(error.contains(&format!("format version {}, and", FORMAT_VERSION - 1)), "{error}");
+            assert!(error.contains("use the older Tallyfs"), "{error}");
+        }
+        assert!(bytes_in(&disk, "damaged-").is_empty());
+    });
+}
+
+#[test]
 fn a_failed_write_is_reported_though_nobody_waits_for_it() {
     on_a_disk(async |disk| {
         let storage = with_entries(2).await;
