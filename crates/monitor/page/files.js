@@ -13,7 +13,7 @@ function trail(path) {
 function line(directory, { name: child, created_s, file }) {
   const created = new Date(1000 * created_s).toLocaleString("sv");
   if (!file) return [link(join(directory, child), [name(child), "/"]), "", "", "", created];
-  const title = [name(child), file.open && make("span.tag", "open")];
+  const title = [name(child), file.width > 0 && make("span.tag", file.width > 1 ? `${file.width} wide` : "open")];
   return [title, bytes(file.payload_bytes), count(file.records), count(file.chunks), created];
 }
 

@@ -45,7 +45,7 @@ function showFigures({ status, traffic }) {
   const used = status.total_bytes - status.free_bytes;
   fill(
     "figures",
-    figure("Appends", `${bytes(mean("bytes"))}/s`, `${count(mean("records"))} records/s, ${some(status.open_leases, "open file")}`),
+    figure("Appends", `${bytes(mean("bytes"))}/s`, `${count(mean("records"))} records/s, ${some(status.open_files, "open file")}${status.wide_files ? `, ${count(status.wide_files)} wide` : ""}`),
     figure("Latency, 99th percentile", timed ? time(timed.p99_s) : "–", timed ? `median ${time(timed.p50_s)}` : "no appends lately"),
     figure("Servers up", `${count(status.servers_up)} of ${count(status.servers)}`, `in ${some(status.racks, "rack")}`, down ? "bad" : ""),
     figure("Stored", bytes(status.chunk_bytes), `${some(status.chunks, "chunk")}, ${some(status.files, "file")}`),
@@ -112,10 +112,12 @@ function showFailovers({ status, now_s }) {
   fill("failovers", rows.length ? table(["When", "File", "Cause", "Server", "Sealed in"], rows) : quiet("None so far."));
 }
 
-function showBusiest(files) {
+function showBusiest(files, widest) {
   const line = ([path, rate]) => {
     const directory = path.slice(0, path.lastIndexOf("/")) || "/";
-    return make("div", row(link(directory, name(path)), `${bytes(rate)}/s`), bar(rate / files[0][1]));
+    const wide = widest.find((file) => file.path === path);
+    const title = [link(directory, name(path)), wide && make("span.tag", `${wide.width} wide`)];
+    return make("div", row(title, `${bytes(rate)}/s`), bar(rate / files[0][1]));
   };
   fill("busiest", files.length ? files.map(line) : quiet("No appends lately."));
 }
@@ -133,7 +135,7 @@ function show(overview) {
   showServers(servers);
   showRepair(overview.repair);
   showFailovers(overview);
-  showBusiest(overview.traffic.busiest);
+  showBusiest(overview.traffic.busiest, overview.status.widest_files);
 }
 
 async function keep(work, intervalMs) {

@@ -58,6 +58,7 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
     scrape.gauge("cluster_healthy", "Whether `tallyfs status` says so", status.healthy);
     let servers = [("up", status.servers_up), ("down", status.servers - status.servers_up)];
     scrape.gauges(("servers", "state"), "Chunkservers", servers);
+    let width_max = status.widest_files.first().map_or(status.open_files.min(1), |file| file.width.into());
     for (name, help, value) in [
         ("cluster_size_bytes", "The size of the disks that are up", status.total_bytes),
         ("cluster_free_bytes", "What could still be written to them", status.free_bytes),
@@ -70,7 +71,10 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
             status.under_replicated,
         ),
         ("chunks_unavailable", "Chunks with none", status.unavailable),
-        ("leases_open", "Files that are being appended to", status.open_leases),
+        ("files_open", "Files that are being appended to", status.open_files),
+        ("files_wide", "Files that have several leases", status.wide_files),
+        ("file_width_max", "The most leases that one file has", width_max),
+        ("leases_open", "Leases that take appends", status.open_leases),
         ("leases_unsealed", "Leases that have ended, and whose end isn't known yet", status.unsealed_leases),
     ] {
         scrape.gauge(name, help, value);

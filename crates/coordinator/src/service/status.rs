@@ -1,14 +1,15 @@
 //! The requests for the cluster's status and its recent traffic.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::Refusal;
-use protocol::messages::admin::{ClusterStatus, RackStatus, Status};
+use protocol::messages::admin::{ClusterStatus, RackStatus, Status, WideFile};
 use protocol::messages::heartbeat::DiskReport;
 use protocol::messages::housekeeping::ReplicationStats;
 use protocol::messages::members::{Condition, Member};
 use protocol::messages::traffic::{GetTraffic, Traffic};
+use protocol::{FileId, Refusal};
 
 use super::Leader;
 use super::alarms::{Alarms, first_few};
@@ -18,6 +19,7 @@ use crate::repair;
 use crate::servers::ServerRegistry;
 
 const BUSIEST_SHOWN: usize = 6;
+const WIDEST_SHOWN: usize = 8;
 
 impl Leader {
     pub async fn traffic(self: Arc<Self>, GetTraffic: GetTraffic) -> Result<Traffic, Refusal> {
@@ -43,7 +45,8 @@ impl Leader {
         }
         let catalog = self.read(Catalog::clone);
         let registry = self.registry.read();
-        let open_leases = catalog.leases().filter(|grant| grant.stage.is_open()).count() as u64;
+        let open_files = open_files(&catalog);
+        let open_leases = open_files.iter().map(|(_, width)| u64::from(*width)).sum();
         let Alarms { outages, mut warnings, notices } =
             self.alarms(&catalog, &registry, &replication, &members, open_leases);
         let stuck = stuck_reasons
@@ -75,6 +78,9 @@ impl Leader {
             under_replicated: replication.under_replicated,
             unavailable: replication.unavailable,
             open_leases,
+            open_files: open_files.len() as u64,
+            wide_files: open_files.iter().filter(|(_, width)| *width > 1).count() as u64,
+            widest_files: widest_files(&catalog, open_files),
             unsealed_leases: catalog.leases().count() as u64 - open_leases,
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
@@ -114,6 +120,20 @@ impl Leader {
         }
         alarms
     }
+}
+
+/// Each file that has open leases, and how many.
+fn open_files(catalog: &Catalog) -> Vec<(FileId, u32)> {
+    let open = catalog.leases().filter(|grant| grant.stage.is_open());
+    let files: Vec<_> = open.map(|grant| grant.lease.id.file).collect();
+    files.chunk_by(FileId::eq).map(|leases| (leases[0], leases.len() as u32)).collect()
+}
+
+fn widest_files(catalog: &Catalog, mut files: Vec<(FileId, u32)>) -> Vec<WideFile> {
+    files.retain(|(_, width)| *width > 1);
+    files.sort_by_key(|(_, width)| Reverse(*width));
+    let describe = |(file, width)| WideFile { path: catalog.path_of(file), width };
+    files.into_iter().take(WIDEST_SHOWN).map(describe).collect()
 }
 
 fn racks(registry: &ServerRegistry) -> Vec<RackStatus> {

@@ -49,6 +49,12 @@ pub struct ClusterStatus {
     /// Chunks with no holder that is up.
     pub unavailable: u64,
     pub open_leases: u64,
+    /// Files that have a lease.
+    pub open_files: u64,
+    /// Files that have several.
+    pub wide_files: u64,
+    /// The widest few of those, widest first.
+    pub widest_files: Vec<WideFile>,
     /// Leases that have ended, and whose end isn't known yet (S10).
     pub unsealed_leases: u64,
     /// How many leases have ever had to be fenced.
@@ -64,6 +70,13 @@ pub struct ClusterStatus {
     pub notices: Vec<String>,
     pub coordinators: usize,
     pub coordinators_up: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WideFile {
+    pub path: String,
+    /// How many open leases it has.
+    pub width: u32,
 }
 
 /// The hand-overs that this leader has begun in order to spread load.

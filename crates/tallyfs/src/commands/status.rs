@@ -12,6 +12,7 @@ use crate::units::{show_bytes, show_count, show_time};
 
 /// Long enough for an election, and short enough for a glance.
 const TIMEOUT: Duration = Duration::from_secs(4);
+const WIDEST_SHOWN: usize = 3;
 const FAILOVERS_SHOWN: usize = 5;
 
 /// Show the cluster's health at a glance. Exits 0 if it is healthy, and 3 if not
@@ -66,7 +67,7 @@ fn print(status: &ClusterStatus) -> Result<()> {
             format!("{} of {} up, in {} racks", status.servers_up, status.servers, status.racks.len()),
         ),
         ("space", format!("{} free of {}", show_bytes(status.free_bytes), show_bytes(status.total_bytes))),
-        ("files", format!("{}, {} of them open", show_count(status.files), show_count(status.open_leases))),
+        ("files", show_files(status)),
         ("chunks", chunks),
         ("appends", format!("{}/s", show_bytes(status.append_bytes_per_second))),
         (
@@ -91,6 +92,16 @@ fn print(status: &ClusterStatus) -> Result<()> {
         [show_time(failover.at), failover.path.clone(), suspect, sealed, failover.reason.to_string()]
     });
     output::listing(["WHEN", "FILE", "SERVER", "SEALED IN", "WHY"], rows)
+}
+
+fn show_files(status: &ClusterStatus) -> String {
+    let open = format!("{}, {} of them open", show_count(status.files), show_count(status.open_files));
+    if status.wide_files == 0 {
+        return open;
+    }
+    let widest = status.widest_files.iter().take(WIDEST_SHOWN);
+    let widest: Vec<_> = widest.map(|file| format!("{} has {} leases", file.path, file.width)).collect();
+    format!("{open}, and {} wide: {}", show_count(status.wide_files), widest.join(", "))
 }
 
 fn to_json(status: &ClusterStatus) -> Value {
