@@ -1,5 +1,7 @@
 //! A file's chunks: putting them in the table, and describing them to readers.
 
+use std::sync::Arc;
+
 use protocol::messages::layout::{Layout, LayoutTail, LeaseList, Locate, UnsealedLease};
 use protocol::{Chunk, ChunkIndex, FileId, Holder, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
@@ -128,6 +130,11 @@ impl Catalog {
             let totals = &mut self.file_mut(file).totals;
             before.inspect(|digest| totals.subtract(digest));
             after.inspect(|digest| totals.add(digest));
+            if let Some(end) = self.concurrent_record_at(file, index).map(|record| record.lease.chunks.end) {
+                let record = Arc::make_mut(&mut self.concurrent[&(file, end)]);
+                record.payload_bytes -= before.map_or(0, |digest| digest.payload_bytes());
+                record.payload_bytes += after.map_or(0, |digest| digest.payload_bytes());
+            }
         }
     }
 }

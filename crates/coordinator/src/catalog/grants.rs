@@ -83,8 +83,10 @@ impl Catalog {
         if is_concurrent {
             let overlaps = self.current_leases(file).map(|other| other.lease.id.version).collect();
             let lease = ConcurrentLease { version: id.version, chunks: first..limit, overlaps };
-            self.concurrent
-                .insert((file, limit), Arc::new(ConcurrentRecord { lease, was_handed_over: false }));
+            self.concurrent.insert(
+                (file, limit),
+                Arc::new(ConcurrentRecord { lease, was_handed_over: false, payload_bytes: 0 }),
+            );
             self.advance_frontier(file, limit);
         }
         let lease = Lease { id, replicas, first, unrecorded: first, limit, follows_hand_over: false };

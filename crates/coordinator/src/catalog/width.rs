@@ -14,6 +14,8 @@ use super::{Catalog, Command, Grant, Stage};
 pub(super) struct ConcurrentRecord {
     pub lease: ConcurrentLease,
     pub was_handed_over: bool,
+    /// What the rows in its range hold.
+    pub payload_bytes: u64,
 }
 
 /// What follows a lease when it ends. Leases that are handed over together share one: a split is one lease with
@@ -53,6 +55,30 @@ impl Catalog {
     ) -> impl DoubleEndedIterator<Item = &ConcurrentRecord> {
         let records = self.concurrent.range((file, from)..=(file, ChunkIndex(u32::MAX)));
         records.map(|(_, record)| &**record).filter(move |record| record.lease.chunks.end > from)
+    }
+
+    /// The concurrent lease whose range has this chunk.
+    pub(super) fn concurrent_record_at(&self, file: FileId, index: ChunkIndex) -> Option<&ConcurrentRecord> {
+        self.concurrent_records(file, index).next().filter(|record| record.lease.chunks.contains(&index))
+    }
+
+    pub fn was_wide_at(&self, file: FileId, index: ChunkIndex) -> bool {
+        self.concurrent_record_at(file, index).is_some()
+    }
+
+    /// The later leases that overlap the one whose range has this chunk. Their records have higher offsets, and may
+    /// still be older. They are consecutive, since a lease that precedes one precedes all that are granted after it.
+    pub(super) fn later_overlaps(
+        &self,
+        file: FileId,
+        index: ChunkIndex,
+    ) -> impl Iterator<Item = &ConcurrentRecord> {
+        self.concurrent_record_at(file, index).into_iter().flat_map(
+            move |ConcurrentRecord { lease, .. }| {
+                let later = self.concurrent_records(file, lease.chunks.end);
+                later.take_while(|other| !other.lease.is_preceded_by(lease.version))
+            },
+        )
     }
 
     /// The current leases that a writer may move to from `past`: those granted after it had ended (W2).

@@ -158,14 +158,18 @@ fn describe_unsealed(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant
     } else {
         format!("can't be sealed until {a}, {b} and {c} are back with their data")
     };
+    // Where the file was wide, a bare offset is taken only as a seek (W7).
+    let seek = if catalog.was_wide_at(file, limit) { " --seek" } else { "" };
     // A trim drops everything before its offset too.
     let earlier_rows = catalog.table().rows(file, ChunkIndex(0)).take_while(|row| row.index < limit);
     let up_to_this = catalog.leases_of(file).take_while(|other| other.lease.id <= grant.lease.id);
     let mut disks = up_to_this.flat_map(|it| it.disks).chain(earlier_rows.flat_map(|row| row.holders.iter()));
     let advice = if disks.all(|disk| is_destroyed(catalog, disk)) {
-        format!("nothing before that is left, and `tallyfs trim {path} --before {end}` clears this alarm")
+        format!(
+            "nothing before that is left, and `tallyfs trim {path} --before {end}{seek}` clears this alarm"
+        )
     } else {
         "see TallyfsLeaseUnsealed in docs/guide/operations.md".to_owned()
     };
-    format!("part of {path} {trouble}; what follows it can be read with `--from {end}`; {advice}")
+    format!("part of {path} {trouble}; what follows it can be read with `--from {end}{seek}`; {advice}")
 }

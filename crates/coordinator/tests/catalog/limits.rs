@@ -17,7 +17,7 @@ impl Log {
         self.apply(Command::Create(Nonce(self.entries), path(name)).by(Some(token)))
     }
 
-    fn set_quota(&mut self, resource: Resource, cluster: u64, per_token: u64) {
+    pub fn set_quota(&mut self, resource: Resource, cluster: u64, per_token: u64) {
         let (cluster, per_token) = (Some(cluster), Some(per_token));
         self.apply(Command::SetQuota(SetQuota { resource, cluster, per_token })).unwrap();
     }

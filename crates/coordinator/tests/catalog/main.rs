@@ -8,7 +8,9 @@ mod placement;
 mod retention;
 mod servers;
 mod snapshots;
+mod wide_histories;
 mod wide_offsets;
+mod width;
 
 use std::ops::Deref;
 use std::time::{Duration, SystemTime};

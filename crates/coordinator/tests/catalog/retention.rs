@@ -16,24 +16,24 @@ impl Log {
         file
     }
 
-    fn indices(&self, file: FileId) -> Vec<u32> {
+    pub fn indices(&self, file: FileId) -> Vec<u32> {
         self.table().rows(file, ChunkIndex(0)).map(|row| row.index.0).collect()
     }
 
     /// How many replicas the command has discarded.
-    fn discards(&mut self, command: Housekeeping) -> usize {
+    pub fn discards(&mut self, command: Housekeeping) -> usize {
         let Ok(Answer::Discard(discards)) = self.apply_housekeeping(command) else {
             panic!("it was refused")
         };
         discards.iter().map(|(_, discard)| discard.replicas.len()).sum()
     }
 
-    fn retain(&mut self, name: &str, retention: Retention) {
+    pub fn retain(&mut self, name: &str, retention: Retention) {
         self.apply_housekeeping(Housekeeping::SetRetention { path: path(name), retention: Some(retention) })
             .unwrap();
     }
 
-    fn expire(&mut self) {
+    pub fn expire(&mut self) {
         let files = self.files_past_retention(Uptime(Duration::from_secs(self.entries + 1)));
         self.discards(Housekeeping::Expire { files, chunks_max: 100 });
     }

@@ -9,17 +9,18 @@ use protocol::{Rights, Secret, TokenId, Version};
 use tallyfs_coordinator::catalog::Housekeeping;
 
 use super::leases::seal;
+use super::width::plenty_of_terms;
 use super::*;
 
 #[derive(Default)]
-struct Snapshot {
+pub struct Snapshot {
     parts: BTreeMap<PartId, Vec<u8>>,
     of: Option<Catalog>,
 }
 
 impl Snapshot {
     /// Gives the bytes that it had to write.
-    fn update(&mut self, catalog: &Catalog) -> usize {
+    pub fn update(&mut self, catalog: &Catalog) -> usize {
         let changed: Vec<_> = catalog.parts(self.of.as_ref()).collect();
         assert!(changed.is_sorted_by(|a, b| a.0 < b.0));
         self.of = Some(catalog.clone());
@@ -30,7 +31,7 @@ impl Snapshot {
         changed.into_iter().map(write).sum()
     }
 
-    fn restore(&self) -> Catalog {
+    pub fn restore(&self) -> Catalog {
         let mut catalog = Catalog::default();
         self.parts.iter().for_each(|(id, bytes)| catalog.restore_part(*id, bytes).unwrap());
         catalog.restored();
@@ -95,6 +96,13 @@ fn apply_random_command(log: &mut Log, (action, a, b): (u8, u64, u64)) {
             let quota = SetQuota { resource: Resource::Names, cluster: None, per_token: Some(b) };
             log.apply(Command::SetQuota(quota))
         }
+        29 => log.set_width(&format!("/{}", a % 3), 1 + b as u32 % 3, 1 + b as u32 % 5),
+        30 => log.grant_after(LeaseId { file, version: Version(b as u32 % 4) }),
+        31 => log.apply(Command::HandOver { file: lease.file, leases: vec![lease.version], successors: 2 }),
+        32 => log.apply(Command::Release {
+            progress: progress(lease, from, end / CHUNK * CHUNK),
+            next: plenty_of_terms(),
+        }),
         _ => log.apply(Command::Register(registration(3 + a % 3, 100 + log.entries, &[3 + b % 5]))),
     };
 }
@@ -104,7 +112,7 @@ proptest! {
 
     #[test]
     fn snapshots_taken_one_on_top_of_another_restore_the_catalog(
-        spells in prop::collection::vec(prop::collection::vec((0..29_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
+        spells in prop::collection::vec(prop::collection::vec((0..33_u8, 0..200_u64, 0..1000_u64), 0..300), 1..8),
     ) {
         let (mut log, mut snapshot) = (Log::new(3, 3), Snapshot::default());
         for spell in spells {

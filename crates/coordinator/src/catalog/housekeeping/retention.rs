@@ -25,7 +25,7 @@ impl DroppedChunks {
     }
 }
 
-/// Whether something that is no newer than `row`, and is followed by `rest_bytes`, can go.
+/// Whether something that is no newer than `row`, and is older than `rest_bytes` of its file, can go.
 fn exceeds_retention(Retention { age, bytes }: Retention, row: &Row, rest_bytes: u64, now: Uptime) -> bool {
     let age_min = now.since(row.finished() + ROW_TIME_RESOLUTION);
     age.is_some_and(|age| age_min >= Some(age)) || bytes.is_some_and(|bytes| rest_bytes >= bytes)
@@ -78,7 +78,10 @@ impl Catalog {
         let is_droppable = match keep {
             Keep::From(offset) => self.chunk_size().start_of(grant.lease.limit) <= offset,
             Keep::Within(retention) => {
-                exceeds_retention(retention, next?, self.file(file)?.totals.payload_bytes, now)
+                let overlaps = self.later_overlaps(file, grant.lease.first);
+                let newer_from = overlaps.last().map_or(grant.lease.limit, |record| record.lease.chunks.end);
+                let newer = self.table.rows(file, newer_from).next()?;
+                exceeds_retention(retention, newer, self.bytes_from(file, grant.lease.first), now)
             }
         };
         (is_droppable && next.is_none_or(|row| row.index >= grant.lease.limit)).then_some(grant)
@@ -92,11 +95,18 @@ impl Catalog {
             // The file will start at the next chunk, and a reader at `offset` mustn't find itself before that.
             Keep::From(offset) => self.chunk_size().start_of(row.index + 1) <= offset,
             Keep::Within(retention) => {
-                let rest_bytes = self.file(file)?.totals.payload_bytes - row.digest().payload_bytes();
+                let rest_bytes = self.bytes_from(file, row.index) - row.digest().payload_bytes();
                 exceeds_retention(retention, &row, rest_bytes, now)
             }
         };
         (is_first && is_droppable).then_some(row)
+    }
+
+    /// What the file holds from its first chunk, `first`, on, less what may be older than that chunk. The lowest lease
+    /// of a wide file writes its newest records too, and they mustn't go to make room for older ones above them.
+    fn bytes_from(&self, file: FileId, first: ChunkIndex) -> u64 {
+        let overlapping: u64 = self.later_overlaps(file, first).map(|record| record.payload_bytes).sum();
+        self.file(file).map_or(0, |file| file.totals.payload_bytes - overlapping)
     }
 
     pub(super) fn trim(&mut self, file: FileId, keep: Keep, chunks_max: u32) -> Result<Answer, Refusal> {
