@@ -120,7 +120,11 @@ impl History {
 
     /// Each lease that has chunks, or may get some, says truly which leases precede it.
     fn check_overlaps(&self) {
-        let concurrent = self.log.concurrent_leases(self.file);
+        let mut concurrent = self.log.concurrent_leases(self.file);
+        // A layout leaves out an unsealed lease whose range is full and has been trimmed away.
+        concurrent.extend(
+            self.log.lease_list(self.file).unwrap().leases.into_iter().filter_map(|it| it.concurrent),
+        );
         let unsealed = self.log.leases_of(self.file).map(|grant| grant.lease.id.version);
         for version in self.rows().into_iter().map(|row| row.lease).chain(unsealed) {
             let record = concurrent.iter().find(|lease| lease.version == version);
@@ -146,7 +150,7 @@ impl History {
         }
     }
 
-    /// The pages of the layout list each row once, and each unsealed lease.
+    /// The pages of the layout list each row once, and each unsealed lease that isn't trimmed away.
     fn check_layout(&self) {
         let pages = self.log.pages(self.file, 3);
         let listed = pages.iter().flat_map(|page| &page.chunks).map(|chunk| chunk.handle.index);
@@ -157,10 +161,11 @@ impl History {
             LayoutTail::More | LayoutTail::End { .. } => None,
         }));
         tails.dedup();
-        assert_eq!(tails, Vec::from_iter(self.log.leases_of(self.file).map(|grant| grant.lease.id)));
+        let start = self.log.chunk_size().index_of(pages[0].start);
+        let untrimmed = self.log.leases_of(self.file).filter(|grant| start < grant.lease.limit);
+        assert_eq!(tails, Vec::from_iter(untrimmed.map(|grant| grant.lease.id)));
     }
 
-    /// A maximum that is in force stays so, whatever follows but a new one.
     fn is_within_maximum(&self) -> bool {
         self.log.width(self.file) <= self.log.width_limits(self.file).max
     }
@@ -176,6 +181,7 @@ proptest! {
         let (mut history, mut snapshot) = (History::new(), Snapshot::default());
         let mut is_maximum_in_force = true;
         for (nth, step) in steps.into_iter().enumerate() {
+            // A maximum that is in force stays so, until another is set.
             let limits = history.log.width_limits(history.file);
             history.step(step);
             is_maximum_in_force &= limits == history.log.width_limits(history.file);

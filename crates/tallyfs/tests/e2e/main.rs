@@ -16,3 +16,4 @@ mod rolling;
 mod security;
 mod slips;
 mod trial;
+mod width;

@@ -8,6 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use local::Shape;
 
 use crate::harness::{Cluster, eventually, tallyfs};
+use crate::width::Wide;
 
 const COORDINATORS: [usize; 3] = [0, 1, 2];
 const SERVERS: [usize; 4] = [3, 4, 5, 6];
@@ -176,6 +177,19 @@ fn a_cursor_from_the_lost_history_carries_on_and_what_was_trimmed_since_can_be_t
     assert!(String::from_utf8_lossy(&cluster.tallyfs("fsck").run().stdout).contains("/log"));
     cluster.tallyfs("trim /log --before 1MiB --yes").run().ok();
     accept_loss(&cluster);
+}
+
+#[test]
+fn a_backup_brings_back_every_lease_of_a_wide_file_and_its_limits_and_its_writers_carry_on() {
+    let mut wide = Wide::on(cluster());
+    wide.append(4);
+    let backup = back_up(&wide.cluster);
+    wide.append(4);
+    lose_coordinators_and_restore(&mut wide.cluster, &backup);
+    accept_loss(&wide.cluster);
+    wide.append(1);
+    wide.assert_whole("/logs/web");
+    assert_eq!(wide.cluster.tallyfs("width /logs/web --json").run().json()["min"], 3);
 }
 
 #[test]

@@ -352,6 +352,9 @@ fn a_token_has_its_rights_under_its_path_and_no_others() {
         ("mkdir /logs/old", &[append, admin]),
         ("mv /logs/new /logs/old/new", &[admin]),
         ("retention /logs --age 1h --yes", &[admin]),
+        ("width /logs/web", &[read, append, admin]),
+        ("width /logs --max 4", &[admin]),
+        ("width /logs2 --max 4", &[]),
         ("rm /logs/old/new", &[admin]),
         ("undelete /logs/old/new", &[admin]),
         ("append /logs2/new", &[]),
@@ -552,4 +555,18 @@ fn a_token_that_reaches_a_quota_is_told_which_and_an_operator_can_raise_it() {
     assert!(refusal.to_string().contains("quota of 0 leases"), "{refusal}");
     secured.as_operator("quota --leases-per-token 1").ok();
     secured.run(&hog, "append /hog/c").feed("x\n").ok();
+}
+
+#[test]
+fn a_file_is_only_as_wide_as_its_writers_token_may_have_leases() {
+    let secured = Secured::start();
+    let token = secured.token("--rights admin --path /wide");
+    secured.as_operator("quota --leases-per-token 2").ok();
+    secured.run(&token, "mkdir /wide").run().ok();
+    secured.run(&token, "width /wide --min 4").run().ok();
+    for _ in 0..8 {
+        secured.run(&token, "append /wide/web").feed("x\n").ok();
+    }
+    assert_eq!(secured.run(&token, "width /wide/web --json").run().json()["width"], 2);
+    assert_eq!(secured.run(&token, "cat /wide/web").run().ok(), "x\n".repeat(8));
 }
