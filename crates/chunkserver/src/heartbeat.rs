@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::data::Ping;
-use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial, Registered};
+use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered};
 use protocol::{ChunkSize, LeaderEpoch, Refusal};
 use rpc::{CallError, Connection, Identity};
 use runtime::Instant;
@@ -15,6 +15,7 @@ use store::Store;
 use tokio::sync::Notify;
 
 use crate::StartError;
+use crate::lease_reports::Reported;
 use crate::server::{COORDINATOR_TIMEOUT, Server};
 
 /// The wait after a refusal, which asking again at once wouldn't change.
@@ -27,6 +28,8 @@ const UNHEALTHY_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct HeartbeatState {
     send_requested: Notify,
+    /// The next heartbeat is to report on the leases, even if that isn't due.
+    report_requested: AtomicBool,
     reply_applied: Notify,
     leaving: AtomicBool,
     last_reply: Mutex<Option<Instant>>,
@@ -39,12 +42,13 @@ impl HeartbeatState {
     /// Asks for a heartbeat, and waits for the next reply. That may answer a heartbeat that was already on its way.
     async fn next_reply(&self) {
         let followed = self.reply_applied.notified();
-        self.send_now();
+        self.send_requested.notify_one();
         followed.await;
     }
 
-    /// Sends the next heartbeat at once.
+    /// Sends the next heartbeat at once, with its report on the leases.
     pub fn send_now(&self) {
+        self.report_requested.store(true, Ordering::Relaxed);
         self.send_requested.notify_one();
     }
 
@@ -135,43 +139,74 @@ async fn register(server: &Server) -> Result<ChunkSize, CallError> {
     Ok(chunk_size)
 }
 
+/// Once an interval a heartbeat reports on the leases, and its reply renews them. Those in between only fetch what has
+/// changed, so that a new lease costs the same however many the server has.
 async fn send_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk_count: usize) {
     let mut in_touch = true;
+    let mut reported = Reported::default();
+    let mut report_at = runtime::now();
     while server.disks.iter().count() == disk_count {
         let asked = runtime::now();
-        let wait = match server.coordinators.call(&build_heartbeat(server), COORDINATOR_TIMEOUT).await {
-            Ok(mut reply) => {
-                server.authorizer.set_rules(reply.file_tokens.take(), asked);
-                *server.heartbeat.trusted.lock() = Some(reply.log_position.epoch);
-                server.note_log_position_if_far_behind(reply.log_position);
-                server.leases.apply_heartbeat_reply(server, &reply, asked, chunk_size);
-                *server.heartbeat.last_reply.lock() = Some(runtime::now());
-                server.heartbeat.reply_applied.notify_waiters();
+        let is_report =
+            server.heartbeat.report_requested.swap(false, Ordering::Relaxed) || asked >= report_at;
+        let heartbeat = build_heartbeat(server, is_report.then_some(&mut reported));
+        let send_at = match server.coordinators.call(&heartbeat, COORDINATOR_TIMEOUT).await {
+            Ok(reply) => {
+                if reply.since.is_none() {
+                    reported = Reported::default();
+                }
+                if is_report {
+                    report_at = asked + runtime::jitter(reply.interval);
+                }
+                apply_reply(server, reply, asked, is_report, chunk_size);
                 in_touch = true;
-                reply.interval
+                report_at
             }
             Err(CallError::Refused(Refusal::NotRegistered)) => return,
             Err(error) => {
                 if std::mem::take(&mut in_touch) {
                     tracing::warn!(%error, "out of touch with the coordinator");
                 }
-                RETRY_DELAY
+                reported = Reported::default();
+                report_at = asked;
+                asked + runtime::jitter(RETRY_DELAY)
             }
         };
-        let _ =
-            runtime::timeout_at(asked + runtime::jitter(wait), server.heartbeat.send_requested.notified())
-                .await;
+        let _ = runtime::timeout_at(send_at, server.heartbeat.send_requested.notified()).await;
     }
 }
 
-fn build_heartbeat(server: &Server) -> Heartbeat {
+fn apply_reply(
+    server: &Arc<Server>,
+    mut reply: HeartbeatReply,
+    asked: Instant,
+    renews_all: bool,
+    chunk_size: ChunkSize,
+) {
+    server.authorizer.set_rules(reply.file_tokens.take(), asked);
+    *server.heartbeat.trusted.lock() = Some(reply.log_position.epoch);
+    server.note_log_position_if_far_behind(reply.log_position);
+    server.leases.apply_heartbeat_reply(server, &reply, asked, renews_all, chunk_size);
+    *server.heartbeat.last_reply.lock() = Some(runtime::now());
+    server.heartbeat.reply_applied.notify_waiters();
+}
+
+/// With `reported`, the heartbeat reports on the leases.
+fn build_heartbeat(server: &Server, reported: Option<&mut Reported>) -> Heartbeat {
+    let (mut progress, mut demand) = (Vec::new(), Vec::new());
+    if let Some(reported) = reported {
+        progress = server.leases.progress();
+        demand = server.leases.demand();
+        reported.keep_news(&mut progress, &mut demand);
+    }
     let appends = server.meter.lock().take_recent(runtime::now());
     Heartbeat {
         incarnation: server.incarnation,
         log_position: server.newest_log_position(),
+        leases_as_of: server.leases.complete_as_of(),
         disks: server.disks.iter().map(Store::report).collect(),
-        progress: server.leases.progress(),
-        demand: server.leases.demand(),
+        progress,
+        demand,
         leaving: server.heartbeat.leaving.load(Ordering::Relaxed),
         appends,
         failed_disks: server.disks.failed(),

@@ -1,14 +1,14 @@
 //! The leases that this process has a replica in.
 //!
-//! A lease is activated when a heartbeat reply first lists it, and forgotten only when a later reply doesn't. It is
-//! never forgotten merely because it has expired: a live replica that had forgotten it would report too little (S10).
+//! A lease is activated when a heartbeat reply first lists it, and forgotten only when a later reply shows it sealed.
+//! It is never forgotten merely because it has expired: a live replica that had forgotten it would report too little (S10).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
 use protocol::messages::heartbeat::{Assignment, HeartbeatReply, LeaseDemand, Phase, Progress};
-use protocol::{ChunkSize, Lease, LeaseId, LogIndex, Refusal};
+use protocol::{ChunkSize, Lease, LeaseId, LogIndex, LogPosition, Refusal};
 use runtime::{Instant, Task};
 
 use crate::peers::{self, KeepaliveMode};
@@ -25,6 +25,8 @@ pub(crate) struct Leases {
 struct Table {
     /// The log index of the newest heartbeat reply.
     as_of: LogIndex,
+    /// That reply's log position, unless one of its leases couldn't be activated and has to be listed again.
+    complete_as_of: Option<LogPosition>,
     active: BTreeMap<LeaseId, Arc<ActiveLease>>,
     /// Leases that were fenced at a log index beyond `as_of`. An older heartbeat reply, still on its way, mustn't
     /// activate them unfenced.
@@ -70,6 +72,16 @@ impl ActiveLease {
     }
 }
 
+impl Table {
+    fn sealed_by(&self, reply: &HeartbeatReply) -> Vec<LeaseId> {
+        if reply.since.is_some() {
+            return reply.sealed.clone();
+        }
+        let listed: BTreeSet<_> = reply.assignments.iter().map(|assignment| assignment.lease.id).collect();
+        self.active.keys().copied().filter(|id| !listed.contains(id)).collect()
+    }
+}
+
 impl Leases {
     pub fn get(&self, lease: LeaseId) -> Option<Arc<ActiveLease>> {
         self.table.read().active.get(&lease).cloned()
@@ -108,38 +120,53 @@ impl Leases {
         self.table.read().active.values().filter_map(|active| active.primary.as_ref()?.demand()).collect()
     }
 
+    pub fn complete_as_of(&self) -> Option<LogPosition> {
+        self.table.read().complete_as_of
+    }
+
     /// Activates, renews and forgets leases as `reply` says. Their time counts from `asked`, when the heartbeat was
-    /// sent (S3).
+    /// sent (S3). Those that haven't changed are renewed only with `renews_all`.
     pub fn apply_heartbeat_reply(
         &self,
         server: &Arc<Server>,
         reply: &HeartbeatReply,
         asked: Instant,
+        renews_all: bool,
         chunk_size: ChunkSize,
     ) {
-        let mut table = self.table.write();
-        if reply.log_position.index < table.as_of {
+        let table = &mut *self.table.write();
+        let follows_on = reply.since.is_none() || reply.since == table.complete_as_of;
+        if reply.log_position.index < table.as_of || !follows_on {
             return;
         }
         table.as_of = reply.log_position.index;
-        let mut before = std::mem::take(&mut table.active);
+        table.complete_as_of = Some(reply.log_position);
+        let live_until = asked + reply.lease_duration;
         for assignment in &reply.assignments {
             let id = assignment.lease.id;
-            let activated = || {
+            let active = table.active.get(&id).cloned().or_else(|| {
                 server.note_log_position(reply.log_position);
                 ActiveLease::activate(server, &assignment.lease, chunk_size).map(Arc::new)
+            });
+            let Some(active) = active else {
+                table.complete_as_of = None;
+                continue;
             };
-            let Some(active) = before.remove(&id).or_else(activated) else { continue };
             if table.fenced_early.contains_key(&id) {
                 active.fence();
             }
-            active.update(assignment, asked + reply.lease_duration);
+            active.update(assignment, live_until);
             table.active.insert(id, active);
         }
         table.fenced_early.retain(|_, ended_at| *ended_at > reply.log_position.index);
-        for ended in before.values() {
+        for sealed in table.sealed_by(reply).iter().filter_map(|id| table.active.remove(id)) {
             server.note_log_position(reply.log_position);
-            ended.fence();
+            sealed.fence();
+        }
+        if renews_all {
+            // The primary of a lease that is ending has been stopped for good, by this reply or an earlier one.
+            let primaries = table.active.values().filter_map(|active| active.primary.as_ref());
+            primaries.for_each(|primary| primary.extend_life(live_until));
         }
     }
 

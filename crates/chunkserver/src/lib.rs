@@ -10,6 +10,7 @@ mod config;
 mod disks;
 mod fence;
 mod heartbeat;
+mod lease_reports;
 mod leases;
 mod meter;
 mod peak;

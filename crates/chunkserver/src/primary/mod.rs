@@ -279,6 +279,12 @@ impl Primary {
         }
     }
 
+    /// Renews a lease whose terms are as they were.
+    pub fn extend_life(&self, live_until: Instant) {
+        let mut state = self.state.lock();
+        state.live_until = state.live_until.max(live_until);
+    }
+
     /// Stops for good. Appends that were taken and not acknowledged are answered `InDoubt`.
     pub fn stop(&self) {
         let mut state = self.state.lock();

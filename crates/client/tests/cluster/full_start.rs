@@ -83,6 +83,7 @@ fn a_discard_that_is_refused_does_not_keep_back_the_deletions_that_would_make_ro
         let incarnation = client.call_server(addr, &Ping, SECOND).await.unwrap();
         let (disks, progress) = Default::default();
         let beat = Heartbeat {
+            leases_as_of: None,
             incarnation,
             log_position: None,
             disks,

@@ -80,6 +80,7 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
             (&cluster.client, &chunk.holders[0].addr, chunk.holders[0].disk, chunk.handle);
         let process = client.call_server(addr, &Ping, SECOND).await.unwrap();
         let heartbeat = Heartbeat {
+            leases_as_of: None,
             incarnation: process,
             log_position: None,
             disks: vec![],

@@ -165,6 +165,7 @@ impl Catalog {
         self.head.uptime = self.head.uptime.max(proposal.uptime);
         let answer = self.execute(proposal.command, previous);
         self.caller = None;
+        self.index_changed_grants();
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
     }
 

@@ -16,7 +16,7 @@ use super::{Catalog, DiskNumber, DiskState, File, Grant, LeaseTerms, Stage, Succ
 /// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
 const GRANT_COUNTER_MAX: u32 = u32::MAX - (1 << 20);
 
-/// Each heartbeat's reply lists all of a server's leases, and must fit in one message.
+/// A heartbeat's reply may list all of a server's leases, and must fit in one message.
 pub const MAX_LEASES_PER_SERVER: usize = 50_000;
 
 impl Catalog {
@@ -90,7 +90,6 @@ impl Catalog {
             self.advance_frontier(file, limit);
         }
         let lease = Lease { id, replicas, first, unrecorded: first, limit, follows_hand_over: false };
-        self.indices.insert_lease(&lease);
         self.ledgers.leases.charge(id, owner, 1);
         let grant = Grant {
             lease,
@@ -102,6 +101,7 @@ impl Catalog {
             follows_every_end: true,
             succession: Succession { group: vec![id.version], successors: 1 },
         };
+        self.indices.insert_lease(&grant);
         self.leases.insert(id, Arc::new(grant));
         Ok(id)
     }
@@ -133,8 +133,7 @@ impl Catalog {
     }
 
     fn is_at_lease_limit(&self, incarnation: Incarnation) -> bool {
-        self.leases.len() >= MAX_LEASES_PER_SERVER
-            && self.lease_ids_on(incarnation).nth(MAX_LEASES_PER_SERVER - 1).is_some()
+        self.lease_count_on(incarnation) >= MAX_LEASES_PER_SERVER
     }
 
     /// The replica's disk, if the replica's process still runs it (S1).

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use protocol::messages::admin::Reason;
-use protocol::messages::heartbeat::{Assignment, Phase, Progress};
+use protocol::messages::heartbeat::Progress;
 use protocol::messages::width::MAX_SUCCESSORS;
 use protocol::{
     ChunkDigest, ChunkIndex, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, ReplicaSlot, Version,
@@ -79,34 +79,11 @@ impl Catalog {
         self.leases.range(id(0)..=id(u32::MAX)).map(|(_, grant)| &**grant)
     }
 
-    pub fn leases_on(&self, incarnation: Incarnation) -> impl Iterator<Item = &Grant> {
-        self.lease_ids_on(incarnation).map(|lease| &*self.leases[lease])
-    }
-
-    pub(super) fn lease_ids_on(&self, incarnation: Incarnation) -> impl Iterator<Item = &LeaseId> {
-        let first = (incarnation, LeaseId { file: FileId(0), version: Version(0) });
-        let replicas =
-            self.indices.replicas.range(first..).take_while(move |(named, _)| *named == incarnation);
-        replicas.map(|(_, lease)| lease)
-    }
-
     /// How many racks a lease is in. If that is fewer than it could be, the chunks that it finishes will need spreading.
     pub fn rack_count(&self, grant: &Grant) -> usize {
         let [a, b, c] =
             grant.disks.map(|disk| self.server(self.disk(disk).server).map(|server| &server.rack));
         1 + usize::from(b != a) + usize::from(c != a && c != b)
-    }
-
-    pub fn assignments(&self, incarnation: Incarnation) -> Vec<Assignment> {
-        let assignment = |grant: &Grant| Assignment {
-            lease: grant.lease.clone(),
-            phase: match grant.stage {
-                Stage::Active => Phase::Active,
-                Stage::HandOver => Phase::HandOver,
-                Stage::Ending { .. } | Stage::Skipped => Phase::Ending,
-            },
-        };
-        self.leases_on(incarnation).map(assignment).collect()
     }
 }
 
@@ -277,9 +254,7 @@ impl Catalog {
             self.concurrent.remove(&(id.file, grant.lease.limit));
         }
         self.leases.remove(&id);
-        for replica in &grant.lease.replicas {
-            self.indices.replicas.remove(&(replica.incarnation, id));
-        }
+        self.indices.remove_lease(&grant.lease);
         let owner = self.ledgers.leases.refund(&id, 1);
         self.advance_frontier(id.file, until);
         self.record_seal(id);
@@ -314,13 +289,8 @@ impl Catalog {
     }
 
     pub(super) fn grant_mut(&mut self, id: LeaseId) -> &mut Grant {
+        self.changed_grants.push(id);
         Arc::make_mut(&mut self.leases[&id])
-    }
-}
-
-impl super::Indices {
-    pub(super) fn insert_lease(&mut self, lease: &Lease) {
-        self.replicas.extend(lease.replicas.iter().map(|replica| (replica.incarnation, lease.id)));
     }
 }
 

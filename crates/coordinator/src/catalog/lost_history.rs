@@ -110,14 +110,14 @@ impl Catalog {
     fn abandon_lease(&mut self, id: LeaseId, limit: Option<ChunkIndex>) {
         let chunk_size = self.chunk_size();
         let grant = Arc::make_mut(&mut self.leases[&id]);
+        self.indices.remove_lease(&grant.lease);
         for (placeholder, replica) in (0..).map(Incarnation).zip(&mut grant.lease.replicas) {
-            self.indices.replicas.remove(&(replica.incarnation, id));
             replica.incarnation = placeholder;
         }
         grant.lease.limit = limit.unwrap_or(grant.lease.limit);
         grant.stage = Stage::Skipped;
         (grant.commit, grant.open_chunk) =
             (chunk_size.start_of(grant.lease.unrecorded), ChunkDigest::default());
-        self.indices.insert_lease(&grant.lease);
+        self.indices.insert_lease(grant);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A clone shares all its pages with the original, so a long scan runs on a clone, and holds no lock.
 
+mod assignments;
 mod chunk_table;
 mod chunks;
 mod command;
@@ -36,6 +37,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use assignments::{AssignmentChanges, AssignmentSet};
 pub use chunk_table::{ChunkTable, Holders, Row, Usage};
 pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, LeaseTerms, Outcome, Proposal};
@@ -113,6 +115,7 @@ pub struct Catalog {
     caller: quotas::Owner,
     /// What the command being applied has done so far.
     changes: Vec<Change>,
+    changed_grants: Vec<LeaseId>,
 }
 
 /// The catalog's counters and small values, which are one part of a snapshot.
@@ -150,7 +153,7 @@ struct Indices {
     addrs: OrdMap<protocol::Addr, ServerNumber>,
     incarnations: OrdMap<Incarnation, ServerNumber>,
     disk_ids: OrdMap<DiskId, DiskNumber>,
-    replicas: OrdSet<(Incarnation, LeaseId)>,
+    assignments: OrdMap<Incarnation, AssignmentSet>,
 }
 
 impl Catalog {

@@ -125,7 +125,7 @@ impl StateMachine for Catalog {
         let mut indices = Indices::default();
         self.servers.iter().for_each(|(number, server)| indices.insert_server(*number, server));
         self.nodes.iter().for_each(|(id, node)| indices.insert_node(*id, &node.location));
-        self.leases().for_each(|grant| indices.insert_lease(&grant.lease));
+        self.leases().for_each(|grant| indices.insert_lease(grant));
         indices.disk_ids.extend(self.disks().map(|(number, disk)| (disk.id, number)));
         indices.nonces.extend(self.answers.iter().map(|(index, (nonce, _))| (*nonce, *index)));
         for (index, (_, answer)) in &self.answers {

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat};
-use protocol::{DiskId, FileId, Incarnation, LeaseId, Version};
+use protocol::{DiskId, FileId, Incarnation, LeaseId, LogPosition, Version};
 
 use super::hand_over::HandOverCause;
 use super::{Action, Context, LeaseManager};
-use crate::catalog::{Command, Grant, Stage};
+use crate::catalog::{AssignmentChanges, Command, Grant, Server, ServerNumber, Stage};
 
 /// What a heartbeat has to do about a lease on a healthy disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,7 +76,13 @@ impl LeaseManager {
         !heartbeat.leaving && heartbeat.disks.iter().all(is_steady)
     }
 
-    pub fn handle_heartbeat(&mut self, heartbeat: &Heartbeat, cx: Context) {
+    /// Returns what the reply is to say of the server's leases, and the log position that this is since, if any.
+    pub fn handle_heartbeat(
+        &mut self,
+        server: ServerNumber,
+        heartbeat: &Heartbeat,
+        cx: Context,
+    ) -> (Option<LogPosition>, AssignmentChanges) {
         for report in &heartbeat.disks {
             self.handle_disk_report(heartbeat.incarnation, report, cx);
         }
@@ -88,11 +94,17 @@ impl LeaseManager {
                 self.progress.handle_report(progress.clone());
             }
         }
+        self.sent.next_reply(server, heartbeat, cx.catalog)
     }
 
     /// Its peers usually report a server long before this, unless it is cut off from the coordinator alone, or all three
     /// are gone.
-    pub fn handle_missing_server(&mut self, incarnation: Incarnation, cx: Context) {
+    pub fn handle_missing_server(&mut self, server: ServerNumber, cx: Context) {
+        self.sent.forget(server);
+        let Some(&Server { incarnation, ref addr, .. }) = cx.catalog.server(server).map(AsRef::as_ref) else {
+            return;
+        };
+        tracing::warn!(server = %addr, "a server has missed its heartbeats");
         let leases = cx.catalog.leases_on(incarnation).map(|grant| grant.lease.id).collect();
         self.end_all(leases, Reason::MissedHeartbeats, incarnation, cx);
     }

@@ -8,6 +8,7 @@ use protocol::messages::admin::Reason;
 use protocol::{Chunk, FileId, LeaseId, Version};
 use runtime::Instant;
 
+use super::assignments::SentAssignments;
 use super::failover_limiter::{FailoverLimiter, Lineage};
 use super::failover_storm::FailoverStormDetector;
 use super::hand_over::HandOverCause;
@@ -28,6 +29,7 @@ pub struct LeaseManager {
     pub(super) limiter: FailoverLimiter,
     storm: FailoverStormDetector,
     pub(super) progress: ProgressQueue,
+    pub(super) sent: SentAssignments,
     sweep_at: Instant,
     pub(super) actions: VecDeque<Action>,
 }
@@ -52,6 +54,7 @@ impl LeaseManager {
             limiter: FailoverLimiter::default(),
             storm: FailoverStormDetector::from_catalog(cx.catalog, time_of_day),
             progress: ProgressQueue::default(),
+            sent: SentAssignments::default(),
             sweep_at: cx.now + cx.servers.tick_interval(),
             actions: VecDeque::new(),
         };
@@ -112,7 +115,11 @@ impl LeaseManager {
         }
     }
 
-    pub fn handle_progress_recorded(&mut self, cx: Context) {
+    pub fn handle_progress_recorded(&mut self, is_committed: bool, cx: Context) {
+        if !is_committed {
+            // A server that gets a whole list reports on all its leases again.
+            self.sent = SentAssignments::default();
+        }
         self.progress.handle_recorded(cx.now + cx.config.progress_interval);
     }
 

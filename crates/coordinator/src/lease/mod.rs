@@ -6,6 +6,7 @@
 //! `poll_timeout`, which `service::leases` carries out.
 
 mod announcement;
+mod assignments;
 mod failover;
 pub(crate) mod failover_limiter;
 pub(crate) mod failover_storm;

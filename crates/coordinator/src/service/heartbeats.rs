@@ -46,13 +46,14 @@ impl Leader {
         }
         leases::step(&self, |manager, cx| {
             let catalog = cx.catalog;
-            if !is_known || catalog.server_of_incarnation(heartbeat.incarnation).is_none() {
-                return Err(Refusal::NotRegistered);
-            }
-            manager.handle_heartbeat(&heartbeat, cx);
+            let server = catalog.server_of_incarnation(heartbeat.incarnation).filter(|_| is_known);
+            let (since, changes) =
+                manager.handle_heartbeat(server.ok_or(Refusal::NotRegistered)?, &heartbeat, cx);
             Ok(HeartbeatReply {
                 log_position: catalog.log_position(),
-                assignments: catalog.assignments(heartbeat.incarnation),
+                since,
+                assignments: changes.new_or_changed,
+                sealed: changes.sealed,
                 lease_duration: catalog.settings().lease_duration,
                 interval: self.config.heartbeat_interval,
                 file_tokens: self
@@ -68,10 +69,8 @@ impl Leader {
         let interval = self.registry.read().tick_interval();
         loop {
             let missing = self.registry.write().tick(runtime::now());
-            for server in missing.into_iter().filter_map(|number| self.read(|it| it.server(number).cloned()))
-            {
-                tracing::warn!(server = %server.addr, "a server has missed its heartbeats");
-                leases::step(&self, |manager, cx| manager.handle_missing_server(server.incarnation, cx));
+            for server in missing {
+                leases::step(&self, |manager, cx| manager.handle_missing_server(server, cx));
             }
             self.file_watchers.prune();
             runtime::sleep(interval).await;

@@ -62,6 +62,7 @@ impl Harness {
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);
         let heartbeat = Heartbeat {
+            leases_as_of: None,
             incarnation,
             log_position: None,
             disks,

@@ -31,6 +31,7 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
     let tally = AppendTally { bytes: count, waited: time, by_latency: [count; LATENCY_BUCKETS] };
     let appends = RecentAppends { over: time, tally, busiest: vec![(lease.id.file, count)] };
     Heartbeat {
+        leases_as_of: None,
         demand: Vec::new(),
         failed_disks: Vec::new(),
         incarnation: replica.incarnation,

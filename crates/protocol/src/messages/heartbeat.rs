@@ -43,17 +43,21 @@ pub struct Registered {
     pub chunk_size: ChunkSize,
 }
 
-/// Sent about once a second, and at once after a `NotifyLease` or a surge of appends. It repeats whatever no
-/// [`HeartbeatReply`] has reflected yet, so the leader answers without waiting for any of it to commit.
+/// Sent about once a second, and at once after a `NotifyLease` or a surge of appends. The leader answers without waiting
+/// for any of it to commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// The newest log position that the server has acted on (S19).
     pub log_position: Option<LogPosition>,
+    /// The log position of the last reply, if the server holds exactly the leases that it had there. With `None` the reply
+    /// lists them all.
+    pub leases_as_of: Option<LogPosition>,
     pub disks: Vec<DiskReport>,
-    /// One for each lease that this server is the primary of.
+    /// The leases that this server is the primary of, and whose commit marks have moved. After a reply that lists all its
+    /// leases, the server reports on them all again. A heartbeat that only fetches a lease reports on none.
     pub progress: Vec<Progress>,
-    /// One for each of those that takes appends, unless it is too new to have a rate.
+    /// Likewise, those that take appends or have just stopped, unless they are too new to have a rate.
     pub demand: Vec<LeaseDemand>,
     /// The server is about to stop. It wants no new leases, and to have those it is part of handed over.
     pub leaving: bool,
@@ -126,15 +130,19 @@ pub struct LeaseDemand {
     pub is_backlogged: bool,
 }
 
-/// All the unsealed leases that name this incarnation, as of a log position that the leader confirmed with its
+/// The unsealed leases that name this incarnation, as of a log position that the leader confirmed with its
 /// quorum after the heartbeat arrived (S3).
 ///
 /// This is the only way that a server learns of a lease, and the only thing that lets it forget one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub log_position: LogPosition,
+    /// The heartbeat's `leases_as_of`, if the reply gives only what has changed since. Otherwise `assignments` is the whole
+    /// list, and any other lease is sealed.
+    pub since: Option<LogPosition>,
     pub assignments: Vec<Assignment>,
-    /// How long each lease that isn't `Ending` lasts, counted from when the heartbeat was *sent*.
+    pub sealed: Vec<LeaseId>,
+    /// How long each lease that isn't `Ending` lasts, changed or not, counted from when the heartbeat was *sent*.
     pub lease_duration: Duration,
     /// When to send the next heartbeat.
     pub interval: Duration,

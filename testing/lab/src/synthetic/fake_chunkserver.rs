@@ -145,6 +145,7 @@ impl FakeChunkserver {
         };
         let (incarnation, log_position) = (self.incarnation, *self.log_position.lock());
         let request = Heartbeat {
+            leases_as_of: None,
             incarnation,
             log_position,
             disks: vec![report],

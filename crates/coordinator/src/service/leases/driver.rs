@@ -155,8 +155,9 @@ fn propose(leader: &Arc<Leader>, lease: LeaseId, command: Command, if_refused: E
 }
 
 async fn record_progress(leader: Arc<Leader>, commands: Vec<Command>) {
+    let mut is_committed = true;
     for command in commands {
-        let _ = leader.propose(command).await;
+        is_committed &= leader.propose(command).await.is_ok();
     }
-    step(&leader, |manager, cx| manager.handle_progress_recorded(cx));
+    step(&leader, |manager, cx| manager.handle_progress_recorded(is_committed, cx));
 }
