@@ -1,6 +1,7 @@
 //! The catalog and the registry, a command at a time.
 
 mod holders;
+mod lease_manager;
 mod leases;
 mod limits;
 mod namespace;
@@ -24,7 +25,7 @@ use protocol::{
     Offset, Refusal, ReplicaSlot, Version,
 };
 use tallyfs_coordinator::Settings;
-use tallyfs_coordinator::catalog::{Answer, Catalog, Command, LeaseTerms, Proposal, Uptime};
+use tallyfs_coordinator::catalog::{Answer, Catalog, Command, LeaseTerms, Outcome, Proposal, Uptime};
 
 /// So that offset 2300 reads as position 300 of chunk 2.
 const CHUNK: u64 = 1000;
@@ -62,11 +63,14 @@ impl Log {
     }
 
     fn apply(&mut self, command: Command) -> Result<Answer, Refusal> {
+        self.commit(command).answer
+    }
+
+    fn commit(&mut self, command: Command) -> Outcome {
         self.entries += 1;
         let uptime = Uptime(Duration::from_secs(self.entries));
         self.catalog
             .apply(LogIndex(self.entries), Proposal::new(SystemTime::UNIX_EPOCH + uptime.0, uptime, command))
-            .answer
     }
 
     fn try_create(&mut self, name: &str) -> Result<Answer, Refusal> {

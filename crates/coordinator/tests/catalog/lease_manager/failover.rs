@@ -1,0 +1,153 @@
+//! Failure reports, fences and seals.
+
+use protocol::Principal;
+use protocol::messages::chunkserver_control::FenceReply;
+use protocol::messages::heartbeat::{Cause, ReportFailure};
+
+use super::*;
+
+fn live(end: u64) -> Option<FenceReply> {
+    Some(FenceReply::Live { commit: Offset(0), chunks: chunks(0, end) })
+}
+
+fn restarted(end: u64) -> Option<FenceReply> {
+    Some(FenceReply::Restarted { chunks: chunks(0, end) })
+}
+
+impl Leader {
+    fn fencing(suspect: Option<u64>) -> (Self, LeaseId) {
+        let (mut leader, [lease]) = Self::with_leases();
+        leader.end(lease, Reason::MissedHeartbeats, suspect);
+        assert_eq!(leader.transcript(), ["fence 0", "fence 1", "fence 2"]);
+        (leader, lease)
+    }
+
+    fn fenced(&mut self, lease: LeaseId, slot: usize, reply: Option<FenceReply>) -> Vec<String> {
+        self.event(lease, Event::Fenced { slot, reply });
+        self.transcript()
+    }
+
+    /// Commits the seal that the last transcript ended with.
+    fn seal(&mut self) -> Vec<LeaseId> {
+        let Some(Action::Lease(lease, LeaseAction::Seal(decision))) = self.actions.pop() else {
+            panic!("no seal")
+        };
+        self.commit(Command::Seal { lease, decision, next: vec![terms([0, 1, 2])] })
+    }
+
+    fn report(&mut self, lease: LeaseId, cause: Cause) -> Result<Option<Command>, Refusal> {
+        let report = ReportFailure { lease, reporter: Incarnation(1), suspect: Incarnation(0), cause };
+        self.step(|manager, cx| manager.handle_failure_report(&report, cx))
+    }
+
+    /// Fails a lease over for its primary's silence, and returns its successor.
+    fn time_out(&mut self, lease: LeaseId) -> LeaseId {
+        let end = self.report(lease, Cause::Silent).unwrap().unwrap();
+        self.commit(end);
+        self.fenced(lease, 1, live(0));
+        self.fenced(lease, 2, live(0));
+        self.seal()[0]
+    }
+}
+
+#[test]
+fn the_seal_is_proposed_as_soon_as_all_but_the_suspect_have_replied() {
+    let (mut leader, lease) = Leader::fencing(Some(0));
+    assert_eq!(leader.fenced(lease, 1, live(2300)), NOTHING);
+    assert_eq!(leader.fenced(lease, 2, live(2000)), ["seal at 2000"]);
+    leader.seal();
+    assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2", "closed"]);
+}
+
+#[test]
+fn a_replica_that_is_not_suspected_is_waited_for_only_briefly() {
+    let (mut leader, lease) = Leader::fencing(None);
+    leader.advance(40);
+    assert_eq!(leader.fenced(lease, 1, live(2300)), NOTHING);
+    leader.advance(99);
+    assert_eq!(leader.transcript(), NOTHING);
+    leader.advance(1);
+    assert_eq!(leader.transcript(), ["seal at 2300"]);
+}
+
+#[test]
+fn a_fence_that_fails_is_sent_again_with_back_off() {
+    let (mut leader, lease) = Leader::fencing(None);
+    for delay in [5, 10, 20, 40, 80, 160, 250, 250] {
+        leader.fenced(lease, 2, None);
+        leader.advance(delay - 1);
+        assert_eq!(leader.transcript(), NOTHING);
+        leader.advance(1);
+        assert_eq!(leader.transcript(), ["fence 2"]);
+    }
+}
+
+#[test]
+fn a_seal_is_proposed_once_at_a_time_until_it_commits() {
+    let (mut leader, lease) = Leader::fencing(Some(0));
+    leader.fenced(lease, 1, live(300));
+    assert_eq!(leader.fenced(lease, 2, live(300)), ["seal at 300"]);
+    assert_eq!(leader.fenced(lease, 0, live(200)), NOTHING);
+    leader.event(lease, Event::DecisionRefused);
+    leader.advance(1000);
+    assert_eq!(leader.transcript(), ["seal at 200"]);
+}
+
+#[test]
+fn silence_skips_a_lease_once_it_has_expired_and_never_seals_it() {
+    let (mut leader, lease) = Leader::fencing(None);
+    leader.fenced(lease, 0, restarted(300));
+    leader.advance(11_249);
+    assert_eq!(leader.transcript(), NOTHING);
+    leader.advance(250);
+    assert_eq!(leader.transcript(), ["skip"]);
+    assert_eq!(leader.manager.verified_chunks(lease), []);
+
+    leader.commit(Command::Skip(lease));
+    assert_eq!(leader.manager.verified_chunks(lease)[0].digest.length, 300);
+    leader.advance(3_600_000);
+    assert_eq!(leader.transcript(), NOTHING);
+    assert_eq!(leader.fenced(lease, 2, live(200)), ["seal at 200"]);
+}
+
+#[test]
+fn restarted_replicas_are_merged_and_one_that_restarts_meanwhile_is_asked_again() {
+    let (mut leader, lease) = Leader::fencing(None);
+    assert_eq!(leader.fenced(lease, 0, restarted(100)), NOTHING);
+    assert_eq!(leader.fenced(lease, 1, restarted(300)), NOTHING);
+    assert_eq!(leader.fenced(lease, 2, restarted(200)), ["merge"]);
+    leader.event(lease, Event::Merged(None));
+    leader.advance(250);
+    assert_eq!(leader.transcript(), ["merge"]);
+
+    leader.commit(Command::Register(registration(2, 102, &[2])));
+    leader.event(lease, Event::Merged(Some(chunks(0, 400))));
+    assert_eq!(leader.transcript(), ["fence 2"]);
+    assert_eq!(leader.fenced(lease, 2, restarted(500)), ["merge"]);
+    leader.event(lease, Event::Merged(Some(chunks(0, 600))));
+    assert_eq!(leader.transcript(), ["seal at 600"]);
+}
+
+#[test]
+fn timeouts_in_a_row_hold_back_only_the_lease_that_had_them() {
+    let (mut leader, [mut troubled, healthy]) = Leader::with_leases();
+    for _ in 0..3 {
+        troubled = leader.time_out(troubled);
+    }
+    assert!(matches!(leader.report(troubled, Cause::Silent), Err(Refusal::Unavailable(_))));
+    assert!(leader.report(troubled, Cause::Gone).unwrap().is_some());
+    assert!(leader.report(healthy, Cause::Silent).unwrap().is_some());
+    leader.advance(1000);
+    assert!(leader.report(troubled, Cause::Silent).unwrap().is_some());
+}
+
+#[test]
+fn a_client_can_move_two_leases_of_a_file_at_once_but_each_only_once() {
+    let (mut leader, [first, second]) = Leader::with_leases();
+    for (lease, is_moved) in [(first, true), (first, false), (second, true), (second, false)] {
+        let command = leader
+            .step(|manager, cx| manager.handle_cannot_reach(lease, Principal::at([127, 0, 0, 1].into()), cx));
+        assert_eq!(command.is_some(), is_moved);
+    }
+    assert_eq!(leader.manager.unreachable_primaries(leader.file).len(), 1);
+}

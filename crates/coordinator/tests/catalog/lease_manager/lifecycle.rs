@@ -1,0 +1,151 @@
+//! Announcement, rotation and hand-over, and keeping a file within its maximum width.
+
+use super::*;
+
+#[test]
+fn a_lease_is_announced_rotated_and_released() {
+    let mut leader = Leader::new();
+    let lease = leader.grant(Version(0), 1)[0];
+    assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2"]);
+    for (slot, is_announced) in [(2, false), (0, false), (1, true)] {
+        leader.event(lease, Event::Notified { slot, is_acknowledged: true });
+        assert_eq!(leader.manager.is_announced(lease), is_announced);
+    }
+    assert_eq!(leader.transcript(), ["announced"]);
+
+    leader.log.report(progress(lease, 0, 1000));
+    leader.advance(44_999);
+    assert_eq!(leader.transcript(), NOTHING);
+    leader.advance(30_001);
+    assert_eq!(leader.transcript(), ["hand 1 over to 1"]);
+    leader.hand_over(&[lease], 1);
+    assert_eq!(leader.transcript(), ["notify 0"]);
+    leader.release(lease, 1);
+    assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2", "closed"]);
+    assert_eq!(leader.causes, [Some(HandOverCause::Rotation)]);
+}
+
+#[test]
+fn a_lease_that_has_finished_no_chunk_stays_ten_times_as_long() {
+    let (mut leader, [_]) = Leader::with_leases();
+    leader.advance(449_999);
+    assert_eq!(leader.transcript(), NOTHING);
+    leader.advance(300_001);
+    assert_eq!(leader.transcript(), ["hand 1 over to 1"]);
+}
+
+#[test]
+fn a_server_fails_an_announcement_by_refusing_it_or_by_silence_but_not_by_being_busy() {
+    // Whether the second server refuses, and whether it sends a heartbeat.
+    let cases = [(true, true, true), (false, false, true), (false, true, false)];
+    for (refuses, is_heard, fails) in cases {
+        let mut leader = Leader::new();
+        let lease = leader.grant(Version(0), 1)[0];
+        [0, 2]
+            .into_iter()
+            .for_each(|slot| leader.event(lease, Event::Notified { slot, is_acknowledged: true }));
+        leader.advance(299);
+        leader.transcript();
+        if is_heard {
+            leader.heartbeat(&heartbeat(1));
+        }
+        if refuses {
+            leader.event(lease, Event::Notified { slot: 1, is_acknowledged: false });
+        } else {
+            leader.advance(1);
+            assert_eq!(leader.transcript(), ["confirm quorum"]);
+            leader.event(lease, Event::QuorumConfirmed);
+        }
+        assert_eq!(leader.transcript(), Vec::from_iter(fails.then_some("end: LeaseUnacknowledged by 1")));
+    }
+}
+
+#[test]
+fn an_overdue_hand_over_is_proposed_for_failover_until_that_commits() {
+    let (mut leader, [lease]) = Leader::with_leases();
+    leader.hand_over(&[lease], 1);
+    leader.advance(4999);
+    assert_eq!(leader.transcript(), ["notify 0"]);
+    leader.advance(1000);
+    assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
+    leader.event(lease, Event::Refused);
+    leader.advance(1000);
+    assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
+    leader.end(lease, Reason::HandOverOverdue, None);
+    assert_eq!(leader.transcript(), ["penalize", "fence 0", "fence 1", "fence 2"]);
+}
+
+#[test]
+fn a_hand_over_waits_for_the_announcement() {
+    let mut leader = Leader::new();
+    let lease = leader.grant(Version(0), 1)[0];
+    leader.transcript();
+    leader.hand_over(&[lease], 1);
+    assert_eq!(leader.transcript(), NOTHING);
+    leader.announce(lease);
+    assert_eq!(leader.transcript(), ["announced", "notify 0"]);
+}
+
+#[test]
+fn a_new_leader_carries_on_from_each_stage() {
+    type Prepare = fn(&mut Log, LeaseId);
+    let cases: [(Prepare, &[&str]); 4] = [
+        (|log, lease| log.report(progress(lease, 0, 0)), &["notify 0", "notify 1", "notify 2"]),
+        (|log, lease| log.report(progress(lease, 0, 10)), &[]),
+        (
+            |log, lease| {
+                log.report(progress(lease, 0, 10));
+                log.apply(Command::hand_over(lease)).unwrap();
+            },
+            &["notify 0"],
+        ),
+        (|log, lease| drop(log.end(lease)), &["fence 0", "fence 1", "fence 2"]),
+    ];
+    for (prepare, expected) in cases {
+        let (Leader { mut log, .. }, [lease]) = Leader::with_leases();
+        prepare(&mut log, lease);
+        assert_eq!(Leader::elect(log).transcript(), expected);
+    }
+}
+
+#[test]
+fn a_new_leader_narrows_a_file_whose_maximum_was_lowered() {
+    let (mut leader, leases) = Leader::with_leases::<3>();
+    leader.set_width(1, 1);
+    let mut leader = Leader::elect(leader.log);
+    leases.iter().for_each(|lease| leader.announce(*lease));
+    leader.transcript();
+    leader.advance(250);
+    assert_eq!(leader.transcript(), ["hand 3 over to 1"]);
+
+    leader.hand_over(&leases, 1);
+    for lease in leases {
+        assert!(leader.log.is_too_wide(leader.file));
+        leader.release(lease, 1);
+    }
+    assert!(!leader.log.is_too_wide(leader.file));
+    assert_eq!(leader.causes, [Some(HandOverCause::WidthLimits); 3]);
+}
+
+#[test]
+fn a_lower_maximum_is_not_in_force_while_a_writer_may_still_need_a_grant() {
+    let (mut leader, [_, _, lapsed]) = Leader::with_leases();
+    leader.release(lapsed, 0);
+    leader.set_width(1, 2);
+    assert!(leader.log.needs_grant(lapsed) && leader.log.is_too_wide(leader.file));
+    leader.set_width(1, 3);
+    assert!(!leader.log.is_too_wide(leader.file));
+}
+
+#[test]
+fn narrowing_waits_for_the_hand_over_that_is_under_way() {
+    let (mut leader, [slow, _, _]) = Leader::with_leases();
+    leader.hand_over(&[slow], 1);
+    leader.set_width(1, 1);
+    leader.advance(1000);
+    assert_eq!(leader.transcript(), ["notify 0"]);
+    assert_eq!(leader.release(slow, 1), []);
+    leader.advance(250);
+    assert_eq!(leader.transcript(), ["closed", "hand 2 over to 1"]);
+    assert!(leader.log.current_leases(leader.file).all(|grant| grant.stage == Stage::Active));
+}
