@@ -44,7 +44,9 @@ pub struct Lifecycle {
 
 enum Phase {
     /// It has yet to be told its stage.
-    New,
+    New {
+        is_inherited: bool,
+    },
     Announcing(Announcement),
     /// It is rotated at `check_at` if it has finished a chunk by then, or has no more checks left.
     Serving {
@@ -66,16 +68,26 @@ enum Phase {
 }
 
 impl Lifecycle {
-    /// To be followed by [`handle_stage`](Self::handle_stage).
-    pub fn new(lineage: Lineage, is_announced: bool, now: Instant) -> Self {
+    /// A lease that this leader has just granted. To be followed by [`handle_stage`](Self::handle_stage).
+    pub fn granted(lineage: Lineage, now: Instant) -> Self {
         Self {
             since: now,
             lineage,
-            is_announced,
+            is_announced: false,
             is_overloaded: false,
             hand_over_cause: None,
-            phase: Phase::New,
+            phase: Phase::New { is_inherited: false },
             actions: Vec::new(),
+        }
+    }
+
+    /// A lease of an earlier leader. One that has committed nothing may have been granted just before the election, so it
+    /// is announced again.
+    pub fn inherited(grant: &Grant, lineage: Lineage, cx: Context) -> Self {
+        Self {
+            is_announced: grant.commit > cx.catalog.chunk_size().start_of(grant.lease.first),
+            phase: Phase::New { is_inherited: true },
+            ..Self::granted(lineage, cx.now)
         }
     }
 
@@ -87,12 +99,16 @@ impl Lifecycle {
             }
             (Phase::FailingOver(_), _) => {}
             (_, Stage::Ending { .. } | Stage::Skipped) => self.fail_over(grant, limiter, cx),
-            (Phase::New, _) if !self.is_announced => {
-                let timeout = limiter.notify_timeout(self.lineage, cx.now, cx.config);
+            (&mut Phase::New { is_inherited }, _) if !self.is_announced => {
+                let mut timeout = limiter.notify_timeout(self.lineage, cx.now, cx.config);
+                if is_inherited {
+                    // Its servers may be in use, and still backing off from their search for the new leader.
+                    timeout = timeout.max(cx.config.heartbeat_interval);
+                }
                 self.phase =
                     Phase::Announcing(Announcement::start(&grant.lease, timeout, cx, &mut self.actions));
             }
-            (Phase::New, _) | (Phase::Serving { .. }, Stage::HandOver) => self.serve(grant, cx),
+            (Phase::New { .. }, _) | (Phase::Serving { .. }, Stage::HandOver) => self.serve(grant, cx),
             (Phase::Proposing { from: Stage::Active, .. }, Stage::HandOver) if self.is_announced => {
                 self.serve(grant, cx);
             }
@@ -133,7 +149,7 @@ impl Lifecycle {
             return;
         }
         match &mut self.phase {
-            Phase::New => {}
+            Phase::New { .. } => {}
             Phase::Announcing(announcement) => announcement.handle_timeout(&mut self.actions),
             Phase::Serving { check_at, interval, checks_left: checks_left @ 1.. }
                 if grant.lease.unrecorded == grant.lease.first =>
@@ -163,7 +179,7 @@ impl Lifecycle {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         match &self.phase {
-            Phase::New => None,
+            Phase::New { .. } => None,
             Phase::Announcing(announcement) => announcement.poll_timeout(),
             Phase::Serving { check_at, .. } => Some(*check_at),
             Phase::HandingOver { deadline } => Some(*deadline),

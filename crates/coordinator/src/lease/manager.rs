@@ -59,9 +59,8 @@ impl LeaseManager {
             actions: VecDeque::new(),
         };
         for grant in cx.catalog.leases() {
-            // A lease that has committed nothing may have been granted just before the election, so announce it again.
-            let is_announced = grant.commit > cx.catalog.chunk_size().start_of(grant.lease.first);
-            manager.insert(grant, is_announced, cx);
+            let lineage = manager.lineage_of(grant, cx);
+            manager.insert(grant, Lifecycle::inherited(grant, lineage, cx), cx);
             manager.step(grant.lease.id, cx, |_, _, _| ());
         }
         manager
@@ -71,7 +70,7 @@ impl LeaseManager {
     pub fn handle_file_change(&mut self, file: FileId, cx: Context) {
         for grant in cx.catalog.leases_of(file) {
             if !self.leases.contains_key(&grant.lease.id) {
-                self.insert(grant, false, cx);
+                self.insert(grant, Lifecycle::granted(self.lineage_of(grant, cx), cx.now), cx);
             }
             self.step(grant.lease.id, cx, |_, _, _| ());
         }
@@ -227,21 +226,20 @@ impl LeaseManager {
         Some(output)
     }
 
-    fn insert(&mut self, grant: &Grant, is_announced: bool, cx: Context) {
+    fn insert(&mut self, grant: &Grant, lifecycle: Lifecycle, cx: Context) {
         let id = grant.lease.id;
-        let lineage = if cx.catalog.concurrent_lease(grant).is_some() {
+        if cx.catalog.concurrent_lease(grant).is_some() {
             self.wide_files.insert(id.file);
-            self.lineage_of_concurrent(grant, cx)
-        } else {
-            Lineage::exclusive(id.file)
-        };
-        let lifecycle = Lifecycle::new(lineage, is_announced, cx.now);
+        }
         self.leases.insert(id, Entry { lifecycle, disks: grant.disks, timer: None, listing: None });
     }
 
-    /// A lease carries on the lineage of the one whose place it takes, unless a sibling has done so.
-    fn lineage_of_concurrent(&self, grant: &Grant, cx: Context) -> Lineage {
+    /// A concurrent lease carries on the lineage of the one whose place it takes, unless a sibling has done so.
+    fn lineage_of(&self, grant: &Grant, cx: Context) -> Lineage {
         let LeaseId { file, version } = grant.lease.id;
+        if cx.catalog.concurrent_lease(grant).is_none() {
+            return Lineage::exclusive(file);
+        }
         let lineage_of = |version| Some(self.lifecycle(LeaseId { file, version })?.lineage);
         let is_taken = |lineage: &Lineage| {
             cx.catalog.current_leases(file).any(|other| lineage_of(other.lease.id.version) == Some(*lineage))

@@ -109,6 +109,16 @@ fn a_new_leader_carries_on_from_each_stage() {
 }
 
 #[test]
+fn a_new_leader_gives_the_servers_of_an_inherited_lease_time_to_find_it() {
+    let mut leader = Leader::elect(Leader::with_leases::<1>().0.log);
+    leader.transcript();
+    leader.advance(999);
+    assert_eq!(leader.transcript(), NOTHING);
+    leader.advance(1);
+    assert_eq!(leader.transcript(), ["confirm quorum"]);
+}
+
+#[test]
 fn a_new_leader_narrows_a_file_whose_maximum_was_lowered() {
     let (mut leader, leases) = Leader::with_leases::<3>();
     leader.set_width(1, 1);
