@@ -6,27 +6,34 @@
 #![allow(clippy::disallowed_methods, reason = "it never runs in the simulator")]
 
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::Duration;
 
 use chunkserver::Chunkserver;
-use client::Client;
-use futures::StreamExt;
+use client::{Appender, Client};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
 use protocol::messages::admin::Status;
+use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::CountServerCalls;
 use protocol::messages::namespace::Open;
 use protocol::messages::width::{SetWidth, WidthLimits};
-use protocol::{Addr, Nonce, Version};
+use protocol::{Addr, FileId, LeaseId, Nonce, Version};
+use rpc::{Identity, Pool};
 use tallyfs_coordinator::{Config, Coordinator, Settings};
 
 const SERVERS: usize = 6;
 const FILES_TIMED: u64 = 500;
+const BUSY_FILES: u64 = 1000;
+const WINDOW: Duration = Duration::from_secs(5);
 const WRITERS: usize = 3000;
 /// Long enough that no lease ends, and no server is suspected, while the machine is kept busy.
 const NEVER: Duration = Duration::from_secs(3600);
 
 struct Bench {
     client: Client,
+    servers: Vec<Addr>,
     /// The coordinator's thread, in `/proc`.
     leader_thread: PathBuf,
     file_count: u64,
@@ -42,11 +49,11 @@ fn main() {
         while tallyfs_coordinator::init(std::slice::from_ref(&addr), Settings::default(), None).await.is_err()
         {
         }
-        let _servers =
-            futures::future::join_all((0..SERVERS).map(|nth| start_server(&dir, nth, &addr))).await;
+        let running = join_all((0..SERVERS).map(|nth| start_server(&dir, nth, &addr))).await;
         let client = Client::connect(vec![addr]).await.unwrap();
         while client.call(&Status).await.unwrap().servers_up < SERVERS {}
-        let mut bench = Bench { client, leader_thread, file_count: 0 };
+        let servers = running.iter().map(|server| server.addr().clone()).collect();
+        let mut bench = Bench { client, servers, leader_thread, file_count: 0 };
         for leases in [100, many] {
             bench.make_files(leases.max(bench.file_count) - bench.file_count, 256).await;
             println!("with {} leases open", bench.client.call(&Status).await.unwrap().open_leases);
@@ -60,15 +67,42 @@ fn main() {
 }
 
 impl Bench {
+    /// What the leader does when idle is measured first, and taken off the other figures.
     async fn time_heartbeats(&self) {
         // New leases report for the first time.
         runtime::sleep(Duration::from_secs(3)).await;
+        let (idle, idle_heartbeats) = self.observe(std::future::pending()).await;
+        println!("  idle: {:.1?} of CPU a second", idle / WINDOW.as_secs() as u32);
+
+        // A server that is told of a lease sends heartbeats to fetch it, even if there is none.
+        let (pool, lease) = (Pool::new(Identity::client()), LeaseId { file: FileId(0), version: Version(0) });
+        let prompt = async |server| loop {
+            let _ = pool.call(server, &NotifyLease { lease }, WINDOW).await;
+        };
+        let (cpu, heartbeats) = self.observe(join_all(self.servers.iter().map(prompt)).map(drop)).await;
+        println!("  a heartbeat: {:.0?} of CPU", cpu.saturating_sub(idle) / (heartbeats - idle_heartbeats));
+
+        let busy_count = BUSY_FILES.min(self.file_count);
+        let open = async |number| self.client.appender(&format!("/{number}")).await.unwrap();
+        let appenders = join_all((0..busy_count).map(open)).await;
+        let append = async |appender: &Appender| loop {
+            runtime::sleep(runtime::jitter(Duration::from_millis(500))).await;
+            appender.append(vec![0; 100]).await.unwrap().await.unwrap();
+        };
+        let mut appending = pin!(join_all(appenders.iter().map(append)).map(drop));
+        let _ = runtime::timeout(Duration::from_secs(3), &mut appending).await;
+        let (cpu, _) = self.observe(appending).await;
+        let each = cpu.saturating_sub(idle) / (busy_count * WINDOW.as_secs()) as u32;
+        println!("  each of {busy_count} leases that take appends: {each:.1?} of CPU a second");
+    }
+
+    /// The leader's CPU time, and the heartbeats that it answers, while `work` runs for one window.
+    async fn observe(&self, work: impl Future<Output = ()>) -> (Duration, u32) {
         let calls = self.client.call(&CountServerCalls).await.unwrap();
         let began = self.leader_cpu();
-        runtime::sleep(Duration::from_secs(10)).await;
+        let _ = runtime::timeout(WINDOW, work).await;
         let cpu = self.leader_cpu() - began;
-        let heartbeats = self.client.call(&CountServerCalls).await.unwrap() - calls;
-        println!("  idle for 10 s: {cpu:.1?} of CPU, or {:.0?} for each heartbeat", cpu / heartbeats as u32);
+        (cpu, (self.client.call(&CountServerCalls).await.unwrap() - calls) as u32)
     }
 
     async fn time_new_files(&mut self) {
@@ -87,7 +121,7 @@ impl Bench {
         self.client.call(&SetWidth { path: open.path, limits }).await.unwrap();
         let began = self.leader_cpu();
         let request = AwaitLease { file, past: Version(0) };
-        let replies = futures::future::join_all((0..WRITERS).map(|_| self.client.call(&request))).await;
+        let replies = join_all((0..WRITERS).map(|_| self.client.call(&request))).await;
         let cpu = (self.leader_cpu() - began) / WRITERS as u32;
         let offers: usize = replies.iter().map(|offers| offers.as_ref().unwrap().len()).sum();
         println!(
