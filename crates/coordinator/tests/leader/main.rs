@@ -8,6 +8,7 @@ mod losses;
 mod partitions;
 mod power_cuts;
 mod status;
+mod width;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
