@@ -18,7 +18,7 @@ eight other things.
 ## Sealing from pieces
 
 A copy had always taken each frame from whichever replica had it, but a seal with no live replica took the longest prefix of any
-*one*. Now the leader has the replicas carry that prefix on in turn, until none can (`service/combined_prefix.rs`), and sealing again does the
+*one*. Now the leader has the replicas carry that prefix on in turn, until none can (`service/leases/combined_prefix.rs`), and sealing again does the
 same. The chunk may then have no holder at all, so it is provisional, and is mended by a copy from the pieces. Mending the replicas
 *before* the seal would have left the rule alone, but a deposed leader's late order could then cut one (S11).
 
