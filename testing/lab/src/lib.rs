@@ -22,3 +22,4 @@ pub mod scale;
 pub mod scenario;
 pub mod supervise;
 pub mod synthetic;
+mod width_limits;

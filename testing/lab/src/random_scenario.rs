@@ -1,4 +1,5 @@
 //! Scenarios drawn from a seed: any faults at all, overlapping freely, within what Tallyfs promises to survive.
+//! With an even seed the files are wide.
 
 use std::fmt::Write as _;
 
@@ -12,6 +13,8 @@ const SERVERS: &[&str] =
     &["replicas:queue:1:2", "replicas:queue:1:3", "servers:2", "rack:0", "rack:1", "all_servers"];
 const MEMBERS: &[&str] = &["leader", "leader", "follower", "coordinators"];
 const PEERS: &[&str] = &["rest", "rest", "coordinators", "clients", "all_servers"];
+const RESUMERS: &str =
+    "    { name = 'resumers', kind = 'resume', count = 2, files = 'queue', every_s = 0.7 },\n";
 
 struct ScenarioGenerator {
     rng: load::Rng,
@@ -42,6 +45,19 @@ pub fn scenario(seed: u64, duration_s: f64) -> String {
     generator.text
 }
 
+/// Limits that make the files split and merge. This has a stream of its own, so that a seed keeps its faults.
+fn width_steps(seed: u64, duration_s: f64) -> String {
+    let mut rng = RngStream::Mix.rng(seed, 2, 0);
+    let mut steps = Vec::new();
+    let mut at_s = 0.0;
+    while at_s < duration_s - 4.0 {
+        let min = rng.random_range(1..=5);
+        steps.push(format!("[{at_s:.2}, {min}, {}]", min + rng.random_range(0..2)));
+        at_s += rng.random_range(0.3..4.0);
+    }
+    format!(", width_steps = [{}]", steps.join(", "))
+}
+
 impl ScenarioGenerator {
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         *choices.choose(&mut self.rng).expect("there are choices")
@@ -60,6 +76,9 @@ impl ScenarioGenerator {
             "\"onoff\"\non_ms = 100\noff_ms = 400",
             "\"tick\"\ntick_ms = 250\njitter_ms = 20",
         ]);
+        let is_wide = seed.is_multiple_of(2);
+        let widths = if is_wide { width_steps(seed, duration_s) } else { String::new() };
+        let resumers = if is_wide { RESUMERS } else { "" };
         self.text = format!(
             r#"name = "mix-{seed}"
 about = "Faults drawn from a seed."
@@ -67,13 +86,13 @@ seed = {seed}
 duration_s = {duration_s}
 settle_s = 12
 cluster = {{ servers = {servers}, racks = 3, coordinators = {coordinators}, chunk_mib = {chunk_mib}, repair_delay_s = {repair_delay_s} }}
-files = [{{ name = "queue", count = 4, zipf_s = 1{files} }}]
+files = [{{ name = "queue", count = 4, zipf_s = 1{files}{widths} }}]
 readers = [
     {{ name = "tails", kind = "tail", count = 4, files = "queue" }},
     {{ name = "late-tails", kind = "tail", count = 2, files = "queue", start_s = 3 }},
     {{ name = "scans", kind = "batch", count = 2, files = "queue", loop = true, mb_s = 100 }},
     {{ name = "spots", kind = "spot", count = 2, files = "queue", per_s = 200 }},
-]
+{resumers}]
 expect = [
     {{ metric = "max_stall_ms", score = true }},
     # Overlapping faults may stop appends for as long as they last. Once they are over, none waits as long as a lease.

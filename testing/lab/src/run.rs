@@ -23,6 +23,7 @@ use crate::rig::workspace::{Dirs, free_bytes};
 use crate::rig::{self, Requirements, Rig, SkippedSyncs};
 use crate::scenario::{FaultKind, Metric, Scenario};
 use crate::synthetic::SyntheticChunks;
+use crate::width_limits;
 
 pub const ROOT: &str = "/lab";
 /// The exit code of a run that gave no verdict.
@@ -175,6 +176,15 @@ impl Run<'_> {
                 outcome
             });
             scope.spawn(|| self.tokio.block_on(retention.run(replication.sets, scenario.end_s())));
+            let width_steps = scope.spawn(|| {
+                let client = &replication.inspector.client;
+                self.tokio.block_on(width_limits::take_steps(
+                    replication.sets,
+                    client,
+                    clock,
+                    scenario.end_s(),
+                ))
+            });
             let lacking = scope.spawn(|| self.follow_repair(clock));
             let lease_ends = scope.spawn(|| self.tokio.block_on(self.count_lease_ends(clock)));
             let widths = scenario.expects.iter().any(|it| it.metric.is_of_widths()).then(|| {
@@ -184,8 +194,9 @@ impl Run<'_> {
             });
             let sampled = self.sample_nodes(clock);
             let lacking_in_time = self.tokio.block_on(replication.lacking_at_end()).unwrap_or_default();
-            let ((faults, skipped), mut lacking) =
-                (faults.join().expect("no panic"), lacking.join().expect("no panic"));
+            let (faults, mut skipped) = faults.join().expect("no panic");
+            skipped.extend(width_steps.join().expect("no panic"));
+            let mut lacking = lacking.join().expect("no panic");
             // A server that is being waited for satisfies the safety rule, but its chunks still lack a replica.
             let is_anyone_away =
                 replication.rig.servers.clone().any(|server| replication.injector.is_away(server));

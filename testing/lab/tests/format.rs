@@ -104,7 +104,7 @@ fn every_scenario_without_faults_limits_its_failovers() {
 #[test]
 fn the_mixes_draw_every_kind_of_fault() {
     let texts: String = (0..100).map(|seed| random_scenario::scenario(seed, 20.0)).collect();
-    for drawn in ["hang_disk", "bad_sector", "starve", "forever"] {
+    for drawn in ["hang_disk", "bad_sector", "starve", "forever", "width_steps"] {
         assert!(texts.contains(drawn), "{drawn}");
     }
 }

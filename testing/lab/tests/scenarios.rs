@@ -1,4 +1,4 @@
-//! Runs every scenario on real processes, at a quarter of its rates and judged on safety and memory alone.
+//! Runs every scenario on real processes, at a quarter of its rates and judged on safety, memory and width alone.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -91,11 +91,11 @@ fn is_safe(path: &Path) {
         let _permit = ClusterPermit::take();
         let verdict = verdict(lab().arg("run").arg(path).args(["--scale", "0.25"]));
         assert!(verdict["passed"] == true && verdict["acked_records"].as_u64() > Some(100));
-        // Of all the limits, only that on memory holds however slow the machine is.
+        // Of all the limits, only those on memory and width hold however slow the machine is.
         let expects = Scenario::read(path).unwrap().expects;
         for (expect, found) in expects.iter().zip(verdict["expects"].as_array().unwrap()) {
             let is_met = found["value"].as_f64().is_some_and(|value| expect.is_met_by(value));
-            assert!(expect.metric != Metric::PeakMemoryMib || is_met, "{found}");
+            assert!(!matches!(expect.metric, Metric::PeakMemoryMib | Metric::MaxWidth) || is_met, "{found}");
         }
     }
 }
@@ -119,12 +119,22 @@ scenarios! {
     paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss sick_disks stepped_clocks
     coordinator_faults rolling_restart rotation late_producers overload ballast
     hung_disk bad_sectors starvation endless_faults hostile_clients restart_with_open_chunks
+    wide_failovers wide_partitions wide_power_loss wide_leader_loss wide_by_load
 }
 
 #[test]
 fn a_random_mix() {
+    mix_is_safe(1);
+}
+
+#[test]
+fn a_random_mix_on_wide_files() {
+    mix_is_safe(2);
+}
+
+fn mix_is_safe(seed: u64) {
     let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("mix.toml"), tallyfs_lab::random_scenario::scenario(1, 15.0)).unwrap();
+    std::fs::write(dir.path().join("mix.toml"), tallyfs_lab::random_scenario::scenario(seed, 15.0)).unwrap();
     is_safe(&dir.path().join("mix.toml"));
 }
 

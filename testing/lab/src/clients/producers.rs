@@ -10,13 +10,13 @@ use futures::{StreamExt, TryStreamExt};
 use load::{
     Arrivals, Attempt, Label, Observer, Outcome, Pace, Payloads, Producer, Record, Retry, Route, Zipf,
 };
-use protocol::messages::width::SetWidth;
 
 use super::shared_state::LatestAck;
 use super::worker::WorkerContext;
 use super::{FileNames, RngStream, Share};
 use crate::history::{Event, PRELOAD, Recorder};
 use crate::scenario::{MB, Mode, Pick, ReaderKind, Scenario};
+use crate::width_limits;
 
 /// A producer's id has its index among all producers in the low bits, and the number of its restarts above this bit.
 const RESTARTS_SHIFT: u32 = 22;
@@ -219,9 +219,7 @@ pub async fn preload(
     client: &Client,
     recorder: &Recorder,
 ) -> Result<()> {
-    for names in names {
-        set_width(names, client).await.with_context(|| format!("can't limit the width of {}", names.dir))?;
-    }
+    width_limits::set_initial(names, client).await?;
     let files = names.iter().flat_map(|names| {
         let (records, count) =
             ((names.set.preload_mb * MB / PRELOAD_RECORD_BYTES as f64).ceil() as usize, names.set.count);
@@ -246,15 +244,6 @@ pub async fn preload(
             .context("the preload is stuck")
     };
     futures::stream::iter(files.enumerate()).map(fill).buffer_unordered(32).try_collect().await
-}
-
-/// Sets the limits on the set's directory, so that later generations have them too.
-async fn set_width(names: &FileNames, client: &Client) -> Result<()> {
-    if let limits @ Some(_) = names.set.width_limits() {
-        client.open(&names.path(0, 0), true).await?;
-        client.call(&SetWidth { path: names.dir.parse()?, limits }).await?;
-    }
-    Ok(())
 }
 
 struct PreloadObserver<'a> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use load::{Arrival, Rate, Sizes};
 use protocol::messages::width::{MAX_SUCCESSORS, MAX_WIDTH, WidthLimits};
 use serde::Deserialize;
@@ -25,6 +25,9 @@ pub struct FileSet {
     pub keep_generations: Option<u32>,
     min_width: Option<u32>,
     max_width: Option<u32>,
+    /// Times at which the limits change, each with the new minimum and maximum.
+    #[serde(default)]
+    pub width_steps: Vec<(f64, u32, u32)>,
 }
 
 impl FileSet {
@@ -35,21 +38,30 @@ impl FileSet {
         self.min_width.or(self.max_width).map(|_| limits)
     }
 
-    pub(super) fn validate(&self) -> Result<()> {
+    pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
         ensure!(!self.name.is_empty() && !self.name.contains([':', '/']), "a name can't hold ':' or '/'");
         ensure!(self.count > 0, "`count` must be at least 1");
         ensure!(self.reshuffle_at_s.is_sorted(), "`reshuffle_at_s` must be in order");
         ensure!(self.keep_generations != Some(0), "`keep_generations` counts the one being written");
-        let WidthLimits { min, max } = self.width_limits().unwrap_or_default();
-        ensure!((1..=MAX_WIDTH).contains(&max), "`max_width` must be from 1 to {MAX_WIDTH}");
-        ensure!(
-            (1..=max.min(MAX_SUCCESSORS)).contains(&min),
-            "`min_width` must be from 1 to {MAX_SUCCESSORS}, and no more than `max_width`"
-        );
+        validate_width(self.width_limits().unwrap_or_default())?;
+        ensure!(self.width_steps.is_sorted_by(|a, b| a.0 < b.0), "`width_steps` must be in order of time");
+        for &(at_s, min, max) in &self.width_steps {
+            ensure!((0.0..scenario.duration_s).contains(&at_s), "`width_steps` must be within `duration_s`");
+            validate_width(WidthLimits { min, max }).context("in `width_steps`")?;
+        }
         not_negative("zipf_s", Some(self.zipf_s))?;
         not_negative("preload_mb", Some(self.preload_mb))?;
         positive("rotate_every_s", self.rotate_every_s)
     }
+}
+
+fn validate_width(WidthLimits { min, max }: WidthLimits) -> Result<()> {
+    ensure!((1..=MAX_WIDTH).contains(&max), "`max_width` must be from 1 to {MAX_WIDTH}");
+    ensure!(
+        (1..=max.min(MAX_SUCCESSORS)).contains(&min),
+        "`min_width` must be from 1 to {MAX_SUCCESSORS}, and no more than `max_width`"
+    );
+    Ok(())
 }
 
 #[derive(Clone, Debug, Deserialize)]

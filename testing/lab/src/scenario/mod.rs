@@ -218,7 +218,7 @@ impl Scenario {
         distinct("groups of readers", self.readers.iter().map(|group| &group.name))?;
         distinct("faults", self.faults.iter().filter_map(|fault| fault.label.as_ref()))?;
         for set in &self.files {
-            set.validate().with_context(|| format!("in files {:?}", set.name))?;
+            set.validate(self).with_context(|| format!("in files {:?}", set.name))?;
         }
         for group in &self.producers {
             group.validate(self).with_context(|| format!("in producers {:?}", group.name))?;
