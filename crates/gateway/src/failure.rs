@@ -47,6 +47,14 @@ impl Failure {
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let status = match error {
+            Error::AmbiguousOffset { offset } => {
+                return Self::bad(format_args!(
+                    "the file was wide at offset {offset}: records at lower offsets may be newer than those there, so \
+                     an offset can't mark how far a reader had got. Instead, read with 'format=json&cursors=true' \
+                     and resume with 'cursor', or follow with 'order=offset' and resume with \
+                     'order=offset&seek=true'. Add 'seek=true' if only the offset matters"
+                ));
+            }
             Error::Unauthenticated(_) => StatusCode::UNAUTHORIZED,
             Error::Forbidden(_) => StatusCode::FORBIDDEN,
             Error::NotFound(_) => StatusCode::NOT_FOUND,

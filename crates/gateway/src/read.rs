@@ -12,7 +12,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use client::{Offset, ReadOptions, Reader, Record, Start};
+use client::{Offset, ReadOptions, Reader, Record, Start, Stop};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 
@@ -34,36 +34,71 @@ pub struct Options {
     from: Option<Offset>,
     to: Option<Offset>,
     last: Option<u64>,
+    /// The offsets are only places in the file, and not where another reader had got to (W7).
+    #[serde(default)]
+    seek: bool,
     cursor: Option<String>,
+    to_cursor: Option<String>,
     #[serde(default)]
     cursors: bool,
     #[serde(default)]
     follow: bool,
+    order: Option<Order>,
     #[serde(default)]
     format: Format,
 }
 
 impl Options {
     fn into_read_options(self, give_up_after: Duration) -> Result<ReadOptions, Failure> {
-        let Self { from, to, last, cursor, cursors, follow, format } = self;
+        let Self { from, to, last, seek, cursor, to_cursor, cursors, follow, order, format } = self;
         if from.zip(to).is_some_and(|(from, to)| from > to) {
             return Err(Failure::bad("'from' is beyond 'to'"));
         }
+        if seek && from.or(to).is_none() {
+            return Err(Failure::bad("'seek' needs 'from' or 'to'"));
+        }
+        if order.is_some() && !follow {
+            return Err(Failure::bad("'order' needs 'follow=true'; any other read is in order of offset"));
+        }
         let from = match (from, last, cursor) {
             (None, None, None) => Start::Beginning,
+            (Some(offset), None, None) if seek => Start::Seek(offset),
             (Some(offset), None, None) => Start::Offset(offset),
             (None, Some(count), None) => Start::Last(count),
             (None, None, Some(cursor)) => Start::Cursor(cursor.parse()?),
             _ => return Err(Failure::bad("give only one of 'from', 'last' and 'cursor'")),
+        };
+        let to = match (to, to_cursor) {
+            (None, None) => None,
+            (Some(offset), None) if seek => Some(Stop::Seek(offset)),
+            (Some(offset), None) => Some(Stop::Offset(offset)),
+            (None, Some(cursor)) => Some(Stop::Cursor(cursor.parse()?)),
+            _ => return Err(Failure::bad("give only one of 'to' and 'to_cursor'")),
         };
         let hold_back_for = match (format, cursors) {
             (Format::Json, false) => FINALIZE_TIMEOUT,
             (Format::Json, true) | (_, false) => Duration::ZERO,
             (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
         };
-        let to = to.map(client::Stop::Offset);
-        Ok(ReadOptions { from, to, follow, give_up_after, hold_back_for, ..ReadOptions::default() })
+        let offset_order = order == Some(Order::Offset);
+        Ok(ReadOptions {
+            from,
+            to,
+            follow,
+            offset_order,
+            give_up_after,
+            hold_back_for,
+            ..ReadOptions::default()
+        })
     }
+}
+
+/// The order in which a wide file is followed.
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Order {
+    Writer,
+    Offset,
 }
 
 /// As `tallyfs cat` prints them.
@@ -99,6 +134,8 @@ pub async fn handle(
     } else {
         deadline.run("waiting for the first record", pieces.next()).await?
     };
+    // A reader that has no records yet still needs a place to come back to.
+    let first = first.or_else(|| cursors.then(|| pieces.cursor_line().into_bytes()));
     let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next().await {
         Ok(piece) => Ok(piece.map(|piece| (piece, pieces))),
         Err(Failure { message, .. }) => {
@@ -143,9 +180,13 @@ impl Pieces {
             self.format.write(&record, &mut piece);
         }
         if self.cursors {
-            _ = writeln!(piece, r#"{{"cursor":"{}"}}"#, self.reader.cursor());
+            piece.extend(self.cursor_line().into_bytes());
         }
         Ok(Some(piece))
+    }
+
+    fn cursor_line(&self) -> String {
+        format!("{{\"cursor\":\"{}\"}}\n", self.reader.cursor())
     }
 }
 

@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 mod class {
     pyo3::import_exception!(tallyfs.errors, Error);
     pyo3::import_exception!(tallyfs.errors, Invalid);
+    pyo3::import_exception!(tallyfs.errors, AmbiguousOffset);
     pyo3::import_exception!(tallyfs.errors, NotFound);
     pyo3::import_exception!(tallyfs.errors, Exists);
     pyo3::import_exception!(tallyfs.errors, Denied);
@@ -25,6 +26,7 @@ pub fn raise(error: Error) -> PyErr {
         Error::BadPath(_) | Error::EmptyRecord | Error::RecordTooLarge { .. } | Error::Invalid(_) => {
             class::Invalid::new_err(message)
         }
+        Error::AmbiguousOffset { .. } => class::AmbiguousOffset::new_err(format!("{message} (seek=True)")),
         Error::NotFound(_) | Error::Removed => class::NotFound::new_err(message),
         Error::Exists(_) => class::Exists::new_err(message),
         Error::Unauthenticated(_) | Error::Forbidden(_) => class::Denied::new_err(message),

@@ -6,7 +6,7 @@ use arrow_array::builder::{BinaryBuilder, UInt64Builder};
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
 use arrow_array::{ArrayRef, RecordBatch, RecordBatchIterator};
 use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef};
-use client::{Client, Error, Reader, Split};
+use client::{Client, Error, ReadOptions, Reader, Split};
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
@@ -21,12 +21,18 @@ const BATCH_RECORDS: usize = 65_536;
 /// it.
 type BatchResult = Result<Option<RecordBatch>, Error>;
 
+/// What one of a scan's readers covers.
+pub enum Part {
+    Split(Split),
+    Read(String, Box<ReadOptions>),
+}
+
 /// Reads nothing until a batch is asked for, since engines open a stream just to see its schema.
 pub fn stream(
     py: Python<'_>,
     runtime: ProcessRuntime,
     client: Client,
-    splits: Vec<Split>,
+    parts: Vec<Part>,
 ) -> PyResult<Bound<'_, PyCapsule>> {
     let (sender, batches) = mpsc::channel(1);
     let (start, started) = tokio::sync::oneshot::channel::<()>();
@@ -35,7 +41,7 @@ pub fn stream(
         let last = tokio::select! {
             biased;
             () = sender.closed() => return,
-            outcome = produce(&client, &splits, &sender) => outcome.map(|()| None),
+            outcome = produce(&client, parts, &sender) => outcome.map(|()| None),
         };
         _ = sender.send(last).await;
     });
@@ -50,9 +56,12 @@ fn schema() -> SchemaRef {
     Arc::new(Schema::new(vec![number("offset"), number("writer"), number("seq"), data]))
 }
 
-async fn produce(client: &Client, splits: &[Split], sender: &mpsc::Sender<BatchResult>) -> Result<(), Error> {
-    for split in splits {
-        let mut reader = client.read_split(split).await?;
+async fn produce(client: &Client, parts: Vec<Part>, sender: &mpsc::Sender<BatchResult>) -> Result<(), Error> {
+    for part in parts {
+        let mut reader = match part {
+            Part::Split(split) => client.read_split(&split).await?,
+            Part::Read(path, options) => client.reader(&path, *options).await?,
+        };
         while let Some(batch) = next_batch(&mut reader).await? {
             _ = sender.send(Ok(Some(batch))).await;
         }

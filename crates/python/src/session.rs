@@ -5,7 +5,8 @@ use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use client::{
-    Addr, AppendOptions, Client, Config, Entry, Error, Offset, ReadOptions, Split, Start, Token, WidthLimits,
+    Addr, AppendOptions, Client, Config, Entry, Error, Offset, ReadOptions, Split, Start, Stop, Token,
+    WidthLimits,
 };
 use pyo3::prelude::*;
 use pyo3::types::{PyCapsule, PyDict};
@@ -14,7 +15,7 @@ use crate::append::Appender;
 use crate::errors::{raise, seconds};
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::read::{Reader, Record};
-use crate::scan;
+use crate::scan::{self, Part};
 
 /// The address of this machine's `tallyfs dev` cluster, which the command line also uses when given none.
 #[pyfunction]
@@ -86,30 +87,8 @@ impl Session {
         Appender::open(py, this, path, AppendOptions { create, give_up_after, ..defaults })
     }
 
-    fn read(
-        &self,
-        py: Python<'_>,
-        path: &str,
-        place: StartArguments,
-        stop: Option<u64>,
-        follow: bool,
-        frames: bool,
-    ) -> PyResult<Reader> {
-        let from = match place {
-            StartArguments(Some(offset), ..) => Start::Offset(Offset(offset)),
-            StartArguments(_, Some(count), _) => Start::Last(count),
-            StartArguments(.., Some(cursor)) => Start::Cursor(cursor.parse().map_err(raise)?),
-            _ => Start::Beginning,
-        };
-        let give_up_after = self.timeout.unwrap_or(ReadOptions::default().give_up_after);
-        let options = ReadOptions {
-            from,
-            to: stop.map(Offset).map(client::Stop::Offset),
-            follow,
-            frames,
-            give_up_after,
-            ..ReadOptions::default()
-        };
+    fn read(&self, py: Python<'_>, path: &str, arguments: ReadArguments) -> PyResult<Reader> {
+        let options = arguments.into_options(self.timeout).map_err(raise)?;
         Reader::new(py, self.run(py, async |client| client.reader(path, options).await)?)
     }
 
@@ -129,9 +108,36 @@ impl Session {
     }
 
     fn scan<'py>(&self, py: Python<'py>, splits: Vec<String>) -> PyResult<Bound<'py, PyCapsule>> {
-        let splits = splits.iter().map(|split| parse_split(split)).collect::<PyResult<_>>()?;
+        let parts =
+            splits.iter().map(|split| parse_split(split).map(Part::Split)).collect::<PyResult<_>>()?;
         let runtime = ProcessRuntime::current(py)?;
-        scan::stream(py, runtime, self.client(runtime), splits)
+        scan::stream(py, runtime, self.client(runtime), parts)
+    }
+
+    /// A cursor after all that has been acknowledged. `since` is checked to be of the same file, and readable.
+    fn end_cursor(&self, py: Python<'_>, path: &str, since: &str) -> PyResult<String> {
+        self.run(py, async |client| {
+            let open = |from| client.reader(path, ReadOptions { from, ..ReadOptions::default() });
+            open(Start::Cursor(since.parse()?)).await?;
+            Ok(open(Start::End).await?.cursor().to_string())
+        })
+    }
+
+    fn scan_between<'py>(
+        &self,
+        py: Python<'py>,
+        path: String,
+        cursor: String,
+        stop_cursor: String,
+    ) -> PyResult<Bound<'py, PyCapsule>> {
+        let arguments = ReadArguments {
+            cursor: Some(cursor),
+            stop_cursor: Some(stop_cursor),
+            ..ReadArguments::default()
+        };
+        let part = Part::Read(path, Box::new(arguments.into_options(self.timeout).map_err(raise)?));
+        let runtime = ProcessRuntime::current(py)?;
+        scan::stream(py, runtime, self.client(runtime), vec![part])
     }
 
     fn stat<'py>(&self, py: Python<'py>, path: &str) -> PyResult<Bound<'py, PyDict>> {
@@ -173,9 +179,42 @@ impl Session {
     }
 }
 
-/// Where to start reading: an offset, a count from the end, or a cursor.
-#[derive(FromPyObject)]
-struct StartArguments(Option<u64>, Option<u64>, Option<String>);
+/// The arguments of `FileSystem.read`, which has refused those that conflict.
+#[derive(Default, FromPyObject)]
+#[pyo3(from_item_all)]
+struct ReadArguments {
+    start: Option<u64>,
+    stop: Option<u64>,
+    seek: bool,
+    last: Option<u64>,
+    cursor: Option<String>,
+    stop_cursor: Option<String>,
+    follow: bool,
+    offset_order: bool,
+    frames: bool,
+}
+
+impl ReadArguments {
+    fn into_options(self, timeout: Option<Duration>) -> Result<ReadOptions, Error> {
+        let Self { start, stop, seek, last, cursor, stop_cursor, follow, offset_order, frames } = self;
+        let from = match (start.map(Offset), last, cursor) {
+            (Some(offset), ..) if seek => Start::Seek(offset),
+            (Some(offset), ..) => Start::Offset(offset),
+            (_, Some(count), _) => Start::Last(count),
+            (.., Some(cursor)) => Start::Cursor(cursor.parse()?),
+            _ => Start::Beginning,
+        };
+        let to = match (stop.map(Offset), stop_cursor) {
+            (Some(offset), _) if seek => Some(Stop::Seek(offset)),
+            (Some(offset), _) => Some(Stop::Offset(offset)),
+            (_, Some(cursor)) => Some(Stop::Cursor(cursor.parse()?)),
+            _ => None,
+        };
+        let usual = ReadOptions::default();
+        let give_up_after = timeout.unwrap_or(usual.give_up_after);
+        Ok(ReadOptions { from, to, follow, offset_order, frames, give_up_after, ..usual })
+    }
+}
 
 fn parse_split(json: &str) -> PyResult<Split> {
     serde_json::from_str(json).map_err(|error| raise(Error::Invalid(format!("that is not a split: {error}"))))

@@ -19,10 +19,13 @@ from typing import Any
 
 from . import _native
 from ._native import Ack, Appender, Reader, Record
-from .errors import Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable
+from .errors import (
+    AmbiguousOffset, Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable,
+)  # fmt: skip
 
 __all__ = [
     "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry", "WidthLimits",
+    "AmbiguousOffset",
     "Denied", "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
 ]  # fmt: skip
 
@@ -78,22 +81,33 @@ class FileSystem:
         stop: int | None = None,
         last: int | None = None,
         cursor: str | None = None,
+        stop_cursor: str | None = None,
+        seek: bool = False,
+        offset_order: bool = False,
         frames: bool = False,
     ) -> Reader:
         """The records of a file or a split, each once.
 
         A file is read from its beginning, or the offset `start`, or its `last` so many records, or an earlier
-        reader's `cursor`; and up to its end, or the offset `stop`, or with `follow` for ever. `frames` shows
-        duplicates and padding too.
+        reader's `cursor`; and up to its end, or the offset `stop`, or another reader's `stop_cursor`, or with `follow`
+        for ever. `frames` shows duplicates and padding too.
+
+        Where the file was wide, `start` and `stop` raise `AmbiguousOffset`, unless `seek` says that only the offsets
+        matter. A follower with `offset_order` gives rising offsets, and `seek` can resume from any of them.
         """
-        place = (start, last, cursor)
+        places = dict(start=start, stop=stop, last=last, cursor=cursor, stop_cursor=stop_cursor)
+        flags = dict(follow=follow, seek=seek, offset_order=offset_order, frames=frames)
         if isinstance(source, Split):
-            if follow or frames or stop is not None or place != (None, None, None):
+            if any(flags.values()) or any(place is not None for place in places.values()):
                 raise Invalid("a split is read whole, with no options")
             return self._session.read_split(source._json)
-        if place.count(None) < 2:
+        if (start, last, cursor).count(None) < 2:
             raise Invalid("give only one of start, last and cursor")
-        return self._session.read(source, place, stop, follow, frames)
+        if stop is not None and stop_cursor is not None:
+            raise Invalid("give only one of stop and stop_cursor")
+        if seek and start is None and stop is None:
+            raise Invalid("seek needs start or stop")
+        return self._session.read(source, {**places, **flags})
 
     def read_at(self, path: str, offset: int) -> Record:
         """The record that was acknowledged at `offset`."""
@@ -103,9 +117,18 @@ class FileSystem:
         """Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each."""
         return [Split._parse(text) for text in self._session.splits(path, target_bytes)]
 
-    def scan(self, source: str | Split) -> Scan:
-        """A file as it is now, or a split, for anything that takes an Arrow stream."""
-        return Scan(self, (source,) if isinstance(source, Split) else tuple(self.splits(source, _WHOLE_FILE)))
+    def scan(self, source: str | Split, *, cursor: str | None = None) -> Scan:
+        """A file as it is now, or a split, for anything that takes an Arrow stream.
+
+        With a `cursor` it covers only what follows that, and the scan's own `cursor` is where the next should begin.
+        """
+        if isinstance(source, Split):
+            if cursor is not None:
+                raise Invalid("a split is read whole, with no options")
+            return Scan(self, (source,))
+        if cursor is None:
+            return Scan(self, tuple(self.splits(source, _WHOLE_FILE)))
+        return Scan(self, (), self._session.end_cursor(source, cursor), (source, cursor))
 
     def stat(self, path: str) -> Entry:
         """Describes a file or directory."""
@@ -170,8 +193,14 @@ class Scan:
 
     fs: FileSystem
     splits: tuple[Split, ...]
+    cursor: str | None = None
+    """Where it ends, if it began at a cursor."""
+    _since: tuple[str, str] | None = field(default=None, repr=False)
+    """The path and the cursor that it began at."""
 
     def __arrow_c_stream__(self, requested_schema: object | None = None) -> object:
+        if self._since and self.cursor:
+            return self.fs._session.scan_between(*self._since, self.cursor)
         return self.fs._session.scan([split._json for split in self.splits])
 
 

@@ -9,6 +9,10 @@ class Invalid(Error, ValueError):
     """A bad path, cursor or record."""
 
 
+class AmbiguousOffset(Invalid):
+    """The file was wide at that offset, so it can't mark how far a reader had got. Use a cursor, or `seek=True`."""
+
+
 class NotFound(Error, FileNotFoundError):
     """There is no such file, or it has been removed."""
 

@@ -30,6 +30,11 @@ impl CursorFile {
         Ok(Self { path: std::path::absolute(path)?, stdout, checkpoints: VecDeque::new(), saved })
     }
 
+    /// The cursor in a file that must exist.
+    pub fn read(path: &Path) -> Result<Cursor> {
+        Self::open(path)?.saved.with_context(|| format!("there is no cursor file {}", path.display()))
+    }
+
     pub fn saved(&self) -> Option<&Cursor> {
         self.saved.as_ref()
     }

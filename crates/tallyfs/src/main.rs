@@ -2,11 +2,13 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod bounds;
 mod cluster;
 mod commands;
 mod config;
 mod consent;
 mod cursor_file;
+mod cursor_output;
 mod exit;
 mod logging;
 mod login;

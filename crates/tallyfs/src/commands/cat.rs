@@ -1,20 +1,37 @@
-use anyhow::Result;
-use client::{ReadOptions, Start};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use client::{ReadOptions, Start, Stop};
 use protocol::{FilePath, Offset};
 
+use crate::bounds::{Seek, advise};
+use crate::cursor_file::CursorFile;
+use crate::cursor_output::print_and_save;
 use crate::records::{Format, Printer};
 use crate::{Global, units};
 
 /// Print a file's records, each once
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("offsets").multiple(true))]
 pub struct Cat {
     path: FilePath,
     /// Start with the first record at or after this offset
-    #[arg(long, value_name = "OFFSET", value_parser = units::offset)]
+    #[arg(long, value_name = "OFFSET", value_parser = units::offset, group = "offsets")]
     from: Option<Offset>,
     /// Stop before the first record at or after this offset
-    #[arg(long, value_name = "OFFSET", value_parser = units::offset)]
+    #[arg(long, value_name = "OFFSET", value_parser = units::offset, group = "offsets")]
     to: Option<Offset>,
+    #[command(flatten)]
+    seek: Seek,
+    /// Go on from the place saved in this file, if there is one, and save the new place: each run gets only what is new
+    ///
+    /// As with tail, the place covers the records that have been read from the output, whether or not they were then
+    /// dealt with. For a job that may fail, give it a copy of the file, and keep the copy only if the job succeeds.
+    #[arg(long, value_name = "FILE", conflicts_with = "frames")]
+    cursor: Option<PathBuf>,
+    /// Stop where the reader that saved this file had got to
+    #[arg(long, value_name = "FILE", conflicts_with = "to")]
+    to_cursor: Option<PathBuf>,
     /// [default: lines, or json with --frames]
     #[arg(long)]
     format: Option<Format>,
@@ -28,16 +45,30 @@ pub struct Cat {
 
 impl Cat {
     pub async fn run(self, global: &Global) -> Result<()> {
-        let from = self.from.map_or(Start::Beginning, Start::Offset);
+        let cursor_file = self.cursor.as_deref().map(CursorFile::open).transpose()?;
+        let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
+        let from = saved.map(Start::Cursor).or(self.from.map(|offset| self.seek.start(offset)));
+        let to_cursor = self.to_cursor.as_deref().map(CursorFile::read).transpose()?;
         let options = ReadOptions {
-            from,
-            to: self.to.map(client::Stop::Offset),
+            from: from.unwrap_or(Start::Beginning),
+            to: to_cursor.map(Stop::Cursor).or(self.to.map(|offset| self.seek.stop(offset))),
             frames: self.frames,
             allow_repeats: self.allow_repeats,
             ..global.cluster.read_options()
         };
-        let mut reader = global.cluster.connect().await?.reader(self.path.as_str(), options).await?;
-        let mut printer = Printer::new(Format::choose(self.format, global.json || self.frames), self.frames);
+        let reader = global.cluster.connect().await?.reader(self.path.as_str(), options).await;
+        let instead = "resume with --cursor FILE, and stop with --to-cursor FILE";
+        let mut reader = reader.map_err(|error| advise(error, instead))?;
+        let format = Format::choose(self.format, global.json || self.frames);
+        if let Some(cursor_file) = cursor_file {
+            let was_interrupted = print_and_save(&mut reader, format, cursor_file).await?;
+            ensure!(
+                !was_interrupted,
+                "interrupted before the end; run it again to go on from the saved cursor"
+            );
+            return Ok(());
+        }
+        let mut printer = Printer::new(format, self.frames);
         while printer.print_next(&mut reader).await? {}
         printer.flush()
     }

@@ -1,11 +1,15 @@
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use client::Stop;
 use protocol::messages::housekeeping::{self, Keep, PreviewDrop, Retention};
 use protocol::{FilePath, Offset};
 use serde_json::json;
 
+use crate::bounds::{Seek, advise};
 use crate::consent::{Consent, show_drop, show_retention};
+use crate::cursor_file::CursorFile;
 use crate::output::{self, show};
 use crate::{Global, units};
 
@@ -19,8 +23,13 @@ pub struct Trim {
     path: FilePath,
     /// Drop what lies before this offset
     #[arg(long, alias = "to", value_name = "OFFSET", value_parser = units::offset, group = "keep")]
-    #[arg(conflicts_with_all = ["age", "size"])]
+    #[arg(group = "offsets", conflicts_with_all = ["age", "size"])]
     before: Option<Offset>,
+    #[command(flatten)]
+    seek: Seek,
+    /// Drop what the reader that saved this file has finished with
+    #[arg(long, value_name = "FILE", group = "keep", conflicts_with_all = ["before", "age", "size"])]
+    cursor: Option<PathBuf>,
     /// Drop what is older than this
     #[arg(long, alias = "older-than", value_name = "TIME", value_parser = units::duration, group = "keep")]
     age: Option<Duration>,
@@ -33,9 +42,17 @@ pub struct Trim {
 
 impl Trim {
     pub async fn run(self, global: &Global) -> Result<()> {
-        let keep =
-            self.before.map_or(Keep::Within(Retention { age: self.age, bytes: self.size }), Keep::From);
+        let cursor = self.cursor.as_deref().map(CursorFile::read).transpose()?;
         let client = global.cluster.connect().await?;
+        let keep = match cursor.map(Stop::Cursor).or(self.before.map(|offset| self.seek.stop(offset))) {
+            Some(before) => {
+                let offset = client.trim_offset(self.path.as_str(), &before).await;
+                Keep::From(
+                    offset.map_err(|error| advise(error, "trim to a reader's place with --cursor FILE"))?,
+                )
+            }
+            None => Keep::Within(Retention { age: self.age, bytes: self.size }),
+        };
         let trim = housekeeping::Trim { path: self.path.clone(), keep };
         let preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
         let kept = match keep {

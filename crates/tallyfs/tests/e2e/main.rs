@@ -16,4 +16,5 @@ mod rolling;
 mod security;
 mod slips;
 mod trial;
+mod wide_reads;
 mod width;

@@ -1,0 +1,64 @@
+//! Printing records while saving a cursor, for `cat --cursor` and `tail --cursor`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use client::Reader;
+use futures::FutureExt;
+
+use crate::cursor_file::CursorFile;
+use crate::output::say;
+use crate::records::{Format, Printer};
+use crate::signals;
+
+const SAVE_INTERVAL: Duration = Duration::from_millis(100);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a stop waits for a stdout that nobody is reading.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The size of the output buffer. The cursor can't be saved until what is buffered has been written, so a slow consumer needs that to be little.
+const UNSAVED_BYTES: usize = 4 << 10;
+
+/// Prints until the reader ends, the consumer leaves or a signal comes. Says whether a signal cut it short.
+pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: CursorFile) -> Result<bool> {
+    let stop = signals::stop_requested()?.shared();
+    tokio::spawn(stop.clone().then(|()| runtime::sleep(STOP_TIMEOUT)).map(|()| {
+        say!("tallyfs: nobody is reading the output, so the last records will be repeated on resuming");
+        std::process::exit(1)
+    }));
+    let mut printer = Printer::with_buffer(UNSAVED_BYTES, format, false);
+    file.checkpoint(0, reader.cursor());
+    let mut more = Ok(true);
+    loop {
+        // This is asked first, so that the last save counts all that the consumer read.
+        let has_lost_consumer = file.has_lost_consumer();
+        let flushed = printer.flush();
+        file.save(printer.written_bytes())?;
+        flushed?;
+        let should_print = matches!(more, Ok(true)) && stop.peek().is_none();
+        if has_lost_consumer || !(should_print || file.has_unsaved_checkpoints()) {
+            return more.map(|has_more| has_more && stop.peek().is_some());
+        }
+        if should_print {
+            more = print_for_a_while(reader, &mut printer, &mut file).await;
+        } else {
+            runtime::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Says whether there may be more.
+async fn print_for_a_while(
+    reader: &mut Reader,
+    printer: &mut Printer,
+    file: &mut CursorFile,
+) -> Result<bool> {
+    let deadline = runtime::now() + SAVE_INTERVAL;
+    while runtime::now() < deadline {
+        let more = runtime::timeout_at(deadline, printer.print_next(reader)).await.unwrap_or(Ok(true))?;
+        file.checkpoint(printer.printed_bytes(), reader.cursor());
+        if !more {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

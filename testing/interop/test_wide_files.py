@@ -1,0 +1,168 @@
+"""The gateway's reads and the Python package, on a file with several leases."""
+
+import json
+import pickle
+import subprocess
+
+import duckdb
+import pyarrow
+import pytest
+import tallyfs
+from harness import TIMEOUT, running, tool
+
+
+class WideFile:
+    """A file with a writer in each of two leases. Each of the writers that it took to find those has appended b"first"."""
+
+    def __init__(self, cluster, path):
+        self.cluster, self.path = cluster, path
+        self.fs = tallyfs.connect(cluster.addrs, timeout=TIMEOUT)
+        self.fs.appender(path).close()
+        cluster.run("width", path, "--min", "2", "--max", "2")
+        writers = {}
+        while not writers or max(writers) - min(writers) < 2**19:
+            writer = self.fs.appender(path)
+            writers[writer.append(b"first").result()] = writer
+        self.low, self.high, self.first = writers[min(writers)], writers[max(writers)], [b"first"] * len(writers)
+
+    def append_high_then_low(self):
+        """The newer record gets the lower offset."""
+        high, low = self.high.append(b"high").result(), self.low.append(b"low").result()
+        assert low < high
+        return high, low
+
+    def narrow(self):
+        self.cluster.run("width", self.path, "--min", "1", "--max", "1")
+
+    def get(self, query):
+        return self.cluster.gateway.request("GET", f"/v1/files{self.path}?{query}")
+
+    def cursor(self, query=""):
+        """The last line of a reply with cursors."""
+        return json.loads(self.get(f"format=json&cursors=true&{query}").text.splitlines()[-1])["cursor"]
+
+    def read(self, **options):
+        return [record.data for record in self.fs.read(self.path, **options)]
+
+
+@pytest.fixture
+def wide(cluster, path):
+    return WideFile(cluster, path)
+
+
+def test_the_gateway_reads_from_cursor_to_cursor(wide):
+    start = wide.cursor()
+    assert wide.get(f"cursor={start}").text == ""
+    start = wide.cursor(f"cursor={start}")
+    wide.append_high_then_low()
+    stop = wide.cursor("last=0")
+    wide.low.append(b"later").result()
+    assert wide.get(f"cursor={start}&to_cursor={stop}").text == "low\nhigh\n"
+    assert wide.get(f"cursor={stop}").text == "later\n"
+    assert wide.read(cursor=stop) == [b"later"]
+
+
+def test_the_gateway_refuses_a_bare_offset_and_says_what_to_use(wide):
+    high, low = wide.append_high_then_low()
+    for query in [f"from={high}", f"to={high}", f"from={high}&follow=true", f"from={high}&follow=true&order=offset"]:
+        refusal = wide.get(query)
+        assert refusal.status == 400 and "cursors=true" in refusal.text and "seek=true" in refusal.text
+    assert wide.get(f"from={high}&seek=true").text == "high\n"
+    assert wide.get(f"from={low}&to={low + 1}&seek=true").text == "low\n"
+    for query in ["seek=true", "order=offset", "follow=true&order=time", "to=1&to_cursor=x", "cusor=x"]:
+        assert wide.get(query).status == 400, query
+
+
+def test_curl_follows_every_lease_and_resumes_from_the_last_cursor_that_it_printed(wide):
+    tool("curl", "--version")
+
+    def follow(start, appends):
+        """Has curl see each append through, and gives the offsets that it printed and its last cursor."""
+        url = f"http://{wide.cluster.gateway.addr}/v1/files{wide.path}?follow=true&format=json&cursors=true&{start}"
+        with running(["curl", "--silent", "--no-buffer", "--max-time", TIMEOUT, url], stdout=subprocess.PIPE) as curl:
+            lines, offsets = map(json.loads, curl.stdout), []
+
+            def next_cursor():
+                while "cursor" not in (line := next(lines)):
+                    offsets.append(line["offset"])
+                return line["cursor"]
+
+            cursor = next_cursor()
+            for append in appends:
+                offset = append()
+                while offset not in offsets:
+                    cursor = next_cursor()
+            return offsets, cursor
+
+    appends = [lambda writer=writer: writer.append(b"live").result() for writer in (wide.high, wide.low)]
+    (higher, lower), cursor = follow("last=0", appends)
+    assert lower < higher
+    missed = wide.append_high_then_low()
+    offsets, _ = follow(f"cursor={cursor}", [lambda offset=offset: offset for offset in missed])
+    assert sorted(offsets) == sorted(missed)
+
+
+def test_followers_in_offset_order_get_rising_offsets(wide):
+    high, low = wide.append_high_then_low()
+    reply = wide.cluster.gateway.get(f"{wide.path}?follow=true&order=offset&from={low}&seek=true&format=json")
+    reader = wide.fs.read(wide.path, follow=True, offset_order=True, start=low, seek=True)
+    streams = [(json.loads(line)["offset"] for line in reply), (record.offset for record in reader)]
+    assert [next(stream) for stream in streams] == [low, low]
+    last = wide.low.append(b"last").result()
+    wide.narrow()
+    for stream in streams:
+        assert next(stream) == last
+        while next(stream) != high:
+            pass
+
+
+def test_python_resumes_from_a_cursor_and_refuses_a_bare_offset(wide):
+    reader = wide.fs.read(wide.path, follow=True)
+    assert [next(reader).data for _ in wide.first] == wide.first
+    start = reader.cursor
+    high, low = wide.append_high_then_low()
+    assert {next(reader).offset, next(reader).offset} == {high, low}
+    wide.low.append(b"later").result()
+    assert wide.read(cursor=start, stop_cursor=reader.cursor) == [b"low", b"high"]
+    assert wide.read(cursor=reader.cursor) == [b"later"]
+    assert [wide.fs.read_at(wide.path, offset).data for offset in (high, low)] == [b"high", b"low"]
+
+    for bound in ["start", "stop"]:
+        with pytest.raises(tallyfs.AmbiguousOffset, match="seek=True"):
+            wide.read(**{bound: high})
+    assert wide.read(start=high, seek=True) == [b"high"]
+    for options in [dict(seek=True), dict(offset_order=True), dict(stop=1, stop_cursor=start)]:
+        with pytest.raises(tallyfs.Invalid):
+            wide.read(**options)
+
+
+def test_splits_and_scans_cover_every_lease_once_and_nothing_later(wide):
+    acks = [writer.append(b"%06d" % number * 20_000) for number in range(30) for writer in (wide.low, wide.high)]
+    offsets = {ack.result() for ack in acks}
+    whole = [record.offset for record in wide.fs.read(wide.path)]
+    assert offsets <= set(whole) and len(whole) == len(offsets) + len(wide.first)
+    splits, batches = pickle.loads(pickle.dumps((wide.fs.splits(wide.path, 2**20), wide.fs.scan(wide.path))))
+    wide.append_high_then_low()
+    assert len(splits) >= 6
+    assert [record.offset for split in splits for record in wide.fs.read(split)] == whole
+    assert pyarrow.table(batches)["offset"].to_pylist() == whole
+    assert duckdb.sql("SELECT count(*) FROM batches").fetchone() == (len(whole),)
+
+
+def test_each_scan_from_a_cursor_covers_what_is_new(wide):
+    def scan(cursor):
+        batches = pickle.loads(pickle.dumps(wide.fs.scan(wide.path, cursor=cursor)))
+        return lambda: pyarrow.table(batches)["data"].to_pylist(), batches.cursor
+
+    first, cursor = scan(wide.fs.read(wide.path).cursor)
+    wide.append_high_then_low()
+    second, cursor = scan(cursor)
+    wide.low.append(b"before").result()
+    wide.narrow()
+    wide.high.append(b"after").result()
+    third, cursor = scan(cursor)
+    nothing, _ = scan(cursor)
+    assert [first(), second(), third(), nothing()] == [wide.first, [b"low", b"high"], [b"before", b"after"], []]
+    wide.fs.appender(wide.path + "-other").close()
+    with pytest.raises(tallyfs.Invalid, match="another file"):
+        wide.fs.scan(wide.path + "-other", cursor=cursor)
