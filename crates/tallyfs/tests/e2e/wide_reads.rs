@@ -1,6 +1,6 @@
 //! `cat`, `tail` and `trim` on a file with several leases.
 
-use client::{AppendOptions, Appender, Offset};
+use client::{Appender, Offset};
 use local::process::Signal;
 use protocol::messages::width::{SetWidth, WidthLimits};
 use serde_json::Value;
@@ -31,7 +31,7 @@ impl WideFile {
             let mut writers = Vec::<(Offset, Appender)>::new();
             // Each writer draws its lease at random.
             while writers.last().is_none_or(|last| last.0.0.abs_diff(writers[0].0.0) < CHUNK_BYTES / 2) {
-                let writer = client.appender("/f", AppendOptions::default()).await.unwrap();
+                let writer = client.appender("/f").await.unwrap();
                 writers.push((writer.append("first").await.unwrap().await.unwrap(), writer));
             }
             writers
