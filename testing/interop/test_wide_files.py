@@ -146,7 +146,7 @@ def test_splits_and_scans_cover_every_lease_once_and_nothing_later(wide):
     assert len(splits) >= 6
     assert [record.offset for split in splits for record in wide.fs.read(split)] == whole
     assert pyarrow.table(batches)["offset"].to_pylist() == whole
-    assert duckdb.sql("SELECT count(*) FROM batches").fetchone() == (len(whole),)
+    assert duckdb.sql("SELECT count(*) FROM batches").fetchall() == [(len(whole),)]
 
 
 def test_each_scan_from_a_cursor_covers_what_is_new(wide):
