@@ -18,12 +18,14 @@ type Rack = Arc<str>;
 pub struct Copysets {
     /// By position.
     rings: [BTreeMap<u64, (ServerNumber, Rack)>; RINGS],
+    /// In order, to draw from.
+    servers: Vec<ServerNumber>,
     servers_by_rack: BTreeMap<Rack, usize>,
 }
 
 impl Copysets {
     pub fn len(&self) -> usize {
-        self.rings[0].len()
+        self.servers.len()
     }
 
     pub fn racks(&self) -> usize {
@@ -34,6 +36,7 @@ impl Copysets {
         for (nth, ring) in self.rings.iter_mut().enumerate() {
             ring.insert(position(nth, server), (server, rack.clone()));
         }
+        self.servers.insert(self.servers.partition_point(|other| *other < server), server);
         *self.servers_by_rack.entry(rack.clone()).or_default() += 1;
     }
 
@@ -41,11 +44,23 @@ impl Copysets {
         for (nth, ring) in self.rings.iter_mut().enumerate() {
             ring.remove(&position(nth, server));
         }
+        self.servers.remove(self.servers.binary_search(&server).expect("it was inserted"));
         let servers = self.servers_by_rack.get_mut(rack).expect("it was inserted");
         *servers -= 1;
         if *servers == 0 {
             self.servers_by_rack.remove(rack);
         }
+    }
+
+    /// Each server is as likely as any other. That isn't so of the one after a random position, since arcs differ.
+    pub fn random_server(&self) -> ServerNumber {
+        self.servers[runtime::random_below(self.len() as u64) as usize]
+    }
+
+    /// The server, and the few before it in a ring. Most of the copysets that it is in start at one of them.
+    pub fn leading_to(&self, ring: usize, server: ServerNumber) -> impl Iterator<Item = ServerNumber> {
+        let (from, ring) = (position(ring, server), &self.rings[ring]);
+        ring.range(..=from).rev().chain(ring.iter().rev()).take(3).map(|(_, (server, _))| *server)
     }
 
     /// Once round a ring, from a position on.
@@ -55,10 +70,15 @@ impl Copysets {
     }
 
     /// The copyset that starts at a position. It is in three racks, or in as many as there are.
-    pub fn at(&self, ring: usize, from: u64) -> Option<[ServerNumber; 3]> {
+    pub fn at(
+        &self,
+        ring: usize,
+        from: u64,
+        skips: impl Fn(ServerNumber) -> bool,
+    ) -> Option<[ServerNumber; 3]> {
         let mut repeats_allowed = 3_usize.saturating_sub(self.racks());
         let mut chosen: Vec<(ServerNumber, &str)> = Vec::with_capacity(3);
-        for (server, rack) in self.walk(ring, from) {
+        for (server, rack) in self.walk(ring, from).filter(|(server, _)| !skips(*server)) {
             if chosen.iter().any(|(_, taken)| *taken == rack) {
                 let Some(fewer) = repeats_allowed.checked_sub(1) else { continue };
                 repeats_allowed = fewer;

@@ -44,7 +44,15 @@ pub struct LeaseRate {
     /// In bytes a second.
     pub rate: u64,
     pub demand: Option<LeaseDemand>,
+    /// Its successors have been placed, and count on the disks instead of it.
+    pub is_replaced: bool,
     last_sample: Option<(Offset, Instant)>,
+}
+
+impl LeaseRate {
+    fn new(disks: ReplicaDisks, rate: u64) -> Self {
+        Self { disks, rate: rate.min(RATE_MAX), demand: None, is_replaced: false, last_sample: None }
+    }
 }
 
 #[derive(Default)]
@@ -93,7 +101,8 @@ impl LeaseLoad {
     /// The disks of the file's leases, those that are only placed included, but for the `leaving` ones.
     pub fn disks_of(&self, file: FileId, leaving: &[Version]) -> Vec<ReplicaDisks> {
         let Some(load) = self.files.get(&file) else { return Vec::new() };
-        let staying = load.leases.iter().filter(|(version, _)| !leaving.contains(version));
+        let staying =
+            load.leases.iter().filter(|(version, lease)| !lease.is_replaced && !leaving.contains(version));
         staying.map(|(_, lease)| lease).chain(&load.placed).map(|lease| lease.disks).collect()
     }
 
@@ -117,38 +126,38 @@ impl LeaseLoad {
     ) {
         let load = self.files.entry(file).or_default();
         for version in predecessors {
-            load.end_lease(*version, &mut self.totals);
+            load.leases.entry(*version).and_modify(|lease| self.totals.set_replaced(lease, true));
         }
-        for &disks in successors {
-            let lease = LeaseRate { disks, rate, demand: None, last_sample: None };
+        for lease in successors.iter().map(|disks| LeaseRate::new(*disks, rate)) {
             self.totals.add(&lease, 1);
             load.placed.push(lease);
         }
     }
 
-    /// Makes `current`, which is in order of version, the file's leases. The new ones share the rate of those that
-    /// have gone. So a predecessor whose seal didn't commit simply inherits its own rate.
+    /// Makes `current`, which is in order of version, the file's leases. A new one has the rate that it was placed with,
+    /// or failing that a share of the rate of those that have gone.
     pub fn refresh(&mut self, file: FileId, current: &[(Version, ReplicaDisks)]) {
-        let mut load = self.files.remove(&file).unwrap_or_default();
-        for lease in load.placed.drain(..) {
-            self.totals.add(&lease, -1);
-        }
+        let load = self.files.entry(file).or_default();
+        let placed = std::mem::take(&mut load.placed);
+        placed.iter().for_each(|lease| self.totals.add(lease, -1));
+        load.leases.values_mut().for_each(|lease| self.totals.set_replaced(lease, false));
         let is_gone = |version: &Version| current.binary_search_by_key(version, |(it, _)| *it).is_err();
-        for version in load.leases.keys().copied().filter(is_gone).collect::<Vec<_>>() {
-            load.end_lease(version, &mut self.totals);
-        }
-        if current.is_empty() {
-            return;
+        for (_, lease) in load.leases.extract_if(.., |version, _| is_gone(version)) {
+            self.totals.add(&lease, -1);
+            load.bequeathed = Some((load.bequeathed.unwrap_or(0) + lease.rate).min(RATE_MAX));
         }
         let new: Vec<_> = current.iter().filter(|(version, _)| !load.leases.contains_key(version)).collect();
-        self.files.insert(file, load);
-        let rate = self.successor_rate(file, &[], new.len() as u32);
-        let load = self.files.get_mut(&file).expect("it was just put back");
+        let share = self.successor_rate(file, &[], new.len() as u32);
+        let load = self.files.entry(file).or_default();
         for &(version, disks) in new {
-            let lease = LeaseRate { disks, rate, demand: None, last_sample: None };
+            let as_placed = placed.iter().rfind(|lease| lease.disks == disks);
+            let lease = LeaseRate::new(disks, as_placed.map_or(share, |lease| lease.rate));
             self.totals.add(&lease, 1);
             load.leases.insert(version, lease);
             load.bequeathed = None;
+        }
+        if current.is_empty() {
+            self.files.remove(&file);
         }
     }
 
@@ -177,17 +186,17 @@ impl LeaseLoad {
     }
 }
 
-impl FileLoad {
-    fn end_lease(&mut self, version: Version, totals: &mut Totals) {
-        if let Some(lease) = self.leases.remove(&version) {
-            totals.add(&lease, -1);
-            self.bequeathed = Some((self.bequeathed.unwrap_or(0) + lease.rate).min(RATE_MAX));
-        }
-    }
-}
-
 impl Totals {
+    fn set_replaced(&mut self, lease: &mut LeaseRate, is_replaced: bool) {
+        self.add(lease, -1);
+        lease.is_replaced = is_replaced;
+        self.add(lease, 1);
+    }
+
     fn add(&mut self, lease: &LeaseRate, sign: i64) {
+        if lease.is_replaced {
+            return;
+        }
         self.rate = self.rate.strict_add_signed(sign * lease.rate as i64);
         self.lease_count = self.lease_count.strict_add_signed(sign);
         for (slot, disk) in lease.disks.iter().enumerate() {

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::ServerRegistry;
 use super::capacities::Machine;
-use super::copysets::RINGS;
+use super::copysets::{RINGS, position};
 use super::lease_load::{DiskLoad, ReplicaDisks};
 use crate::catalog::{DiskNumber, ServerNumber};
 
@@ -15,6 +15,12 @@ const SAMPLE_COUNT: usize = 32;
 
 /// What a lease weighs on top of its rate, in bytes a second, so that idle leases are spread too.
 const LEASE_WEIGHT: u64 = 256 << 10;
+
+/// The search, the cost and whether to leave the copysets, while the model compares them.
+static OPTIONS: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
+    let options = std::env::var("TALLYFS_PLACEMENT").unwrap_or_else(|_| "arcs sum keep".to_owned());
+    options.split(' ').map(str::to_owned).collect()
+});
 
 /// Asks for places for some of a file's leases.
 #[derive(Clone, Copy, Debug)]
@@ -174,7 +180,8 @@ impl<'a> Planner<'a> {
             changed: FxHashMap::default(),
             siblings: FxHashMap::default(),
         };
-        for lease in predecessors.iter().filter_map(|&version| lease_load.lease(LeaseId { file, version })) {
+        let predecessor = |&version| lease_load.lease(LeaseId { file, version });
+        for lease in predecessors.iter().filter_map(predecessor).filter(|lease| !lease.is_replaced) {
             planner.add_load(lease.disks, lease.rate, -1);
         }
         for disks in lease_load.disks_of(file, predecessors) {
@@ -186,9 +193,7 @@ impl<'a> Planner<'a> {
     fn place_next(&mut self) -> ReplicaDisks {
         let copysets = &self.registry.copysets;
         let disks = if copysets.len() >= 3 {
-            let sample = (0..SAMPLE_COUNT).filter_map(|nth| copysets.at(nth % RINGS, runtime::random()));
-            let costed = sample.map(|servers| self.arrange(servers)).map(|disks| (self.cost(disks), disks));
-            cheapest(costed).expect("three servers make a copyset")
+            self.search()
         } else {
             runtime::cover("a lease is placed on an excluded server");
             let mut disks = self.arrange(self.registry.pick_among_excluded(self.now));
@@ -202,27 +207,85 @@ impl<'a> Planner<'a> {
         disks
     }
 
+    fn search(&self) -> ReplicaDisks {
+        let copysets = &self.registry.copysets;
+        let at = |ring, server| copysets.at(ring, position(ring, server), |_| false);
+        let server_cost = |server: ServerNumber| {
+            let disk = self.best_disk(server);
+            (self.sibling_count(disk), self.disk_cost(disk))
+        };
+        let least_loaded = |count, allows: &dyn Fn(ServerNumber) -> bool| {
+            let sample = (0..count).map(|_| copysets.random_server()).filter(|it| allows(*it));
+            cheapest(sample.map(|server| (server_cost(server), server)))
+        };
+        let mut sample: Vec<_> = match &*OPTIONS[0] {
+            "arcs" => {
+                (0..32).filter_map(|nth| copysets.at(nth % RINGS, runtime::random(), |_| false)).collect()
+            }
+            "uniform" => (0..32).filter_map(|nth| at(nth % RINGS, copysets.random_server())).collect(),
+            "uniform128" => (0..128).filter_map(|nth| at(nth % RINGS, copysets.random_server())).collect(),
+            "anchored" => (0..3)
+                .filter_map(|_| least_loaded(8, &|_| true))
+                .flat_map(|anchor| (0..RINGS).map(move |ring| (ring, anchor)))
+                .flat_map(|(ring, anchor)| {
+                    copysets.leading_to(ring, anchor).filter_map(move |it| at(ring, it))
+                })
+                .collect(),
+            _ => {
+                let mut chosen: Vec<ServerNumber> = Vec::new();
+                let rack = |server: ServerNumber| &self.registry.states[&server].server.rack;
+                while chosen.len() < 3 {
+                    let next = least_loaded(32, &|it| chosen.iter().all(|other| rack(*other) != rack(it)));
+                    chosen.extend(next);
+                }
+                vec![[chosen[0], chosen[1], chosen[2]]]
+            }
+        };
+        let best = |sample: &[[ServerNumber; 3]]| {
+            let costed =
+                sample.iter().map(|servers| self.arrange(*servers)).map(|disks| (self.cost(disks), disks));
+            cheapest(costed).expect("three servers make a copyset")
+        };
+        let disks = best(&sample);
+        if OPTIONS[2] == "keep" || self.cost(disks).sibling_count == 0 {
+            return disks;
+        }
+        let has_sibling = |server| self.siblings.contains_key(&self.registry.states[&server].machine);
+        let skipping = |ring| copysets.at(ring, position(ring, copysets.random_server()), has_sibling);
+        sample.extend((0..32).filter_map(|nth| skipping(nth % RINGS)));
+        best(&sample)
+    }
+
+    fn best_disk(&self, server: ServerNumber) -> DiskNumber {
+        let disks = self.registry.disks_with_space(server);
+        let costed = disks.map(|disk| ((self.registry.is_stalled(disk), self.disk_cost(disk)), disk));
+        cheapest(costed).expect("the server has a disk with space")
+    }
+
+    fn sibling_count(&self, disk: DiskNumber) -> u32 {
+        self.siblings.get(&self.registry.states[&self.server_of(disk)].machine).copied().unwrap_or(0)
+    }
+
     /// Takes each server's best disk, and puts first the one whose server is the least busy as a primary.
     fn arrange(&self, servers: [ServerNumber; 3]) -> ReplicaDisks {
-        let mut disks = servers.map(|server| {
-            let disks = self.registry.disks_with_space(server);
-            let costed = disks.map(|disk| ((self.registry.is_stalled(disk), self.disk_cost(disk)), disk));
-            cheapest(costed).expect("the server has a disk with space")
-        });
+        let mut disks = servers.map(|server| self.best_disk(server));
         disks.sort_by_key(|disk| (self.unreachable_rank(*disk), self.primary_weight(*disk)));
         disks
     }
 
     /// A primary has its clients to serve, and sends every byte twice, so its share of that counts as well.
     fn cost(&self, disks: ReplicaDisks) -> Cost {
-        let siblings =
-            |disk: &DiskNumber| self.siblings.get(&self.registry.states[&self.server_of(*disk)].machine);
         let as_primary = self.primary_weight(disks[0]) as f64 / self.registry.disk_capacity(disks[0]) as f64;
         Cost {
             unreachable_rank: self.unreachable_rank(disks[0]),
             stalled_count: disks.iter().filter(|disk| self.registry.is_stalled(**disk)).count(),
-            sibling_count: disks.iter().filter_map(siblings).sum(),
-            load: disks.iter().map(|disk| self.disk_cost(*disk)).sum::<f64>() + as_primary,
+            sibling_count: disks.iter().map(|disk| self.sibling_count(*disk)).sum(),
+            load: match &*OPTIONS[1] {
+                "max" => {
+                    disks.iter().map(|disk| self.disk_cost(*disk)).fold(0.0, f64::max) + as_primary / 100.0
+                }
+                _ => disks.iter().map(|disk| self.disk_cost(*disk)).sum::<f64>() + as_primary,
+            },
         }
     }
 
@@ -235,7 +298,11 @@ impl<'a> Planner<'a> {
             registry.states[&self.server_of(disk)].history.failures.count(self.now, &registry.config);
         let added = (self.rate + LEASE_WEIGHT) * (1 + u64::from(failures.min(8)));
         let weight = load.rate + load.lease_count * LEASE_WEIGHT + added;
-        weight as f64 / registry.disk_capacity(disk) as f64 / registry.space_weight(disk)
+        let capacity = if OPTIONS[1] == "bytes" { 40e6 } else { registry.disk_capacity(disk) as f64 };
+        let power = OPTIONS[1].strip_prefix("power").map(|power| power.parse().unwrap());
+        let queueing =
+            power.map_or(0.0, |power| ((load.rate + self.rate) as f64 / capacity / 0.25).powi(power));
+        weight as f64 / capacity / registry.space_weight(disk) + queueing
     }
 
     /// The weight of the leases that the disk's server is the primary of.
