@@ -57,10 +57,12 @@ impl Copysets {
         self.servers[runtime::random_below(self.len() as u64) as usize]
     }
 
-    /// The server, and the few before it in a ring. Most of the copysets that it is in start at one of them.
-    pub fn leading_to(&self, ring: usize, server: ServerNumber) -> impl Iterator<Item = ServerNumber> {
-        let (from, ring) = (position(ring, server), &self.rings[ring]);
-        ring.range(..=from).rev().chain(ring.iter().rev()).take(3).map(|(_, (server, _))| *server)
+    /// The copysets that start at the server, or at one of the two before it in a ring. Most of them include it.
+    pub fn around(&self, server: ServerNumber) -> impl Iterator<Item = [ServerNumber; 3]> {
+        self.rings.iter().enumerate().flat_map(move |(nth, ring)| {
+            let starts = ring.range(..=position(nth, server)).rev().chain(ring.iter().rev()).take(3);
+            starts.filter_map(move |(start, _)| self.at(nth, *start, |_| false))
+        })
     }
 
     /// Once round a ring, from a position on.
@@ -69,7 +71,8 @@ impl Copysets {
         ring.range(from..).chain(ring.range(..from)).map(|(_, (server, rack))| (*server, &**rack))
     }
 
-    /// The copyset that starts at a position. It is in three racks, or in as many as there are.
+    /// The copyset that starts at a position. It is in three racks, or in as many as there are. If it `skips`
+    /// any server, it is the one that there would be if that server were down.
     pub fn at(
         &self,
         ring: usize,

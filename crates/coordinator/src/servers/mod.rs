@@ -10,6 +10,7 @@ mod downtime;
 mod lease_load;
 mod penalties;
 mod placement;
+mod planner;
 mod utilisation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -193,7 +194,7 @@ impl ServerRegistry {
                 entry.report = report.cloned().map(DiskReport::clamped);
             }
         }
-        heartbeat.demand.iter().for_each(|demand| self.lease_load.handle_demand(*demand));
+        heartbeat.demand.iter().for_each(|demand| self.handle_demand(number, *demand));
         for progress in &heartbeat.progress {
             if let Some((disks, since)) = self.lease_load.handle_progress(progress, now) {
                 disks.into_iter().for_each(|disk| self.reset_failures(disk, since));

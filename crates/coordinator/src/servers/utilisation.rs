@@ -5,9 +5,23 @@ use protocol::{FileId, LeaseId};
 
 use super::capacities::Capacities;
 use super::{Eligibility, ServerRegistry};
-use crate::catalog::{Catalog, DiskNumber};
+use crate::catalog::{Catalog, DiskNumber, ServerNumber};
+
+/// A lease's writers are believed to send up to this many times what its slowest disk can take.
+const DEMAND_FACTOR_MAX: u64 = 16;
 
 impl ServerRegistry {
+    /// Takes a report only from the lease's primary, and within bounds, so that one wrong server can't upset the rest.
+    pub(super) fn handle_demand(&mut self, reporter: ServerNumber, mut demand: LeaseDemand) {
+        let primary = self.lease_load.lease(demand.lease).and_then(|it| self.disk_entries.get(&it.disks[0]));
+        if primary.is_some_and(|entry| entry.server == reporter)
+            && let Some(capacity) = self.lease_capacity(demand.lease)
+        {
+            demand.bytes_per_second = demand.bytes_per_second.min(DEMAND_FACTOR_MAX * capacity);
+            self.lease_load.handle_demand(demand);
+        }
+    }
+
     /// Brings a file's load into line with the leases that the catalog has for it, which may not be those placed.
     pub fn refresh_lease_load(&mut self, catalog: &Catalog, file: FileId) {
         let current = catalog.current_leases(file).map(|grant| (grant.lease.id.version, grant.disks));

@@ -8,6 +8,7 @@ use tallyfs_coordinator::servers::{PlacementRequest, ServerRegistry};
 
 use super::*;
 
+const MB: u64 = 1_000_000;
 const TERABYTE: u64 = 1 << 40;
 
 /// A leader's registry, with a clock of its own.
@@ -19,6 +20,8 @@ struct Harness {
     stalled: Vec<u64>,
     /// What servers' heartbeats say that their disks can do.
     capacities: BTreeMap<u64, u64>,
+    /// Stands in for the free space in these servers' heartbeats.
+    free_bytes: BTreeMap<u64, u64>,
 }
 
 /// Placement draws at random, so each test runs on a few fixed seeds.
@@ -33,6 +36,7 @@ fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + '
                 now: Instant::BOOT,
                 stalled: Vec::new(),
                 capacities: BTreeMap::new(),
+                free_bytes: BTreeMap::new(),
             });
         });
     }
@@ -52,7 +56,7 @@ impl Harness {
             disk: DiskId(server),
             health: DiskHealth::Healthy,
             total_bytes: TERABYTE,
-            free_bytes,
+            free_bytes: self.free_bytes.get(&server).copied().unwrap_or(free_bytes),
             append_bytes_per_second: 0,
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
@@ -121,18 +125,31 @@ impl Harness {
         self.log.current_leases(file).map(|grant| grant.lease.id).collect()
     }
 
-    /// Has each of these leases commit so many bytes a second, for long enough that the registry knows it.
+    /// Has each lease's primary report that its writers send so many bytes a second.
     fn run_at(&mut self, rates: &[(LeaseId, u64)]) {
-        for _ in 0..16 {
-            let report = |&(lease, bytes_per_second)| LeaseDemand {
-                lease,
-                bytes_per_second,
-                divisible_into: 1,
-                is_backlogged: false,
-            };
-            self.send(0, TERABYTE, Vec::new(), rates.iter().map(report).collect());
-            self.now = self.now + Duration::from_secs(1);
+        for &(lease, rate) in rates {
+            self.report_demand(self.log.lease(lease).unwrap().lease.primary().incarnation.0, lease, rate);
         }
+    }
+
+    fn report_demand(&mut self, server: u64, lease: LeaseId, bytes_per_second: u64) {
+        let demand = LeaseDemand { lease, bytes_per_second, divisible_into: 1, is_backlogged: false };
+        self.send(server, TERABYTE, Vec::new(), vec![demand]);
+    }
+
+    /// Has every server report a capacity, in MB a second, and the registry take it in.
+    fn report_capacities(&mut self, servers: u64, capacity: impl Fn(u64) -> u64) {
+        self.capacities = (0..servers).map(|server| (server, capacity(server).saturating_mul(MB))).collect();
+        self.advance(1, &Vec::from_iter(0..servers));
+    }
+
+    /// Gives each of some files a lease with this rate, and returns how many replicas each server has.
+    fn load(&mut self, files: u64, rate: u64) -> BTreeMap<u64, usize> {
+        tally((0..files).flat_map(|file| {
+            let copyset = self.place(file);
+            self.run_at(&[(self.leases(file)[0], rate)]);
+            copyset
+        }))
     }
 
     fn fail(&mut self, copyset: [u64; 3], suspect: u64) {
@@ -195,6 +212,72 @@ fn successors_share_their_predecessors_rate_and_go_on_different_servers() {
         assert!(harness.leases(0).iter().all(|lease| harness.registry.lease_rate(*lease) == Some(rate / 4)));
         harness.hand_over(0, 1);
         assert!(harness.registry.lease_rate(harness.leases(0)[0]).unwrap().abs_diff(rate) < 100);
+    });
+}
+
+#[test]
+fn a_file_that_needs_three_quarters_of_the_servers_has_one_replica_on_each() {
+    with_servers(48, 3, |harness| {
+        harness.place(0);
+        assert_eq!(tally(harness.hand_over(0, 12).into_iter().flatten()).len(), 36);
+    });
+}
+
+#[test]
+fn servers_get_load_in_proportion_to_what_they_can_do() {
+    with_servers(36, 4, |harness| {
+        let capacity = |server| [20, 40, 80][server as usize % 3];
+        harness.report_capacities(36, capacity);
+        for (server, replicas) in harness.load(280, MB) {
+            let utilisation = replicas as f64 / capacity(server) as f64;
+            assert!((0.35..=0.65).contains(&utilisation), "server {server} is at {utilisation}");
+        }
+    });
+}
+
+#[test]
+fn an_empty_server_is_not_made_the_bottleneck_of_a_busy_cluster() {
+    with_servers(12, 3, |harness| {
+        harness.free_bytes = (1..12).map(|server| (server, TERABYTE / 16)).collect();
+        harness.report_capacities(12, |_| 40);
+        assert!(harness.load(100, MB)[&0] <= 28, "the mean is 25");
+    });
+}
+
+#[test]
+fn a_server_cannot_claim_every_lease_or_misreport_anothers() {
+    with_servers(30, 5, |harness| {
+        harness.report_capacities(30, |server| if server == 0 { u64::MAX } else { 40 });
+        assert!(harness.load(300, MB)[&0] <= 8 * 30);
+
+        let [primary, secondary, _] = harness.place(0);
+        let lease = harness.leases(0)[0];
+        harness.report_demand(secondary, lease, 100 * MB);
+        assert_eq!(harness.registry.lease_rate(lease), Some(MB));
+        harness.report_demand(primary, lease, u64::MAX);
+        assert_eq!(harness.registry.lease_rate(lease), Some(16 * 40 * MB));
+    });
+}
+
+#[test]
+fn a_placement_that_is_never_granted_leaves_the_load_as_it_was() {
+    with_servers(12, 3, |harness| {
+        harness.place(0);
+        harness.hand_over(0, 2);
+        let leases = harness.leases(0);
+        harness.run_at(&[(leases[0], 30 * MB), (leases[1], MB)]);
+        let utilisations = |it: &Harness| -> Vec<_> {
+            it.log.disks().map(|(disk, _)| it.registry.disk_utilisation(disk)).collect()
+        };
+        let before = utilisations(harness);
+        for (lease, rate) in leases.iter().zip([10 * MB, MB / 3]) {
+            let request =
+                PlacementRequest { predecessors: &[lease.version], ..PlacementRequest::new(lease.file, 3) };
+            assert_eq!(harness.registry.place(request, harness.now).unwrap().rate, rate);
+        }
+        assert_ne!(utilisations(harness), before);
+        harness.registry.refresh_lease_load(&harness.log, leases[0].file);
+        assert_eq!(utilisations(harness), before);
     });
 }
 
