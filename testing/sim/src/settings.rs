@@ -103,6 +103,7 @@ impl Settings {
         settings.cluster.repair_delay = randomizer.time_ms(200, 10_000);
         settings.cluster.trash_retention = randomizer.time_ms(200, 10_000);
         randomizer.vary_coordinator(&mut settings.coordinator, settings.cluster.lease_duration, chunk_bytes);
+        randomizer.vary_balance(&mut settings.coordinator.balance);
         randomizer.vary_repair(&mut settings.coordinator.repair);
         randomizer.vary_consensus(&mut settings.coordinator.consensus);
         randomizer.vary_chunkserver(&mut settings.chunkserver, chunk_bytes);
@@ -146,6 +147,15 @@ impl ConfigRandomizer<'_> {
         self.vary(&mut config.entries_per_page, 1, 4);
         self.vary(&mut config.chunks_per_layout, 1, 16);
         self.vary(&mut config.concurrent_lookups_max, 2, 16);
+    }
+
+    /// A run's files take a few kilobytes a second at most, which as shipped would never count as busy.
+    fn vary_balance(&self, config: &mut coordinator::balance::Config) {
+        if self.0.one_in(2) {
+            config.busy_share = self.0.spread(1..=10_000) as f64 * 1e-8;
+            config.settle_delay = self.time_ms(1, 2000);
+            config.narrow_delay = self.time_ms(300, 10_000);
+        }
     }
 
     fn vary_repair(&self, config: &mut coordinator::RepairConfig) {

@@ -50,6 +50,7 @@ fn on_grant(cluster: &Cluster, catalog: &Catalog, lease: &Lease) {
         runtime::cover("a file goes on past a skipped concurrent lease");
     }
     if let Some(concurrent) = concurrent {
+        runtime::cover("a file is wide");
         let width = concurrent.overlaps.len() as u32 + 1;
         let width_max = cluster.settings.width_limits.map(|limits| limits.max);
         require!(
