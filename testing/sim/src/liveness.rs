@@ -148,14 +148,14 @@ impl LivenessPhase<'_> {
 
     /// All of a file's chunks, once every lease has been given back.
     async fn locate(&self, file: FileId) -> Result<Vec<Chunk>, String> {
-        let mut chunks = Vec::<Chunk>::new();
+        let (mut chunks, mut from) = (Vec::new(), ChunkIndex(0));
         loop {
-            let from = chunks.last().map_or(ChunkIndex(0), |chunk| chunk.handle.index + 1);
             let layout = self
                 .client
                 .call(&Locate { file, from, limit: u32::MAX })
                 .await
                 .map_err(|error| error.to_string())?;
+            from = layout.next_page().unwrap_or(from);
             chunks.extend(layout.chunks);
             match layout.tail {
                 LayoutTail::More => {}
