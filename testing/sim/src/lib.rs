@@ -31,6 +31,7 @@ pub use crate::nemesis::{Fault, Victim};
 pub use crate::node::{Node, Stop};
 pub use crate::security::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
+pub use crate::workload::ScriptedReader;
 
 /// What a run that kept every promise did.
 #[derive(Clone, Debug, PartialEq, Eq)]

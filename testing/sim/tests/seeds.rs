@@ -36,9 +36,23 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "a seal cut a replica short",
         "a file holds a duplicate",
         "a reader looks back",
+        "a lease is split",
+        "leases are merged into one",
+        "the balancer widens a file",
+        "the balancer narrows a file",
+        "a lease is handed over before its range runs out",
+        "a file goes on past a skipped concurrent lease",
+        "two leases of a file acknowledge side by side",
+        "a reader goes back to a lower lease",
+        "a look-back leaves out an overlapping lease",
+        "a cursor has several positions",
+        "a bare offset is refused",
     ] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }
+    let wide = totals.coverage["a file is wide"];
+    assert!(wide > totals.passed / 2, "a file was wide in only {wide} runs of {}", totals.passed);
+    assert!(wide < totals.passed, "no run kept every file to one lease");
 }
 
 #[test]

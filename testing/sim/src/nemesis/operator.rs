@@ -13,6 +13,15 @@ use super::Nemesis;
 use crate::wire_state::FileWireState;
 use crate::{Cluster, QueueFile};
 
+impl Cluster {
+    /// Tells the checkers that what is below this offset may be trimmed from now on.
+    pub fn release(&self, file: &QueueFile, below: Offset) {
+        let mut wire_state = self.wire_state.borrow_mut();
+        let released_below = &mut wire_state.file(file.id).released_below;
+        *released_below = below.max(*released_below);
+    }
+}
+
 impl Nemesis {
     pub(super) async fn operate(&self) {
         let (cluster, time) = (self.cluster.clone(), self.any_duration());
@@ -79,14 +88,9 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
 }
 
 pub(super) async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
-    let from = {
-        let mut wire_state = cluster.wire_state.borrow_mut();
-        let wire_state = wire_state.file(file.id);
-        let end = wire_state.end_before(cluster.world.now());
-        let from = Offset(cluster.random().below(end.0 as usize) as u64);
-        wire_state.released_below = wire_state.released_below.max(from);
-        from
-    };
+    let end = cluster.wire_state.borrow_mut().file(file.id).end_before(cluster.world.now());
+    let from = Offset(cluster.random().below(end.0 as usize) as u64);
+    cluster.release(file, from);
     tracing::info!("trimming file {} to {from}", file.id);
     let path = file.path.parse().expect("it is a path");
     let _ = client.change(&Trim { path, keep: Keep::From(from) }).await;

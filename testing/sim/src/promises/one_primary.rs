@@ -18,7 +18,11 @@ pub(crate) fn on_heartbeat_reply(cluster: &Cluster, exchange: &Exchange, reply: 
             on_grant(cluster, &catalog, lease);
         }
         let range = lease.first..lease.limit;
-        for other in cluster.wire_state.borrow_mut().file(lease.id.file).concurrent.values() {
+        let mut wire_state = cluster.wire_state.borrow_mut();
+        let concurrent = &wire_state.file(lease.id.file).concurrent;
+        // An exclusive lease may have given range back to later ones since this reply was made.
+        let is_fixed = concurrent.contains_key(&lease.id.version);
+        for other in concurrent.values().filter(|other| is_fixed || other.version < lease.id.version) {
             let is_apart = other.chunks.end <= range.start || range.end <= other.chunks.start;
             require!(
                 if other.version == lease.id.version { other.chunks == range } else { is_apart },

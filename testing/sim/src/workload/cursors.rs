@@ -126,7 +126,12 @@ impl FileReader<'_> {
     }
 
     /// Opens a reader that takes over from this one.
-    async fn resume(&self, read: usize, reader: &Reader, options: ReadOptions) -> Result<Reader, Error> {
+    pub(super) async fn resume(
+        &self,
+        read: usize,
+        reader: &Reader,
+        options: ReadOptions,
+    ) -> Result<Reader, Error> {
         let from = Start::Cursor(self.save_cursor(read, reader));
         self.cluster.history.borrow_mut().reads[read].resumed_at =
             Some(self.cluster.world.now().as_secs_f64());

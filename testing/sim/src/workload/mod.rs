@@ -3,6 +3,7 @@
 mod cursors;
 mod namespace;
 pub(crate) mod readers;
+mod scripted_reader;
 mod stale_reader;
 pub(crate) mod writers;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 
+pub use self::scripted_reader::ScriptedReader;
 use crate::node::Node;
 use crate::{Cluster, QueueFile};
 

@@ -39,6 +39,13 @@ impl Cluster {
             .scan(from, None)
             .await
     }
+
+    /// The same from a bare offset, which must be refused if and only if it is ambiguous.
+    pub async fn scan_from(&self, file: &QueueFile, from: Offset) -> Result<(), Error> {
+        FileReader { cluster: self, client: &self.operator_client(), file: file.clone() }
+            .scan_from(from, None)
+            .await
+    }
 }
 
 /// Reads one file in any of those ways, and enters what it gets in the history.

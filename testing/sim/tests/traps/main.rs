@@ -5,6 +5,7 @@
 
 mod recoveries;
 mod seals;
+mod wide;
 
 use std::time::Duration;
 
