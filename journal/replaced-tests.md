@@ -385,3 +385,19 @@ The reader wrote none of these changes, and judged them from the code alone: it 
 relied on that replica's empty report. But a seal doesn't wait for the replica that was reported, so it may lawfully keep the chunk from the other two. Seed 1 did
 once the appender drew other random numbers, and the test failed at its check of that premise. It now fails the write on both secondaries, so the seal waits for an
 empty replica whichever is reported. Its seeds, limits and assertions are the same, and it passed once on 60 seeds. Not yet checked by anybody else.
+
+## The simulator's checkers, for wide files
+
+These assumed that a file has one lease at a time. Each is unchanged in effect for a file that was never wide.
+
+| Check | Was | Is |
+|---|---|---|
+| `one_primary`, on an acknowledgement | No newer lease had acknowledged anything when the append was sent | No lease that this one precedes had. Its offset is above every older lease's, and now at each acknowledgement, not only until the lease's first |
+| `same_bytes`, on a commit mark | It covers all that the file had acknowledged | All but what is in later leases that overlap its own |
+| The liveness phase's last append | Every tail must reach it | The same. On a file that has been wide it comes after one more append, and after the leases have lapsed, each within the usual limit |
+| `no_denial`'s read | It starts at a bare offset | It seeks to that offset, which is the same read but is never refused |
+| The forged writer | It appends to any lease | It skips a turn rather than go to a lease that overlaps its last, since the checkers judge its records too. `OverlappingAppends` does just that in a file of its own |
+| A reader that starts at the end of the file | Not run | It may deliver a later copy if a seal was provisional, as a reader of the last records may (`testing/checker`) |
+| Faults aimed at a lease | The newest lease's replicas | Those of the newest, or of one that overlaps it |
+
+The random workload has more kinds of reader, so each of the old kinds is drawn somewhat less often.

@@ -25,7 +25,7 @@ pub struct ScriptedReader<'a> {
 impl<'a> ScriptedReader<'a> {
     /// Opens the cluster's first file at offset 0.
     pub async fn open(cluster: &'a Cluster, options: ReadOptions) -> Self {
-        let client = cluster.operator_client();
+        let client = cluster.client();
         let file = first_file(cluster, &client);
         let read =
             file.begin(Read { name: "story's read", in_offset_order: options.offset_order, ..Read::FINAL });
