@@ -20,6 +20,7 @@ use super::Appender;
 use super::acks::{AckSender, PendingAcks};
 use super::flood::Flood;
 use super::lease_sender::{LeaseSender, no_primary};
+use super::offers::OfferPicker;
 use super::queue::WriterEntry;
 use super::route::{NO_LEASE, Route, StallChecks, Successors};
 use super::supervisor::supervise;
@@ -42,6 +43,8 @@ struct State {
     leases: BTreeMap<Version, LeaseSender>,
     /// The lease of each appender, from its first record until it is dropped.
     lease_of: FxHashMap<WriterId, Version>,
+    /// Picks the first lease of each writer, so that writers that come one by one are spread evenly too.
+    first_picker: OfferPicker,
     /// Why nothing more can be appended, and since when: the file is removed, or the token no longer allows it.
     fatal_error: Option<(Error, Instant)>,
 }
@@ -67,8 +70,12 @@ impl FileSender {
         if let Some(sender) = running.as_ref().filter(|sender| !sender.has_fatal_error()) {
             return sender.clone();
         }
-        let state =
-            Mutex::new(State { leases: BTreeMap::new(), lease_of: FxHashMap::default(), fatal_error: None });
+        let state = Mutex::new(State {
+            leases: BTreeMap::new(),
+            lease_of: FxHashMap::default(),
+            first_picker: OfferPicker::new(runtime::random()),
+            fatal_error: None,
+        });
         let sender = Arc::new(Self {
             client: client.clone(),
             file: opened.file,
@@ -195,7 +202,9 @@ impl FileSender {
         let Some(Successors { offers, .. }) = old.route.successors().cloned() else { return };
         let flood = old.flood.for_next_lease();
         for (id, entry) in old.take_leavers(now) {
-            let offer = state.lease_mut(from).picker.pick(&offers);
+            let picker =
+                if from == Version(0) { &mut state.first_picker } else { &mut state.lease_mut(from).picker };
+            let offer = picker.pick(&offers);
             let to = offer.lease.id.version;
             state.lease_of.entry(id).and_modify(|version| *version = to);
             let new = state.leases.entry(to).or_insert_with(|| self.start(Some(offer.clone()), flood, now));
