@@ -34,7 +34,7 @@ pub struct Route {
 pub struct Successors {
     /// Never empty. The coordinator gave them for this very lease, so it precedes each (W2).
     pub offers: Vec<LeaseOffer>,
-    /// Until then, a writer that has requests in flight waits for their replies. A primary that hands over replies to
+    /// Until then, a writer that has records in flight waits for their replies. A primary that hands over replies to
     /// every request first, but the offers can overtake those replies, and a record resent then would be stored twice.
     pub drain_until: Instant,
 }
@@ -125,17 +125,19 @@ impl Route {
     }
 
     pub fn stall_checks(&self, now: Instant, config: &Config) -> StallChecks {
-        if let Some(Successors { drain_until, .. }) = self.successors {
-            let next_check = drain_until.min(now + config.stall_timeout);
-            return StallChecks { await_lease: false, check_primary: false, next_check };
-        }
         let waited = now - self.last_progress;
+        let check_primary = self.offer.is_some() && waited >= config.ping_delay;
+        if let Some(Successors { drain_until, .. }) = self.successors {
+            // A failed ping closes the connection, which ends the wait for replies that can't come.
+            let next_check = drain_until.min(now + config.stall_timeout);
+            return StallChecks { await_lease: false, check_primary, next_check };
+        }
         let stalled = waited >= config.stall_timeout;
         let next_check = if stalled { now } else { self.last_progress } + config.stall_timeout;
         let backoff_end = self.backoff_until.filter(|_| self.is_backing_off(now));
         StallChecks {
             await_lease: self.offer.is_none() || self.failures > 0 || backoff_end.is_some() || stalled,
-            check_primary: self.offer.is_some() && waited >= config.ping_delay,
+            check_primary,
             next_check: backoff_end.map_or(next_check, |backoff_end| backoff_end.min(next_check)),
         }
     }

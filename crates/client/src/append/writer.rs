@@ -148,9 +148,9 @@ impl<T> Writer<T> {
         self.wire_bytes
     }
 
-    /// Whether any request is in flight.
+    /// Whether it has sent records whose replies have yet to take effect.
     pub fn awaits_replies(&self) -> bool {
-        !self.inflight.is_empty()
+        self.inflight.iter().any(|request| !request.sequences.is_empty())
     }
 
     pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadline: Instant, ack: T) -> Sequence {

@@ -230,3 +230,22 @@ fn the_records_of_a_dropped_appender_follow_a_split() {
         assert_eq!(BTreeSet::from_iter(leases_of(acks).await), BTreeSet::from([2, 3]));
     });
 }
+
+#[test]
+fn a_hand_over_by_an_unreachable_primary_holds_up_only_records_that_were_sent_and_only_until_a_ping_fails() {
+    for was_idle in [false, true] {
+        on_fake_cluster(async move |cluster| {
+            let config = cluster.client.config();
+            cluster.hand_over(&[], &[1]);
+            let appenders = cluster.appenders(1).await;
+            append_one_each(&appenders).await;
+            if was_idle {
+                runtime::sleep(2 * config.commit_mark_max_age).await;
+            }
+            cluster.primary(1).pause();
+            cluster.hand_over(&[1], &[1]);
+            let limit = if was_idle { config.ping_delay } else { config.ping_interval };
+            assert_eq!(runtime::timeout(limit, append_one_each(&appenders)).await, Ok(vec![2]));
+        });
+    }
+}
