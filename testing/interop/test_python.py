@@ -58,6 +58,24 @@ def test_the_namespace_and_its_errors(fs, path):
     pytest.raises(tallyfs.Unreachable, tallyfs.connect, "127.0.0.1:1", timeout=0.1)
 
 
+def test_width_limits_are_set_and_a_wide_file_has_no_end(fs, path):
+    fs.mkdir(path)
+    assert fs.width_limits(path) == tallyfs.WidthLimits(1, None, None)
+    fs.set_width_limits(path, min=2, max=3)
+    with fs.appender(f"{path}/web") as out:
+        out.append(b"one")
+    assert fs.width_limits(f"{path}/web") == tallyfs.WidthLimits(2, 3, path)
+    assert (fs.stat(f"{path}/web").width, fs.stat(f"{path}/web").stop) == (2, None)
+
+    for limits in [{"max": 0}, {"min": -1}, {"max": 65}, {"min": 3, "max": 2}]:
+        with pytest.raises(tallyfs.Invalid):
+            fs.set_width_limits(path, **limits)
+    fs.set_width_limits(path, max=1)
+    assert fs.stat(f"{path}/web").width <= 1
+    fs.clear_width_limits(path)
+    assert fs.width_limits(path).set_on is None
+
+
 def test_leaving_the_block_raises_if_a_record_was_not_acknowledged(doomed, path):
     out = tallyfs.connect(doomed.addrs, timeout=3).appender(path)
     out.append(b"first").result()

@@ -28,6 +28,8 @@ const MAX_UNREPORTED_RECORDS: usize = 1 << 16;
 /// With --format json or raw, a record that is empty, too large or malformed stops the command.
 ///
 /// Exits 0 only if every record was acknowledged and none left out, and 5 if any may or may not have been stored.
+///
+/// One run's records stay in order. Two runs' may not, if the file is wide: see `tallyfs width`.
 #[derive(clap::Args)]
 pub struct Append {
     path: FilePath,
