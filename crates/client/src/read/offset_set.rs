@@ -29,8 +29,9 @@ impl OffsetSet {
 
     /// The end of the set's part below `offset`, or 0 if it has none.
     pub fn end_below(&self, offset: Offset) -> Offset {
-        let below = &self.0[..self.0.partition_point(|range| range.start < offset)];
-        below.last().map_or(Offset(0), |range| range.end.min(offset))
+        // This runs for each record, whose offset is nearly always above the last range.
+        let last_below = self.0.iter().rfind(|range| range.start < offset);
+        last_below.map_or(Offset(0), |range| range.end.min(offset))
     }
 
     pub fn insert(&mut self, new: Range<Offset>) {

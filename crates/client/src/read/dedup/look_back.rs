@@ -73,6 +73,7 @@ impl LookBacks {
 
     /// Clears the look-back of a record that was first sent before the horizon, so that the filter classifies it by
     /// what it knows already.
+    #[inline]
     pub fn within_horizon(&self, lease: Option<Version>, header: Header) -> Header {
         let horizon = || self.limits.get(&lease).map_or(Offset(0), |limits| limits.horizon);
         match header.kind {

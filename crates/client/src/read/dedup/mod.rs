@@ -102,23 +102,33 @@ impl DedupReader {
             self.is_provisional = is_provisional;
         }
         let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
-        while let Some(&Frame { offset, header, .. }) = self.unclassified.front() {
-            let kind = match self.classify(offset, header) {
-                None => RecordKind::Pad,
-                Some(Classification::First) => RecordKind::Record,
-                Some(Classification::Duplicate) => RecordKind::Duplicate,
-                // What is ready goes out first, since a look-back can be slow, or fail.
-                Some(Classification::LookBack(_)) if !records.is_empty() => break,
-                Some(Classification::LookBack(range)) => {
-                    let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));
-                    let resend = Resend { offset, writer: header.writer, lease, overlaps };
-                    self.look_backs.run(&mut self.filter, range, resend).await?;
-                    continue;
+        while let Some(Frame { offset, header, .. }) = self.unclassified.front() {
+            let is_resent = matches!(header.kind, Kind::Resent { .. });
+            let kind = match header.kind {
+                Kind::Pad => RecordKind::Pad,
+                _ if self.expected.resent.remove(&(header.writer, header.sequence)) => {
+                    self.filter.classify(*offset, &Header { kind: Kind::Record, ..*header });
+                    RecordKind::Record
+                }
+                _ => {
+                    match self.filter.classify(*offset, &self.look_backs.within_horizon(self.lease, *header))
+                    {
+                        Classification::First => RecordKind::Record,
+                        Classification::Duplicate => RecordKind::Duplicate,
+                        // What is ready goes out first, since a look-back can be slow, or fail.
+                        Classification::LookBack(_) if !records.is_empty() => break,
+                        Classification::LookBack(range) => {
+                            let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));
+                            let resend = Resend { offset: *offset, writer: header.writer, lease, overlaps };
+                            self.look_backs.run(&mut self.filter, range, resend).await?;
+                            continue;
+                        }
+                    }
                 }
             };
             let frame = self.unclassified.pop_front().expect("it was just classified");
             if self.keeps_all_frames || kind == RecordKind::Record {
-                resent.extend(matches!(header.kind, Kind::Resent { .. }).then_some(offset));
+                resent.extend(is_resent.then_some(frame.offset));
                 let record = Record::new(frame, kind);
                 if kind == RecordKind::Record {
                     self.expected.records = self.expected.records.saturating_sub(1);
@@ -132,18 +142,6 @@ impl DedupReader {
             *end.place_mut(self.lease) = Place::boundary(frame.offset);
         }
         Ok(Some(RecordBatch { records, resent, lease: self.lease, end, is_provisional: self.is_provisional }))
-    }
-
-    /// `None` for a pad.
-    fn classify(&mut self, offset: Offset, header: Header) -> Option<Classification> {
-        let header = match header.kind {
-            Kind::Pad => return None,
-            _ if self.expected.resent.remove(&(header.writer, header.sequence)) => {
-                Header { kind: Kind::Record, ..header }
-            }
-            _ => self.look_backs.within_horizon(self.lease, header),
-        };
-        Some(self.filter.classify(offset, &header))
     }
 
     /// Fails if records that `Start::Last` counted have since been truncated (S13), so that a short answer isn't
