@@ -20,6 +20,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Rotation interval](rotation-interval.md): a lease stays put for a minute.
 - [Placement](placement.md): hashed rings for few copysets, and a count of each lease's rate for even load.
 - [A model of wide files](wide-files-model.md): eight rules for several leases on one file, and the seven ways in which it broke them.
+- [Reading a wide file](wide-readers.md): a head in offset order, and a scan for each concurrent lease below it.
 
 ## Appending and reading
 

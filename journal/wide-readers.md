@@ -1,0 +1,68 @@
+# Reading a wide file
+
+**What was chosen.** A reader is a *head* that goes through the file in offset order, and one scan for each unfinished concurrent lease below it.
+The head reads exclusive leases itself. At a concurrent lease it steps over the range, and leaves behind the same scanner that it uses, bounded by that range.
+All of them feed one duplicate filter. The code is [`file_scan.rs`](../crates/client/src/read/file_scan.rs), and the rules are W3 to W8 of [the protocol](../docs/protocol.md).
+
+## The problem
+
+The reader assumed that it met offsets in order, and that an open lease was the end of the file. The cursor was one offset, and so were the filter's record of what it
+had covered and the limit on a look-back. [The model](wide-files-model.md) has a trace for each of those that loses or repeats a record once a file has several leases.
+
+## What follows from the structure
+
+- **W3 is one comparison.** The head enters a lease only if every unfinished lease below is in its `overlaps`. A lease that precedes one precedes all later ones, so stopping the head there delays nothing that could have been read.
+- **The three kinds of reader differ only in how many scans run.** A follower runs them all. A bounded read runs one at a time, each to its mark, and a follower in offset order one at a time, each to its seal.
+- **A position is a set of offsets:** all below the head, less what is left of each range. Ranges are fixed (W1), so it needs no catalog to interpret. It is the cursor, the bound of a read, and what `End` finds.
+- **W5 needs no list.** The version in the read's first layout says which leases were granted before it. Marks are taken as the read gets to each lease.
+- **The filter needs only each writer's frames in order**, which W2 and W3 give. Its one covered offset became a set of uncovered ranges, from which a look-back removes what it has read.
+- **A file that was never wide has a head and nothing else.** Its cursor's text is unchanged.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by reasoning, and have no numbers.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who reads a *sealed* concurrent lease | A scan of its own | The head. A follower that had fallen behind would read from three disks a file that is written to dozens, and never catch up |
+| How a scan learns that its lease has ended | One `Watch` and one `ListLeases` for each version. A scan wakes only if its own lease is no longer open | Waking every scan at each version, as on a narrow file. With 40 leases that is 40 `Locate`s for each hand-over, where we make 2, and each quiet lease then backs off for up to 250 ms |
+| What a look-back reads | The leases that precede the resend's own | All that the reader has passed. That is safe too, and keeps one covered offset, but reads a lease's life of the whole file for each failover, and waits on unrelated leases |
+| The cursor's origin | One offset: the highest at which its first reader started | A position in each lease, which would double the cursor for good. A higher origin is safe: a look-back then waits for a seal to be finalized before it trusts a copy |
+| `Last(n)` | The highest offsets | The newest. Frames carry no time, and two leases have no order |
+| Offset order without `follow` | Refused | Ending at the first open lease's mark, which would leave out acknowledged records. A bounded read's offsets rise anyway |
+
+`ListLeases` used to wait until every open lease had been announced to its servers, and `Locate` for the first open one above the asker. One grant to a dead server would have held up the followers of every lease.
+Now only a reader inside that lease's range waits.
+
+## A cursor from before a restore
+
+Accepting a loss skips one chunk for each lost log entry, and 2^20 more (S19). A concurrent range uses up indices that it never fills, so a lost history may have gone further, and a saved cursor would wait above the new records.
+No leap is always enough, since there are only 2^32 indices. So a reader that has met a concurrent lease keeps the file's version, in its cursor too. If that version leaps, it looks at what lies below its head,
+and fails if a newer lease is there or could be granted there. A reader that *began* after the file had narrowed again has no version, and still relies on the leap.
+
+## Measured
+
+The machine was shared, with a load average of 80 to 120 on 32 cores, so the lags are upper bounds. Each row has three runs: 48 servers with disks of 40 MiB/s and 2 ms, 500 writers on one file, and two followers.
+
+| Load | Leases | Followers' lag at p99, ms |
+|---|---|---|
+| 126 MB/s, steady | 16 to 18 | 5.6, 21, 37 |
+| The same, from the kill of a primary on | 16 to 20 | 5.4, 16, 32 |
+| 250 MB/s from a cold start, the first 6 s | 1 to 64 | 42, 45, 54 |
+| The next 6 s, with appends still overloaded (p99 0.6 to 1.2 s) | 64 | 28, 41, 77 |
+
+`cat` of 3.8 million records of 60 bytes, on a narrow file, takes 0.705 s of user time, against 0.706 s with the reader as it was (medians of 15 alternating runs). The first version took 0.805 s against 0.709 s.
+I had guessed that the cost would be for each batch. It was for each record: one more call that copied the header, and a binary search of a set of one range.
+
+## Tests
+
+[`wide.rs`](../crates/client/tests/scripted/wide.rs) plays the model's traces to the real reader. [`wide_random.rs`](../crates/client/tests/scripted/wide_random.rs) skips, seals and reseals leases at random under five readers at once, and passed 2,000 seeds; it runs 40.
+Of 21 bugs put into the reader by hand, these caught 15, and 4 more once tests were added for them. Two are still not caught. One only leaves a finished lease in a cursor.
+The other drops the check for a trim in `await_leases_from`, which matters only if a trim takes a whole unread lease while a lower one's last bytes are in flight.
+
+## What is weak
+
+- A look-back holds up every lease of its reader while it runs.
+- A look-back reads every lease that precedes the resend's own, from the bound on. It could also leave out those that overlap the lease of the *first* send, which the writer can't have used either. That rule isn't modelled, so it isn't built.
+- A bounded read gets three disks' speed, however wide the file. Splits are the way to go faster.
+- `Trimmed` can be a false alarm. Once a trim has passed a position, nothing says whether that lease held any more.
