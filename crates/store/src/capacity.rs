@@ -2,7 +2,8 @@
 //!
 //! With group commit a disk is busy all the time at a fraction of what it can do, since each flush has a fixed cost, and
 //! flushes only grow as the load does. So the estimate is the rate at which a flush takes in *more* bytes: how much
-//! more it carried than the quickest sync, over how much longer it took.
+//! more it carried than the quickest sync, over how much longer it took. While the disk is saturated, it is no more than
+//! what the disk gets through.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +23,9 @@ const SAMPLE_AGE_MAX: Duration = Duration::from_secs(300);
 const TRANSFER_PART_MIN: u32 = 16;
 /// Each small sync on an idle disk lets the quickest grow by this factor, in case the disk has become slower.
 const QUICKEST_GROWTH: f64 = 1.01;
+/// Saturation is judged over this long. A flush that takes `STALL_TIME` is no sign of it.
+const PERIOD: Duration = Duration::from_secs(2);
+const STALL_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct CapacityEstimator {
@@ -33,6 +37,16 @@ pub(crate) struct CapacityEstimator {
     latest: Flush,
     quickest: Option<Flush>,
     samples: VecDeque<Sample>,
+    period: Option<Period>,
+    /// The disk's rate in the period before, if it was saturated then.
+    saturated_rate: Option<u64>,
+}
+
+/// The sum of the flushes since a time.
+struct Period {
+    began: Instant,
+    flush_count: u32,
+    total: Flush,
 }
 
 /// Syncs that ended together, and how long the disk was busy with them.
@@ -75,6 +89,7 @@ impl CapacityEstimator {
             if self.samples.len() > SAMPLES_MAX {
                 self.samples.pop_front();
             }
+            self.add_to_period(quickest, now);
             self.latest = Flush { bytes: 0, time };
             self.flush_ended = Some(now);
         }
@@ -95,7 +110,29 @@ impl CapacityEstimator {
             to_median -= weight(sample);
             to_median <= 0.0
         });
-        median.map(|sample| sample.bytes_per_second)
+        let is_recent = self.period.as_ref().is_some_and(|period| now - period.began < 2 * PERIOD);
+        Some(median?.bytes_per_second.min(self.saturated_rate.filter(|_| is_recent).unwrap_or(u64::MAX)))
+    }
+
+    /// A disk is saturated if it is nearly always busy, and mostly not with fixed costs. The median is then too hopeful
+    /// of one that stalls often, or is shared.
+    fn add_to_period(&mut self, quickest: Flush, now: Instant) {
+        let ended = self.flush_ended.unwrap_or(now);
+        let period =
+            self.period.get_or_insert(Period { began: ended, flush_count: 0, total: Flush::default() });
+        if self.latest.time < STALL_TIME {
+            period.flush_count += 1;
+            period.total.bytes += self.latest.bytes;
+            period.total.time += self.latest.time;
+        }
+        let elapsed = ended - period.began;
+        if elapsed >= PERIOD {
+            let transfer_time = period.total.time.saturating_sub(quickest.time * period.flush_count);
+            let is_saturated = transfer_time > elapsed * 3 / 4;
+            self.saturated_rate =
+                is_saturated.then(|| (period.total.bytes as f64 / transfer_time.as_secs_f64()) as u64);
+            *period = Period { began: ended, flush_count: 0, total: Flush::default() };
+        }
     }
 
     fn update_quickest(&mut self, sync: Flush, found_disk_idle: bool) -> Flush {
@@ -205,6 +242,21 @@ mod tests {
         disk.offer(2 * MB, MIXED, 40);
         disk.assert_is_known();
         assert_eq!(disk.estimator.estimate(disk.now + SAMPLE_AGE_MAX), None);
+    }
+
+    #[test]
+    fn a_disk_that_is_saturated_is_credited_with_no_more_than_it_gets_through() {
+        let mut disk = Disk::new(100 * MB, 1);
+        disk.offer(MB, MIXED, 1);
+        // Every other flush is held up, as if by another user of the device.
+        for (bytes, ms) in [(MB, 11), (70_000, 14)].repeat(200) {
+            disk.estimator.handle_sync_begun(disk.now);
+            disk.estimator.handle_sync_ended(disk.now, bytes, disk.now + Duration::from_millis(ms));
+            disk.now = disk.now + Duration::from_millis(ms);
+        }
+        assert!(disk.estimator.estimate(disk.now).unwrap() < 50 * MB);
+        disk.offer(10 * MB, MIXED, 5);
+        disk.assert_is_known();
     }
 
     #[test]
