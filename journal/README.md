@@ -18,7 +18,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [What healthy means](what-healthy-means.md): nothing known to be wrong, and nothing left to hear.
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
 - [Rotation interval](rotation-interval.md): a lease stays put for a minute.
-- [Placement](placement.md): hashed rings for few copysets, and a count of each lease's rate for even load.
+- [Placement](placement.md): hashed rings for few copysets, and the least busy of them for each lease.
+- [Measuring what a disk can do](disk-capacity.md): from its own syncs, since a disk with group commit is always busy.
 - [A model of wide files](wide-files-model.md): eight rules for several leases on one file, and the seven ways in which it broke them.
 - [Reading a wide file](wide-readers.md): a head in offset order, and a scan for each concurrent lease below it.
 

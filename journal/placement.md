@@ -1,9 +1,13 @@
-# Placing leases: rings for copysets, lease rates for load
+# Placing leases: rings for copysets, utilisation for load
+
+What was chosen: a lease goes to the copyset whose busiest disk would be the least busy, against [what that disk can do](disk-capacity.md). The search
+tries the copysets of three lightly loaded servers, so its cost doesn't grow with the cluster. A file's leases go on different machines. The code is
+[`servers/planner.rs`](../crates/coordinator/src/servers/planner.rs).
 
 ## The problem
 
 Three wishes pull apart. Few distinct trios, so that three failures at once seldom lose a chunk. Even load, also when
-300 files ask for their first lease within one heartbeat. And no work per lease that grows with 4,000 servers.
+300 files ask for their first lease within one heartbeat, when files are unequal, and when machines are. And no work per lease that grows with 4,000 servers.
 
 ## The choice
 
@@ -14,20 +18,38 @@ paper, were not built: they have to be replicated, and redone as servers come an
 and each repair adds a few trios, and only repair's habit of picking ring neighbours keeps those few.
 
 **Load is the leader's own account, not the disks' reports.** A report is a heartbeat old, so a burst would see every
-disk as idle. A lease is counted as it is placed, at the rate that its file's commit mark was last seen to move, or at the
-average if the file is new. A disk's load is divided by its room, so that an empty disk takes up to five times the share
-of a full one. A new file that turns out to be hot is balanced only at the next hand-overs, about a minute later.
+disk as idle. A lease is counted as it is placed, at its share of its predecessors' rate, or at the average if the file is
+new. From then on its primary reports its rate.
 
-**The best of 32 sampled copysets** is taken. Replicas and primaries on the busiest server after a burst of 300 grants, worst
-of five seeds (the set-up of `a_burst_of_grants_spreads_replicas_and_primaries_evenly`, with `SAMPLES` changed):
+**A replica's cost is the fourth power of its disk's utilisation**, since an append waits for the slowest of three disks. A small linear term, divided by free
+space, lets an empty disk take up to five times a full one's share while the cluster is quiet. From a utilisation of about a quarter, load decides.
 
-| Servers | Even would be | 1 sample | 2 | 8 | 32 |
-|---|---|---|---|---|---|
-| 6 | 150 / 50 | 262 / 61 | 157 / 51 | 151 / 51 | 151 / 51 |
-| 12 | 75 / 25 | 211 / 38 | 129 / 26 | 76 / 26 | 76 / 26 |
-| 36 | 25 / 8.3 | 123 / 16 | 56 / 10 | 28 / 9 | 26 / 9 |
-| 100 | 9 / 3 | 40 / 9 | 18 / 5 | 12 / 4 | 11 / 4 |
-| 200 | 4.5 / 1.5 | 32 / 6 | 11 / 3 | 7 / 3 | 6 / 3 |
+**A file's leases stay apart.** A machine that has one of them costs as much as a disk at 75%. If no copyset is clear of their servers, the rings are
+walked as if those servers were down. That adds trios, but only for a file that is wide enough to need most of the cluster.
 
-The usual two choices are not enough here. Arcs of a ring differ in length, and a server that follows a run from other
-racks is in many copysets, so a blind sample is far from uniform.
+## The options
+
+`cargo run --release -p tallyfs-coordinator --example placement_model` runs the real registry and catalog with known rates. It has 48 servers in three racks at a mean
+utilisation of 50%, and 300 files, each split until no lease is over a fifth of a disk. Every lease is handed over six times, and nothing else moves it. The figure is
+the busiest disk's utilisation over the mean, averaged over five seeds. Commit a974f8b has all the options.
+
+| Search | Cost | Even | Zipf 1 | Speeds of ½, 1 and 2 | Some disks empty | One file, 12 wide | 4,000 servers | Trios for each server |
+|---|---|---|---|---|---|---|---|---|
+| 32 copysets at random positions, as before | Bytes, summed, as before | 1.14 | 1.42 | 2.96 | 2.43 | 2.53 | 1.59 | 3.4 |
+| | Utilisation, summed | 1.14 | 1.42 | 1.76 | 2.43 | 2.53 | 1.59 | 3.4 |
+| | The worst of the three | 1.15 | 1.39 | 1.68 | 2.78 | 2.53 | 1.43 | 3.5 |
+| | Fourth powers | 1.11 | 1.36 | 1.70 | 1.39 | 2.53 | 1.48 | 3.4 |
+| 32 copysets of random servers | Fourth powers | 1.08 | 1.35 | 1.73 | 1.35 | 2.49 | 1.46 | 3.8 |
+| 128 of those, at three times the cost | Fourth powers | 1.06 | 1.27 | 1.48 | 1.29 | 1.42 | 1.43 | 3.6 |
+| Those of three lightly loaded servers | The worst of the three | 1.07 | 1.30 | 1.55 | 2.48 | 1.33 | 1.37 | 3.7 |
+| | Eighth powers | 1.07 | 1.27 | 1.49 | 1.24 | 1.33 | 1.39 | 3.5 |
+| | **Fourth powers** | **1.07** | **1.26** | **1.55** | **1.25** | **1.33** | **1.40** | **3.4** |
+| Any three servers, each the best of 32 | Fourth powers | 1.03 | 1.26 | 1.43 | 1.26 | 1.47 | 1.32 | 35, and rising |
+
+- **Keeping the copysets costs next to nothing**, which was a surprise. Giving them up gains 0 to 8%, for ten times the trios after only eight placements of each lease.
+- Where the search looks matters more than the cost. A random copyset seldom has three quiet disks.
+- For the one wide file, 1.33 is the least possible, since it fills 36 of the 48 servers. Without the walk round its own servers the figure is 1.91, and 1.6% of its replicas
+  share a server. It was 5.4% with the old search.
+- The busiest disk of a cold file's lease is on average at 1.06 times the mean with Zipf, where it was 1.12. With mixed speeds it is 1.15, where it was 1.95.
+- Most of what is left is the size of a lease. Small leases level the disks, and then a large one has no hole to go in. The balancer's moves mend that afterwards.
+- Placing and granting a lease takes about 30 µs with 48 servers, and 80 µs with 4,000.
