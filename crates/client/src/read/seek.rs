@@ -13,7 +13,7 @@ use super::file_scan::{FileScanner, Order};
 use super::locate::Locator;
 use super::position::{LeasePosition, Place, Position};
 use super::scan::FrameScanner;
-use super::source_file::{SourceFile, next_to_locate};
+use super::source_file::SourceFile;
 use super::visibility::ReadMode;
 use super::{Record, RecordKind};
 use crate::{Client, Error};
@@ -121,7 +121,7 @@ impl SourceFile {
         loop {
             let layout = self.locate(from, last.0 - from.0 + 1).await?;
             let recorded = layout.chunks.iter().map(|chunk| (chunk.handle.index, chunk.handle.lease.version));
-            let next = next_to_locate(&layout).filter(|next| from < *next && *next <= last);
+            let next = layout.next_page().filter(|next| from < *next && *next <= last);
             let unsealed = match &layout.tail {
                 LayoutTail::Open(lease) if lease.unrecorded <= last => {
                     Some((next.map_or(last, |next| ChunkIndex(next.0 - 1)), lease.id.version))

@@ -46,7 +46,7 @@ impl SourceFile {
                 let bytes = chunk.digest.length.max(self.chunk_size.bytes() / 64);
                 stored += bytes_from(self.chunk_size.start_of(chunk.handle.index)).min(bytes.into());
             }
-            let next = next_to_locate(&layout).map(|index| self.chunk_size.start_of(index));
+            let next = layout.next_page().map(|index| self.chunk_size.start_of(index));
             at = match layout.tail {
                 LayoutTail::Open(lease) if !left_out.contains(&lease.id.version) => {
                     stored += bytes_from(self.chunk_size.start_of(lease.unrecorded).max(at));
@@ -74,7 +74,7 @@ impl SourceFile {
                 }
                 unseen.retain(|later| later > version);
             }
-            let Some(next) = next_to_locate(&layout).filter(|next| *next > from) else { break };
+            let Some(next) = layout.next_page().filter(|next| *next > from) else { break };
             from = next;
         }
         Ok(ranges)
@@ -115,22 +115,5 @@ impl SourceFile {
 
     pub fn boundary_at_or_before(&self, place: Place) -> Offset {
         if place.is_boundary { place.offset } else { self.chunk_start(place.offset) }
-    }
-}
-
-/// Where to locate from, to go on past this layout and any unsealed lease at its end. `None` if nothing can follow.
-pub fn next_to_locate(layout: &Layout) -> Option<ChunkIndex> {
-    let last_lease = layout.concurrent.last();
-    match &layout.tail {
-        LayoutTail::More => {
-            let after_chunks = layout.chunks.last().map(|chunk| chunk.handle.index + 1);
-            // A layout with no chunks can still have as many leases as it has room for.
-            after_chunks.or(last_lease.map(|lease| lease.chunks.end))
-        }
-        LayoutTail::Open(open) => {
-            last_lease.filter(|it| it.version == open.id.version).map(|it| it.chunks.end)
-        }
-        LayoutTail::Unsealed { indices, .. } => Some(indices.end),
-        LayoutTail::End { .. } => None,
     }
 }

@@ -7,7 +7,6 @@ use protocol::messages::layout::{Layout, LayoutTail};
 use protocol::{Chunk, Lease, LeaseId, Offset, Version};
 
 use super::plan::ReadPlan;
-use super::source_file::next_to_locate;
 
 /// What a scan is for, which decides how it treats provisional chunks and newer leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,9 +51,7 @@ impl Visibility {
     /// Adds to `plan` what may be read of `layout`.
     pub fn extend_plan(&self, layout: Layout, plan: &mut ReadPlan) -> StopReason {
         plan.end = self.at.max(layout.start);
-        if let (LayoutTail::More, [], Some(next)) =
-            (&layout.tail, &layout.chunks[..], next_to_locate(&layout))
-        {
+        if let (LayoutTail::More, [], Some(next)) = (&layout.tail, &layout.chunks[..], layout.next_page()) {
             plan.skip_to(next);
         }
         self.plan_chunks(layout.chunks, plan).unwrap_or_else(|| self.plan_tail(layout.tail, plan))
