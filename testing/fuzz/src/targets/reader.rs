@@ -1,9 +1,11 @@
-//! Readers on a simulated cluster: real and forged cursors and splits, over failovers and damaged replicas.
+//! Readers on a simulated cluster: real and forged cursors and splits, over failovers, wide files and damaged replicas.
 
 use std::time::Duration;
 
-use client::{Client, Cursor, ReadOptions, Record, Split, Start};
-use protocol::Offset;
+use client::{Client, Cursor, ReadOptions, Record, Split, Start, Stop};
+use protocol::messages::layout::Locate;
+use protocol::messages::width::{SetWidth, WidthLimits};
+use protocol::{ChunkIndex, Offset};
 use serde::Deserialize;
 
 use crate::cluster::{self, Cluster, drain, simulate};
@@ -27,6 +29,7 @@ enum Write {
     },
     Flush,
     Done,
+    Width(u8),
 }
 
 #[derive(Deserialize)]
@@ -43,6 +46,8 @@ enum Read {
         replica: u8,
         edits: Vec<Edit>,
     },
+    ForgedStop(Cursor),
+    FollowFromForgedCursor(Cursor),
 }
 
 pub fn run(input: &[u8]) {
@@ -65,6 +70,12 @@ pub fn run(input: &[u8]) {
         known.add([opened.chunk_size]);
         known.add(all.iter().map(|record| record.offset));
         known.add(all.iter().map(|record| record.writer));
+        let layout =
+            cluster.client.call(&Locate { file: opened.file, from: ChunkIndex(0), limit: 1000 }).await;
+        for lease in layout.unwrap().concurrent {
+            known.add([lease.version]);
+            known.add([opened.chunk_size.start_of(lease.chunks.end)]);
+        }
         let mut is_damaged = false;
         for step in std::iter::from_fn(|| input.next(&known)).take(4) {
             is_damaged |= matches!(step, Read::Damage { .. });
@@ -104,6 +115,11 @@ async fn write(cluster: &Cluster, input: &mut Input<'_>) -> usize {
             }
             Write::Flush => appenders[0].flush().await.unwrap(),
             Write::Done => break,
+            Write::Width(width) => {
+                let width = 1 + u32::from(width % 3);
+                let limits = Some(WidthLimits { min: width, max: width });
+                cluster.client.change(&SetWidth { path: FILE.parse().unwrap(), limits }).await.unwrap();
+            }
         }
     }
     for appender in appenders {
@@ -123,7 +139,7 @@ async fn read<'a>(
     let open = |from, to: Option<Offset>| {
         let options = ReadOptions {
             from,
-            to: to.map(client::Stop::Offset),
+            to: to.map(Stop::Seek),
             give_up_after: Duration::from_secs(5),
             ..ReadOptions::default()
         };
@@ -140,7 +156,11 @@ async fn read<'a>(
         }
         Read::Range(from, to) => {
             let end = to.map_or(all.len(), before);
-            (open(Start::Offset(from), to).await?, &all[before(from).min(end)..end])
+            let reader = match open(Start::Offset(from), to).await {
+                Err(client::Error::AmbiguousOffset { .. }) => open(Start::Seek(from), to).await,
+                other => other,
+            };
+            (reader?, &all[before(from).min(end)..end])
         }
         Read::Last(count) => {
             (open(Start::Last(count), None).await?, &all[all.len().saturating_sub(count as usize)..])
@@ -153,6 +173,17 @@ async fn read<'a>(
         }
         Read::ForgedCursor(cursor) => {
             _ = async { drain(open(Start::Cursor(cursor), None).await?, records).await }.await;
+            return Ok(None);
+        }
+        Read::ForgedStop(cursor) => {
+            let options = ReadOptions { to: Some(Stop::Cursor(cursor)), ..ReadOptions::default() };
+            _ = async { drain(client.reader(FILE, options).await?, records).await }.await;
+            return Ok(None);
+        }
+        Read::FollowFromForgedCursor(cursor) => {
+            let options = ReadOptions { from: Start::Cursor(cursor), follow: true, ..ReadOptions::default() };
+            let following = async { drain(client.reader(FILE, options).await?, records).await };
+            _ = runtime::timeout(Duration::from_secs(1), following).await;
             return Ok(None);
         }
         Read::ForgedSplit(split) => {

@@ -58,7 +58,12 @@ pub fn run(input: &[u8]) {
         }
         Subject::Cursor(cursor) => {
             let text = cursor.to_string();
-            assert_eq!(text.parse::<Cursor>().map(|same| same.to_string()).as_ref(), Ok(&text));
+            // Positions in leases are refused unless a reader could have got there.
+            let Ok(same) = text.parse::<Cursor>() else {
+                let leases = &serde_json::to_value(&cursor).unwrap()["leases"];
+                return assert_ne!(leases.as_array().unwrap().len(), 0, "{text} was refused");
+            };
+            assert_eq!(same.to_string(), text);
             let damaged = edited(&text).parse::<Cursor>();
             assert!(damaged.ok().is_none_or(|same| same.to_string() == text), "an edited cursor was taken");
         }
