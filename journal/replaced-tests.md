@@ -386,6 +386,12 @@ relied on that replica's empty report. But a seal doesn't wait for the replica t
 once the appender drew other random numbers, and the test failed at its check of that premise. It now fails the write on both secondaries, so the seal waits for an
 empty replica whichever is reported. Its seeds, limits and assertions are the same, and it passed once on 60 seeds. Not yet checked by anybody else.
 
+A draft of `a_wide_file_keeps_its_rules_and_survives_snapshots` expected a layout to show every unsealed lease. One whose range is full and wholly trimmed is rightly left out, being below the file's
+start. The test now takes that lease's overlaps from `ListLeases`, and the failing case is kept as a regression. Not yet checked either.
+
+`retention_drops_what_it_said_it_would…` supposed that the lowest lease had three of nine writers. In one run on two cores it had two, by the arithmetic, and rightly nothing was dropped. It now appends
+enough after narrowing for chunks to go however the writers were spread, and requires all of that to be kept. Not yet checked.
+
 ## The simulator's checkers, for wide files
 
 These assumed that a file has one lease at a time. Each is unchanged in effect for a file that was never wide.

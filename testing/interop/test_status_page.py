@@ -105,6 +105,20 @@ def test_the_page_follows_an_election_and_says_when_there_is_no_leader(page):
         expect(page.locator("#health h2")).to_have_text("Out of touch")
 
 
+def test_the_page_tags_open_and_wide_files(page):
+    with Cluster.start(servers=3, coordinators=1) as cluster:
+        cluster.run("mkdir", "/wide")
+        cluster.run("width", "/wide", "--min", "3")
+        for path in ["/narrow", "/wide/web"]:
+            cluster.run("append", path, input=(b"x" * 100_000 + b"\n") * 10)
+        page.goto(f"{cluster.http}/#path=/wide")
+        expect(page.locator("#files .tag")).to_have_text(["3 wide"])
+        expect(page.locator("#busiest .tag")).to_have_text(["3 wide"])
+        expect(page.locator("main")).to_contain_text("2 open files, 1 wide")
+        page.locator("#trail").get_by_role("link", name="root").click()
+        expect(page.locator("#files .tag")).to_have_text(["open"])
+
+
 def test_hostile_names_are_only_ever_text_and_can_be_browsed(page, cluster):
     names = ["<img src=x onerror=alert(1)>", "\"'><script>alert(1)<", "a&after=b#c?d%2e+ e", "gpj.\u202eexe", "w" * 250]
     for name in names:

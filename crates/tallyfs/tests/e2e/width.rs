@@ -216,11 +216,12 @@ fn retention_drops_what_it_said_it_would_and_keeps_every_writers_newest_records(
     let mut wide = Wide::new();
     wide.append(10);
     wide.await_recorded();
-    // No lease has 5 MB, and any two have more.
+    // No lease has 5 MB, and those above the lowest have more between them.
     wide.run("retention /logs --size 5MB").fails(2, "That drops nothing now");
 
     wide.run(&format!("width {FILE} --max 1")).ok();
-    wide.append(4);
+    // Five finished chunks, which are enough by themselves, however the writers were spread before.
+    wide.append(6);
     wide.await_recorded();
     let said = wide.run("retention /logs --size 5MB --yes").fails(0, "drops ").stderr;
     let dropped: usize = said.split("drops ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
@@ -228,7 +229,7 @@ fn retention_drops_what_it_said_it_would_and_keeps_every_writers_newest_records(
     eventually("they have gone", || (wide.stat(FILE)["records"] == left).then_some(()));
     let kept = wide.read(FILE);
     assert!(
-        kept.len() == WRITERS && kept.values().all(|rounds| rounds.ends_with(&[11, 12, 13, 14])),
+        kept.len() == WRITERS && kept.values().all(|rounds| rounds.ends_with(&[11, 12, 13, 14, 15, 16])),
         "{kept:?}"
     );
 }
@@ -279,6 +280,20 @@ fn a_wide_file_is_repaired_after_one_of_its_primaries_is_lost() {
         wide.chunks().iter().all(|chunk| !chunk["replicas"].as_array().unwrap().contains(&json!(primary)))
     );
     wide.assert_whole(FILE);
+}
+
+#[test]
+fn the_alarm_for_an_unsealed_lease_says_to_seek_past_it_where_the_file_is_wide() {
+    let mut wide = Wide::new();
+    wide.cluster.kill_together(&[1, 2, 3, 4, 5]);
+    let alarms = eventually("every lease has its alarm", || {
+        let status = String::from_utf8(wide.run("status").stdout).unwrap();
+        let alarms: Vec<_> =
+            status.lines().filter(|line| line.contains("--from")).map(str::to_owned).collect();
+        (alarms.len() == WIDTH).then_some(alarms)
+    });
+    // Nothing follows the last lease's range yet.
+    assert_eq!(Vec::from_iter(alarms.iter().map(|alarm| alarm.contains("--seek"))), [true, true, false]);
 }
 
 #[test]
