@@ -82,6 +82,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Measuring load](measuring-load.md) in a way that can be put beside Kafka's and BookKeeper's.
 - [An independent check](independent-check.md): four rounds of it, from the documents and the binaries alone.
 - [Tracing the lab's stalls](tracing-the-labs-stalls.md): a limit on failovers for each address, a dead connection that outlived its partition, and copies that waited on a slow disk.
+- [Checking a wide file](checking-wide-files.md): the old rules of order, lease by lease, and how a tail that misses a lease is caught.
 - [One checker](one-checker.md) of what clients see, for the simulator, the lab and `bench`, and where each old rule went.
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
 - [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the three bugs that were found.

@@ -407,3 +407,17 @@ These assumed that a file has one lease at a time. Each is unchanged in effect f
 | Faults aimed at a lease | The newest lease's replicas | Those of the newest, or of one that overlaps it |
 
 The random workload has more kinds of reader, so each of the old kinds is drawn somewhat less often.
+
+## The checker and the lab on wide files, not yet checked by anyone else
+
+The promise itself changed, [as described](checking-wide-files.md). No existing scenario or test of the checker was edited.
+
+| Check | It asserted | Now |
+|---|---|---|
+| `Skipped`, `Reordered` | A reader never passes or goes back to an offset | The same in offset order, or if the file was never wide. Otherwise the same within a lease, and towards each lease that precedes the one being read |
+| `TwoPrimaries` | No append lands below one acknowledged before it was sent | The same, unless their leases overlap. New: ranges are disjoint, and no writer is acknowledged in two leases that overlap |
+| `FalseEnd` | A read is owed all below any offset acknowledged before it began | The same, but an acknowledgement vouches only for its own lease and those that precede it |
+| A read of the last records | It is owed all from its first record on | In a lease that overlaps that record's: all from its first record there, and all sent after its first delivery |
+| The lab's faults aimed at a file | The servers of its one lease | Those of one of its open leases, drawn for each firing |
+| `refuses_whatever_it_cannot_honour` | `kind = "resume"` is refused | It is refused without `every_s`, and `kind = "windows"` is refused |
+| The lab's random mixes | Narrow files | An even seed also has `width_steps` and `resume` readers, with the same faults. Seed 1, which CI runs, is unchanged |
