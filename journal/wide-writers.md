@@ -45,7 +45,7 @@ That is 1 to 2% of the client's instructions, and none of the servers'. It hasn'
   they all made the same next one, and a split divided nothing. Each lease's picks now start at random (16814ba), and only first picks share a sequence (4a82a87).
 - **No need to ping a primary whose lease has ended.** A failed ping is what closes the connection, and so ends the wait for answers that can't come. A writer also waited for the answer to an
   empty request, which stores nothing. The lab saw a stall of 2,253 ms when a server that clients couldn't reach was the primary of two leases in a row, and both were handed over. A scripted test shows both causes, and they are mended (655e044).
-  That they were the lab's is inferred.
+  That they were the lab's is inferred: two later runs of `wide-partitions.toml` at a quarter scale, on a busy machine, stalled for 856 and 1,313 ms in that window.
 
 A hand-over can still store a record twice if the old primary's answer is lost, or takes over a second. Readers drop the second copy.
 
