@@ -6,6 +6,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## Leases and failover
 
 - [How servers learn of leases](how-servers-learn-of-leases.md): only through views, so a late grant can't revive a sealed lease.
+- [Incremental heartbeats](incremental-heartbeats.md): a reply gives only what has changed, so a new lease costs the same with 20,000 open.
+- [The lease manager](lease-manager.md): a lease's life as a state machine, which leases a writer is offered, and why lying gains it nothing.
 - [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
 - [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence before it is loss.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.

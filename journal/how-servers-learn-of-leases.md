@@ -25,7 +25,7 @@ These were argued, not measured: two of them are unsafe.
 
 The last, in `chunkserver/src/leases.rs`. Its cost is in the failover: after the grant commits, the leader nudges the three
 servers, each sends a heartbeat, and the leader confirms its quorum before it answers. That is three round trips and no
-sync.
+sync. A reply now [gives only the difference](incremental-heartbeats.md) from the last, which comes to the same list.
 
 It brought something that we hadn't looked for. Clients are told of a lease only when all three have answered the notification,
 so a lease placed on a server that has just died is ended before any record is sent to it, and no append ever has to wait
