@@ -58,7 +58,7 @@ impl Nemesis {
             if self.is_over() {
                 return;
             }
-            match self.random().below(17) {
+            match self.random().below(19) {
                 0..=2 => self.fail_any_node().await,
                 3..=5 => self.fail_node_at_reply().await,
                 6 | 7 => self.fail_node_at_coverage_mark().await,
@@ -67,6 +67,7 @@ impl Nemesis {
                 13 => self.roll_back_a_coordinator().await,
                 14 => self.fail_many_nodes().await,
                 15 => self.lose_acknowledgements().await,
+                16 | 17 => self.shrink_a_seal().await,
                 _ => self.operate().await,
             }
         }

@@ -162,6 +162,34 @@ impl Nemesis {
         futures::join!(self.partition(isolated, &unreachable, time), join_all(rest.iter().map(forget)));
     }
 
+    /// One secondary alone seals a lease, with records that the other never got. It shows them to readers but can't
+    /// have them copied, and is then wiped. The primary is on an old image, so a second seal drops them (S13).
+    pub(super) async fn shrink_a_seal(&self) {
+        let Some([primary, holder, short]) = self.any_replicas().map(|replicas| replicas.map(|it| [it]))
+        else {
+            return;
+        };
+        self.save_disk_images(&primary[0]);
+        let sent = Duration::from_millis(80);
+        let shown = self.random().time(Duration::from_millis(500)..=Duration::from_secs(3));
+        let mut other_servers = self.cluster.servers.clone();
+        other_servers.retain(|server| !Rc::ptr_eq(server, &holder[0]));
+        let losses = async {
+            self.cluster.append_now.notify_waiters();
+            runtime::sleep(sent).await;
+            let lose_the_holder = async {
+                self.partition(&holder, &other_servers, shown).await;
+                self.inject(Fault::Wipe, &holder[0], Duration::from_millis(1)).await;
+            };
+            futures::join!(
+                self.inject(Fault::OldImage, &primary[0], shown),
+                self.inject(Fault::PowerCut, &short[0], shown),
+                lose_the_holder
+            );
+        };
+        futures::join!(self.cut(&primary, &short, sent + shown), losses);
+    }
+
     /// A fenced replica, a holder or the leader fails between one step of a failover and the next.
     async fn interrupt_a_failover(&self) {
         let random = self.random();
