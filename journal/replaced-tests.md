@@ -401,7 +401,7 @@ These assumed that a file has one lease at a time. Each is unchanged in effect f
 | `one_primary`, on an acknowledgement | No newer lease had acknowledged anything when the append was sent | No lease that this one precedes had. Its offset is above every older lease's, and now at each acknowledgement, not only until the lease's first |
 | `same_bytes`, on a commit mark | It covers all that the file had acknowledged | All but what is in later leases that overlap its own |
 | The liveness phase's last append | Every tail must reach it | The same. On a file that has been wide it comes after one more append, and after the leases have lapsed, each within the usual limit |
-| `no_denial`'s read | It starts at a bare offset | It seeks to that offset, which is the same read but is never refused |
+| `no_denial`'s read | It starts at a bare offset | The same, unless that offset is in a concurrent lease. There it takes a cursor at the end, and reads from that half a second later, all within the same 10 s. A first form sought to the offset, and seed 40615 failed it: that reads all that the higher leases ever took, so the reads grew from 0.4 s to over 10 s as the leases aged, at one chunk to a layout |
 | The forged writer | It appends to any lease | It skips a turn rather than go to a lease that overlaps its last, since the checkers judge its records too. `OverlappingAppends` does just that in a file of its own |
 | A reader that starts at the end of the file | Not run | It may deliver a later copy if a seal was provisional, as a reader of the last records may (`testing/checker`) |
 | Faults aimed at a lease | The newest lease's replicas | Those of the newest, or of one that overlaps it |

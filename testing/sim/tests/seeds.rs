@@ -42,6 +42,7 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "the balancer narrows a file",
         "a lease is handed over before its range runs out",
         "a file goes on past a skipped concurrent lease",
+        "a reader is told that a concurrent lease was sealed again",
         "two leases of a file acknowledge side by side",
         "a reader goes back to a lower lease",
         "a look-back leaves out an overlapping lease",

@@ -7,9 +7,12 @@ use std::time::Duration;
 use client::{AppendOptions, Error, Start};
 
 use crate::Cluster;
+use crate::workload::readers::FileReader;
 
 /// How long an honest append or a short read may take under attack.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+const READ_DELAY: Duration = Duration::from_millis(500);
 
 /// For this long, one new client after another connects and appends to the file that is being attacked, and another
 /// reads from there to the end a little later.
@@ -22,8 +25,16 @@ pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
             Ok(cluster.append(&appender, "honest".into()).await?.await?)
         };
         let offset = promptly("append", append).await;
-        runtime::sleep(Duration::from_millis(500)).await;
-        promptly("read", cluster.scan(&file, Start::Seek(offset))).await;
+        let index = cluster.chunk_size().index_of(offset);
+        if !cluster.wire_state.borrow_mut().file(file.id).is_in_concurrent_range(index) {
+            runtime::sleep(READ_DELAY).await;
+            promptly("read", cluster.scan(&file, Start::Offset(offset))).await;
+            continue;
+        }
+        // From that offset on is all that the higher leases have ever taken. A cursor gives only what is as recent.
+        let client = cluster.operator_client();
+        let reader = FileReader { cluster: &cluster, client: &client, file: file.clone() };
+        promptly("read", reader.scan_from_the_end(READ_DELAY)).await;
     }
 }
 

@@ -79,12 +79,29 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    async fn follow_from_the_end(&self, options: ReadOptions) -> Result<(), Error> {
-        let in_offset_order = options.offset_order;
-        let read = self.begin(Read { name: "tail from the end", in_offset_order, ..Read::FINAL });
-        let reader = self.open(ReadOptions { from: Start::End, ..options.clone() }).await?;
+    /// Takes a cursor at the end of the file, and after `delay` reads what has been appended since.
+    pub async fn scan_from_the_end(&self, delay: Duration) -> Result<(), Error> {
+        let (read, reader) = self.open_at_the_end("scan from the end", ReadOptions::default()).await?;
+        runtime::sleep(delay).await;
+        let mut reader = self.resume(read, &reader, ReadOptions::default()).await?;
+        while self.advance(read, &mut reader).await? {}
+        Ok(())
+    }
+
+    async fn open_at_the_end(
+        &self,
+        name: &'static str,
+        options: ReadOptions,
+    ) -> Result<(usize, Reader), Error> {
+        let read = self.begin(Read { name, in_offset_order: options.offset_order, ..Read::FINAL });
+        let reader = self.open(ReadOptions { from: Start::End, ..options }).await?;
         let opened = self.cluster.world.now().as_secs_f64();
         self.cluster.history.borrow_mut().reads[read].read.from = ReadStart::End { opened };
+        Ok((read, reader))
+    }
+
+    async fn follow_from_the_end(&self, options: ReadOptions) -> Result<(), Error> {
+        let (read, reader) = self.open_at_the_end("tail from the end", options.clone()).await?;
         if self.cluster.history.borrow().closers.contains_key(&self.file.id) {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! The workload's readers: scans, splits and reads at an offset, and those of [`cursors`](super::cursors).
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use checker::{Read, ReadStart};
 use client::{Client, Error, ReadOptions, Reader, Record, Start, Stop};
@@ -13,7 +14,7 @@ use crate::{Cluster, QueueFile};
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     while !cluster.is_liveness_phase.get() {
         let reader = FileReader { cluster: &cluster, client: &client, file: cluster.any_file() };
-        let outcome = match cluster.random().below(16) {
+        let outcome = match cluster.random().below(17) {
             0 | 1 => reader.follow().await,
             2 => reader.scan(Start::Beginning, None).await,
             3 => reader.scan_splits().await,
@@ -23,6 +24,11 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
             7 => reader.scan(Start::Last(cluster.random().spread(1..=20) as u64), None).await,
             8 | 9 => reader.scan_from(reader.recent_offset(), Some(reader.recent_offset())).await,
             10..=13 => reader.scan_from(reader.recent_offset(), None).await,
+            14 => {
+                reader
+                    .scan_from_the_end(Duration::from_millis(cluster.random().spread(1..=2000) as u64))
+                    .await
+            }
             _ => reader.read_at().await,
         };
         if let Err(error) = outcome {
