@@ -46,9 +46,14 @@ impl ServerRegistry {
         self.capacities.believe(self.disk_report(disk).and_then(|report| report.capacity_bytes_per_second))
     }
 
+    /// The sum of the rates of the disk's leases.
+    pub fn disk_rate(&self, disk: DiskNumber) -> u64 {
+        self.lease_load.disk_load(disk).rate
+    }
+
     /// The rates of the disk's leases, as a share of its capacity.
     pub fn disk_utilisation(&self, disk: DiskNumber) -> f64 {
-        self.lease_load.disk_load(disk).rate as f64 / self.disk_capacity(disk) as f64
+        self.disk_rate(disk) as f64 / self.disk_capacity(disk) as f64
     }
 
     /// The rate of all replicas, as a share of the capacity of the servers that can be given leases.

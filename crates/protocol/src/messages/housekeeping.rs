@@ -54,6 +54,9 @@ pub struct DiskInfo {
     /// How many replicas the chunk table has on this disk.
     pub replicas: u64,
     pub replica_bytes: u64,
+    /// The most that placement takes it to be able to append, and what its leases append now.
+    pub capacity_bytes_per_second: u64,
+    pub load_bytes_per_second: u64,
 }
 
 /// A server that isn't in service gets no new leases or copies, and hands over the leases that it has.
