@@ -9,6 +9,7 @@
 pub mod check;
 pub mod clients;
 pub mod faults;
+pub mod gather;
 pub mod history;
 pub mod metrics;
 pub mod observe;

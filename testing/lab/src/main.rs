@@ -8,8 +8,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
-use protocol::Addr;
-use tallyfs_lab::clients::{Share, worker};
+use tallyfs_lab::clients::{ClusterAccess, Share, worker};
+use tallyfs_lab::gather::Evidence;
+use tallyfs_lab::history::HistoryBundle;
+use tallyfs_lab::observe::Inspector;
+use tallyfs_lab::remote::EvidenceSource;
 use tallyfs_lab::report::Report;
 use tallyfs_lab::rig::{SkippedSyncs, workspace};
 use tallyfs_lab::scenario::{Place, Scenario};
@@ -34,6 +37,8 @@ enum Cli {
     },
     /// Runs a share of a scenario's clients against a running cluster, and writes their history
     Load(LoadArgs),
+    /// Reads a share of the cluster back after `load`, so that several machines do that for `check`
+    Gather(GatherArgs),
     /// Merges the histories that `load` wrote, reads the cluster back, and judges both
     Check(CheckArgs),
     /// Takes the figures of docs/scale.md. It judges nothing
@@ -114,10 +119,19 @@ struct SoakArgs {
 }
 
 #[derive(Args)]
+struct ClusterArgs {
+    #[arg(long, env = "TALLYFS_CLUSTER", value_delimiter = ',')]
+    cluster: Vec<String>,
+    /// For a secured cluster, which is reached by TLS. `gather` and `check` need an admin's
+    #[arg(long, env = "TALLYFS_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+#[derive(Args)]
 struct LoadArgs {
     scenario: PathBuf,
-    #[arg(long, env = "TALLYFS_CLUSTER", value_delimiter = ',', required = true)]
-    cluster: Vec<String>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
     /// Which of how many machines this is, from 0
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     share: Share,
@@ -136,11 +150,28 @@ struct LoadArgs {
 }
 
 #[derive(Args)]
+struct GatherArgs {
+    /// Any one of the run's histories
+    history: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Which of how many machines this is, from 0. They needn't be those that ran `load`
+    #[arg(long, value_name = "I/N")]
+    share: Share,
+    /// Where to write the evidence
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(Args)]
 struct CheckArgs {
     #[arg(required = true)]
     histories: Vec<PathBuf>,
-    #[arg(long, env = "TALLYFS_CLUSTER", value_delimiter = ',', required = true)]
-    cluster: Vec<String>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// What `gather` wrote, for every share. The cluster is then not needed
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    evidence: Vec<PathBuf>,
     /// The most by which the machines may have disagreed about when the load started
     #[arg(long, default_value_t = 1000)]
     skew_ms: u64,
@@ -161,11 +192,8 @@ fn main() -> ExitCode {
             Ok(true)
         }
         Cli::Load(args) => args.load(),
-        Cli::Check(args) => {
-            let report =
-                remote::check(&args.histories, addrs(&args.cluster), Duration::from_millis(args.skew_ms));
-            args.output.show(&args.histories[0], report)
-        }
+        Cli::Gather(args) => args.gather().map(|()| true),
+        Cli::Check(args) => args.output.show(&args.histories[0], args.check()),
         Cli::Scale { machine, measurement } => {
             machine.binary().and_then(|binary| measurement.take(&binary, &machine.dir())).map(|()| true)
         }
@@ -182,8 +210,12 @@ fn main() -> ExitCode {
     )
 }
 
-fn addrs(given: &[String]) -> Vec<Addr> {
-    given.iter().map(|addr| addr.as_str().into()).collect()
+impl ClusterArgs {
+    fn access(&self) -> Result<ClusterAccess> {
+        ensure!(!self.cluster.is_empty(), "give --cluster, or set TALLYFS_CLUSTER");
+        let coordinators = self.cluster.iter().map(|addr| addr.as_str().into()).collect();
+        ClusterAccess::new(coordinators, self.token.clone().filter(|token| !token.is_empty()))
+    }
 }
 
 fn scaled(scenario: Scenario, scale: Option<f64>) -> Result<Scenario> {
@@ -297,9 +329,28 @@ impl LoadArgs {
     fn load(&self) -> Result<bool> {
         let scenario = scaled(Scenario::read(&self.scenario)?, self.scale)?;
         let start_at = self.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
-        let history = remote::load(&scenario, addrs(&self.cluster), &self.root, self.share, start_at)?;
+        let history = remote::load(&scenario, self.cluster.access()?, &self.root, self.share, start_at)?;
         history.write(&self.out)?;
         history.exits.iter().for_each(|exit| eprintln!("{exit}"));
         Ok(history.exits.is_empty())
+    }
+}
+
+impl GatherArgs {
+    fn gather(&self) -> Result<()> {
+        let history = HistoryBundle::read(&self.history)?;
+        let inspector = Inspector::new(self.cluster.access()?);
+        let evidence = Evidence::gather(&inspector, &history, self.share);
+        tokio::runtime::Runtime::new()?.block_on(evidence)?.write(&self.out)
+    }
+}
+
+impl CheckArgs {
+    fn check(&self) -> Result<Report> {
+        let source = match &self.evidence[..] {
+            [] => EvidenceSource::Cluster(self.cluster.access()?),
+            paths => EvidenceSource::Gathered(paths.to_vec()),
+        };
+        remote::check(&self.histories, source, Duration::from_millis(self.skew_ms))
     }
 }

@@ -1,17 +1,15 @@
 //! A scenario against a cluster that someone else runs and breaks: `load` on each client machine, then `check`.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use load::Payloads;
-use protocol::Addr;
-use protocol::messages::admin::Status;
 use tokio::runtime::Runtime;
 
 use crate::check::{self, Breach, ReplicaScan};
-use crate::clients::{self, FileNames, Share, WorkerPool};
+use crate::clients::{self, ClusterAccess, FileNames, Share, WorkerPool};
+use crate::gather::Evidence;
 use crate::history::{HistoryBundle, HistoryFile, Recorder};
 use crate::observe::{Inspector, evidence};
 use crate::report::{Report, RunContext};
@@ -23,7 +21,7 @@ use crate::width_limits;
 /// Runs one share of the clients. The wall clock is read once, to start together; after that it may do anything.
 pub fn load(
     scenario: &Scenario,
-    cluster: Vec<Addr>,
+    cluster: ClusterAccess,
     root: &str,
     share: Share,
     start_at: Option<SystemTime>,
@@ -35,7 +33,7 @@ pub fn load(
         );
     }
     let space = Workspace::create(&std::env::temp_dir(), false)?;
-    let (tokio, client) = (Runtime::new()?, Inspector::new(cluster.clone()).client);
+    let (tokio, client) = (Runtime::new()?, cluster.client());
     let (sets, own_history) =
         (FileNames::of_every_set(scenario, root), space.dirs.scratch.join("lab.history"));
     let recorder = Recorder::create(&own_history)?;
@@ -68,18 +66,23 @@ pub fn load(
     Ok(HistoryBundle { source: scenario.source.clone(), root: root.to_owned(), share, history_files, exits })
 }
 
-/// Merges the histories, reads the cluster back, and judges both. `skew` is the most by which the machines may have
+/// Where `check` finds what the cluster holds.
+pub enum EvidenceSource {
+    /// It reads the whole cluster back itself.
+    Cluster(ClusterAccess),
+    /// The files that `gather` wrote.
+    Gathered(Vec<PathBuf>),
+}
+
+/// Merges the histories, and judges them against what the cluster holds. `skew` is the most by which the machines may have
 /// disagreed about when the load started.
-pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> Result<Report> {
+pub fn check(paths: &[impl AsRef<Path>], source: EvidenceSource, skew: Duration) -> Result<Report> {
     let histories =
         paths.iter().map(|path| HistoryBundle::read(path.as_ref())).collect::<Result<Vec<_>>>()?;
     let first = histories.first().context("give at least one history")?;
     let same_run = |other: &HistoryBundle| (&other.source, &other.root) == (&first.source, &first.root);
     ensure!(histories.iter().all(same_run), "these histories aren't of the same scenario and root");
-    let (shares, count) =
-        (histories.iter().map(|history| history.share).collect::<BTreeSet<_>>(), histories.len());
-    let complete = shares.into_iter().eq((0..count).map(|index| Share { index, count }));
-    ensure!(complete, "give each of the {} shares' histories once", first.share.count);
+    Share::ensure_complete(histories.iter().map(|history| history.share), "histories")?;
     let scenario = Scenario::from_source(&first.source)?;
     for metric in scenario.expects.iter().map(|expect| expect.metric).filter(|metric| metric.is_of_cluster())
     {
@@ -88,20 +91,20 @@ pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> 
         );
     }
 
-    let (space, began) = (Workspace::create(&std::env::temp_dir(), false)?, runtime::now());
-    let (tokio, inspector, payloads) =
-        (Runtime::new()?, Inspector::new(cluster), Payloads::new(scenario.seed));
-    let sets = FileNames::of_every_set(&scenario, &first.root);
-    let chunk_size = tokio.block_on(inspector.client.call(&Status))?.chunk_size;
-    let (replicas, racks) = tokio.block_on(evidence::from_servers(&inspector, &sets, &payloads))?;
-    let scan = ReplicaScan { chunk_size, racks: racks.min(2), replicas, lacking_in_time: BTreeSet::new() };
-    let origin =
-        runtime::Instant::BOOT + began.since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
-    let mut history_files =
-        tokio.block_on(evidence::read_back(&inspector, &sets, &payloads, &space.dirs.scratch, origin))?;
+    let began = runtime::now();
+    let (mut history_files, scan) = match source {
+        EvidenceSource::Cluster(cluster) => {
+            Runtime::new()?.block_on(read_cluster(&Inspector::new(cluster), &scenario, &first.root))?
+        }
+        EvidenceSource::Gathered(paths) => {
+            let shares = paths.iter().map(|path| Evidence::read(path)).collect::<Result<_>>()?;
+            Evidence::merge(shares, &first.root, scenario.end_s())?
+        }
+    };
     history_files.extend(histories.iter().flat_map(|history| history.history_files.clone()));
 
-    let mut findings = check::check(&history_files, &scan, if count == 1 { 0.0 } else { skew.as_secs_f64() });
+    let mut findings =
+        check::check(&history_files, &scan, if histories.len() == 1 { 0.0 } else { skew.as_secs_f64() });
     histories
         .iter()
         .flat_map(|history| &history.exits)
@@ -109,4 +112,18 @@ pub fn check(paths: &[impl AsRef<Path>], cluster: Vec<Addr>, skew: Duration) -> 
     let replicas = scan.replicas.values().map(Vec::len).sum();
     let context = RunContext { replicas, checked_in: began.elapsed(), ..RunContext::default() };
     Ok(Report::new(&scenario, &history_files, &findings, context))
+}
+
+async fn read_cluster(
+    inspector: &Inspector,
+    scenario: &Scenario,
+    root: &str,
+) -> Result<(Vec<HistoryFile>, ReplicaScan)> {
+    let space = Workspace::create(&std::env::temp_dir(), false)?;
+    let (sets, payloads) = (FileNames::of_every_set(scenario, root), Payloads::new(scenario.seed));
+    let origin = runtime::Instant::BOOT
+        + runtime::now().since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
+    let listed = evidence::listed_replicas(inspector, &sets).await?;
+    let scan = evidence::from_servers(inspector, listed, &payloads).await?;
+    Ok((evidence::read_back(inspector, &sets, &payloads, &space.dirs.scratch, origin).await?, scan))
 }

@@ -11,7 +11,7 @@ use protocol::{ChunkIndex, FileId};
 use tokio::runtime::Runtime;
 
 use crate::check::{self, Breach, ReplicaScan, Violations};
-use crate::clients::{self, Clock, FileNames, Share, WorkerPool};
+use crate::clients::{self, Clock, ClusterAccess, FileNames, Share, WorkerPool};
 use crate::faults::{FaultInjector, FaultScheduler, FaultSpan};
 use crate::history::{HistoryFile, Recorder, Time};
 use crate::metrics::{LeaseEnds, Repairs, Samples};
@@ -71,7 +71,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
         replication: ReplicationCheck {
             rig: &rig,
             injector: &FaultInjector::new(scenario, &rig),
-            inspector: &Inspector::new(rig.addrs(rig.coordinators.clone())),
+            inspector: &Inspector::new(ClusterAccess::unsecured(rig.addrs(rig.coordinators.clone()))),
             sets: &FileNames::of_every_set(scenario, ROOT),
         },
     };
@@ -137,7 +137,7 @@ impl Run<'_> {
                 &inspector.client,
                 &recorder,
             ))?;
-            rig.worker_pool.start_workers(rig.addrs(rig.coordinators.clone()))?;
+            rig.worker_pool.start_workers(ClusterAccess::unsecured(rig.addrs(rig.coordinators.clone())))?;
             let clock = rig.worker_pool.start_clock(Duration::ZERO);
             let observed = self.run_load_and_faults(clock, &recorder)?;
             self.judge(clock, observed, synthetic.exits(), HistoryFile::read(&own_history, clock.origin)?)

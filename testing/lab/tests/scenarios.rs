@@ -226,3 +226,32 @@ fn shares_loaded_apart_are_checked_together() {
     assert!(check(&histories[..1])["violations"].to_string().contains("each of the 2 shares"));
     assert_eq!(check(&histories)["passed"], true);
 }
+
+#[test]
+fn a_secured_cluster_is_loaded_with_a_token_and_read_back_in_shares() {
+    let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
+    let shape = Shape { chunk_bytes: 4 << 20, secure: true, ..Shape::default() };
+    let cluster =
+        LocalCluster::start(Plan::new(&TALLYFS, &dir.path().join("cluster"), shape).unwrap()).unwrap();
+    let token = std::fs::read_to_string(cluster.plan().token_file()).unwrap();
+    let run = |args: &[&str]| {
+        let mut command = lab();
+        command.env("TALLYFS_CLUSTER", cluster.addrs()).env("TALLYFS_TOKEN", token.trim());
+        assert!(command.current_dir(&dir).args(args).status().unwrap().success(), "{args:?}");
+    };
+    run(&["load", scenario("wide-failovers").to_str().unwrap(), "--scale", "0.25", "--out", "history"]);
+    run(&["gather", "history", "--share", "0/2", "--out", "first"]);
+    run(&["gather", "history", "--share", "1/2", "--out", "second"]);
+    let check = |evidence: &[&str]| {
+        let report = verdict(lab().current_dir(&dir).args(["check", "history", "--evidence"]).args(evidence));
+        report["violations"].clone()
+    };
+    assert_eq!(check(&["first", "second"]), serde_json::json!([]));
+    assert!(check(&["first"]).to_string().contains("each of the 2 shares"));
+
+    let mut tool = Command::new(&*TALLYFS);
+    tool.env("TALLYFS_CLUSTER", cluster.addrs()).env("TALLYFS_TOKEN", token.trim());
+    assert!(tool.args(["rm", "/lab/queue/0.0"]).status().unwrap().success());
+    run(&["gather", "history", "--share", "1/2", "--out", "second"]);
+    assert!(check(&["first", "second"]).to_string().contains("lost record"));
+}

@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use checker::Ack;
 use load::Label;
 use protocol::{ChunkIndex, ChunkSize, FileId, Handle};
+use serde::{Deserialize, Serialize};
 
 use super::append_table::FileAppends;
 use super::{AppendTable, Breach, Violations};
 
 /// The replicas, as found after the run.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ReplicaScan {
     pub chunk_size: ChunkSize,
     /// Over how many racks each chunk must be spread.
@@ -19,6 +21,7 @@ pub struct ReplicaScan {
     pub lacking_in_time: BTreeSet<(FileId, ChunkIndex)>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Replica {
     pub server: String,
     pub rack: String,
@@ -33,7 +36,7 @@ pub struct Replica {
 }
 
 /// Where a replica's server stands at the final check.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ServerState {
     /// It is serving, or is rightly still being waited for. Its files are judged as they are.
     Here,
@@ -44,7 +47,7 @@ pub enum ServerState {
     Gone,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredFrame {
     pub position: u32,
     pub label: Label,

@@ -22,6 +22,16 @@ impl Share {
     pub fn has(self, client: usize) -> bool {
         client % self.count == self.index
     }
+
+    /// Checks that these are all the shares of one whole, each once.
+    pub fn ensure_complete(shares: impl Iterator<Item = Self>, of_what: &str) -> anyhow::Result<()> {
+        let mut shares = Vec::from_iter(shares);
+        shares.sort();
+        let count = shares.first().map_or(1, |share| share.count);
+        let is_complete = shares.into_iter().eq((0..count).map(|index| Self { index, count }));
+        anyhow::ensure!(is_complete, "give each of the {count} shares' {of_what} once");
+        Ok(())
+    }
 }
 
 impl FromStr for Share {

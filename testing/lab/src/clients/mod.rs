@@ -1,5 +1,6 @@
 //! The scenario's producers, readers and attackers, spread over worker processes.
 
+mod access;
 mod assignment;
 mod attackers;
 mod file_names;
@@ -12,10 +13,11 @@ mod worker_pool;
 
 use std::time::Duration;
 
+pub use access::ClusterAccess;
 pub use assignment::{Assignment, Share};
 pub use file_names::FileNames;
 pub use producers::preload;
-pub use recorded_read::{read_back, record_leases};
+pub use recorded_read::{frame_event, read_back, record_leases};
 use runtime::Instant;
 pub use worker_pool::WorkerPool;
 

@@ -88,20 +88,23 @@ impl<'a> RecordedRead<'a> {
             return Ok(None);
         };
         self.highest = self.highest.max(record.offset);
-        if record.data == HOSTILE_PAYLOAD {
-            return Ok(Some(record.data.len()));
+        if let Some(event) = frame_event(read, &record, self.chunk_size, self.payloads) {
+            self.recorder.record(&event);
         }
-        self.recorder.record(&if record.kind == RecordKind::Pad {
-            let size = self.chunk_size;
-            Event::Padded { read, gap_bytes: size.bytes() - size.position_of(record.offset) }
-        } else {
-            Event::Got {
-                read,
-                seen: see(&record, self.payloads),
-                duplicate: record.kind == RecordKind::Duplicate,
-            }
-        });
         Ok(Some(record.data.len()))
+    }
+}
+
+/// What the history says of a frame. It leaves out attackers' records.
+pub fn frame_event(read: ReadId, record: &Record, size: ChunkSize, payloads: &Payloads) -> Option<Event> {
+    match record.kind {
+        _ if record.data == HOSTILE_PAYLOAD => None,
+        RecordKind::Pad => {
+            Some(Event::Padded { read, gap_bytes: size.bytes() - size.position_of(record.offset) })
+        }
+        kind => {
+            Some(Event::Got { read, seen: see(record, payloads), duplicate: kind == RecordKind::Duplicate })
+        }
     }
 }
 

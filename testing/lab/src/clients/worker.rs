@@ -8,13 +8,12 @@ use std::time::Duration;
 use anyhow::Result;
 use client::Client;
 use load::{Payloads, Timer};
-use protocol::Addr;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use super::assignment::WorkerAssignment;
 use super::shared_state::SharedState;
-use super::{Clock, FileNames, Share, attackers, producers, readers};
+use super::{Clock, ClusterAccess, FileNames, Share, attackers, producers, readers};
 use crate::history::{Event, Recorder};
 use crate::scenario::{Scenario, Source};
 
@@ -28,7 +27,7 @@ pub(super) struct WorkerOptions {
     pub share: Share,
     /// How many times this worker has been restarted.
     pub restarts: u32,
-    pub cluster: Vec<Addr>,
+    pub cluster: ClusterAccess,
     pub root: String,
     pub shared: PathBuf,
     pub history_file: PathBuf,
@@ -48,7 +47,7 @@ pub(super) struct WorkerContext {
 
 impl WorkerContext {
     pub fn new_client(&self) -> Client {
-        Client::new(self.options.cluster.clone(), client::Config::default())
+        self.options.cluster.client()
     }
 }
 

@@ -1,6 +1,8 @@
 //! The worker processes that run the clients: starting them, killing them, and collecting their histories.
 
 use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::OnceLock;
@@ -9,11 +11,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use protocol::Addr;
 
 use super::shared_state::SharedState;
 use super::worker::WorkerOptions;
-use super::{Assignment, Clock, Share};
+use super::{Assignment, Clock, ClusterAccess, Share};
 use crate::history::{HistoryFile, Time};
 use crate::rig::exit_reason;
 use crate::scenario::{Scenario, Source};
@@ -28,7 +29,7 @@ pub struct WorkerPool {
     root: String,
     dir: PathBuf,
     shared: SharedState,
-    cluster: OnceLock<Vec<Addr>>,
+    cluster: OnceLock<ClusterAccess>,
     workers: Vec<Mutex<Worker>>,
 }
 
@@ -77,7 +78,7 @@ impl WorkerPool {
     }
 
     /// Starts every worker, and returns once all are waiting for the clock.
-    pub fn start_workers(&self, cluster: Vec<Addr>) -> Result<()> {
+    pub fn start_workers(&self, cluster: ClusterAccess) -> Result<()> {
         self.cluster.get_or_init(|| cluster);
         (0..self.size()).try_for_each(|worker| self.restart(worker))?;
         while self.shared.ready().load(Ordering::SeqCst) < self.size() as u64 {
@@ -110,7 +111,9 @@ impl WorkerPool {
             history_file: self.history_file(index, worker.was_killed.len()),
         };
         let path = options.history_file.with_extension("orders");
-        std::fs::write(&path, serde_json::to_vec(&options)?)?;
+        // The options may hold a token.
+        let mut private = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+        private.write_all(&serde_json::to_vec(&options)?)?;
         let log = File::options().create(true).append(true).open(self.log(index))?;
         let mut command = Command::new("/proc/self/exe");
         command.arg("work").arg(path).envs(worker.env.iter().cloned());

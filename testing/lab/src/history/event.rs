@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 /// The group of the records that are written before the clock starts, and of the lab's own reads.
 pub const PRELOAD: u16 = u16::MAX;
 
+const MAX_REASON_BYTES: usize = 200;
+
 /// Names one reader's pass through one file. Unique within a history file.
 pub type ReadId = u32;
 
@@ -113,6 +115,15 @@ pub enum Event {
         read: ReadId,
         offset: Offset,
     },
+}
+
+impl Event {
+    /// A [`Failed`](Self::Failed) that is short enough for a history file.
+    pub fn failure(why: impl std::fmt::Display) -> Self {
+        let mut why = why.to_string();
+        why.truncate(why.floor_char_boundary(MAX_REASON_BYTES));
+        Self::Failed { why }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,6 @@ use crate::rig::sys;
 
 const SEGMENT_BYTES: usize = 1 << 20;
 const MAX_EVENT_BYTES: usize = u8::MAX as usize;
-const MAX_REASON_BYTES: usize = 200;
 
 pub struct Recorder {
     head: Mutex<Head>,
@@ -63,9 +62,7 @@ impl Recorder {
     }
 
     pub fn record_failure(&self, why: impl std::fmt::Display) {
-        let mut why = why.to_string();
-        why.truncate(why.floor_char_boundary(MAX_REASON_BYTES));
-        self.record(&Event::Failed { why });
+        self.record(&Event::failure(why));
     }
 }
 
@@ -96,7 +93,7 @@ impl HistoryFile {
         })
     }
 
-    /// A made-up history file, for tests. No time may be before 0.
+    /// A history file of events that no process recorded. No time may be before 0.
     pub fn of(events: &[(Time, Event)]) -> Self {
         let mut segment = Vec::new();
         for (at, event) in events {

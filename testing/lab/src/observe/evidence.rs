@@ -10,6 +10,7 @@ use client::Client;
 use futures::StreamExt;
 use load::Payloads;
 use parking_lot::Mutex;
+use protocol::messages::admin::Status;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::messages::housekeeping::ListServers;
 use protocol::{ChunkIndex, FileId, Handle, Holder, Version};
@@ -18,7 +19,7 @@ use runtime::Instant;
 use tokio::task::JoinSet;
 
 use super::{Inspector, Placement, replica_files};
-use crate::check::{Replica, ServerState};
+use crate::check::{Replica, ReplicaScan, ServerState};
 use crate::clients::{self, FileNames};
 use crate::faults::FaultInjector;
 use crate::history::{HistoryFile, Recorder};
@@ -27,6 +28,7 @@ use crate::rig::Rig;
 const TIMEOUT: Duration = Duration::from_secs(20);
 const READ_BACK_TASKS: usize = 16;
 
+pub type ListedReplica = (Holder, Handle, Version);
 pub type Replicas = BTreeMap<(FileId, ChunkIndex), Vec<Replica>>;
 
 /// Reads every file back. What can't be read is simply missing from the history, and the checker says so.
@@ -112,17 +114,26 @@ fn by_chunk(replicas: Vec<Replica>) -> Replicas {
     chunks
 }
 
-/// Where the disks are on other machines, has each listed holder send its raw bytes. Also gives the number of
-/// racks.
+/// Every replica that readers would be sent to.
+pub async fn listed_replicas(inspector: &Inspector, sets: &[FileNames]) -> Result<Vec<ListedReplica>> {
+    let placements = inspector.placements(sets, TIMEOUT).await?;
+    let of_files =
+        futures::stream::iter(placements.values()).map(|placement| listed(placement, &inspector.client));
+    Ok(of_files.buffer_unordered(READ_BACK_TASKS).concat().await)
+}
+
+/// Where the disks are on other machines, has each holder send its raw bytes.
 pub async fn from_servers(
     inspector: &Inspector,
-    sets: &[FileNames],
+    wanted: Vec<ListedReplica>,
     payloads: &Payloads,
-) -> Result<(Replicas, usize)> {
+) -> Result<ReplicaScan> {
+    let chunk_size = inspector.client.call(&Status).await?.chunk_size;
     let servers = inspector.client.call(&ListServers).await?;
     let racks: &BTreeMap<_, _> = &servers.into_iter().map(|server| (server.addr, server.rack)).collect();
-    let pool = &rpc::Pool::new(rpc::Identity::client());
-    let fetch = |(holder, handle, version): (Holder, Handle, Version)| async move {
+    let files: BTreeSet<_> = wanted.iter().map(|(_, handle, _)| handle.lease.file).collect();
+    let pool = &inspector.cluster.pool_for(files.into_iter(), TIMEOUT).await?;
+    let fetch = |(holder, handle, version): ListedReplica| async move {
         let bytes = fetch(pool, &holder, handle, version).await?;
         Some(Replica {
             server: holder.addr.to_string(),
@@ -134,16 +145,17 @@ pub async fn from_servers(
             frames: replica_files::intact_frames(&bytes, handle, payloads),
         })
     };
-    let mut wanted = Vec::new();
-    for placement in inspector.placements(sets, TIMEOUT).await?.values() {
-        wanted.extend(listed(placement, &inspector.client).await);
-    }
     let replicas: Vec<_> =
-        futures::stream::iter(wanted).map(fetch).buffer_unordered(2 * READ_BACK_TASKS).collect().await;
-    Ok((by_chunk(replicas.into_iter().flatten().collect()), racks.values().collect::<BTreeSet<_>>().len()))
+        futures::stream::iter(wanted).map(fetch).buffer_unordered(READ_BACK_TASKS).collect().await;
+    Ok(ReplicaScan {
+        chunk_size,
+        racks: racks.values().collect::<BTreeSet<_>>().len().min(2),
+        replicas: by_chunk(replicas.into_iter().flatten().collect()),
+        lacking_in_time: BTreeSet::new(),
+    })
 }
 
-async fn listed(placement: &Placement, client: &Client) -> Vec<(Holder, Handle, Version)> {
+async fn listed(placement: &Placement, client: &Client) -> Vec<ListedReplica> {
     let mut listed = Vec::new();
     for chunk in placement.chunks.values() {
         listed.extend(chunk.holders.iter().map(|holder| (holder.clone(), chunk.handle, chunk.version)));

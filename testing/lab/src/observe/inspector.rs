@@ -13,7 +13,7 @@ use protocol::messages::layout::{LayoutTail, ListLeases};
 use protocol::messages::namespace::{FileInfo, List, Open, Stat};
 use protocol::{Addr, Chunk, ChunkIndex, FileId, FilePath, Handle, Lease, Request, Version};
 
-use crate::clients::FileNames;
+use crate::clients::{ClusterAccess, FileNames};
 use crate::metrics::LeaseEnds;
 
 /// The timeout of a look-up for a fault's target. A later answer would make the fault late.
@@ -22,7 +22,8 @@ const TARGETING_TIMEOUT: Duration = Duration::from_millis(250);
 /// A client that asks every coordinator at once, so that it never waits on one that a fault has stopped.
 pub struct Inspector {
     pub client: Client,
-    members: Vec<Addr>,
+    pub cluster: ClusterAccess,
+    coordinators: rpc::Pool,
     leases: Mutex<BTreeMap<String, Vec<Lease>>>,
 }
 
@@ -49,10 +50,11 @@ impl Placement {
 }
 
 impl Inspector {
-    pub fn new(members: Vec<Addr>) -> Self {
+    pub fn new(cluster: ClusterAccess) -> Self {
         Self {
-            client: Client::new(members.clone(), client::Config::default()),
-            members,
+            client: cluster.client(),
+            coordinators: cluster.coordinator_pool(),
+            cluster,
             leases: Mutex::default(),
         }
     }
@@ -60,10 +62,10 @@ impl Inspector {
     /// The answer, and which member gave it.
     async fn ask<R: Request>(&self, request: &R, limit: Duration) -> Result<(usize, R::Reply)> {
         let ask = |(index, member)| {
-            let call = runtime::timeout(limit, self.client.call_server(member, request, limit));
+            let call = runtime::timeout(limit, self.coordinators.call(member, request, limit));
             async move { anyhow::Ok((index, call.await.ok().context("no coordinator answers")??)) }.boxed()
         };
-        Ok(select_ok(self.members.iter().enumerate().map(ask)).await?.0)
+        Ok(select_ok(self.cluster.coordinators.iter().enumerate().map(ask)).await?.0)
     }
 
     /// The member that can show a quorum behind it.

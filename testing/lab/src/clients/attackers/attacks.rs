@@ -41,8 +41,12 @@ const METHODS: [u16; 13] = [
 impl Attacker {
     /// Makes the attack once, as the group's connection number `index`: from connecting to hanging up.
     pub(super) async fn attack_once(&self, index: usize, lease: &Lease, rng: &mut load::Rng) -> Result<()> {
-        let nodes: Vec<_> =
-            lease.replicas.iter().map(|replica| &replica.addr).chain(&self.context.options.cluster).collect();
+        let nodes: Vec<_> = lease
+            .replicas
+            .iter()
+            .map(|replica| &replica.addr)
+            .chain(&self.context.options.cluster.coordinators)
+            .collect();
         let node = nodes[index % nodes.len()];
         match self.given.attack {
             Attack::SilentSockets => Ok(RawConnection::dial(node, &self.counters).await?.closed().await?),
@@ -116,7 +120,7 @@ impl Attacker {
     /// Calls a follower as if it couldn't reach the leader.
     async fn pester_a_follower(&self) -> Result<()> {
         let leader = self.client.call(&FindLeader).await?;
-        let follower = self.context.options.cluster.iter().find(|member| **member != leader);
+        let follower = self.context.options.cluster.coordinators.iter().find(|member| **member != leader);
         let mut connection = self.open(follower.context("there is no follower")?).await?;
         while !connection.call_as::<FindLeader>(&FindLeader).await? {
             for _ in 0..20 {
