@@ -21,6 +21,7 @@ pub mod rig;
 pub mod run;
 pub mod scale;
 pub mod scenario;
+pub mod spells;
 pub mod supervise;
 pub mod synthetic;
 mod width_limits;

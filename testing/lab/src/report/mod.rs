@@ -296,7 +296,7 @@ fn load_generator_note(history_files: &[HistoryFile]) -> String {
     }
 }
 
-fn figure(value: f64) -> String {
+pub(crate) fn figure(value: f64) -> String {
     match value {
         _ if value.is_nan() => "-".to_owned(),
         f64::INFINITY => "infinite".to_owned(),
@@ -307,7 +307,7 @@ fn figure(value: f64) -> String {
 }
 
 /// Markdown that also lines up in a terminal.
-fn table(head: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+pub(crate) fn table(head: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
     let mut rows: Vec<_> = rows.collect();
     if rows.is_empty() {
         return String::new();
