@@ -14,7 +14,7 @@ use runtime::Instant;
 const FLUSH_BYTES_MIN: u64 = 64 << 10;
 const SAMPLES_MAX: usize = 256;
 /// There is no estimate until the samples hold this much. A disk's first flushes are slow, since they create files.
-const SAMPLED_BYTES_MIN: u64 = 1 << 20;
+const SAMPLED_BYTES_MIN: u64 = 3 << 20;
 /// A sample's weight falls by a factor of e in this time, so that a change shows soon at any load.
 const SAMPLE_FADES_IN: Duration = Duration::from_secs(10);
 /// Placement avoids a disk that was slow, so it may get no new samples. Forgetting the old ones gives it another try.
@@ -217,7 +217,7 @@ mod tests {
     #[test]
     fn a_second_of_any_load_gives_the_disks_rate() {
         for (speed, fixed_ms) in [(40, 2), (120, 8), (1000, 1)] {
-            for percent in [5, 50, 95, 300] {
+            for percent in [10, 50, 95, 300] {
                 let mut disk = Disk::new(speed * MB, fixed_ms);
                 disk.offer(speed * MB * percent / 100, MIXED, 1);
                 disk.assert_is_known();

@@ -8,6 +8,9 @@ const CAPACITY_MIN: u64 = 1 << 20;
 const CAPACITY_MAX: u64 = 1 << 36;
 /// A disk is believed up to this many times the median, so that a false claim can't draw every lease to it.
 const CLAIM_FACTOR_MAX: u64 = 8;
+/// A disk within this factor of the median is taken to be at it, or the noise in equal disks' estimates would unbalance
+/// them.
+const NOISE_FACTOR: f64 = 1.3;
 
 /// A machine, and one of its devices. Servers on one machine may share a device, as those of `tallyfs dev` do.
 pub type Device = (Machine, u64);
@@ -18,7 +21,8 @@ pub struct Machine(pub u64);
 
 /// A summary of the disks that can be given leases.
 pub struct Capacities {
-    median: u64,
+    /// `None` while no disk has been measured.
+    median: Option<u64>,
     /// A device counts once, however many servers share it.
     pub total: u64,
     pub device_count: u32,
@@ -28,12 +32,9 @@ impl Capacities {
     /// Takes each disk's device, and the capacity that it reports.
     pub fn new(disks: &[(Device, Option<u64>)]) -> Self {
         let mut reported: Vec<_> = disks.iter().filter_map(|(_, reported)| *reported).collect();
-        let median = match reported.len() {
-            0 => CAPACITY_DEFAULT,
-            count => *reported.select_nth_unstable((count - 1) / 2).1,
-        };
-        let mut capacities =
-            Self { median: median.clamp(CAPACITY_MIN, CAPACITY_MAX), total: 0, device_count: 0 };
+        let middle = reported.len().checked_sub(1).map(|last| *reported.select_nth_unstable(last / 2).1);
+        let median = middle.map(|median| median.clamp(CAPACITY_MIN, CAPACITY_MAX));
+        let mut capacities = Self { median, total: 0, device_count: 0 };
         let mut by_device = FxHashMap::<Device, u64>::default();
         for &(device, reported) in disks {
             let capacity = by_device.entry(device).or_default();
@@ -46,7 +47,10 @@ impl Capacities {
 
     /// The capacity to go by for a disk that reports this. One that hasn't been measured is taken to be like its peers.
     pub fn believe(&self, reported: Option<u64>) -> u64 {
-        reported.map_or(self.median, |reported| reported.clamp(CAPACITY_MIN, CLAIM_FACTOR_MAX * self.median))
+        let Some(median) = self.median else { return CAPACITY_DEFAULT };
+        let reported = reported.unwrap_or(median).clamp(CAPACITY_MIN, CLAIM_FACTOR_MAX * median);
+        let is_typical = (1.0 / NOISE_FACTOR..NOISE_FACTOR).contains(&(reported as f64 / median as f64));
+        if is_typical { median } else { reported }
     }
 }
 
@@ -66,6 +70,18 @@ mod tests {
         let capacities = on_own_machines(&[None, Some(30 * MB), Some(40 * MB), Some(90 * MB)]);
         assert_eq!(capacities.believe(None), 40 * MB);
         assert_eq!(capacities.total, 200 * MB);
+    }
+
+    #[test]
+    fn disks_that_differ_only_by_noise_count_as_equal() {
+        let capacities = on_own_machines(&[Some(40 * MB)]);
+        assert_eq!([35, 50, 20].map(|it| capacities.believe(Some(it * MB)) / MB), [40, 40, 20]);
+    }
+
+    #[test]
+    fn the_first_disk_to_be_measured_is_not_compared_with_the_default() {
+        let capacities = on_own_machines(&[None, None]);
+        assert_eq!(capacities.believe(Some(40 * MB)), capacities.believe(None));
     }
 
     #[test]
