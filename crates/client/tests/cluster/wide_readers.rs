@@ -184,3 +184,26 @@ fn a_trim_to_a_cursor_keeps_what_its_reader_has_yet_to_read_in_a_lower_lease() {
         assert_eq!(all.count(), 9 * WRITERS);
     });
 }
+
+#[test]
+fn a_cursor_that_has_read_everything_is_not_failed_by_a_trim() {
+    // With one writer, two of the leases take nothing.
+    for writer_count in [1, WRITERS] {
+        on_cluster(async move |cluster| {
+            let writers = writers_of_a_wide_file(&cluster).await;
+            append_round(&writers[..writer_count]).await;
+            let mut reader = cluster.reader(Start::Beginning, false).await;
+            Delivered::default().drain(&mut reader).await;
+            let behind = saved(&reader);
+            append_round(&writers[..1]).await;
+            let mut reader = cluster.reader(behind.clone(), false).await;
+            while reader.next().await.unwrap().is_some() {}
+            set_width(&cluster, 1).await;
+
+            let start = cluster.client.trim(FILE, &Stop::Seek(Offset(u64::MAX))).await.unwrap();
+            append_round(&writers[..1]).await;
+            assert_eq!(cluster.read(saved(&reader)).await, [2]);
+            assert_eq!(cluster.reader(behind, false).await.next().await, Err(Error::Trimmed { start }));
+        });
+    }
+}

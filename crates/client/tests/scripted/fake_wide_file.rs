@@ -51,6 +51,8 @@ pub struct FakeLease {
     pub committed: usize,
     /// Its primary answers nobody.
     pub is_silent: bool,
+    /// Its primary answers only the leader.
+    pub is_cut_off: bool,
     /// It was given back empty, so no layout describes it.
     is_forgotten: bool,
 }
@@ -64,6 +66,7 @@ pub struct WideFile {
     /// The chunks before this have been trimmed.
     pub start: ChunkIndex,
     pub chunks_read: Vec<ChunkIndex>,
+    pub longest_read: u32,
     pub layouts_served: usize,
     pub watches_served: usize,
 }
@@ -153,6 +156,7 @@ impl WideFile {
             frames,
             committed: 0,
             is_silent: false,
+            is_cut_off: false,
             is_forgotten: false,
         });
         self.leases.len() - 1
@@ -353,13 +357,16 @@ fn router(file: &Arc<Mutex<WideFile>>) -> Router {
         .call(file, |file, TailViaLeader { lease, from, wait }| async move {
             tail(&file, Tail { lease, from, max_bytes: 0, wait }).await
         })
-        .transfer(
-            file,
-            |file, request: Tail, _| async move { Ok((tail(&file, request).await?, Bytes::new())) },
-        )
+        .transfer(file, |file, request: Tail, _| async move {
+            if file.lock().leases.iter().any(|it| it.version == request.lease.version && it.is_cut_off) {
+                std::future::pending::<()>().await;
+            }
+            Ok((tail(&file, request).await?, Bytes::new()))
+        })
         .transfer(file, |file, read: Read, _| async move {
             let mut file = file.lock();
             file.chunks_read.push(read.handle.index);
+            file.longest_read = file.longest_read.max(read.length);
             let lease = file.leases.iter().find(|it| it.version == read.handle.lease.version);
             let stored = lease.and_then(|it| it.stored().find(|(chunk, _)| chunk.handle == read.handle));
             // A replica that a seal has shortened has a new version, and refuses reads at the old one.

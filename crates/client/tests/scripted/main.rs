@@ -3,7 +3,9 @@
 mod fake_cluster;
 mod fake_wide_file;
 mod look_backs;
+mod lost_history;
 mod wide;
+mod wide_limits;
 mod wide_random;
 
 use std::time::Duration;

@@ -1,10 +1,8 @@
 //! Readers of wide files. Most tests here are traces of the model (`testing/model/src/wide`), and name the shortcut
 //! that the trace breaks. Leases are a, b and c in the order of their grants, and x0 is writer x's first record.
 
-use protocol::messages::recovery::LOST_VERSIONS_MIN;
 use tallyfs_client::{Config, Error, Offset, ReadOptions, Reader, RecordKind, Start, Stop};
 
-use crate::SECOND;
 use crate::fake_wide_file::{Stage, WideCluster, given, name, on_wide_cluster, saved};
 
 async fn next(reader: &mut Reader) -> String {
@@ -429,6 +427,36 @@ fn a_trim_goes_by_a_cursors_lowest_position() {
 }
 
 #[test]
+fn a_follower_is_told_of_a_trim_that_took_a_lease_before_it_had_heard_of_it() {
+    on_wide_cluster(async |cluster| {
+        let [a, b] = cluster.grant();
+        let mut follower = cluster.follower(Start::Beginning).await;
+        assert_eq!(given(&mut follower).await, "");
+        // The follower's scans of a and b have their last bytes in flight, so they won't meet the trim.
+        for (lease, writer) in [(a, 'x'), (b, 'y')] {
+            (0..24).for_each(|n| _ = cluster.file().append(lease, &format!("{writer}{n}")));
+        }
+        while next(&mut follower).await != "x20" {}
+        runtime::sleep(crate::SECOND).await;
+
+        let [missed, kept] = cluster.grant();
+        cluster.file().append(missed, "z0");
+        cluster.file().append(kept, "w0");
+        [a, b, missed].into_iter().for_each(|lease| cluster.file().seal(lease));
+        let start = cluster.file().leases[kept].chunks().start;
+        cluster.file().start = start;
+        let error = loop {
+            runtime::sleep(crate::SECOND).await;
+            match runtime::timeout(60 * crate::SECOND, follower.next()).await.expect("z0 was missed") {
+                Ok(record) => assert_ne!(name(&record.unwrap()), "w0", "z0 was missed"),
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(error, Error::Trimmed { start: start_of(&cluster, kept) });
+    });
+}
+
+#[test]
 fn the_end_and_the_last_records_leave_out_nothing_that_a_lower_lease_takes_later() {
     on_wide_cluster(async |cluster| {
         let [a, skipped, b, _] = cluster.grant();
@@ -494,29 +522,4 @@ fn no_split_begins_above_a_skipped_lease_or_a_provisional_seal() {
         cluster.file().end(a, Stage::Provisional);
         assert_eq!(read_splits(&cluster, 1, || cluster.file().seal_without_tail(a)).await, ["y0 x0"]);
     });
-}
-
-#[test]
-fn a_reader_from_a_lost_history_fails_if_new_records_go_below_it() {
-    for (skipped_chunks, is_behind) in [(4, false), (100, true)] {
-        on_wide_cluster(async move |cluster| {
-            let backup = cluster.file().clone();
-            let [_, b] = cluster.grant();
-            cluster.file().append(b, "x0");
-            let mut follower = cluster.follower(Start::Beginning).await;
-            assert_eq!(next(&mut follower).await, "x0");
-
-            *cluster.file() = backup;
-            cluster.file().version.0 += 2 * LOST_VERSIONS_MIN;
-            cluster.file().frontier.0 += skipped_chunks;
-            let [c, _, _] = cluster.grant();
-            cluster.file().append(c, "y0");
-            for reader in [&mut cluster.reader(saved(&follower)).await, &mut follower] {
-                match runtime::timeout(60 * SECOND, reader.next()).await.unwrap() {
-                    Ok(record) => assert!(is_behind && name(&record.unwrap()) == "y0"),
-                    Err(error) => assert!(!is_behind && error.to_string().contains("restored"), "{error}"),
-                }
-            }
-        });
-    }
 }

@@ -1,0 +1,82 @@
+//! Readers and cursors from a history that a restored backup lacks (S19).
+
+use protocol::messages::recovery::LOST_VERSIONS_MIN;
+use tallyfs_client::{Start, Stop};
+
+use crate::SECOND;
+use crate::fake_wide_file::{WideCluster, WideFile, given, name, on_wide_cluster, saved};
+
+/// Goes back to `backup`, accepts the loss, and appends y0.
+fn restore(cluster: &WideCluster, backup: WideFile, skipped_chunks: u32) {
+    *cluster.file() = backup;
+    cluster.file().version.0 += 2 * LOST_VERSIONS_MIN;
+    cluster.file().frontier.0 += skipped_chunks;
+    let [lease, _, _] = cluster.grant();
+    cluster.file().append(lease, "y0");
+}
+
+#[test]
+fn a_reader_from_a_lost_history_fails_if_new_records_go_below_it() {
+    for (skipped_chunks, is_behind) in [(4, false), (100, true)] {
+        on_wide_cluster(async move |cluster| {
+            let backup = cluster.file().clone();
+            let [_, b] = cluster.grant();
+            cluster.file().append(b, "x0");
+            let mut follower = cluster.follower(Start::Beginning).await;
+            assert_eq!(name(&follower.next().await.unwrap().unwrap()), "x0");
+
+            restore(&cluster, backup, skipped_chunks);
+            for reader in [&mut cluster.reader(saved(&follower)).await, &mut follower] {
+                match runtime::timeout(60 * SECOND, reader.next()).await.unwrap() {
+                    Ok(record) => assert!(is_behind && name(&record.unwrap()) == "y0"),
+                    Err(error) => assert!(!is_behind && error.to_string().contains("restored"), "{error}"),
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn so_does_one_that_began_after_the_file_had_narrowed_again() {
+    for (skipped_chunks, is_behind) in [(4, false), (100, true)] {
+        on_wide_cluster(async move |cluster| {
+            let backup = cluster.file().clone();
+            cluster.grant::<2>().into_iter().for_each(|lease| cluster.file().seal(lease));
+            let exclusive = cluster.file().grant_exclusive();
+            let x0 = cluster.file().append(exclusive, "x0");
+            let after_trim = cluster.file().leases[exclusive].chunks().start;
+            cluster.file().start = after_trim;
+            let mut from_offset = cluster.reader(Start::Offset(x0)).await;
+            assert_eq!(given(&mut from_offset).await, "x0");
+            let unused = [cluster.reader(Start::End).await, cluster.reader(Start::Beginning).await];
+
+            restore(&cluster, backup, skipped_chunks);
+            for earlier in unused.iter().chain([&from_offset]) {
+                match cluster.reader(saved(earlier)).await.next().await {
+                    Ok(record) => assert!(is_behind && name(&record.unwrap()) == "y0", "y0 was missed"),
+                    Err(error) => assert!(!is_behind && error.to_string().contains("restored"), "{error}"),
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_trim_to_a_cursor_from_a_lost_history_takes_no_new_records() {
+    for (skipped_chunks, is_behind) in [(4, false), (100, true)] {
+        on_wide_cluster(async move |cluster| {
+            let backup = cluster.file().clone();
+            let [a, b] = cluster.grant();
+            cluster.file().append(b, "x0");
+            cluster.file().seal(a);
+            let mut reader = cluster.reader(Start::Beginning).await;
+            assert_eq!(given(&mut reader).await, "x0");
+
+            restore(&cluster, backup, skipped_chunks);
+            match cluster.client.trim_offset("/file", &Stop::Cursor(reader.cursor())).await {
+                Ok(offset) => assert!(offset <= cluster.file().leases[0].offset_of(0), "y0 would go unread"),
+                Err(error) => assert!(!is_behind && error.to_string().contains("restored"), "{error}"),
+            }
+        });
+    }
+}
