@@ -16,7 +16,7 @@ had covered and the limit on a look-back. [The model](wide-files-model.md) has a
 - **A position is a set of offsets:** all below the head, less what is left of each range. Ranges are fixed (W1), so it needs no catalog to interpret. It is the cursor, the bound of a read, and what `End` finds.
 - **W5 needs no list.** The version in the read's first layout says which leases were granted before it. Marks are taken as the read gets to each lease.
 - **The filter needs only each writer's frames in order**, which W2 and W3 give. Its one covered offset became a set of uncovered ranges, from which a look-back removes what it has read.
-- **A file that was never wide has a head and nothing else.** Its cursor's text is unchanged.
+- **A file that was never wide has a head and nothing else.**
 
 ## Options
 
@@ -37,8 +37,9 @@ Now only a reader inside that lease's range waits.
 ## A cursor from before a restore
 
 Accepting a loss skips one chunk for each lost log entry, and 2^20 more (S19). A concurrent range uses up indices that it never fills, so a lost history may have gone further, and a saved cursor would wait above the new records.
-No leap is always enough, since there are only 2^32 indices. So a reader that has met a concurrent lease keeps the file's version, in its cursor too. If that version leaps, it looks at what lies below its head,
-and fails if a newer lease is there or could be granted there. A reader that *began* after the file had narrowed again has no version, and still relies on the leap.
+No leap is always enough, since there are only 2^32 indices. So a reader keeps the file's version, in its cursor too. If that version leaps, it looks at what lies below its head,
+and fails if a newer lease is there or could be granted there. So does a trim to a cursor, which would otherwise drop the new records unread.
+At first only a reader that had met a concurrent lease kept the version, to leave other cursors' text as it was. One that began after the file had narrowed again then missed records in silence.
 
 ## Measured
 

@@ -35,7 +35,14 @@ impl SourceFile {
         match stop {
             Stop::Offset(offset) => self.check_offset(*offset).await.map(|()| Position::before(*offset)),
             Stop::Seek(offset) => Ok(Position::before(*offset)),
-            Stop::Cursor(cursor) => self.check_cursor(cursor, path).map(|()| cursor.position()),
+            Stop::Cursor(cursor) => {
+                self.check_cursor(cursor, path)?;
+                let position = cursor.position();
+                if let Some(seen) = position.history() {
+                    self.check_history(seen, self.locate(Default::default(), 1).await?.version).await?;
+                }
+                Ok(position)
+            }
         }
     }
 }
@@ -57,7 +64,7 @@ impl Client {
     /// # Errors
     ///
     /// [`Error::AmbiguousOffset`] for a bare offset where the file was wide, and [`Error::Invalid`] for a cursor from
-    /// another file.
+    /// another file, or from a history that a restored backup lacks if new records lie below it.
     pub async fn trim_offset(&self, path: &str, before: &Stop) -> Result<Offset, Error> {
         let source = self.source(self.open(path, false).await?, self.config().timeout);
         Ok(source.resolve_stop(before, path).await?.lowest())

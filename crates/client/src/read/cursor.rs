@@ -27,7 +27,7 @@ pub struct Cursor {
     /// The key is part of the format of cursors that callers have stored through serde.
     #[serde(rename = "doubts")]
     pub(super) provisional_deliveries: ProvisionalDeliveries,
-    /// The rest of the reader's [`Position`], which it has only once it has met a concurrent lease (W4).
+    /// The rest of the reader's [`Position`] (W4).
     #[serde(default)]
     pub(super) version: Option<Version>,
     #[serde(default)]

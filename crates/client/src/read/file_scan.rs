@@ -15,7 +15,7 @@ use protocol::{ConcurrentLease, Offset, Version};
 use super::cursor::not_a_cursor;
 use super::decode::Frame;
 use super::lease_watch::LeaseWatch;
-use super::locate::{History, Locator, Scope};
+use super::locate::{Locator, Scope};
 use super::position::{LeasePosition, Place, Position};
 use super::scan::FrameScanner;
 use super::source_file::SourceFile;
@@ -202,8 +202,7 @@ impl FileScanner {
         let mut locator = Locator::new(self.source.clone(), mode);
         locator.scope = scope;
         locator.first_version = self.first_version;
-        locator.history =
-            self.position.version.map(|version| History { version, head: self.position.head.offset });
+        locator.history = self.position.history();
         FrameScanner::with_locator(locator, self.source.boundary_at_or_before(from), until)
     }
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{Layout, LayoutTail, TailViaLeader};
-use protocol::messages::recovery::LOST_VERSIONS_MIN;
 use protocol::{ConcurrentLease, Lease, LeaseId, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
 
+use super::history::History;
 use super::lease_watch::{LeaseWatch, watch};
 use super::plan::{MAX_FRAME_BYTES, ReadPlan};
 use super::source_file::SourceFile;
@@ -25,13 +25,6 @@ pub enum Scope {
     Exclusive,
     /// One concurrent lease. Scans that run side by side share a watch.
     Lease { version: Version, watch: Option<LeaseWatch> },
-}
-
-/// What a reader of a wide file has seen of the file's history: no lease below `head` is newer than `version`.
-#[derive(Clone, Copy)]
-pub struct History {
-    pub version: Version,
-    pub head: Offset,
 }
 
 /// Makes one [`ReadPlan`] after another as a reader advances, and backs off after failures.
@@ -126,14 +119,12 @@ impl Locator {
         Ok(plan)
     }
 
-    /// Looks for the leap in versions that a restored backup makes (S19). Concurrent ranges may have used up more
-    /// chunks than a restore skips, and the reader would then wait above the file's new records.
-    async fn check_history(&mut self, version: Version, at: Offset) -> Result<(), Error> {
-        let Some(history) = &mut self.history else { return Ok(()) };
-        if version.0.saturating_sub(history.version.0) >= LOST_VERSIONS_MIN {
-            Box::pin(self.source.check_nothing_newer(history.version, history.head.max(at))).await?;
-        }
-        history.version = history.version.max(version);
+    /// Fails if the reader at `at` comes from a lost history (S19), and otherwise notes that it has seen `current`.
+    async fn check_history(&mut self, current: Version, at: Offset) -> Result<(), Error> {
+        let seen = self.history.get_or_insert(History { version: current, head: at });
+        seen.head = seen.head.max(at);
+        self.source.check_history(*seen, current).await?;
+        seen.version = seen.version.max(current);
         Ok(())
     }
 

@@ -12,6 +12,7 @@ mod decode;
 pub mod dedup;
 mod fetch;
 mod file_scan;
+mod history;
 mod lease_watch;
 mod locate;
 mod offset_set;
@@ -109,7 +110,8 @@ impl Client {
             }
             Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
             Start::Beginning => {
-                cursor_at(Position::new(Place::boundary(source.locate(Default::default(), 1).await?.start)))
+                let layout = source.locate(Default::default(), 1).await?;
+                cursor_at(Position::at_version(layout.start, layout.version))
             }
             Start::End | Start::Last(_) => {
                 let end = source.find_end().await?;

@@ -4,6 +4,7 @@ use protocol::messages::width::MAX_WIDTH;
 use protocol::{Offset, Version};
 use serde::{Deserialize, Serialize};
 
+use super::history::History;
 use super::offset_set::OffsetSet;
 
 /// The offset at which reading goes on.
@@ -41,13 +42,18 @@ pub struct Position {
     pub head: Place,
     /// The unfinished concurrent leases below the head, lowest first. None of them precedes another (W3).
     pub leases: Vec<LeasePosition>,
-    /// No lease below the head is newer than this. It is `None` until the reader meets a concurrent lease.
+    /// No lease below the head is newer than this. It is `None` for an offset that a user gave, until that is located.
     pub version: Option<Version>,
 }
 
 impl Position {
     pub fn new(head: Place) -> Self {
         Self { head, leases: Vec::new(), version: None }
+    }
+
+    /// The position at a frame boundary that the file had reached by `version`.
+    pub fn at_version(head: Offset, version: Version) -> Self {
+        Self { version: Some(version), ..Self::new(Place::boundary(head)) }
     }
 
     /// The position that has passed exactly the offsets below `offset`, as a bound to read up to.
@@ -58,6 +64,10 @@ impl Position {
     /// Every offset that hasn't been passed is this one or higher.
     pub fn lowest(&self) -> Offset {
         self.leases.iter().find(|lease| !lease.is_finished()).map_or(self.head, |lease| lease.next).offset
+    }
+
+    pub fn history(&self) -> Option<History> {
+        self.version.map(|version| History { version, head: self.head.offset })
     }
 
     pub fn places(&self) -> impl Iterator<Item = Place> {

@@ -65,12 +65,11 @@ impl SourceFile {
             locators.values_mut().zip(&list.leases).map(|(it, listed)| it.commit_mark(&listed.lease));
         let marks = try_join_all(asking).await?;
 
-        let mut end = Position::new(Place::boundary(self.chunk_size.start_of(list.next)));
+        let mut end = Position::at_version(self.chunk_size.start_of(list.next), list.version);
         for (UnsealedLease { lease, concurrent, .. }, mark) in list.leases.iter().zip(marks) {
             let (version, next) = (lease.id.version, Place::boundary(mark));
             if concurrent.is_some() {
                 end.leases.push(LeasePosition { version, next, end: self.chunk_size.start_of(lease.limit) });
-                end.version = Some(list.version);
             } else {
                 end.head = next;
             }
@@ -114,7 +113,7 @@ impl SourceFile {
 
     /// The start of the last chunk that may hold something before `offset`, and its lease. Indices can skip by
     /// thousands (S12, W1).
-    async fn chunk_before(&self, offset: Offset) -> Result<Option<(Offset, Version)>, Error> {
+    pub async fn chunk_before(&self, offset: Offset) -> Result<Option<(Offset, Version)>, Error> {
         let Some(before) = offset.0.checked_sub(1) else { return Ok(None) };
         let last = self.chunk_size.index_of(Offset(before));
         let (mut lowest, mut from, mut found) = (last, last, None);
@@ -140,20 +139,6 @@ impl SourceFile {
                 from = lowest;
             }
         }
-    }
-
-    /// Fails if a lease that is newer than `version` lies below `head`, or one could be granted there. That happens
-    /// only if the file's history was lost after a reader had got to `head` (S19).
-    pub async fn check_nothing_newer(&self, version: Version, head: Offset) -> Result<(), Error> {
-        let tail = self.locate(self.chunk_size.index_of(head), 1).await?.tail;
-        let ends_below = matches!(tail, LayoutTail::End { next } if self.chunk_size.start_of(next) < head);
-        if ends_below || self.chunk_before(head).await?.is_some_and(|(_, lease)| lease > version) {
-            return Err(Error::Invalid(format!(
-                "the cluster was restored from a backup after the reader had got to offset {head}, and the file's \
-                 new records go below that; read it again without the cursor"
-            )));
-        }
-        Ok(())
     }
 
     /// Fetches the frame at `offset`, with no retries. It fails if no frame starts exactly there.

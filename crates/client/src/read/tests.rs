@@ -72,7 +72,7 @@ fn a_cursor_survives_being_text_but_not_being_edited() {
 }
 
 #[test]
-fn the_cursor_of_a_file_that_was_never_wide_is_its_file_offset_origin_and_checksum() {
+fn a_cursor_with_no_version_is_its_file_offset_origin_and_checksum() {
     let position = Position::new(Place::boundary(Offset(4096)));
     let cursor = Cursor { origin: Some(Offset(255)), ..Cursor::new(FileId(7), position) };
     let checksum = protocol::frame::crc([7, 4096, 1, 255].map(u64::to_le_bytes).as_flattened());

@@ -91,8 +91,8 @@ impl Catalog {
     }
 
     /// Moves a file's version and next chunk past anything that the lost entries could have used. No promise rests on
-    /// the leap in offsets, a chunk for each entry, but it keeps most saved cursors behind new records. A reader of a
-    /// wide file, whose ranges use up chunks faster, checks that for itself.
+    /// the leap in offsets, a chunk for each entry, but it keeps most saved cursors behind new records. Concurrent ranges
+    /// use up chunks faster, so a reader checks that for itself.
     fn skip_file_ahead(&mut self, id: FileId, entries: u32) {
         let next = self.first_unleased_chunk(id) + entries;
         let exclusive = self.current_leases(id).find(|grant| self.concurrent_lease(grant).is_none());
