@@ -192,8 +192,7 @@ impl FileScanner {
         if self.order == Order::SideBySide {
             self.watch.get_or_insert_with(|| LeaseWatch::start(&self.source));
         }
-        let scope = Scope::Lease { version: lease.version, watch: self.watch.clone() };
-        let scanner = Box::new(self.scanner(scope, lease.next, self.to.end_in(lease)));
+        let scanner = Box::new(self.scanner(Scope::Lease(lease.version), lease.next, self.to.end_in(lease)));
         self.idle.push_back(LeaseScan { version: lease.version, scanner });
     }
 
@@ -201,6 +200,7 @@ impl FileScanner {
         let mode = if self.follows() { ReadMode::Follow } else { ReadMode::Snapshot };
         let mut locator = Locator::new(self.source.clone(), mode);
         locator.scope = scope;
+        locator.lease_watch = self.watch.clone();
         locator.first_version = self.first_version;
         locator.history = self.position.history();
         FrameScanner::with_locator(locator, self.source.boundary_at_or_before(from), until)

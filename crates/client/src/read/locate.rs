@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Layout, LayoutTail, TailViaLeader};
+use protocol::messages::layout::{Layout, LayoutTail, TailViaLeader, UnsealedLease};
 use protocol::{ConcurrentLease, Lease, LeaseId, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
@@ -23,8 +23,8 @@ pub enum Scope {
     Any,
     /// Those before the first concurrent lease.
     Exclusive,
-    /// One concurrent lease. Scans that run side by side share a watch.
-    Lease { version: Version, watch: Option<LeaseWatch> },
+    /// One concurrent lease.
+    Lease(Version),
 }
 
 /// Makes one [`ReadPlan`] after another as a reader advances, and backs off after failures.
@@ -45,6 +45,8 @@ pub struct Locator {
     open: Option<Lease>,
     /// A long poll that ends when the file's version is past `version`.
     watch: Option<Task<Version>>,
+    /// Tells when a concurrent lease ends. Scans that run side by side share one, and others start it if they need it.
+    pub lease_watch: Option<LeaseWatch>,
     /// A lease whose primary didn't answer, and when. Its commit mark is asked for through the leader for a while.
     unreachable_primary: Option<(LeaseId, Instant)>,
     /// When the failures since the last progress began, and how many there have been.
@@ -68,6 +70,7 @@ impl Locator {
             version: Version(0),
             open: None,
             watch: None,
+            lease_watch: None,
             unreachable_primary: None,
             failing_since: None,
             skips_provisional: false,
@@ -87,8 +90,13 @@ impl Locator {
 
     /// If the last plan ended at a concurrent lease's commit mark, leaves that lease, and says where its range ends.
     pub fn pass_open_lease(&mut self) -> Option<Offset> {
-        let is_concurrent = |open: &mut Lease| self.concurrent.iter().any(|it| it.version == open.id.version);
-        self.open.take_if(is_concurrent).map(|lease| self.source.chunk_size.start_of(lease.limit))
+        let limit = self.open.as_ref().filter(|open| self.is_concurrent(open))?.limit;
+        self.open = None;
+        Some(self.source.chunk_size.start_of(limit))
+    }
+
+    fn is_concurrent(&self, lease: &Lease) -> bool {
+        self.concurrent.iter().any(|it| it.version == lease.id.version)
     }
 
     /// Has the next plan begin with a fresh layout.
@@ -173,7 +181,9 @@ impl Locator {
         }
     }
 
-    pub async fn commit_mark(&mut self, lease: &Lease) -> Result<Offset, Error> {
+    pub async fn commit_mark(&mut self, listed: &UnsealedLease) -> Result<Offset, Error> {
+        let UnsealedLease { lease, concurrent, .. } = listed;
+        self.concurrent = Vec::from_iter(concurrent.clone());
         let chunk_size = self.source.chunk_size;
         let mut plan = ReadPlan::new(chunk_size, chunk_size.start_of(lease.unrecorded), self.seed);
         self.tail(lease, &mut plan, false).await.map(|()| plan.end)
@@ -202,7 +212,7 @@ impl Locator {
         };
         let replaced = async {
             runtime::sleep(config.stall_timeout).await;
-            self.await_new_version().await;
+            self.await_end_of(lease).await;
         };
         let reply = tokio::select! {
             biased;
@@ -228,12 +238,23 @@ impl Locator {
         Error::Unavailable(format!("the file's primary can't say where it ends: {error}"))
     }
 
-    /// Waits for the file's version to rise, and with a shared watch for the lease to end too. The long poll outlives
-    /// the wait, so that waiting often is cheap.
+    /// Waits for a sign that `lease` has ended. A new version is none if the lease is concurrent, since a wide file's
+    /// version may rise more often than a silent primary is timed out.
+    async fn await_end_of(&mut self, lease: &Lease) {
+        if !self.is_concurrent(lease) {
+            return self.await_new_version().await;
+        }
+        let watch = self.lease_watch.get_or_insert_with(|| LeaseWatch::start(&self.source));
+        self.version = watch.await_end_of(lease.id.version, self.version).await;
+        (self.watch, self.open) = (None, None);
+    }
+
+    /// Waits for the file's version to rise, and if one lease is being watched, for that to end too. The long poll
+    /// outlives the wait, so that waiting often is cheap.
     async fn await_new_version(&mut self) {
         let (source, past) = (&self.source, self.version);
-        self.version = match &self.scope {
-            Scope::Lease { version, watch: Some(shared) } => shared.await_end_of(*version, past).await,
+        self.version = match (&self.scope, &self.lease_watch) {
+            (Scope::Lease(version), Some(lease_watch)) => lease_watch.await_end_of(*version, past).await,
             _ => self.watch.get_or_insert_with(|| Task::spawn(watch(source.clone(), past))).await,
         };
         (self.watch, self.open) = (None, None);

@@ -61,8 +61,7 @@ impl SourceFile {
             (version, locator)
         });
         *locators = listed.collect();
-        let asking =
-            locators.values_mut().zip(&list.leases).map(|(it, listed)| it.commit_mark(&listed.lease));
+        let asking = locators.values_mut().zip(&list.leases).map(|(it, listed)| it.commit_mark(listed));
         let marks = try_join_all(asking).await?;
 
         let mut end = Position::at_version(self.chunk_size.start_of(list.next), list.version);
