@@ -17,13 +17,10 @@ use super::decode::Frame;
 use super::lease_watch::LeaseWatch;
 use super::locate::{Locator, Scope};
 use super::position::{LeasePosition, Place, Position};
-use super::scan::FrameScanner;
+use super::scan::{FrameScanner, ReadAhead};
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
 use crate::Error;
-
-/// However many leases share a reader's read-ahead, each may have this many reads in flight.
-const READS_AHEAD_MIN: usize = 2;
 
 /// How a [`FileScanner`] goes through concurrent leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -233,12 +230,12 @@ impl FileScanner {
     /// A scan that has just given frames runs again behind the others that are ready, so each gets its turn.
     fn run_idle_scans(&mut self) {
         let is_side_by_side = self.order == Order::SideBySide;
-        let reads_ahead = self.source.client.config().reads_ahead;
         let sharers = if is_side_by_side { self.lease_count() } else { 1 };
+        let read_ahead = ReadAhead::share(self.source.client.config(), sharers);
         while (is_side_by_side || self.running.is_empty())
             && let Some(mut scan) = self.idle.pop_front()
         {
-            scan.scanner.reads_ahead = (reads_ahead / sharers).max(READS_AHEAD_MIN.min(reads_ahead));
+            scan.scanner.read_ahead = read_ahead;
             scan.scanner.locator.first_version = self.first_version;
             self.running.push(Box::pin(async move {
                 let scanned = scan.scanner.next().await;

@@ -13,12 +13,33 @@ use super::locate::Locator;
 use super::plan::{Extent, ExtentEnd};
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
-use crate::Error;
+use crate::{Config, Error};
+
+/// However many scans share a reader's read-ahead, each may have this many reads in flight.
+const READS_AHEAD_MIN: usize = 2;
+/// Between them they have at most this many times the bytes in flight that one scan would.
+const READ_AHEAD_GROWTH_MAX: usize = 4;
+
+/// How many fetches a scan keeps in flight, and how long each may be.
+#[derive(Clone, Copy)]
+pub struct ReadAhead {
+    reads: usize,
+    read_bytes: u32,
+}
+
+impl ReadAhead {
+    /// The part for one of `scans` that run side by side.
+    pub fn share(config: &Config, scans: usize) -> Self {
+        let total = config.reads_ahead.max(1);
+        let reads = (total / scans).max(READS_AHEAD_MIN.min(total));
+        let shortening = (reads * scans).div_ceil(READ_AHEAD_GROWTH_MAX * total) as u32;
+        Self { reads, read_bytes: config.read_bytes.div_ceil(shortening) }
+    }
+}
 
 pub struct FrameScanner {
     pub locator: Locator,
-    /// How many fetches to keep in flight.
-    pub reads_ahead: usize,
+    pub read_ahead: ReadAhead,
     /// The scanner's position, a frame boundary. All the frames before it have been returned.
     at: Offset,
     /// Frames that start here or later aren't wanted.
@@ -48,7 +69,7 @@ impl FrameScanner {
 
     pub fn with_locator(locator: Locator, from: Offset, until: Offset) -> Self {
         Self {
-            reads_ahead: locator.source.client.config().reads_ahead,
+            read_ahead: ReadAhead::share(locator.source.client.config(), 1),
             locator,
             at: from,
             until,
@@ -108,7 +129,7 @@ impl FrameScanner {
         if self.fetches.is_empty() && self.extents.is_empty() {
             self.make_plan().await?;
         }
-        self.read_ahead();
+        self.start_fetches();
         let mut frames = Vec::new();
         if let Some((extent, fetch)) = self.fetches.pop_front() {
             let (bytes, holder) = match fetch {
@@ -157,12 +178,12 @@ impl FrameScanner {
         Ok(())
     }
 
-    fn read_ahead(&mut self) {
+    fn start_fetches(&mut self) {
         let client = &self.locator.source.client;
-        while self.fetches.len() < self.reads_ahead.max(1)
+        while self.fetches.len() < self.read_ahead.reads
             && let Some(extent) = self.extents.front_mut()
         {
-            let piece = extent.split_to(client.config().read_bytes);
+            let piece = extent.split_to(self.read_ahead.read_bytes);
             self.extents.pop_front_if(|extent| extent.from == extent.to);
             let fetch = client.clone().fetch_bytes(piece.replicas.clone(), piece.from, piece.to - piece.from);
             self.fetches.push_back((piece, Fetch::Running(Task::spawn(fetch))));
