@@ -41,6 +41,14 @@ No leap is always enough, since there are only 2^32 indices. So a reader keeps t
 and fails if a newer lease is there or could be granted there. So does a trim to a cursor, which would otherwise drop the new records unread.
 At first only a reader that had met a concurrent lease kept the version, to leave other cursors' text as it was. One that began after the file had narrowed again then missed records in silence.
 
+## A trim behind a reader that has caught up
+
+A cursor has a position at the end of each open lease, an empty one included. At first any position below the last trimmed record was an error, and that failed readers that had missed nothing. When an unused lease lapses,
+retention at once takes the old chunks above it, which it had held back. And when a quiet file's retention has taken everything, every position but the highest is below the last record.
+
+So a file remembers the last 128 gaps between concurrent leases' records that trims have passed, and a position in one of them is finished. That is at most 2 KB for a file that has been both wide and trimmed.
+Having retention wait at an empty lease was rejected unbuilt: it mends only the first case.
+
 ## Measured
 
 The machine was shared, with a load average of 80 to 120 on 32 cores, so the lags are upper bounds. Each row has three runs: 48 servers with disks of 40 MiB/s and 2 ms, 500 writers on one file, and two followers.
@@ -58,12 +66,12 @@ I had guessed that the cost would be for each batch. It was for each record: one
 ## Tests
 
 [`wide.rs`](../crates/client/tests/scripted/wide.rs) plays the model's traces to the real reader. [`wide_random.rs`](../crates/client/tests/scripted/wide_random.rs) skips, seals and reseals leases at random under five readers at once, and passed 2,000 seeds; it runs 40.
-Of 21 bugs put into the reader by hand, these caught 15, and 4 more once tests were added for them. Two are still not caught. One only leaves a finished lease in a cursor.
-The other drops the check for a trim in `await_leases_from`, which matters only if a trim takes a whole unread lease while a lower one's last bytes are in flight.
+Of 21 bugs put into the reader by hand, these caught 15, and 4 more once tests were added for them. One of the other two only leaves a finished lease in a cursor.
+The last drops the check for a trim in `await_leases_from`, and now has a test too.
 
 ## What is weak
 
-- A look-back holds up every lease of its reader while it runs.
+- A look-back holds up every lease of its reader while it runs. A reader makes none over what it has read itself, unless it has had to forget writers.
 - A look-back reads every lease that precedes the resend's own, from the bound on. It could also leave out those that overlap the lease of the *first* send, which the writer can't have used either. That rule isn't modelled, so it isn't built.
 - A bounded read gets three disks' speed, however wide the file. Splits are the way to go faster.
-- `Trimmed` can be a false alarm. Once a trim has passed a position, nothing says whether that lease held any more.
+- `Trimmed` can be a false alarm for a position that is below the 128 gaps that its file remembers.

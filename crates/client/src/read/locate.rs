@@ -139,7 +139,12 @@ impl Locator {
     fn read_layout(&mut self, layout: Layout, plan: &mut ReadPlan, until: Offset) -> Result<(), Error> {
         let at = plan.end;
         if at < layout.trimmed_to {
-            return Err(Error::Trimmed { start: layout.start });
+            // The head may not pass a gap, since a bare offset there says nothing of the other leases (W7).
+            let is_lease = matches!(self.scope, Scope::Lease(_));
+            let gap = layout.trimmed_gap.filter(|gap| is_lease && gap.contains(&at));
+            plan.end = gap.ok_or(Error::Trimmed { start: layout.start })?.end;
+            runtime::cover("a reader had finished a lease that has been trimmed");
+            return Ok(());
         }
         self.handle_version(layout.version);
         let awaits_finalization = self.awaits_finalization(&layout);

@@ -57,6 +57,7 @@ impl FakeCluster {
             version: Version(1),
             start: Offset(0),
             trimmed_to: Offset(0),
+            trimmed_gap: None,
             chunks: Vec::new(),
             tail,
             concurrent: Vec::new(),

@@ -233,7 +233,15 @@ impl WideFile {
             break;
         }
         chunks.truncate(limit as usize);
-        Layout { version: self.version, start, trimmed_to: start, chunks, tail, concurrent }
+        Layout {
+            version: self.version,
+            start,
+            trimmed_to: start,
+            trimmed_gap: None,
+            chunks,
+            tail,
+            concurrent,
+        }
     }
 
     fn lease_list(&self) -> LeaseList {

@@ -101,7 +101,9 @@ impl Catalog {
             },
         };
         let &File { version, start, trimmed_to, .. } = file;
-        Ok(Layout { version, start, trimmed_to, chunks, tail, concurrent })
+        let asked_from = self.chunk_size().start_of(locate.from);
+        let trimmed_gap = file.trimmed_gaps.iter().find(|gap| asked_from < gap.end).cloned();
+        Ok(Layout { version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent })
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {

@@ -1,6 +1,7 @@
 //! Files and directories.
 
 use std::ops::Bound;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -57,6 +58,9 @@ pub struct File {
     pub start: Offset,
     /// Where the last trimmed record ended. Only padding lay between that and `start`.
     pub trimmed_to: Offset,
+    /// The last few gaps that trims have passed between concurrent leases' records, in order. A cursor has a position at
+    /// the end of each lease that it has caught up with, and these show that it has missed nothing there (W8).
+    pub trimmed_gaps: Vec<Range<Offset>>,
     /// The frontier: where the next lease starts, once an exclusive one is out of the way. It never goes down (W1).
     pub next: ChunkIndex,
     /// The totals of the file's chunks in the table.

@@ -1,5 +1,7 @@
-//! What the catalog must remember of concurrent leases, for readers to refuse a bare offset in one (W7).
+//! What the catalog must remember of concurrent leases, for readers to refuse a bare offset in one (W7), and to tell
+//! whether a trim took anything from them (W8).
 
+use protocol::Lease;
 use protocol::messages::housekeeping::Keep;
 use protocol::messages::width::{SetWidth, WidthLimits};
 use tallyfs_coordinator::catalog::Housekeeping;
@@ -38,4 +40,27 @@ fn every_offset_in_a_concurrent_range_that_was_trimmed_away_counts_as_trimmed() 
     log.apply_housekeeping(Housekeeping::Trim { file, keep: Keep::From(Offset(CHUNK)), chunks_max: 100 })
         .unwrap();
     assert_eq!(log.locate(file, 0).trimmed_to, Offset(CHUNK));
+}
+
+#[test]
+fn a_file_remembers_the_last_few_gaps_that_trims_have_passed_and_no_record_is_in_one() {
+    let mut log = Log::new(3, 3);
+    let (file, _) = wide_file(&mut log);
+    let terms = vec![LeaseTerms { chunk_allowance: 2, ..terms([0, 1, 2]) }; 2];
+    let mut written = Vec::new();
+    for round in 0..300 {
+        let Lease { id, first, .. } = log.current_leases(file).next().unwrap().lease;
+        let chunks = first.0..first.0 + u32::from(round % 3 != 0);
+        let progress = progress(id, first.0, u64::from(chunks.end) * CHUNK);
+        log.apply(Command::Release { progress, next: terms.clone() }).unwrap();
+        written.extend(chunks);
+        let keep = Keep::From(Offset(u64::MAX));
+        log.apply_housekeeping(Housekeeping::Trim { file, keep, chunks_max: 100 }).unwrap();
+    }
+    let is_in_gap = |index: u32| {
+        log.locate(file, index).trimmed_gap.is_some_and(|gap| gap.contains(&Offset(u64::from(index) * CHUNK)))
+    };
+    let last = *written.last().unwrap();
+    assert!((last - 100..=last).all(|index| is_in_gap(index) != written.contains(&index)));
+    assert_eq!(log.file(file).unwrap().trimmed_gaps.len(), 128);
 }

@@ -56,6 +56,9 @@ pub struct Layout {
     pub start: Offset,
     /// No record that was trimmed goes beyond this, so a reader that had got here has missed nothing.
     pub trimmed_to: Offset,
+    /// Trimmed offsets at or after chunk `from` that held no record, if the coordinator still knows of any. A reader with
+    /// a position there has missed nothing of that concurrent lease (W8).
+    pub trimmed_gap: Option<Range<Offset>>,
     /// In order. An index that is skipped holds nothing, and never will.
     pub chunks: Vec<Chunk>,
     pub tail: LayoutTail,

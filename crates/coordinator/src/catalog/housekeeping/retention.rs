@@ -1,16 +1,20 @@
 //! Dropping a file's oldest chunks, on request or by a standing rule.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::housekeeping::{Keep, Retention};
-use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, Handle, Refusal};
+use protocol::messages::width::MAX_WIDTH;
+use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, Handle, Lease, Offset, Refusal};
 
 use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
 
 /// A row's time is rounded down to this.
 const ROW_TIME_RESOLUTION: Duration = Duration::from_secs(1);
+/// How many trimmed gaps a file remembers: one for each of a cursor's positions, and for as many leases between them.
+const TRIMMED_GAPS_MAX: usize = 2 * MAX_WIDTH as usize;
 
 /// Chunks that one command has taken out of the table.
 pub(super) struct DroppedChunks {
@@ -135,13 +139,15 @@ impl Catalog {
                 let (handle, mut disks) = (row.handle(file), Vec::from_iter(row.holders.iter()));
                 let replicas = self.provisional(handle.lease).into_iter().flat_map(|seal| seal.disks);
                 disks.extend(replicas.filter(|disk| !row.holders.contains(*disk)));
+                self.note_gap_before(file, row.index);
                 dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, DiscardMode::Delete)));
                 self.set_row(file, row.index, None);
                 let ChunkDigest { length, padded, .. } = row.digest();
                 let records_bytes = length.saturating_sub(if padded { HEADER_BYTES as u32 } else { 0 });
                 (row.index + 1, self.chunk_size().start_of(row.index) + u64::from(records_bytes))
             } else if let Some(grant) = self.droppable_skipped_lease(file, keep, self.uptime()) {
-                let (id, limit) = (grant.lease.id, grant.lease.limit);
+                let Lease { id, first, limit, .. } = grant.lease;
+                self.note_gap_before(file, first);
                 self.drop_skipped_lease(id);
                 (limit, self.chunk_size().start_of(limit))
             } else {
@@ -152,9 +158,31 @@ impl Catalog {
             let ends_concurrent_range = self.concurrent.contains_key(&(file, until));
             self.file_mut(file).start = start;
             self.file_mut(file).trimmed_to = if ends_concurrent_range { start } else { records_end };
+            if ends_concurrent_range {
+                self.add_trimmed_gap(file, records_end..start);
+            }
             self.forget_concurrent_leases(file, until);
             dropped.chunks_left -= 1;
         }
+    }
+
+    /// If `index` is the next chunk to be trimmed and a concurrent lease's first, remembers the gap below it.
+    fn note_gap_before(&mut self, file: FileId, index: ChunkIndex) {
+        if self.concurrent_record_at(file, index).is_some_and(|record| record.lease.chunks.start == index) {
+            let gap = self.file_mut(file).trimmed_to..self.chunk_size().start_of(index);
+            self.add_trimmed_gap(file, gap);
+        }
+    }
+
+    fn add_trimmed_gap(&mut self, file: FileId, gap: Range<Offset>) {
+        if gap.is_empty() {
+            return;
+        }
+        let gaps = &mut self.file_mut(file).trimmed_gaps;
+        if gaps.len() == TRIMMED_GAPS_MAX {
+            gaps.remove(0);
+        }
+        gaps.push(gap);
     }
 
     pub(super) fn set_retention(
