@@ -17,7 +17,8 @@ use super::decode::Frame;
 use super::lease_watch::LeaseWatch;
 use super::locate::{Locator, Scope};
 use super::position::{LeasePosition, Place, Position};
-use super::scan::{FrameScanner, ReadAhead};
+use super::read_ahead::ReadAhead;
+use super::scan::FrameScanner;
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
 use crate::Error;
@@ -70,6 +71,7 @@ pub struct FileScanner {
     /// The wait for `upcoming` to be filled, while leases are read side by side.
     discovery: Option<BoxFuture<'static, Vec<ConcurrentLease>>>,
     watch: Option<LeaseWatch>,
+    read_ahead: ReadAhead,
 }
 
 impl FileScanner {
@@ -87,6 +89,7 @@ impl FileScanner {
             upcoming: VecDeque::new(),
             discovery: None,
             watch: None,
+            read_ahead: ReadAhead::default(),
         };
         from.leases.iter().for_each(|lease| scanner.add_scan(lease));
         scanner
@@ -189,7 +192,9 @@ impl FileScanner {
         if self.order == Order::SideBySide {
             self.watch.get_or_insert_with(|| LeaseWatch::start(&self.source));
         }
-        let scanner = Box::new(self.scanner(Scope::Lease(lease.version), lease.next, self.to.end_in(lease)));
+        let mut scanner =
+            Box::new(self.scanner(Scope::Lease(lease.version), lease.next, self.to.end_in(lease)));
+        scanner.read_ahead = self.read_ahead.clone();
         self.idle.push_back(LeaseScan { version: lease.version, scanner });
     }
 
@@ -230,12 +235,10 @@ impl FileScanner {
     /// A scan that has just given frames runs again behind the others that are ready, so each gets its turn.
     fn run_idle_scans(&mut self) {
         let is_side_by_side = self.order == Order::SideBySide;
-        let sharers = if is_side_by_side { self.lease_count() } else { 1 };
-        let read_ahead = ReadAhead::share(self.source.client.config(), sharers);
+        self.read_ahead.set_scans(if is_side_by_side { self.lease_count() } else { 1 });
         while (is_side_by_side || self.running.is_empty())
             && let Some(mut scan) = self.idle.pop_front()
         {
-            scan.scanner.read_ahead = read_ahead;
             scan.scanner.locator.first_version = self.first_version;
             self.running.push(Box::pin(async move {
                 let scanned = scan.scanner.next().await;

@@ -19,6 +19,7 @@ mod offset_set;
 mod options;
 mod plan;
 mod position;
+mod read_ahead;
 mod record;
 mod scan;
 mod seek;

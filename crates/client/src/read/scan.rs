@@ -11,31 +11,10 @@ use runtime::Task;
 use super::decode::{Frame, FrameDecoder};
 use super::locate::Locator;
 use super::plan::{Extent, ExtentEnd};
+use super::read_ahead::{ReadAhead, Share};
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
-use crate::{Config, Error};
-
-/// However many scans share a reader's read-ahead, each may have this many reads in flight.
-const READS_AHEAD_MIN: usize = 2;
-/// Between them they have at most this many times the bytes in flight that one scan would.
-const READ_AHEAD_GROWTH_MAX: usize = 4;
-
-/// How many fetches a scan keeps in flight, and how long each may be.
-#[derive(Clone, Copy)]
-pub struct ReadAhead {
-    reads: usize,
-    read_bytes: u32,
-}
-
-impl ReadAhead {
-    /// The part for one of `scans` that run side by side.
-    pub fn share(config: &Config, scans: usize) -> Self {
-        let total = config.reads_ahead.max(1);
-        let reads = (total / scans).max(READS_AHEAD_MIN.min(total));
-        let shortening = (reads * scans).div_ceil(READ_AHEAD_GROWTH_MAX * total) as u32;
-        Self { reads, read_bytes: config.read_bytes.div_ceil(shortening) }
-    }
-}
+use crate::Error;
 
 pub struct FrameScanner {
     pub locator: Locator,
@@ -69,7 +48,7 @@ impl FrameScanner {
 
     pub fn with_locator(locator: Locator, from: Offset, until: Offset) -> Self {
         Self {
-            read_ahead: ReadAhead::share(locator.source.client.config(), 1),
+            read_ahead: ReadAhead::default(),
             locator,
             at: from,
             until,
@@ -180,10 +159,11 @@ impl FrameScanner {
 
     fn start_fetches(&mut self) {
         let client = &self.locator.source.client;
-        while self.fetches.len() < self.read_ahead.reads
+        let Share { reads, read_bytes } = self.read_ahead.share(client.config());
+        while self.fetches.len() < reads
             && let Some(extent) = self.extents.front_mut()
         {
-            let piece = extent.split_to(self.read_ahead.read_bytes);
+            let piece = extent.split_to(read_bytes);
             self.extents.pop_front_if(|extent| extent.from == extent.to);
             let fetch = client.clone().fetch_bytes(piece.replicas.clone(), piece.from, piece.to - piece.from);
             self.fetches.push_back((piece, Fetch::Running(Task::spawn(fetch))));
