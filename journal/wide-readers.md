@@ -26,7 +26,7 @@ Only the chosen ones were built. The others were rejected by reasoning, and have
 |---|---|---|
 | Who reads a *sealed* concurrent lease | A scan of its own | The head. A follower that had fallen behind would read from three disks a file that is written to dozens, and never catch up |
 | How a scan learns that its lease has ended | One `Watch` and one `ListLeases` for each version. A scan wakes only if its own lease is no longer open | Waking every scan at each version, as on a narrow file. With 40 leases that is 40 `Locate`s for each hand-over, where we make 2, and each quiet lease then backs off for up to 250 ms |
-| What a look-back reads | The leases that precede the resend's own | All that the reader has passed. That is safe too, and keeps one covered offset, but reads a lease's life of the whole file for each failover, and waits on unrelated leases |
+| What a look-back reads | The lease of the first send, and those that it precedes and that precede the resend's own | All that the reader has passed. That is safe too, and keeps one covered offset, but reads a lease's life of the whole file for each failover, and waits on unrelated leases |
 | The cursor's origin | One offset: the highest at which its first reader started | A position in each lease, which would double the cursor for good. A higher origin is safe: a look-back then waits for a seal to be finalized before it trusts a copy |
 | `Last(n)` | The highest offsets | The newest. Frames carry no time, and two leases have no order |
 | Offset order without `follow` | Refused | Ending at the first open lease's mark, which would leave out acknowledged records. A bounded read's offsets rise anyway |
@@ -40,6 +40,15 @@ Accepting a loss skips one chunk for each lost log entry, and 2^20 more (S19). A
 No leap is always enough, since there are only 2^32 indices. So a reader keeps the file's version, in its cursor too. If that version leaps, it looks at what lies below its head,
 and fails if a newer lease is there or could be granted there. So does a trim to a cursor, which would otherwise drop the new records unread.
 At first only a reader that had met a concurrent lease kept the version, to leave other cursors' text as it was. One that began after the file had narrowed again then missed records in silence.
+
+## What a look-back reads
+
+At first it read every lease that precedes the resend's own, from the bound on. I took resends to be rare, but any hand-over has them: a record that the old primary refused is marked as resent too.
+Leases that are granted together are handed over at about the same time, so between a bound and its resend lie whole leases, up to a minute of all that the file takes. A follower that had just started
+would read the part from before its start, one lease at a time and delivering nothing, and so would a split with the start of a lease in it. Past 128 GiB they would give up, and repeat records.
+
+The bound is a mark of the first send's lease, so it names that lease, and the writer has used none that overlaps it (W2). Those are now left out too, and the usual look-back reads a chunk or two.
+A bound at the very start of a range names no lease, since it may be the last mark of the one below.
 
 ## A trim behind a reader that has caught up
 
@@ -72,6 +81,6 @@ The last drops the check for a trim in `await_leases_from`, and now has a test t
 ## What is weak
 
 - A look-back holds up every lease of its reader while it runs. A reader makes none over what it has read itself, unless it has had to forget writers.
-- A look-back reads every lease that precedes the resend's own, from the bound on. It could also leave out those that overlap the lease of the *first* send, which the writer can't have used either. That rule isn't modelled, so it isn't built.
+- That a look-back leaves out the leases that overlap the first send's follows from W2, and the random tests and the simulator check it. The exhaustive model doesn't have it.
 - A bounded read gets three disks' speed, however wide the file. Splits are the way to go faster.
 - `Trimmed` can be a false alarm for a position that is below the 128 gaps that its file remembers.

@@ -308,6 +308,11 @@ impl WideCluster {
     }
 }
 
+pub fn was_read(cluster: &WideCluster, lease: usize) -> bool {
+    let file = cluster.file();
+    file.chunks_read.iter().any(|index| file.leases[lease].chunks().contains(index))
+}
+
 pub fn name(record: &Record) -> String {
     format!("{}{}", record.writer.0 as u8 as char, record.sequence)
 }

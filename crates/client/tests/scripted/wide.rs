@@ -3,7 +3,7 @@
 
 use tallyfs_client::{Config, Error, Offset, ReadOptions, Reader, RecordKind, Start, Stop};
 
-use crate::fake_wide_file::{Stage, WideCluster, given, name, on_wide_cluster, saved};
+use crate::fake_wide_file::{Stage, WideCluster, given, name, on_wide_cluster, saved, was_read};
 
 async fn next(reader: &mut Reader) -> String {
     name(&reader.next().await.unwrap().unwrap())
@@ -15,11 +15,6 @@ async fn read(cluster: &WideCluster, from: Start) -> String {
 
 fn start_of(cluster: &WideCluster, lease: usize) -> Offset {
     cluster.file().leases[lease].offset_of(0)
-}
-
-fn was_read(cluster: &WideCluster, lease: usize) -> bool {
-    let file = cluster.file();
-    file.chunks_read.iter().any(|index| file.leases[lease].chunks().contains(index))
 }
 
 #[test]

@@ -4,7 +4,7 @@ use runtime::Task;
 use tallyfs_client::{Config, ReadOptions, Start};
 
 use crate::SECOND;
-use crate::fake_wide_file::{WideCluster, given, on_wide_cluster};
+use crate::fake_wide_file::{WideCluster, given, on_wide_cluster, was_read};
 
 /// Grants a lease and seals it again twice a second, which is about how often the widest files hand one over.
 fn keep_handing_over(cluster: &WideCluster) -> Task {
@@ -81,4 +81,53 @@ fn a_follower_looks_back_at_nothing_that_it_has_read_itself() {
             assert!(file.chunks_read.iter().all(|index| file.leases[c].chunks().contains(index)));
         });
     }
+}
+
+/// Any hand-over has writers resend, so this is what each follower that has just started meets, and many splits.
+#[test]
+fn a_look_back_leaves_out_the_leases_that_overlap_that_of_the_first_send() {
+    on_wide_cluster(async |cluster| {
+        let cluster = cluster.with_config(Config { look_back_bytes_max: 2000, ..Config::default() });
+        let [a, b, c] = cluster.grant();
+        cluster.file().append(a, "w0");
+        let bound = cluster.file().append(a, "x0");
+        (0..20).for_each(|n| _ = cluster.file().append(b, &format!("y{n}")));
+        (0..20).for_each(|n| _ = cluster.file().append(c, &format!("z{n}")));
+        let mut follower = cluster.follower(Start::End).await;
+        [a, b, c].into_iter().for_each(|lease| cluster.file().seal(lease));
+        let [d, _] = cluster.grant();
+        cluster.file().resend(d, "x0", bound);
+        cluster.file().append(d, "x1");
+        assert_eq!(given(&mut follower).await, "x1");
+        assert!(!was_read(&cluster, b) && !was_read(&cluster, c));
+
+        // The other writers that come from there cost nothing more.
+        cluster.file().layouts_served = 0;
+        (1..5).for_each(|n| cluster.file().resend(d, &format!("{}0", char::from(b'a' + n)), bound));
+        assert_eq!(given(&mut follower).await, "b0 c0 d0 e0");
+        assert_eq!(cluster.file().layouts_served, 0);
+
+        let y19 = cluster.file().leases[b].offset_of(19);
+        cluster.file().resend(d, "y19", y19);
+        assert_eq!(given(&mut follower).await, "");
+    });
+}
+
+#[test]
+fn a_bound_at_the_start_of_a_range_may_be_the_mark_of_the_full_lease_below() {
+    on_wide_cluster(async |cluster| {
+        let [a, b] = cluster.grant();
+        (0..24).for_each(|n| _ = cluster.file().append(a, &format!("y{n}")));
+        let bound = cluster.file().leases[a].mark();
+        assert_eq!(bound, cluster.file().leases[b].offset_of(0));
+        cluster.file().seal(a);
+        let [c] = cluster.grant();
+        cluster.file().resend(c, "x0", bound);
+        [b, c].into_iter().for_each(|lease| cluster.file().seal(lease));
+        let [d, _] = cluster.grant();
+        let mut follower = cluster.follower(Start::End).await;
+        cluster.file().resend(d, "x0", bound);
+        cluster.file().append(d, "x1");
+        assert_eq!(given(&mut follower).await, "x1");
+    });
 }

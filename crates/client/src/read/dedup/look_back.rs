@@ -1,12 +1,14 @@
 //! Look-backs: scanning earlier frames for a resent record's first copy, within a bound on the work (S16, W6).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use protocol::frame::{Header, Kind};
+use protocol::messages::width::MAX_WIDTH;
 use protocol::{Offset, Version, WriterId};
 
 use super::filter::{DuplicateFilter, LookBack};
+use super::first_lease::FirstLease;
 use crate::Error;
 use crate::read::offset_set::OffsetSet;
 use crate::read::position::{Place, Position};
@@ -50,6 +52,8 @@ pub struct LookBacks {
     /// How that part is read.
     pub delivered_mode: ReadMode,
     limits: BTreeMap<Option<Version>, Limits>,
+    /// The leases that the latest resends were first sent to, newest first. Many writers come from each.
+    first_leases: VecDeque<FirstLease>,
     empty_count: usize,
 }
 
@@ -62,6 +66,7 @@ impl LookBacks {
             origin,
             delivered_mode: ReadMode::Delivered,
             limits: BTreeMap::new(),
+            first_leases: VecDeque::new(),
             empty_count: 0,
         }
     }
@@ -124,32 +129,55 @@ impl LookBacks {
         range: Range<Offset>,
         resend: &Resend<'_>,
     ) -> Result<Option<LookBack>, Error> {
-        let begin = |start, limits: &Limits| {
-            filter.begin_look_back(start..range.end, resend.writer).without(&limits.overlapped)
+        let begin = |start, unused: OffsetSet| {
+            filter.begin_look_back(start..range.end, resend.writer).without(&unused)
         };
-        let nearest = begin(self.boundary_before(range.start), self.limits.entry(resend.lease).or_default());
+        let nearest = begin(self.boundary_before(range.start), self.unused_offsets(range.start, resend));
         if nearest.wanted().is_empty() {
             return Ok(Some(nearest));
         }
-        let Some(start) = self.choose_start(range.start, resend).await? else { return Ok(None) };
+        let mut unused_leases = resend.overlaps.to_vec();
+        if let Some(first) = FirstLease::find(&self.source, range.clone()).await? {
+            unused_leases.extend(&first.overlaps);
+            self.first_leases.push_front(first);
+            self.first_leases.truncate(MAX_WIDTH as usize);
+        }
+        let Some(start) = self.choose_start(range.start, resend, &unused_leases).await? else {
+            return Ok(None);
+        };
         let overlapped = self.source.ranges_of(resend.overlaps, start..range.end).await?;
         let limits = self.limits.entry(resend.lease).or_default();
         for range in overlapped {
             runtime::cover("a look-back leaves out an overlapping lease");
             limits.overlapped.insert(range);
         }
-        Ok(Some(begin(start, limits)))
+        Ok(Some(begin(start, self.unused_offsets(range.start, resend))))
+    }
+
+    /// Where a resend's writer can have no frame, as far as that has been looked up: in the leases that overlap the
+    /// resend's own, or the one whose mark is `bound` (W2).
+    fn unused_offsets(&self, bound: Offset, resend: &Resend<'_>) -> OffsetSet {
+        let mut unused = self.limits.get(&resend.lease).map(|it| it.overlapped.clone()).unwrap_or_default();
+        if let Some(first) = self.first_leases.iter().find(|first| first.has_mark(bound)) {
+            unused.insert(first.overlapped.clone());
+        }
+        unused
     }
 
     /// Where a look-back to `wanted` is to start. `None` if that is beyond the horizon.
-    async fn choose_start(&mut self, wanted: Offset, resend: &Resend<'_>) -> Result<Option<Offset>, Error> {
+    async fn choose_start(
+        &mut self,
+        wanted: Offset,
+        resend: &Resend<'_>,
+        left_out: &[Version],
+    ) -> Result<Option<Offset>, Error> {
         let (start, at) = (self.boundary_before(wanted), resend.offset);
         let limit = self.source.client.config().look_back_bytes_max;
-        let is_near = self.source.stores_at_most(start..at, resend.overlaps, limit).await?;
+        let is_near = self.source.stores_at_most(start..at, left_out, limit).await?;
         if is_near && self.empty_count < EMPTY_LOOK_BACKS_MAX {
             return Ok(Some(start));
         }
-        let horizon = self.source.look_back_horizon(at, resend.overlaps, limit).await?;
+        let horizon = self.source.look_back_horizon(at, left_out, limit).await?;
         let limits = self.limits.entry(resend.lease).or_default();
         limits.horizon = limits.horizon.max(horizon);
         if !is_near {

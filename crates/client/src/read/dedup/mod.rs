@@ -4,6 +4,7 @@
 //! [`provisional`] covers the delivered records that a look-back might not find.
 
 pub mod filter;
+mod first_lease;
 mod look_back;
 pub(super) mod provisional;
 
