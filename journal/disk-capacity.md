@@ -40,12 +40,13 @@ The losers were scripts over the logs, and were never in the tree. The logs also
 - Taking the fixed cost as the median small sync, rather than the quickest, was better on the real disk at low load (0.7 to 0.9), but once gave 6.
 
 Its worst figures in the other runs: 0.33 and 0.42 with records of 1 KiB, on tmpfs and the 8 ms disk; 0.47 on that disk after a second at 2%; and 1.58 and 0.69 for
-one file flat out on the real disk and tmpfs. Until a disk has had 1 MiB in large flushes it reports nothing.
+one file flat out on the real disk and tmpfs. Until a disk has had 3 MiB in large flushes it reports nothing. These figures were taken when that was 1 MiB.
 
 ## What the leader does with it
 
 - A disk that reports nothing is taken to be like the median of those that do, or to do 100 MiB/s if none does. Samples are forgotten after five minutes, so one that
   was slow, and has been avoided since, gets another try.
+- One within a factor of 1.3 of the median counts as the median, since [noise unbalanced equal disks](placement.md#in-the-lab).
 - A claim is believed up to eight times the median. A lease's rate is taken only from its primary, and up to 16 times what its slowest disk can do.
 - Disks with the same host in their server's address, the same boot id and the same `st_dev` are one device, and count once in the cluster's capacity. The host is
   there because machines that are cloned from a running image share a boot id, and taking them for one disk would keep every file narrow. The price is that

@@ -53,3 +53,29 @@ the busiest disk's utilisation over the mean, averaged over five seeds. Commit a
 - The busiest disk of a cold file's lease is on average at 1.06 times the mean with Zipf, where it was 1.12. With mixed speeds it is 1.15, where it was 1.95.
 - Most of what is left is the size of a lease. Small leases level the disks, and then a large one has no hole to go in. The balancer's moves mend that afterwards.
 - Placing and granting a lease takes about 30 µs with 48 servers, and 80 µs with 4,000.
+
+## In the lab
+
+`ladder-even.toml` and `ladder-zipf.toml` of `testing/lab/scenarios/wide/`, in steps of 25 MB/s: 3,000 writers on 300 files, and 48 servers of 40 MiB/s and 2 ms. The
+runs alternated, with seeds 1 to 3, beside other work (a load average of 20 to 30 on 32 cores). The Zipf figure is the balancer's doing too.
+
+| | The most MB/s with p99 within 50 ms | p99 at 300 MB/s, ms |
+|---|---|---|
+| Even, at `15503e8` | 300, 275, 275 | 50, 55, 56 |
+| Even | 275, 275, 275 | 51, 51, 51 |
+| Zipf 1 | 275, 275, 275 | 56, 52, 52 |
+
+With even popularity and a quarter of the disks at half the speed, and a quarter at twice (one run each):
+
+| p99 in ms, at | 100 MB/s | 125 | 150 | 200 | 250 | 300 |
+|---|---|---|---|---|---|---|
+| `15503e8` | 41 | 52 | 66 | 121 | 190 | 449 |
+| Now | 42 | 52 | 61 | 72 | 94 | 102 |
+
+In another run, 24 servers of 21, 42 and 84 MB/s carried 9.8, 19.0 and 27.4 MB/s on average, 14 s after a cold start. That is 47, 45 and 33% of what each can do.
+**A cluster that has had no traffic is placed as if its disks were equal.** The balancer moves leases only off disks that are over 30% busy, and the rest wait for their
+rotation. So the first minute's p99 at a low rate is no better than before.
+
+**A wrong guess:** that estimates within 5% of the truth were good enough to use as they came. The first ones are far rougher, and arrive in the middle of a cold start's
+burst of grants. Equal disks then had 14 to 25 leases each, and the p99 at 475 MB/s was 330 ms, against 138 at `15503e8`. Now an estimate needs 3 MiB, and one
+within a factor of 1.3 of the median counts as the median. They have 18 to 21.
