@@ -65,6 +65,9 @@ runs alternated, with seeds 1 to 3, beside other work (a load average of 20 to 3
 | Even | 275, 275, 275 | 51, 51, 51 |
 | Zipf 1 | 275, 275, 275 | 56, 52, 52 |
 
+With popularity reshuffled every 3 s, two runs reached no step: the p99 was 92 and 145 ms at 150 MB/s, and they had over 100 failovers each. Both were on a
+machine too busy for the load generator, so they don't say how much of that is ours.
+
 With even popularity and a quarter of the disks at half the speed, and a quarter at twice (one run each):
 
 | p99 in ms, at | 100 MB/s | 125 | 150 | 200 | 250 | 300 |
