@@ -143,6 +143,25 @@ fn a_lease_that_is_limited_by_something_other_than_its_disks_is_split_and_stays_
 }
 
 #[test]
+fn a_file_whose_lease_once_stalled_does_not_stay_wide() {
+    // A stall of 3 s holds its writers back, to this share. Then it fails over to disks that are well.
+    for (stalled_share, narrow_by) in [(0.001, 120), (0.05, 2 * 3600)] {
+        let (mut balancer, mut width) = (balancer(), 1);
+        for second in 0..narrow_by {
+            let load = match second {
+                0..3 => with(file(&vec![stalled_share; width]), |lease| lease.is_backlogged = true),
+                _ => file(&vec![0.2 / width as f64; width]),
+            };
+            let cluster = ClusterLoad { utilisation: 0.0, ..ROOMY };
+            for (ended, granted) in shapes(&balancer.review(&load, cluster, at(second))) {
+                width = width - ended + granted as usize;
+            }
+        }
+        assert_eq!(width, 1, "after a stall at {stalled_share}");
+    }
+}
+
+#[test]
 fn a_brief_backlog_does_not_widen_a_light_file() {
     let mut balancer = balancer();
     for second in 0..100 {

@@ -16,6 +16,8 @@ use crate::lease::hand_over::HandOverCause;
 const EXCLUSIVE_MARGIN: f64 = 0.75;
 /// The highest load is kept for each of this many parts of `narrow_delay`.
 const PERIODS: u32 = 4;
+/// A saturation is believed for this many times `narrow_delay`. Finding a true one again costs a backlog of seconds.
+const SATURATION_NARROW_DELAYS: u32 = 60;
 
 pub(super) struct FileHistory {
     /// When each period began, oldest first, and the highest sum of the leases' shares in it.
@@ -26,13 +28,14 @@ pub(super) struct FileHistory {
     /// The utilisation at which one of the file's leases last had a lasting backlog. That is all that its servers can do
     /// for it, whatever their disks could take: the limit may be a processor or a link. Shares are taken of this.
     saturated_at: f64,
+    last_saturated: Instant,
 }
 
 impl FileHistory {
     pub fn new(now: Instant) -> Self {
         // For all that is known, the file was busy until now.
         let peaks = VecDeque::from([(now, f64::INFINITY)]);
-        Self { peaks, last_split: None, backlogs: Vec::new(), saturated_at: 1.0 }
+        Self { peaks, last_split: None, backlogs: Vec::new(), saturated_at: 1.0, last_saturated: now }
     }
 
     pub fn review(
@@ -42,6 +45,7 @@ impl FileHistory {
         config: &Config,
         now: Instant,
     ) -> Vec<HandOver> {
+        self.forget_doubtful_saturation(load, config, now);
         self.record_backlogs(load, config, now);
         let corrected = |lease: &LeaseLoad| LeaseLoad { share: lease.share / self.saturated_at, ..*lease };
         let load = &FileLoad { leases: load.leases.iter().map(corrected).collect(), ..*load };
@@ -62,6 +66,15 @@ impl FileHistory {
         running_out.map(|lease| hand_over(load, [lease], 1, HandOverCause::RangeEnding)).collect()
     }
 
+    /// A stalled or faulty disk has a lasting backlog too, at a utilisation that says nothing of the file's later leases.
+    fn forget_doubtful_saturation(&mut self, load: &FileLoad, config: &Config, now: Instant) {
+        let disproves = |lease: &LeaseLoad| !lease.is_backlogged && lease.share > 2.0 * self.saturated_at;
+        let is_old = now - self.last_saturated >= SATURATION_NARROW_DELAYS * config.narrow_delay;
+        if is_old || load.leases.iter().any(disproves) {
+            self.saturated_at = 1.0;
+        }
+    }
+
     fn record_backlogs(&mut self, load: &FileLoad, config: &Config, now: Instant) {
         let before = std::mem::take(&mut self.backlogs);
         for lease in load.leases.iter().filter(|lease| lease.is_backlogged && lease.utilisation > 0.0) {
@@ -69,6 +82,7 @@ impl FileHistory {
             self.backlogs.push((lease.version, since));
             if now - since >= config.settle_delay {
                 self.saturated_at = lease.utilisation.min(1.0);
+                self.last_saturated = now;
             }
         }
     }
