@@ -16,9 +16,10 @@ impl Reported {
     /// Takes the reports of all leases, and removes those that are no news.
     pub fn keep_news(&mut self, progress: &mut Vec<Progress>, demand: &mut Vec<LeaseDemand>) {
         let commits = progress.iter().map(|it| (it.lease, it.commit)).collect();
-        let idle = demand.iter().filter(|it| it.bytes_per_second == 0).map(|it| it.lease).collect();
+        let is_idle = |it: &LeaseDemand| it.bytes_per_second == 0 && !it.is_backlogged;
+        let idle = demand.iter().filter(|it| is_idle(it)).map(|it| it.lease).collect();
         progress.retain(|it| self.commits.get(&it.lease) != Some(&it.commit));
-        demand.retain(|it| it.bytes_per_second > 0 || !self.idle.contains(&it.lease));
+        demand.retain(|it| !is_idle(it) || !self.idle.contains(&it.lease));
         *self = Self { commits, idle };
     }
 }
@@ -49,6 +50,18 @@ mod tests {
                 vec![LeaseDemand { lease, bytes_per_second, divisible_into: 1, is_backlogged: false }];
             reported.keep_news(&mut progress, &mut demand);
             assert_eq!((!progress.is_empty(), !demand.is_empty()), (has_progress, has_demand));
+        }
+    }
+
+    #[test]
+    fn the_end_of_a_backlog_is_reported_even_if_nothing_more_arrives() {
+        let lease = LeaseId { file: FileId(1), version: Version(1) };
+        let mut reported = Reported::default();
+        for (is_backlogged, is_news) in [(true, true), (false, true), (false, false)] {
+            let mut demand =
+                vec![LeaseDemand { lease, bytes_per_second: 0, divisible_into: 1, is_backlogged }];
+            reported.keep_news(&mut Vec::new(), &mut demand);
+            assert_eq!(!demand.is_empty(), is_news);
         }
     }
 }
