@@ -26,8 +26,11 @@ impl Default for ProgressQueue {
 }
 
 impl ProgressQueue {
+    /// Heartbeats can arrive out of order, and a primary reports each commit mark only once.
     pub fn handle_report(&mut self, progress: Progress) {
-        self.waiting.insert(progress.lease, progress);
+        if self.waiting.get(&progress.lease).is_none_or(|waiting| waiting.commit < progress.commit) {
+            self.waiting.insert(progress.lease, progress);
+        }
     }
 
     /// Returns the commands that record what is waiting, and raise limits, if they are due.

@@ -58,6 +58,19 @@ fn progress_that_fails_to_commit_is_asked_for_again() {
 }
 
 #[test]
+fn a_late_heartbeat_does_not_displace_newer_progress_which_would_not_be_reported_again() {
+    let (mut leader, [lease]) = Leader::with_leases();
+    for commit in [2500, 1500] {
+        leader.heartbeat(&Heartbeat { progress: vec![progress(lease, 0, commit)], ..heartbeat(0) });
+    }
+    leader.advance(0);
+    leader.transcript();
+    let [Action::RecordProgress(commands)] = &leader.actions[..] else { panic!("{:?}", leader.actions) };
+    leader.commit(commands[0].clone());
+    assert_eq!(leader.log.lease(lease).unwrap().commit, Offset(2500));
+}
+
+#[test]
 fn a_reply_lists_only_what_has_changed_however_many_leases_there_are() {
     let mut leader = Leader::new();
     for nth in 0..1000 {
