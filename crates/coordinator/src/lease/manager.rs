@@ -18,6 +18,9 @@ use super::progress::ProgressQueue;
 use super::{Action, Context, Event, LeaseAction};
 use crate::catalog::{Command, DiskNumber, Grant, ServerNumber, Stage, Uptime};
 
+/// Heartbeats and the log wait for a sweep, so it looks at no more wide files than this.
+const FILES_PER_SWEEP: usize = 1024;
+
 pub struct LeaseManager {
     leases: BTreeMap<LeaseId, Entry>,
     timers: BTreeSet<(Instant, LeaseId)>,
@@ -31,6 +34,8 @@ pub struct LeaseManager {
     pub(super) progress: ProgressQueue,
     pub(super) sent: SentAssignments,
     sweep_at: Instant,
+    /// The file at which the next sweep begins.
+    sweep_from: FileId,
     pub(super) actions: VecDeque<Action>,
 }
 
@@ -56,6 +61,7 @@ impl LeaseManager {
             progress: ProgressQueue::default(),
             sent: SentAssignments::default(),
             sweep_at: cx.now + cx.servers.tick_interval(),
+            sweep_from: FileId(0),
             actions: VecDeque::new(),
         };
         for grant in cx.catalog.leases() {
@@ -266,12 +272,15 @@ impl LeaseManager {
     fn sweep(&mut self, cx: Context) {
         self.sweep_at = cx.now + cx.servers.tick_interval();
         self.limiter.prune(cx.now, cx.config);
-        let catalog = cx.catalog;
-        self.wide_files
-            .retain(|file| catalog.leases_of(*file).any(|it| catalog.concurrent_lease(it).is_some()));
-        let too_wide = self.wide_files.iter().copied().filter(|file| catalog.is_too_wide(*file));
-        for file in too_wide.collect::<Vec<_>>() {
-            self.fit_width(file, cx);
+        let mut unswept = self.wide_files.range(self.sweep_from..).copied();
+        let files: Vec<_> = unswept.by_ref().take(FILES_PER_SWEEP).collect();
+        self.sweep_from = unswept.next().unwrap_or(FileId(0));
+        for file in files {
+            if !cx.catalog.leases_of(file).any(|grant| cx.catalog.concurrent_lease(grant).is_some()) {
+                self.wide_files.remove(&file);
+            } else if cx.catalog.is_too_wide(file) {
+                self.fit_width(file, cx);
+            }
         }
     }
 }

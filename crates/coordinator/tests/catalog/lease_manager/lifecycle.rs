@@ -1,5 +1,7 @@
 //! Announcement, rotation and hand-over, and keeping a file within its maximum width.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 #[test]
@@ -158,4 +160,30 @@ fn narrowing_waits_for_the_hand_over_that_is_under_way() {
     leader.advance(250);
     assert_eq!(leader.transcript(), ["closed", "hand 2 over to 1"]);
     assert!(leader.log.current_leases(leader.file).all(|grant| grant.stage == Stage::Active));
+}
+
+#[test]
+fn a_sweep_looks_at_only_so_many_wide_files_and_the_next_goes_on_from_there() {
+    const FILES: usize = 3000;
+    let mut log = Log::new(6, 3);
+    log.create("/f");
+    log.set_width("/", 2, 2).unwrap();
+    for nth in 0..FILES {
+        let file = log.create(&format!("/{nth}"));
+        log.grant_after(LeaseId { file, version: Version(0) }).unwrap();
+    }
+    log.set_width("/", 1, 1).unwrap();
+    let mut leader = Leader::elect(log);
+    let mut narrowed = BTreeSet::new();
+    for _ in 0..4 {
+        leader.advance(250);
+        leader.transcript();
+        let files = Vec::from_iter(leader.actions.iter().filter_map(|action| match action {
+            Action::Propose(Command::HandOver { file, .. }) => Some(*file),
+            _ => None,
+        }));
+        assert!(files.len() < FILES / 2, "{} files at once", files.len());
+        narrowed.extend(files);
+    }
+    assert_eq!(narrowed.len(), FILES);
 }
