@@ -133,6 +133,15 @@ impl Catalog {
         self.width_rule(id).map(|(_, limits)| limits).unwrap_or_default()
     }
 
+    /// The file's limits, but no wider than it is now if the quota on leases has been reached.
+    pub fn attainable_width_limits(&self, file: FileId) -> WidthLimits {
+        let WidthLimits { min, max } = self.width_limits(file);
+        let owner = |grant: &Grant| self.ledgers.leases.owner(&grant.lease.id);
+        let has_quota = self.current_leases(file).all(|grant| self.check_lease_quota(owner(grant)).is_ok());
+        let max = if has_quota { max } else { max.min(self.width(file)) };
+        WidthLimits { min: min.min(max), max }
+    }
+
     pub fn width_info(&self, path: &FilePath) -> Result<WidthInfo, Refusal> {
         let rule = self.width_rule(self.resolve(path)?);
         Ok(WidthInfo {

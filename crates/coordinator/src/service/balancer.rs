@@ -68,7 +68,7 @@ pub(super) async fn run(leader: Arc<Leader>) {
 
 fn snapshot(catalog: &Catalog, registry: &ServerRegistry, file: FileId) -> (FileLoad, ClusterLoad) {
     let leases = catalog.current_leases(file).map(|grant| lease_load(catalog, registry, grant)).collect();
-    let load = FileLoad { file, limits: catalog.width_limits(file), leases };
+    let load = FileLoad { file, limits: catalog.attainable_width_limits(file), leases };
     (load, ClusterLoad { utilisation: registry.cluster_utilisation(), device_count: registry.device_count() })
 }
 

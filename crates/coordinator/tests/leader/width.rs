@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::messages::admin::FailOver;
 use protocol::messages::layout::AwaitLease;
+use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::{Lease, LeaseId, Version};
 use sim_runtime::Machine;
@@ -104,5 +105,22 @@ fn a_merge_partner_that_is_cut_off_from_the_coordinators_causes_no_churn() {
         assert!(!cluster.leader().await.1.is_too_wide(file));
         // The two partners, and the lease that each one's writers were granted meanwhile.
         assert!(cluster.status().await.lease_move_count - before <= 4);
+    });
+}
+
+#[test]
+fn a_file_that_its_quota_keeps_narrow_is_not_handed_over_again_and_again() {
+    scripted(9, |cluster| async move {
+        let quota = |most| SetQuota { resource: Resource::Leases, cluster: Some(most), per_token: None };
+        cluster.with_client(async move |client| client.call(&quota(2)).await.unwrap()).await;
+        cluster.set_width(4, 64).await;
+        cluster.start_writers(12);
+        runtime::sleep(Duration::from_secs(5)).await;
+        let before = cluster.status().await.lease_move_count;
+        runtime::sleep(Duration::from_secs(20)).await;
+        assert_eq!(cluster.status().await.lease_move_count, before);
+
+        cluster.with_client(async move |client| client.call(&quota(4)).await.unwrap()).await;
+        cluster.until_catalog(|catalog| catalog.leases().count() == 4).await;
     });
 }
