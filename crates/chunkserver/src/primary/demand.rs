@@ -9,7 +9,7 @@ use runtime::Instant;
 /// A rate is taken over the last one to two of these. Over less, it is mostly noise.
 const WINDOW: Duration = Duration::from_millis(500);
 /// Writers are counted in this many buckets, by id, so that the meter has a fixed size.
-const WRITER_BUCKETS: usize = 32;
+const WRITER_BUCKETS: usize = 64;
 /// A queue is a backlog once its oldest append has waited this long, if it is also large.
 const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 
@@ -71,15 +71,14 @@ impl DemandMeter {
         if elapsed < WINDOW && surge.is_none() {
             return None;
         }
-        let by_writer = std::iter::zip(self.previous.bytes_by_writer, self.current.bytes_by_writer)
-            .map(|(previous, current)| previous + current);
-        let bytes: u64 = by_writer.clone().sum();
-        let busiest = by_writer.max().unwrap_or_default().max(1);
+        let by_writer: [u64; WRITER_BUCKETS] =
+            std::array::from_fn(|nth| self.previous.bytes_by_writer[nth] + self.current.bytes_by_writer[nth]);
+        let bytes = by_writer.iter().sum();
         self.reported_bytes_per_second = surge.unwrap_or_else(|| rate(bytes, elapsed));
         Some(LeaseDemand {
             lease,
             bytes_per_second: self.reported_bytes_per_second,
-            divisible_into: ((bytes + busiest / 2) / busiest).max(1) as u32,
+            divisible_into: effective_writers(&by_writer),
             is_backlogged: self.is_backlog(queue),
         })
     }
@@ -108,6 +107,14 @@ impl DemandMeter {
             self.previous = std::mem::replace(&mut self.current, Window::new(now));
         }
     }
+}
+
+/// How many equal writers would be as concentrated as these: the inverse of the Herfindahl index. It is rounded down,
+/// unless it is nearly the next.
+fn effective_writers(bytes: &[u64]) -> u32 {
+    let sum = bytes.iter().sum::<u64>() as f64;
+    let sum_of_squares: f64 = bytes.iter().map(|bytes| (*bytes as f64).powi(2)).sum();
+    ((sum * sum / sum_of_squares.max(1.0) + 0.25) as u32).max(1)
 }
 
 fn rate(bytes: u64, over: Duration) -> u64 {
@@ -143,7 +150,7 @@ mod tests {
     }
 
     #[test]
-    fn a_load_is_as_divisible_as_its_busiest_writer_allows() {
+    fn a_load_is_as_divisible_as_its_writers_are_many_and_equal() {
         let table: [(&[usize], u32); 5] =
             [(&[], 1), (&[100], 1), (&[80, 10, 10], 1), (&[60, 20, 20], 2), (&[10; 8], 8)];
         for (writers, parts) in table {

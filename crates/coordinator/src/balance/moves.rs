@@ -92,11 +92,13 @@ impl Moves {
     }
 }
 
-/// Whether a move would relieve a busy disk. A lease that is too small for that moves only for its own sake, from a disk
-/// that is twice as busy.
+/// Whether a move would relieve a disk that has clearly more than one busy lease's load. A lease that is too small to
+/// relieve it moves only for its own sake, from a disk that has two's.
 fn is_badly_placed(lease: &LeaseLoad, cluster: ClusterLoad, config: &Config) -> bool {
-    let relieves = lease.share >= (1.0 - GAIN) / 2.0 * lease.utilisation;
-    let busy_share = if relieves { config.busy_share } else { 2.0 * config.busy_share };
+    // A saturated disk takes appends in bursts, so by how much it seems to be over its capacity is noise.
+    let utilisation = lease.utilisation.min(1.0);
+    let relieves = lease.share >= (1.0 - GAIN) / 2.0 * utilisation;
+    let utilisation_max = config.busy_share * if relieves { 1.5 } else { 2.0 };
     let is_in_use = lease.is_active && lease.share > 0.0;
-    is_in_use && lease.utilisation > busy_share && cluster.has_more_room_than(lease.utilisation)
+    is_in_use && utilisation > utilisation_max && cluster.has_more_room_than(utilisation)
 }

@@ -12,8 +12,8 @@ use runtime::Instant;
 use super::{ClusterLoad, Config, FileLoad, HandOver, LeaseLoad};
 use crate::lease::hand_over::HandOverCause;
 
-/// A file goes back to one lease if that would stay below this part of the share at which it is split.
-const EXCLUSIVE_MARGIN: f64 = 0.75;
+/// Noise alone could take a lease that is above this part of the busy share over it. No change leaves one there.
+const MARGIN: f64 = 0.75;
 /// The highest load is kept for each of this many parts of `narrow_delay`.
 const PERIODS: u32 = 4;
 /// A saturation is believed for this many times `narrow_delay`. Finding a true one again costs a backlog of seconds.
@@ -112,7 +112,7 @@ fn widen_to_min(load: &FileLoad) -> Option<HandOver> {
 /// Merges the quietest leases, if the file has twice as many as its highest load calls for, or needs only its minimum.
 fn merge(load: &FileLoad, peak_share: f64, config: &Config) -> Option<HandOver> {
     let width = load.leases.len() as u32;
-    let fits_one = peak_share <= EXCLUSIVE_MARGIN * config.busy_share;
+    let fits_one = peak_share <= MARGIN * config.busy_share;
     let needed = if fits_one { 1 } else { leases_for(peak_share, config) }.max(load.limits.min);
     let is_due = match &load.leases[..] {
         // A concurrent lease stays so when its siblings have gone, and readers can't resume from an offset in it.
@@ -128,17 +128,19 @@ fn merge(load: &FileLoad, peak_share: f64, config: &Config) -> Option<HandOver> 
     })
 }
 
-/// Splits each lease that is busy, if other disks have more room. Where the file's maximum doesn't allow them all, each
-/// further lease goes to the one whose successors would be the busiest.
+/// Splits each lease that is busy, if other disks have more room, and with them those that nearly are. Where the file's
+/// maximum doesn't allow them all, each further lease goes to the one whose successors would be the busiest.
 fn splits(load: &FileLoad, cluster: ClusterLoad, config: &Config) -> Vec<HandOver> {
-    let is_busy = |lease: &&LeaseLoad| {
-        lease.is_active && lease.share > config.busy_share && cluster.has_more_room_than(lease.utilisation)
-    };
+    let can_gain = |lease: &&LeaseLoad| lease.is_active && cluster.has_more_room_than(lease.utilisation);
     let useful_successors = |lease: &LeaseLoad| {
         let disjoint = cluster.device_count.div_ceil(3);
         leases_for(lease.share, config).min(lease.divisible_into).min(disjoint).min(MAX_SUCCESSORS)
     };
-    let mut splits: Vec<_> = load.leases.iter().filter(is_busy).map(|lease| (lease, 1)).collect();
+    let candidates = load.leases.iter().filter(can_gain).filter(|it| it.share > MARGIN * config.busy_share);
+    let mut splits: Vec<_> = candidates.map(|lease| (lease, 1)).collect();
+    if !splits.iter().any(|(lease, _)| lease.share > config.busy_share && useful_successors(lease) > 1) {
+        return Vec::new();
+    }
     for _ in load.leases.len() as u32..load.limits.max {
         let share_each = |(lease, successors): &(&LeaseLoad, u32)| lease.share / f64::from(*successors);
         let wanting = splits.iter_mut().filter(|(lease, successors)| *successors < useful_successors(lease));

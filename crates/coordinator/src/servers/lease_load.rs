@@ -172,13 +172,14 @@ impl LeaseLoad {
         (progress.commit > commit).then_some((lease.disks, then))
     }
 
-    /// Updates the lease's rate. The first report replaces what it inherited, and a backlog's isn't smoothed.
+    /// Updates the lease's rate. The first report replaces what it inherited, and that of a new backlog isn't smoothed.
     pub fn handle_demand(&mut self, demand: LeaseDemand) {
         let file = self.files.get_mut(&demand.lease.file);
         let Some(lease) = file.and_then(|file| file.leases.get_mut(&demand.lease.version)) else { return };
         let reported = demand.bytes_per_second.min(RATE_MAX);
         let is_near = (lease.rate / STEADY_FACTOR..=lease.rate * STEADY_FACTOR).contains(&reported);
-        let is_steady = is_near && lease.demand.is_some() && !demand.is_backlogged;
+        let is_steady =
+            is_near && lease.demand.is_some_and(|last| last.is_backlogged || !demand.is_backlogged);
         self.totals.add(lease, -1);
         lease.rate = if is_steady { lease.rate.midpoint(reported) } else { reported };
         lease.demand = Some(demand);

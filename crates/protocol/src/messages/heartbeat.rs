@@ -124,7 +124,7 @@ pub struct LeaseDemand {
     pub lease: LeaseId,
     /// Over about the last second, or since a surge began. Padding isn't counted.
     pub bytes_per_second: u64,
-    /// That rate over its busiest writer's. A writer uses one lease, so more leases than this wouldn't help.
+    /// How many equal writers its own amount to. A writer uses one lease, so more leases than this wouldn't help.
     pub divisible_into: u32,
     /// Its queue is large, and has waited long. The writers may have more to send than the rate shows.
     pub is_backlogged: bool,
