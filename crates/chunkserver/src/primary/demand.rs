@@ -10,8 +10,8 @@ use runtime::Instant;
 const WINDOW: Duration = Duration::from_millis(500);
 /// Writers are counted in this many buckets, by id, so that the meter has a fixed size.
 const WRITER_BUCKETS: usize = 64;
-/// A queue is a backlog once its oldest append has waited this long, if it is also large.
-const BACKLOG_DELAY: Duration = Duration::from_millis(50);
+/// A large queue is a backlog once its oldest append has waited this long, and a burst is a surge once it is this old.
+const DELAY_MIN: Duration = Duration::from_millis(50);
 
 /// The appends that a primary has taken and not yet acknowledged.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,15 +22,28 @@ pub(super) struct Queue {
 }
 
 pub(super) struct DemandMeter {
-    /// The least size of a backlog. A smaller queue that waits long shows a slow disk, and not a busy lease.
-    backlog_bytes: usize,
+    /// The least size of a backlog or a surge. A smaller queue that waits long shows a slow disk, and a smaller burst is
+    /// chance.
+    significant_bytes: usize,
     current: Window,
     previous: Window,
-    reported_bytes_per_second: u64,
+    /// `None` while a lease's writers may still be catching up after a hand-over.
+    reported_bytes_per_second: Option<u64>,
+    burst: Burst,
+    /// The rate of a surge, until it is reported.
+    surge: Option<u64>,
     /// When there last was a backlog.
     last_backlog: Option<Instant>,
-    /// The rate at which a new backlog built up, until it is reported.
-    surge: Option<u64>,
+}
+
+/// The appends since they last came at less than twice the reported rate. This is a CUSUM test, so a steep rise shows
+/// in tens of milliseconds, and chance hardly ever does.
+#[derive(Clone, Copy)]
+struct Burst {
+    began: Instant,
+    bytes: usize,
+    /// It began at a backlog, which refills in bursts that say nothing of the demand.
+    is_refill: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -46,21 +59,25 @@ impl Window {
 }
 
 impl DemandMeter {
-    /// A lease that `follows_hand_over` starts with what its writers held back meanwhile, which is no surge.
-    pub fn new(backlog_bytes: usize, follows_hand_over: bool, now: Instant) -> Self {
+    pub fn new(significant_bytes: usize, follows_hand_over: bool, now: Instant) -> Self {
         Self {
-            backlog_bytes,
+            significant_bytes,
             current: Window::new(now),
             previous: Window::new(now),
-            reported_bytes_per_second: 0,
-            last_backlog: follows_hand_over.then_some(now),
+            reported_bytes_per_second: (!follows_hand_over).then_some(0),
+            burst: Burst { began: now, bytes: 0, is_refill: false },
             surge: None,
+            last_backlog: None,
         }
     }
 
     pub fn handle_append(&mut self, writer: WriterId, bytes: usize, now: Instant) {
         self.roll(now);
         self.current.bytes_by_writer[writer.0 as usize % WRITER_BUCKETS] += bytes as u64;
+        if self.excess_bytes(now) == 0 {
+            self.end_burst(now);
+        }
+        self.burst.bytes += bytes;
     }
 
     /// What to tell the coordinator, or `None` if the lease is too new to have a rate.
@@ -74,32 +91,47 @@ impl DemandMeter {
         let by_writer: [u64; WRITER_BUCKETS] =
             std::array::from_fn(|nth| self.previous.bytes_by_writer[nth] + self.current.bytes_by_writer[nth]);
         let bytes = by_writer.iter().sum();
-        self.reported_bytes_per_second = surge.unwrap_or_else(|| rate(bytes, elapsed));
+        let bytes_per_second = surge.unwrap_or_else(|| rate(bytes, elapsed));
+        if self.reported_bytes_per_second.replace(bytes_per_second).is_none() {
+            self.end_burst(now);
+        }
         Some(LeaseDemand {
             lease,
-            bytes_per_second: self.reported_bytes_per_second,
+            bytes_per_second,
             divisible_into: effective_writers(&by_writer),
             is_backlogged: self.is_backlog(queue),
         })
     }
 
-    /// Whether a backlog has just built up, at twice the rate that the coordinator knows of, so that it should be told
-    /// at once. A backlog that lasts is no news, and refills in bursts that say nothing of the demand.
+    /// Whether the demand has surged, so that the coordinator should be told at once.
     pub fn poll_surge(&mut self, queue: Queue, now: Instant) -> bool {
-        if !self.is_backlog(queue) {
+        if self.is_backlog(queue) {
+            self.last_backlog = Some(now);
+        }
+        let Burst { began, bytes, is_refill } = self.burst;
+        if is_refill || now - began < DELAY_MIN || self.excess_bytes(now) < self.significant_bytes.max(1) {
             return false;
         }
-        let is_new = self.last_backlog.replace(now).is_none_or(|last| now - last >= 2 * WINDOW);
-        let rate = rate(queue.bytes as u64, queue.delay);
-        let is_surge = is_new && rate / 2 > self.reported_bytes_per_second;
-        if is_surge {
-            self.surge = Some(rate);
-        }
-        is_surge
+        self.surge = Some(rate(bytes as u64, now - began));
+        self.reported_bytes_per_second = self.surge;
+        self.end_burst(now);
+        true
+    }
+
+    /// By how much the burst exceeds twice the reported rate.
+    fn excess_bytes(&self, now: Instant) -> usize {
+        let Some(reported) = self.reported_bytes_per_second else { return 0 };
+        let expected = reported as f64 * (now - self.burst.began).as_secs_f64();
+        self.burst.bytes.saturating_sub((2.0 * expected) as usize)
+    }
+
+    fn end_burst(&mut self, now: Instant) {
+        let is_refill = self.last_backlog.is_some_and(|last| now - last < 2 * WINDOW);
+        self.burst = Burst { began: now, bytes: 0, is_refill };
     }
 
     fn is_backlog(&self, queue: Queue) -> bool {
-        queue.bytes >= self.backlog_bytes && queue.delay >= BACKLOG_DELAY
+        queue.bytes >= self.significant_bytes && queue.delay >= DELAY_MIN
     }
 
     fn roll(&mut self, now: Instant) {
@@ -180,12 +212,24 @@ mod tests {
     }
 
     #[test]
-    fn a_surge_is_news_once_and_a_slow_disk_is_none() {
-        let mut meter = after_a_second(&[MB]);
-        meter.report(LEASE, Queue::default(), at(1000));
-        assert!(!meter.poll_surge(queue(MB, 60), at(1100)), "the queue is small");
-        assert!(!meter.poll_surge(queue(10 * MB, 1000), at(2000)), "it filled at the rate that was reported");
-        assert!(meter.poll_surge(queue(4 * MB, 60), at(4000)));
-        assert!(!meter.poll_surge(queue(16 * MB, 60), at(4500)), "the backlog has lasted");
+    fn a_surge_is_news_once_and_the_sooner_the_steeper_it_is() {
+        // After 10 MB/s: the new rate, the queue, and after how many milliseconds there is news.
+        let table: [(usize, Queue, &[u64]); 5] = [
+            (100, Queue::default(), &[50]),
+            (30, Queue::default(), &[170]),
+            (19, Queue::default(), &[]),
+            (10, queue(MB, 1000), &[]),
+            (100, queue(16 * MB, 400), &[]),
+        ];
+        for (mb_per_second, queue, expected) in table {
+            let mut meter = after_a_second(&[MB]);
+            meter.report(LEASE, queue, at(1000));
+            meter.poll_surge(queue, at(1000));
+            let is_news = |ms: &u64| {
+                meter.handle_append(WriterId(1), mb_per_second * MB / 100, at(1100 + ms));
+                meter.poll_surge(queue, at(1100 + ms))
+            };
+            assert_eq!((0..800).step_by(10).filter(is_news).collect::<Vec<_>>(), expected, "{mb_per_second}");
+        }
     }
 }

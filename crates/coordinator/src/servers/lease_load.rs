@@ -16,7 +16,7 @@ use crate::catalog::DiskNumber;
 /// Bounds what a primary can claim, in bytes a second, so that the sums can't overflow.
 const RATE_MAX: u64 = 1 << 36;
 /// A report that is within this factor of a lease's rate is averaged with it. One that isn't shows a new load.
-const STEADY_FACTOR: u64 = 4;
+const STEADY_FACTOR: u64 = 2;
 /// A lease's commit mark is sampled no more often than this.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(500);
 
@@ -172,14 +172,13 @@ impl LeaseLoad {
         (progress.commit > commit).then_some((lease.disks, then))
     }
 
-    /// Updates the lease's rate. The first report replaces what it inherited, and that of a new backlog isn't smoothed.
+    /// Updates the lease's rate. The first report replaces what it inherited.
     pub fn handle_demand(&mut self, demand: LeaseDemand) {
         let file = self.files.get_mut(&demand.lease.file);
         let Some(lease) = file.and_then(|file| file.leases.get_mut(&demand.lease.version)) else { return };
         let reported = demand.bytes_per_second.min(RATE_MAX);
         let is_near = (lease.rate / STEADY_FACTOR..=lease.rate * STEADY_FACTOR).contains(&reported);
-        let is_steady =
-            is_near && lease.demand.is_some_and(|last| last.is_backlogged || !demand.is_backlogged);
+        let is_steady = is_near && lease.demand.is_some();
         self.totals.add(lease, -1);
         lease.rate = if is_steady { lease.rate.midpoint(reported) } else { reported };
         lease.demand = Some(demand);

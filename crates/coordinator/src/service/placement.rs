@@ -6,7 +6,7 @@ use protocol::{FileId, LeaseId, Refusal, Version};
 
 use super::Leader;
 use crate::balance::ranges;
-use crate::catalog::{Catalog, Command, Grant, LeaseTerms};
+use crate::catalog::{Command, Grant, LeaseTerms};
 use crate::servers::PlacementRequest;
 
 /// The leases to grant in the same entry as this one's seal, as far as the file should and can have them (S12).
@@ -27,9 +27,12 @@ pub fn grant_terms(leader: &Leader, file: FileId) -> Result<Vec<LeaseTerms>, Ref
     place(leader, file, &[], leader.read(|catalog| catalog.grant_count(file)))
 }
 
-/// The share of arriving writers that a lease should get, relative to the others that are offered with it.
-pub fn offer_weight(_leader: &Leader, _catalog: &Catalog, _grant: &Grant) -> u32 {
-    1
+/// The share of arriving writers that a lease should get, relative to the others that are offered with it: its
+/// slowest disk's capacity in MiB a second, so that all of them take the same share of theirs.
+pub fn offer_weight(leader: &Leader, grant: &Grant) -> u32 {
+    let registry = leader.registry.read();
+    let capacity = grant.disks.iter().map(|disk| registry.disk_capacity(*disk)).min().unwrap_or(0);
+    u32::try_from(capacity >> 20).unwrap_or(u32::MAX)
 }
 
 fn place(

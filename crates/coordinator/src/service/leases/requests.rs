@@ -66,7 +66,7 @@ fn offers(leader: &Leader, catalog: &Catalog, past: LeaseId, grants: &[&Grant]) 
             follows_hand_over: was_handed_over.unwrap_or(grant.lease.follows_hand_over),
             ..grant.lease.clone()
         },
-        weight: placement::offer_weight(leader, catalog, grant),
+        weight: placement::offer_weight(leader, grant),
         is_exclusive: catalog.concurrent_lease(grant).is_none(),
     };
     grants.iter().map(offer).collect()
