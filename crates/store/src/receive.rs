@@ -19,6 +19,9 @@ use crate::verify::Verifier;
 /// How long a piece of a copy waits for slow appends. They may be slow for reasons of their own, and the copy must
 /// still make progress.
 const YIELD_TIMEOUT: Duration = Duration::from_millis(100);
+/// An append may wait for three of a copy's flushes, so each is only what the disk writes in this time, within reason.
+const FLUSH_DURATION: Duration = Duration::from_millis(5);
+const FLUSH_BYTES_MIN: usize = 128 << 10;
 
 /// A copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
 pub struct Incoming {
@@ -80,7 +83,11 @@ impl Incoming {
 
     /// Like [`write`](Self::write), but until `deadline` it yields to the disk's appends, if there are any: one piece
     /// of one copy is written at a time, and it waits a little while appends are slow.
-    pub async fn write_between_appends(&mut self, piece: Bytes, deadline: Instant) -> Result<(), StoreError> {
+    pub async fn write_between_appends(
+        &mut self,
+        mut piece: Bytes,
+        deadline: Instant,
+    ) -> Result<(), StoreError> {
         let shared = self.shared.clone();
         if runtime::now() >= deadline || !self.competes_with_appends() {
             return self.write(piece).await;
@@ -93,8 +100,13 @@ impl Incoming {
             runtime::cover("a copy waits for slow appends");
             runtime::sleep_until(slow_until.min(deadline)).await;
         }
-        self.write(piece).await?;
-        self.sync().await
+        let capacity = shared.capacity.lock().estimate(runtime::now()).unwrap_or(u64::MAX);
+        let flush_bytes = ((capacity as f64 * FLUSH_DURATION.as_secs_f64()) as usize).max(FLUSH_BYTES_MIN);
+        while !piece.is_empty() {
+            self.write(piece.split_to(flush_bytes.min(piece.len()))).await?;
+            self.sync().await?;
+        }
+        Ok(())
     }
 
     /// Whether the disk is taking appends, which would wait behind this copy's flushes.
