@@ -193,7 +193,7 @@ fn a_lease_is_moved_only_if_its_disk_stays_busy_and_there_is_a_better_place() {
         ("the disk isn't busy enough", on_disk(0.2, 0.4), ROOMY, 0.2, None),
         ("all disks are saturated", on_disk(0.25, 1.5), ClusterLoad { utilisation: 1.0, ..ROOMY }, 1.0, None),
         ("a quiet file beside a warm one", on_disk(0.01, 0.5), ROOMY, 0.1, None),
-        ("a quiet file beside a hot one", on_disk(0.01, 0.9), ROOMY, 0.1, Some(2)),
+        ("a quiet file beside a hot one", on_disk(0.01, 0.9), ROOMY, 0.1, Some(0)),
         ("an idle file", on_disk(0.0, 0.9), ROOMY, 0.1, None),
     ] {
         let mut balancer = balancer();
@@ -217,7 +217,7 @@ fn a_disk_loses_its_busiest_lease_first_and_one_at_a_time() {
         }
         moved.extend(balancer.poll_moves(|_| 0.25, at(second)).iter().map(|it| (second, it.file.0)));
     }
-    assert_eq!(moved, [(2, 2), (4, 3)]);
+    assert_eq!(moved, [(2, 2), (3, 3), (4, 1)]);
 }
 
 #[test]

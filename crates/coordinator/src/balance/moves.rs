@@ -1,7 +1,7 @@
 //! Which leases are moved off a disk that is busy while others have room.
 //!
-//! A move stalls its writers for a moment, and leaves a short chunk. So the imbalance has to last, the lease has to have
-//! a better place to go, and a disk loses one lease at a time.
+//! A move stalls its writers for a moment, and leaves a short chunk. So a mild imbalance has to last, the lease has to
+//! have a better place to go, and a disk loses one lease at a time.
 
 use std::collections::BTreeMap;
 
@@ -13,21 +13,23 @@ use crate::catalog::DiskNumber;
 use crate::lease::hand_over::HandOverCause;
 
 /// The most moves, and the most trial placements, for each poll.
-const MOVES_MAX: usize = 16;
-const TRIALS_MAX: usize = 128;
+const MOVES_MAX: usize = 8;
+const TRIALS_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Moves {
     candidates: BTreeMap<LeaseId, Candidate>,
-    /// The disks that are losing a lease, and since when. Until that has settled, their utilisation is out of date.
+    /// The disks that are losing a lease, and since when. Until it has drained, their utilisation is out of date.
     relieved: BTreeMap<DiskNumber, Instant>,
 }
 
 #[derive(Clone, Copy)]
 struct Candidate {
     load: LeaseLoad,
-    /// Since when it has been badly placed, or was last found to have nowhere better to go.
-    since: Instant,
+    /// When it will have been badly placed for long enough to move.
+    due: Instant,
+    /// When it was last found to have nowhere better to go.
+    tried: Option<Instant>,
 }
 
 impl Moves {
@@ -47,8 +49,12 @@ impl Moves {
             if hand_overs.iter().any(|it| it.leases.contains(&lease.version)) {
                 self.relieved.extend(lease.disks.map(|disk| (disk, now)));
             } else {
-                let since = before.get(&id(lease.version)).map_or(now, |candidate| candidate.since);
-                self.candidates.insert(id(lease.version), Candidate { load: *lease, since });
+                // Noise doesn't take a disk this far, and its queue is building.
+                let is_urgent = lease.utilisation > 2.0 * config.busy_share;
+                let due = if is_urgent { now } else { now + config.settle_delay };
+                let (due, tried) =
+                    before.get(&id(lease.version)).map_or((due, None), |it| (it.due.min(due), it.tried));
+                self.candidates.insert(id(lease.version), Candidate { load: *lease, due, tried });
             }
         }
     }
@@ -60,15 +66,20 @@ impl Moves {
         config: &Config,
         now: Instant,
     ) -> Vec<HandOver> {
-        self.relieved.retain(|_, since| now - *since < config.settle_delay);
-        let mut due: Vec<_> =
-            self.candidates.iter_mut().filter(|(_, it)| now - it.since >= config.settle_delay).collect();
+        self.relieved.retain(|_, since| now - *since < config.settle_delay / 4);
+        let mut due: Vec<_> = self
+            .candidates
+            .iter_mut()
+            .filter(|(_, it)| {
+                now >= it.due && it.tried.is_none_or(|tried| now - tried >= config.settle_delay)
+            })
+            .collect();
         due.sort_by(|(_, Candidate { load: a, .. }), (_, Candidate { load: b, .. })| {
             b.utilisation.total_cmp(&a.utilisation).then(b.share.total_cmp(&a.share))
         });
         let mut moves = Vec::new();
         let mut trials = 0;
-        for (lease, Candidate { load, since }) in due {
+        for (lease, Candidate { load, tried, .. }) in due {
             if moves.len() == MOVES_MAX || trials == TRIALS_MAX {
                 break;
             }
@@ -76,7 +87,7 @@ impl Moves {
                 continue;
             }
             trials += 1;
-            *since = now;
+            *tried = Some(now);
             if utilisation_elsewhere(*lease) < GAIN * load.utilisation {
                 self.relieved.extend(load.disks.map(|disk| (disk, now)));
                 let leases = vec![lease.version];

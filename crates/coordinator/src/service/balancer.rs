@@ -17,6 +17,8 @@ use crate::servers::{PlacementRequest, ServerRegistry};
 
 /// Reports are reviewed in at most this many batches in each heartbeat interval.
 const REVIEWS_PER_INTERVAL: u32 = 50;
+/// The watched files are reviewed, and leases moved, this many times in each.
+const ROUNDS_PER_INTERVAL: u32 = 5;
 
 /// What the task shares with the rest of the leader.
 #[derive(Default)]
@@ -41,11 +43,11 @@ impl BalancerHandle {
     }
 }
 
-/// Reviews each file as it is reported, and the watched files once a heartbeat interval.
+/// Reviews each file as it is reported, and the watched files in rounds.
 pub(super) async fn run(leader: Arc<Leader>) {
     let interval = leader.config.heartbeat_interval;
     let mut balancer = Balancer::new(leader.config.balance);
-    let mut next_round = runtime::now() + interval;
+    let mut next_round = runtime::now();
     loop {
         let _ = runtime::timeout_at(next_round, leader.balancer.report_arrived.notified()).await;
         let now = runtime::now();
@@ -60,7 +62,7 @@ pub(super) async fn run(leader: Arc<Leader>) {
         if now >= next_round {
             let moves = balancer.poll_moves(|lease| utilisation_elsewhere(&leader, lease), now);
             moves.into_iter().for_each(|it| propose(&leader, it));
-            next_round = now + interval;
+            next_round = now + interval / ROUNDS_PER_INTERVAL;
         }
         runtime::sleep(interval / REVIEWS_PER_INTERVAL).await;
     }
