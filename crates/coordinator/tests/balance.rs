@@ -221,6 +221,17 @@ fn a_disk_loses_its_busiest_lease_first_and_one_at_a_time() {
 }
 
 #[test]
+fn bursts_move_a_lease_at_most_once_a_minute() {
+    let mut balancer = balancer();
+    let is_moved = |second: &u64| {
+        let utilisation = if second.is_multiple_of(4) { 0.9 } else { 0.2 };
+        balancer.review(&with(file(&[0.2]), |lease| lease.utilisation = utilisation), ROOMY, at(*second));
+        !balancer.poll_moves(|_| 0.2, at(*second)).is_empty()
+    };
+    assert_eq!((0..120).filter(is_moved).collect::<Vec<_>>(), [0, 64]);
+}
+
+#[test]
 fn a_range_lasts_until_rotation_and_is_handed_over_with_an_election_to_spare() {
     let (config, lease_duration) = (tallyfs_coordinator::Config::default(), Duration::from_secs(10));
     let size = ChunkSize::try_from(4 << 20).unwrap();

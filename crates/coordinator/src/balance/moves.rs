@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{LeaseId, Version};
+use protocol::{FileId, LeaseId, Version};
 use runtime::Instant;
 
 use super::{ClusterLoad, Config, FileLoad, GAIN, HandOver, LeaseLoad};
@@ -21,6 +21,8 @@ pub(super) struct Moves {
     candidates: BTreeMap<LeaseId, Candidate>,
     /// The disks that are losing a lease, and since when. Until it has drained, their utilisation is out of date.
     relieved: BTreeMap<DiskNumber, Instant>,
+    /// When each file's leases were moved, within the last `narrow_delay`.
+    moved: BTreeMap<FileId, Vec<Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -45,12 +47,14 @@ impl Moves {
         let id = |version| LeaseId { file: load.file, version };
         let before: BTreeMap<_, _> =
             self.candidates.extract_if(id(Version(0))..=id(Version(u32::MAX)), |_, _| true).collect();
+        // A file that keeps finding its disks overloaded has bursts, which are over before a move could pay.
+        let is_restless = self.moved.get(&load.file).is_some_and(|moves| moves.len() >= load.leases.len());
         for lease in load.leases.iter().filter(|lease| is_badly_placed(lease, cluster, config)) {
             if hand_overs.iter().any(|it| it.leases.contains(&lease.version)) {
                 self.relieved.extend(lease.disks.map(|disk| (disk, now)));
             } else {
                 // Noise doesn't take a disk this far, and its queue is building.
-                let is_urgent = lease.utilisation > 2.0 * config.busy_share;
+                let is_urgent = lease.utilisation > 2.0 * config.busy_share && !is_restless;
                 let due = if is_urgent { now } else { now + config.settle_delay };
                 let (due, tried) =
                     before.get(&id(lease.version)).map_or((due, None), |it| (it.due.min(due), it.tried));
@@ -67,6 +71,10 @@ impl Moves {
         now: Instant,
     ) -> Vec<HandOver> {
         self.relieved.retain(|_, since| now - *since < config.settle_delay / 4);
+        self.moved.retain(|_, moves| {
+            moves.retain(|at| now - *at < config.narrow_delay);
+            !moves.is_empty()
+        });
         let mut due: Vec<_> = self
             .candidates
             .iter_mut()
@@ -90,6 +98,7 @@ impl Moves {
             *tried = Some(now);
             if utilisation_elsewhere(*lease) < GAIN * load.utilisation {
                 self.relieved.extend(load.disks.map(|disk| (disk, now)));
+                self.moved.entry(lease.file).or_default().push(now);
                 let leases = vec![lease.version];
                 moves.push(HandOver {
                     file: lease.file,
