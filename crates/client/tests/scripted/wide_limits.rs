@@ -119,7 +119,7 @@ fn a_bound_at_the_start_of_a_range_may_be_the_mark_of_the_full_lease_below() {
         let [a, b] = cluster.grant();
         (0..24).for_each(|n| _ = cluster.file().append(a, &format!("y{n}")));
         let bound = cluster.file().leases[a].mark();
-        assert_eq!(bound, cluster.file().leases[b].offset_of(0));
+        assert_eq!(bound, cluster.file().append(b, "z0"));
         cluster.file().seal(a);
         let [c] = cluster.grant();
         cluster.file().resend(c, "x0", bound);
