@@ -40,16 +40,42 @@ impl FileReader<'_> {
         Ok(())
     }
 
+    /// Passes a cursor from one kind of reader to another, each of which gets a few records.
+    pub async fn relay(&self) -> Result<(), Error> {
+        let random = self.cluster.random();
+        let from = if random.one_in(2) { Offset(0) } else { self.recent_offset() };
+        let any_kind = || {
+            let follow = !random.one_in(3);
+            ReadOptions { follow, offset_order: follow && random.one_in(2), ..ReadOptions::default() }
+        };
+        let read = self.begin(Read { name: "relay", from: ReadStart::Offset(from), ..Read::FINAL });
+        let mut reader = self.open(ReadOptions { from: Start::Seek(from), ..any_kind() }).await?;
+        for _ in 0..random.spread(1..=20) {
+            self.read_some(read, &mut reader).await?;
+            reader = self.resume(read, &reader, any_kind()).await?;
+        }
+        reader = self.resume(read, &reader, ReadOptions::default()).await?;
+        while self.advance(read, &mut reader).await? {}
+        Ok(())
+    }
+
+    /// Reads a few records, or as many as come at once. It makes no claim to have reached the end.
+    async fn read_some(&self, read: usize, reader: &mut Reader) -> Result<(), Error> {
+        for _ in 0..self.cluster.random().spread(1..=200) {
+            let advanced = runtime::timeout(Duration::from_millis(300), self.advance(read, reader)).await;
+            if !advanced.unwrap_or(Ok(false))? {
+                break;
+            }
+        }
+        self.cluster.history.borrow_mut().reads[read].reached_end = false;
+        Ok(())
+    }
+
     /// Follows the file for a while, and then reads it again up to that follower's cursor.
     pub async fn scan_to_a_cursor(&self) -> Result<(), Error> {
         let giver = self.begin(Read { name: "short tail", ..Read::FINAL });
         let mut follower = self.open(ReadOptions { follow: true, ..ReadOptions::default() }).await?;
-        for _ in 0..self.cluster.random().spread(1..=200) {
-            match runtime::timeout(Duration::from_millis(300), self.advance(giver, &mut follower)).await {
-                Ok(more) => drop(more?),
-                Err(runtime::Elapsed) => break,
-            }
-        }
+        self.read_some(giver, &mut follower).await?;
         let to = Some(Stop::Cursor(self.save_cursor(giver, &follower)));
         drop(follower);
 

@@ -14,7 +14,7 @@ use crate::{Cluster, QueueFile};
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     while !cluster.is_liveness_phase.get() {
         let reader = FileReader { cluster: &cluster, client: &client, file: cluster.any_file() };
-        let outcome = match cluster.random().below(17) {
+        let outcome = match cluster.random().below(19) {
             0 | 1 => reader.follow().await,
             2 => reader.scan(Start::Beginning, None).await,
             3 => reader.scan_splits().await,
@@ -29,6 +29,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
                     .scan_from_the_end(Duration::from_millis(cluster.random().spread(1..=2000) as u64))
                     .await
             }
+            15 | 16 => reader.relay().await,
             _ => reader.read_at().await,
         };
         if let Err(error) = outcome {
