@@ -1,14 +1,12 @@
 //! The nodes of one run, and all that is recorded about them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use chunkserver::Chunkserver;
 use client::Client;
 use coordinator::Coordinator;
-use coordinator::catalog::Catalog;
 use futures::FutureExt;
 use protocol::messages::tokens::CreateToken;
 use protocol::{Addr, ChunkSize, FileId, Lease, Rights, Secret, TokenId, TokenKey};
@@ -16,6 +14,7 @@ use rpc::Credentials;
 use sim_runtime::{Image, Machine, Random, World};
 use tokio::sync::{Notify, oneshot};
 
+use crate::catalogs::Catalogs;
 use crate::history::History;
 use crate::loss_budget::LossBudget;
 use crate::node::{Node, Program, Role, Stop};
@@ -46,11 +45,8 @@ pub struct Cluster {
     /// The workload's token, in a secured cluster.
     token: Cell<Option<TokenKey>>,
     exchange_waiters: RefCell<Vec<(u16, oneshot::Sender<Exchange>)>>,
-    running_coordinators: RunningCoordinators,
+    pub(crate) catalogs: Catalogs,
 }
-
-/// The coordinators' processes, by the names of their machines.
-type RunningCoordinators = Rc<RefCell<BTreeMap<String, Weak<Coordinator>>>>;
 
 #[derive(Clone, Debug)]
 pub struct QueueFile {
@@ -81,7 +77,7 @@ impl Cluster {
             append_now: Notify::new(),
             token: Cell::new(None),
             exchange_waiters: RefCell::default(),
-            running_coordinators: Rc::default(),
+            catalogs: Catalogs::default(),
             settings,
         });
         world.network().set_conditions(cluster.settings.network.clone());
@@ -130,16 +126,16 @@ impl Cluster {
             peers: self.coordinator_addrs(),
             config: self.settings.coordinator.clone(),
         };
-        let run = async |options, node: Rc<Node>, running: RunningCoordinators| {
+        let run = async |options, node: Rc<Node>, catalogs: Catalogs| {
             let coordinator = match Coordinator::start(options).await {
                 Ok(coordinator) => Rc::new(coordinator),
                 Err(error) => return tracing::warn!(%error, "can't start"),
             };
-            running.borrow_mut().insert(node.name().to_owned(), Rc::downgrade(&coordinator));
+            let _shown = catalogs.show(node.name(), coordinator.clone());
             serve(&node, coordinator.failed(), async || coordinator.leave().await).await;
         };
-        let running = self.running_coordinators.clone();
-        Box::new(move |node| run(options.clone(), node, running.clone()).boxed_local())
+        let catalogs = self.catalogs.clone();
+        Box::new(move |node| run(options.clone(), node, catalogs.clone()).boxed_local())
     }
 
     fn chunkserver_program(&self, node: &Node, rack: usize) -> Program {
@@ -211,11 +207,6 @@ impl Cluster {
     /// The coordinator that last answered a heartbeat.
     pub fn leader(&self) -> &Rc<Node> {
         self.node(&self.wire_state.borrow().leader).unwrap_or(&self.coordinators[0])
-    }
-
-    /// The catalog of the coordinator with this name, if it is running.
-    pub(crate) fn catalog(&self, name: &str) -> Option<Catalog> {
-        Some(self.running_coordinators.borrow().get(name)?.upgrade()?.catalog())
     }
 
     /// The file's newest lease, or else one that overlaps it.

@@ -6,6 +6,7 @@
 //! permanent fault or after a [`hostile`] client's attacks. The [`promises`] are judged throughout, from what clients
 //! were told, from what a [`wiretap`] decodes from the network, and from the disks.
 
+mod catalogs;
 mod cluster;
 mod durable_state;
 mod history;

@@ -14,8 +14,7 @@ use crate::wiretap::Exchange;
 pub(crate) fn on_heartbeat_reply(cluster: &Cluster, exchange: &Exchange, reply: &HeartbeatReply) {
     for Assignment { lease, .. } in &reply.assignments {
         if !cluster.wire_state.borrow().leases.contains_key(&lease.id) {
-            let catalog = cluster.catalog(&exchange.callee).expect("it has just answered");
-            on_grant(cluster, &catalog, lease);
+            on_grant(cluster, &cluster.catalogs.of(&exchange.callee), lease);
         }
         let range = lease.first..lease.limit;
         let mut wire_state = cluster.wire_state.borrow_mut();
