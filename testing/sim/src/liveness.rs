@@ -185,7 +185,7 @@ impl LivenessPhase<'_> {
     }
 
     async fn read_every_way(&self, file: &QueueFile) -> Result<(), Error> {
-        let reader = FileReader { cluster: self.cluster, client: &self.client, file: file.clone() };
+        let reader = FileReader::new(self.cluster, &self.client, file.clone());
         reader.scan(Start::Beginning, None).await?;
         reader.scan_splits().await?;
         reader.scan_by_cursors().await?;

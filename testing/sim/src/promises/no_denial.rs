@@ -33,7 +33,7 @@ pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
         }
         // From that offset on is all that the higher leases have ever taken. A cursor gives only what is as recent.
         let client = cluster.operator_client();
-        let reader = FileReader { cluster: &cluster, client: &client, file: file.clone() };
+        let reader = FileReader::new(&cluster, &client, file.clone());
         promptly("read", reader.scan_from_the_end(READ_DELAY)).await;
     }
 }

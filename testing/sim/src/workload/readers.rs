@@ -13,7 +13,10 @@ use crate::{Cluster, QueueFile};
 
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     while !cluster.is_liveness_phase.get() {
-        let reader = FileReader { cluster: &cluster, client: &client, file: cluster.any_file() };
+        let mut reader = FileReader::new(&cluster, &client, cluster.any_file());
+        if cluster.random().one_in(3) {
+            reader.give_up_after = cluster.random().time(Duration::from_millis(50)..=Duration::from_secs(3));
+        }
         let outcome = match cluster.random().below(19) {
             0 | 1 => reader.follow().await,
             2 => reader.scan(Start::Beginning, None).await,
@@ -42,16 +45,12 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
 impl Cluster {
     /// Reads a file to its end, for a story. The liveness phase checks what was delivered.
     pub async fn scan(&self, file: &QueueFile, from: Start) -> Result<(), Error> {
-        FileReader { cluster: self, client: &self.operator_client(), file: file.clone() }
-            .scan(from, None)
-            .await
+        FileReader::new(self, &self.operator_client(), file.clone()).scan(from, None).await
     }
 
     /// The same from a bare offset, which must be refused if and only if it is ambiguous.
     pub async fn scan_from(&self, file: &QueueFile, from: Offset) -> Result<(), Error> {
-        FileReader { cluster: self, client: &self.operator_client(), file: file.clone() }
-            .scan_from(from, None)
-            .await
+        FileReader::new(self, &self.operator_client(), file.clone()).scan_from(from, None).await
     }
 }
 
@@ -60,9 +59,15 @@ pub(crate) struct FileReader<'a> {
     pub cluster: &'a Cluster,
     pub client: &'a Client,
     pub file: QueueFile,
+    /// The default outlasts most faults, so a reader that has it seldom has to decide between an error and an end.
+    give_up_after: Duration,
 }
 
-impl FileReader<'_> {
+impl<'a> FileReader<'a> {
+    pub fn new(cluster: &'a Cluster, client: &'a Client, file: QueueFile) -> Self {
+        Self { cluster, client, file, give_up_after: ReadOptions::default().give_up_after }
+    }
+
     /// Reads to the end of the file, or to `to`.
     pub async fn scan(&self, from: Start, to: Option<Stop>) -> Result<(), Error> {
         let (kind, start) = match from {
@@ -131,7 +136,9 @@ impl FileReader<'_> {
     }
 
     pub(super) async fn open(&self, options: ReadOptions) -> Result<Reader, Error> {
-        self.client.reader(&self.file.path, options).await
+        self.client
+            .reader(&self.file.path, ReadOptions { give_up_after: self.give_up_after, ..options })
+            .await
     }
 
     /// Enters a read that begins now in the history, and returns its index there.

@@ -65,5 +65,5 @@ impl<'a> ScriptedReader<'a> {
 }
 
 fn first_file<'a>(cluster: &'a Cluster, client: &'a Client) -> FileReader<'a> {
-    FileReader { cluster, client, file: cluster.files().swap_remove(0) }
+    FileReader::new(cluster, client, cluster.files().swap_remove(0))
 }
