@@ -7,6 +7,7 @@
 
 mod authorizer;
 mod config;
+mod cpu_capacity;
 mod disks;
 mod fence;
 mod heartbeat;

@@ -319,6 +319,11 @@ impl Store {
         self.unless_hung(run_to_completion(work)).await
     }
 
+    /// How much it has appended since it was opened.
+    pub fn appended_bytes(&self) -> u64 {
+        self.shared.meter.lock().total_bytes
+    }
+
     /// The disk's health, space and load, for a heartbeat. It never waits for the disk.
     pub fn report(&self) -> DiskReport {
         let (disk, load) = (self.disk(), self.shared.meter.lock().load(runtime::now()));

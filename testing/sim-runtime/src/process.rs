@@ -112,6 +112,10 @@ impl Host for Process {
         self.spawn(task);
     }
 
+    fn cpu_count(&self) -> usize {
+        1
+    }
+
     fn random(&self) -> u64 {
         self.world.random().number()
     }

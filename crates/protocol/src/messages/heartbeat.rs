@@ -82,7 +82,7 @@ pub struct DiskReport {
     pub total_bytes: u64,
     pub free_bytes: u64,
     pub append_bytes_per_second: u64,
-    /// The most that it could append, judging by its recent syncs. `None` if it has had too few.
+    /// The most that it could append, judging by its recent syncs and its server's CPU time. `None` if it has had too few.
     pub capacity_bytes_per_second: Option<u64>,
     /// How long the slower appends have lately taken to sync here. Zero if there were none.
     pub append_latency: Duration,
