@@ -1,8 +1,7 @@
 //! Estimating how many bytes a second the server's processors could append, from the CPU time that it uses. No IO.
 //!
-//! A disk's estimate says nothing of the work of receiving and forwarding, which is the limit where disks are fast. CPU
-//! time doesn't grow in step with the load, since batches grow too, and fewer bytes need a wake-up or a sync of their
-//! own. It grows about as the square root, so a server that is half busy can do four times as much.
+//! A disk's estimate says nothing of the work of receiving and forwarding, which is the limit where disks are fast. So the
+//! server measures what a byte has lately cost in CPU time, and reports no more than its processors could pay for.
 
 use std::time::Duration;
 
@@ -13,8 +12,13 @@ use runtime::Instant;
 const SAMPLE_TIME_MIN: Duration = Duration::from_millis(500);
 /// At a lower rate, the CPU time may well be for something else, such as reads.
 const BYTES_PER_SECOND_MIN: f64 = 8e6;
-/// A sample is forgotten after this long, since the cost of a byte changes with the size of the records.
-const SAMPLE_AGE_MAX: Duration = Duration::from_secs(60);
+/// The share of the processors that is put down to fixed costs. A light load has a wake-up and a sync for each record, and
+/// so would make a server look slower than its busier equals.
+const FIXED_SHARE: f64 = 0.1;
+/// A sample's weight falls by a factor of e in this time.
+const SAMPLE_FADES_IN: Duration = Duration::from_secs(10);
+/// There is no estimate once the samples have faded to less than this, which takes about a minute.
+const SAMPLED_BYTES_MIN: f64 = 4e6;
 
 /// What the process has done since it started.
 #[derive(Clone, Copy)]
@@ -27,21 +31,15 @@ pub(crate) struct Usage {
 pub(crate) struct CpuCapacity {
     cpu_count: usize,
     previous: Option<Usage>,
-    /// The recent sample with the highest rate, which leaves the least to extrapolate.
-    busiest: Option<Sample>,
-}
-
-#[derive(Clone, Copy)]
-struct Sample {
-    at: Instant,
-    bytes_per_second: f64,
-    /// The share of the processors' time that the process used.
-    busy_share: f64,
+    /// The faded sum of the samples' bytes.
+    bytes: f64,
+    /// How long all the processors together would have taken over those bytes, without the fixed costs.
+    seconds: f64,
 }
 
 impl CpuCapacity {
     pub fn new(cpu_count: usize) -> Self {
-        Self { cpu_count, previous: None, busiest: None }
+        Self { cpu_count, previous: None, bytes: 0.0, seconds: 0.0 }
     }
 
     pub fn handle_usage(&mut self, usage: Usage) {
@@ -51,19 +49,23 @@ impl CpuCapacity {
             return;
         }
         self.previous = Some(usage);
-        self.busiest.take_if(|busiest| usage.at - busiest.at >= SAMPLE_AGE_MAX);
-        let bytes_per_second =
-            (usage.appended_bytes - previous.appended_bytes) as f64 / elapsed.as_secs_f64();
-        if bytes_per_second >= self.busiest.map_or(BYTES_PER_SECOND_MIN, |busiest| busiest.bytes_per_second) {
+        let weight = (-elapsed.div_duration_f64(SAMPLE_FADES_IN)).exp();
+        self.bytes *= weight;
+        self.seconds *= weight;
+
+        let bytes = (usage.appended_bytes - previous.appended_bytes) as f64;
+        if bytes >= BYTES_PER_SECOND_MIN * elapsed.as_secs_f64() {
             let busy_cpus = usage.cpu_time.saturating_sub(previous.cpu_time).div_duration_f64(elapsed);
-            let busy_share = (busy_cpus / self.cpu_count as f64).min(1.0);
-            self.busiest = Some(Sample { at: usage.at, bytes_per_second, busy_share });
+            let busy_share = (busy_cpus / self.cpu_count as f64).clamp(FIXED_SHARE, 1.0);
+            self.bytes += bytes;
+            self.seconds += elapsed.as_secs_f64() * (busy_share - FIXED_SHARE) / (1.0 - FIXED_SHARE);
         }
     }
 
     /// In bytes a second, for all the disks together.
     fn estimate(&self) -> Option<u64> {
-        self.busiest.map(|sample| (sample.bytes_per_second / sample.busy_share.powi(2)) as u64)
+        (self.bytes >= SAMPLED_BYTES_MIN && self.seconds > 0.0)
+            .then(|| (self.bytes / self.seconds).round() as u64)
     }
 
     /// Lowers each disk's capacity to its part of the processors'. A disk that hasn't been measured stays so.
@@ -99,19 +101,20 @@ mod tests {
     }
 
     #[test]
-    fn the_busiest_recent_sample_decides() {
+    fn the_estimate_is_what_the_processors_could_pay_for() {
         let cases: &[(&str, &[_], _)] = &[
             ("saturated", &[(1000, 250, 4.0)], Some(250)),
             ("over its quota", &[(1000, 250, 5.0)], Some(250)),
-            ("half busy", &[(1000, 60, 2.0)], Some(240)),
-            ("idle", &[(1000, 0, 0.01)], None),
+            ("half of the way", &[(1000, 125, 2.2)], Some(250)),
+            ("only fixed costs", &[(1000, 20, 0.3)], None),
             ("busy with reads", &[(1000, 2, 3.0)], None),
             ("too soon to say", &[(250, 250, 4.0)], None),
-            ("received, then synced", &[(250, 0, 4.0), (250, 120, 0.0)], Some(240)),
-            ("a higher load", &[(1000, 10, 0.25), (1000, 250, 4.0)], Some(250)),
-            ("a lower load", &[(1000, 250, 4.0), (1000, 10, 0.25)], Some(250)),
-            ("smaller records for a minute", &[(1000, 250, 4.0), (60_000, 50, 4.0)], Some(50)),
+            ("received, then synced", &[(250, 0, 4.4), (250, 250, 0.0)], Some(250)),
+            ("a cold start", &[(60_000, 0, 0.01), (500, 250, 4.0)], Some(250)),
+            ("a pause", &[(1000, 250, 4.0), (20_000, 0, 0.01)], Some(250)),
             ("idle for a minute", &[(1000, 250, 4.0), (60_000, 0, 0.01)], None),
+            ("one slow second", &[(10_000, 250, 4.0), (1000, 50, 4.0)], Some(230)),
+            ("smaller records for good", &[(1000, 250, 4.0), (60_000, 50, 4.0)], Some(50)),
         ];
         for (name, spells, expected) in cases {
             assert_eq!(after(spells).estimate().map(|it| it / MB), *expected, "{name}");
