@@ -41,4 +41,4 @@ failover of the file that is under way. Without that, one slow primary had the o
 
 In five runs of `wide/kill-one-primary.toml`, on a busy machine, the worst append after the kill took 70, 90, 95, 99 and 111 ms, against a limit of 200. But the writers of the
 *other* leases saw 70, 90, 91, 96 and 100 ms, so four runs **missed** their limit of 75. The failover doesn't seem to be the cause. Appends are slow for two seconds after it, and in the
-one run that timed repair too, they recovered just as the 50 MB copy of the sealed chunk completed. Repair's budgets yield only once a heartbeat has shown slow appends. That is not mended.
+one run that timed repair too, they recovered just as the 50 MB copy of the sealed chunk completed. The copy's flushes were too large for these disks. With [smaller ones](widening.md), the other leases' worst append takes 36 to 41 ms.
