@@ -3,7 +3,8 @@
 What was chosen: each disk estimates its own capacity from the syncs that it does anyway, with no setting and no probe
 ([`store/src/capacity.rs`](../crates/store/src/capacity.rs)). Syncs that end together are one flush. A flush's sample is how many more bytes it
 carried than the quickest sync, over how much longer it took. The estimate is the median of the last 256 samples, weighted by bytes and by
-recency. While the disk is saturated, it is no more than what the disk gets through.
+recency. While the disk is saturated, it is no more than what the disk gets through. The server then lowers it to
+[what its processors could do](#the-processors), judging by its own CPU time.
 
 ## The problem
 
@@ -52,8 +53,40 @@ one file flat out on the real disk and tmpfs. Until a disk has had 3 MiB in larg
   there because machines that are cloned from a running image share a boot id, and taking them for one disk would keep every file narrow. The price is that
   containers on one disk, each with its own address, count as several.
 
+## The processors
+
+On virtual machines with 4 cores, which do 245 MB/s each flat out, the disks' estimates were 658 to 1,362 when saturated. A sync there only reaches the host's
+cache, and the limit is the processor and the network. So a saturated cluster looked a third used.
+
+Each server now measures its process's CPU time for each byte that it appends ([`chunkserver/src/cpu_capacity.rs`](../crates/chunkserver/src/cpu_capacity.rs)).
+It puts the first tenth of its processors down to fixed costs, and extends the rest in a straight line. No disk reports more than an equal part of the result.
+The number of processors follows the affinity and the cgroup's quota. Under 8 MB/s there is no sample, since the time may have gone on reads.
+
+The figures are in MB/s, for the median server. *Here* is three servers on tmpfs, each pinned to one core of a busy machine, with records of 1 to 256 KiB.
+For *VMs* the rules were applied to the medians of earlier runs. Those recorded only the machine's user and system time, which is a little more than the process's.
+
+| | Here | | | | | VMs | |
+|---|---|---|---|---|---|---|---|
+| **Rate** | 11 | 32 | 104 | 199 | **735, all** | 105 | **245, all** |
+| Share of the processors used | 0.08 | 0.17 | 0.40 | 0.54 | 0.93 | 0.38 | 0.67 |
+| The disk alone, as reported | 2,324 | 2,247 | 1,581 | 2,336 | 1,642 | 309 | 995 |
+| Rate over share, calculated | 138 | 188 | 260 | 369 | 790 | 276 | 366 |
+| Rate over the share's square (`72d49fe`), calculated | 1,719 | 1,107 | 650 | 682 | 850 | 727 | 546 |
+| **Chosen:** a line above a tenth, calculated | no limit | 411 | 312 | 407 | 797 | 338 | 387 |
+| The same as reported, in a run that reached 642 | 2,071 | 468 | 333 | 310 | 496 | | |
+
+- Rate over share makes a lightly loaded server look small, so placement would send yet more to its busier equals.
+- **A wrong guess:** that CPU time grows as the root of the load everywhere. It does here, where a byte is cheap and batching saves most of the cost. On the VMs a
+  byte costs eight times as much, and the square was two to three times too high. Too low is the cheaper mistake: a file is widened early.
+- On two cores, it gave 1,109 at a load of 307, and 1,123 at the 871 that was reached.
+- The lab's disks of 20, 40 and 80 MiB/s are estimated as before: 20, 40 and 79 to 81. With nine servers of 40 on two cores, all gave 39, before and after.
+
 ## What it doesn't measure
 
-**The network and the processor.** Where one of those is the limit, the estimate is too high. A file is still split, since the balancer takes a lasting backlog
-as saturation. But placement doesn't know that one server's link is slower than another's. A primary sees all three replicas' times for each batch, which is
-where that figure would come from.
+- **Small records on few cores.** With records of about 1 KiB, one core is half busy at 10 MB/s and yet reaches 213. The estimate was 43 at a load of 31, 71 at 62, and
+  180 flat out. Such a file is widened sooner than it need be.
+- **One lease's own limit.** On the VMs a lease stops at 196 MB/s with a third of the processors in use. So the balancer still takes a lasting backlog as saturation.
+- **Processor time that isn't the process's:** kernel threads, a hypervisor's steal, and other programs, including other servers. Nor does it know that a server has
+  only four threads for the network. Each makes the estimate too high.
+- **The link.** Placement doesn't know that one server's is slower than another's. A primary sees all three replicas' times for each batch, which is
+  where that figure would come from.
