@@ -82,6 +82,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Judging a history](judging-a-history.md) without trusting any server, and what the first runs found.
 - [Faults on separate machines](faults-on-separate-machines.md), and hours of random ones.
 - [The tail on separate machines](tail-on-separate-machines.md): the slowest VM makes it.
+- [How long a machine's slow spells last](slow-spells.md), and what times that suggests for a detector.
 - [Measuring load](measuring-load.md) in a way that can be put beside Kafka's and BookKeeper's.
 - [An independent check](independent-check.md): four rounds of it, from the documents and the binaries alone.
 - [Tracing the lab's stalls](tracing-the-labs-stalls.md): a limit on failovers for each address, a dead connection that outlived its partition, and copies that waited on a slow disk.
