@@ -98,7 +98,7 @@ and the one that lost most then, 7%, was seventh when busy. **So a machine that 
 In the whole 25 minutes, 302 of 2.9 million exchanges took over 60 ms, and the longest 575. No sync did, and one thread woke that late. So these were stalls of single connections, perhaps
 retransmissions in the tunnels.
 
-Meanwhile Tallyfs, at `081ee40`, made 178 failovers with no machine down. Nearly all were for silence. They fell in 16 separate seconds, and several of those blamed three to five machines at once.
+Meanwhile Tallyfs, at `081ee40`, made 178 failovers with no machine down. 170 were for silence. They fell in 16 separate seconds, and several of those blamed three to five machines at once.
 In eight of them, with 115 of the failovers, the probe saw such a stall on a link of a suspect, though it watched only a tenth of the links.
 
 ## What a detector would have done
@@ -119,7 +119,7 @@ In eight of them, with 115 of the failovers, the probe saw such a stall on a lin
 - **Don't act on one stall.** Two thirds of spells or more are over in 0.5 s, before a hand-over could help, and avoiding them all takes too many machines.
 - **Don't wait for 3 s of it either.** That gives up half of the gain or more.
 - **Staying away longer both avoids more and moves less.** Its price is machines, so at a margin of 10 ms a minute meets a cap of a quarter. Rank the machines, and avoid the worst.
-- **A rate limit** of one departure a minute for every four machines would on average have kept up with the two settings in bold.
+- **A rate limit** of one departure a minute for every three machines would on average have kept up with the two settings in bold.
 - **A verdict of "gone" under 0.6 s needs a second observer** on a network like this one.
 
 The replay assumes that a machine stays as slow once it has been left, and that the others don't get slower. The quiet ten minutes say that neither is quite so.
