@@ -10,7 +10,7 @@ Nothing in Tallyfs was changed. This is the measurement that a detector of slow 
 - **One link can stall for half a second while both of its machines are well.**
 
 So leave a machine after about **0.5 s of slowness within 1 s, or 1 s within 10**, and keep away for **10 s at first, rising to a minute** if it recurs. Judge its return by
-real appends, and not by probes. [The last section](#what-a-detector-would-have-done) has the reasons, and what this measurement missed.
+real appends, and not by probes. [A later section](#what-a-detector-would-have-done) has the reasons, and what this measurement missed.
 
 ## The problem
 
@@ -125,7 +125,25 @@ In eight of them, with 115 of the failovers, the probe saw such a stall on a lin
 The replay assumes that a machine stays as slow once it has been left, and that the others don't get slower. The quiet ten minutes say that neither is quite so.
 
 **What this missed.** It is one quarter of an hour at one provider, and no machine in it was as bad as those that [spoiled earlier runs](tail-on-separate-machines.md), with up to 52% stolen or syncs of 80 ms.
-So it says how often a detector would fire on ordinary machines, and little of how long the rare bad one stays bad. For that there is still only the anecdote of twenty minutes. For six minutes around the start of
+So it says how often a detector would fire on ordinary machines, and little of how long the rare bad one stays bad. For that, see below. For six minutes around the start of
 the busy part we also had 16 other VMs at work, which may have shared hosts with these.
+
+## The bad machines of a larger cluster
+
+Soon afterwards, 56 VMs of four cores had [seven runs of the full load](../docs/many-machines.md#wide-files-on-56-vms), about two minutes apart. The probe didn't run, but each machine counted its stolen time. The median machine lost 2 to 5%.
+These are all that lost 25% or more in some run:
+
+| Run 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|
+| 2 | 8 | **33** | **30** | 13 | 7 | 0 |
+| 15 | 4 | 5 | **22** | **30** | **23** | 4 |
+| 2 | 2 | 17 | **20** | **26** | 19 | 9 |
+| 6 | 16 | 2 | **28** | 7 | **22** | 5 |
+| 15 | 2 | 16 | 8 | **26** | 15 | 5 |
+| 3 | 2 | 4 | 3 | **24** | 6 | **36** |
+| 4 | 4 | 3 | 2 | 5 | **21** | **25** |
+
+So a starved machine stays so for one to four runs, or up to about six minutes, and then recovers. From 5 to 14% of the machines lost over 15% in each run. That fits a minute's absence that is renewed for as long as the trouble
+recurs, and a cap of a quarter.
 
 **Our wrong guess** was that a light, steady load would show the spells. It showed 25, of which 24 were over in half a second.
