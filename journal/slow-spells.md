@@ -143,7 +143,7 @@ These are all that lost 25% or more in some run:
 | 3 | 2 | 4 | 3 | **24** | 6 | **36** |
 | 4 | 4 | 3 | 2 | 5 | **21** | **25** |
 
-So a starved machine stays so for one to four runs, or up to about six minutes, and then recovers. From 5 to 14% of the machines lost over 15% in each run. That fits a minute's absence that is renewed for as long as the trouble
+So a starved machine stays so for one to four runs, or up to about six minutes, and most then recovered. From 5 to 14% of the machines lost over 15% in each run. That fits a minute's absence that is renewed for as long as the trouble
 recurs, and a cap of a quarter.
 
 **Our wrong guess** was that a light, steady load would show the spells. It showed 25, of which 24 were over in half a second.
