@@ -81,6 +81,27 @@ For *VMs* the rules were applied to the medians of earlier runs. Those recorded 
 - On two cores, it gave 1,109 at a load of 307, and 1,123 at the 871 that was reached.
 - The lab's disks of 20, 40 and 80 MiB/s are estimated as before: 20, 40 and 79 to 81. With nine servers of 40 on two cores, all gave 39, before and after.
 
+**It has not run on the VMs.** Replayed over each machine's samples from four of [the runs on 56](../docs/many-machines.md), which do about 250 MB/s each:
+
+| Run | Reported by the disks: lowest, median, highest | The processors' limit, replayed |
+|---|---|---|
+| 1 | 179, 407, 658 | 218, 281, 372 |
+| 3 | 219, 476, 551 | 246, 304, 477 |
+| 6 | 329, 507, 681 | 250, 308, 385 |
+| 7 | 259, 497, 662 | 254, 322, 410 |
+
+On the first nine VMs the replay was less even: 243 to 580 at one load, and 389 to 526 saturated. The limit doesn't follow a machine's stolen time (correlations of −0.1 to 0.3),
+as the disks' estimates did. A low estimate still counts, but against a lower median, so placement will avoid such a machine less than it did.
+
+**Unequal processors.** Six servers on tmpfs, four with one core and two with three, and 60 files. Three alternating runs, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| At 400 MB/s, the small and the large servers' share of their processors | 0.46 to 0.60, and 0.16 to 0.22 | 0.28 to 0.43, and 0.24 to 0.41 |
+| Flat out, MB/s | 1,112, 1,337, 1,230 | 1,477, 1,293, 2,399 |
+
+The load follows the processors now. The rates are too noisy to prove a gain.
+
 ## What it doesn't measure
 
 - **Small records on few cores.** With records of about 1 KiB, one core is half busy at 10 MB/s and yet reaches 213. The estimate was 43 at a load of 31, 71 at 62, and
