@@ -23,6 +23,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Placement](placement.md): hashed rings for few copysets, and the least busy of them for each lease.
 - [Measuring what a disk can do](disk-capacity.md): from its own syncs, since a disk with group commit is always busy, and from its server's CPU time.
 - [A model of wide files](wide-files-model.md): eight rules for several leases on one file, and the seven ways in which it broke them.
+- [Simulating wide files](simulating-wide-files.md): what seeds reach, and how soon they catch a breach of each rule.
 - [When a file is widened, narrowed and moved](widening.md): by shares of each disk's capacity, with the figures and one miss.
 - [Reading a wide file](wide-readers.md): a head in offset order, and a scan for each concurrent lease below it.
 
