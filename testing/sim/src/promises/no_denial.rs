@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{AppendOptions, Error, Start};
+use client::{AppendOptions, Error, ReadOptions, Start};
 
 use crate::Cluster;
 use crate::workload::readers::FileReader;
@@ -19,22 +19,27 @@ const READ_DELAY: Duration = Duration::from_millis(500);
 pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
     let (began, file) = (runtime::now(), cluster.files()[0].clone());
     while began.elapsed() < time {
-        let append = async {
+        let append = async || {
             let options = AppendOptions { create: false, ..AppendOptions::default() };
             let appender = cluster.operator_client().appender_with(&file.path, options).await?;
             Ok(cluster.append(&appender, "honest".into()).await?.await?)
         };
-        let offset = promptly("append", append).await;
+        let offset = promptly("append", append()).await;
         let index = cluster.chunk_size().index_of(offset);
         if !cluster.wire_state.borrow_mut().file(file.id).is_in_concurrent_range(index) {
             runtime::sleep(READ_DELAY).await;
             promptly("read", cluster.scan(&file, Start::Offset(offset))).await;
             continue;
         }
-        // From that offset on is all that the higher leases have ever taken. A cursor gives only what is as recent.
+        // From that offset on is all that the higher leases have ever taken. A cursor gives only what is as recent, and
+        // another append leaves it a record that it must deliver.
         let client = cluster.operator_client();
         let reader = FileReader::new(&cluster, &client, file.clone());
-        promptly("read", reader.scan_from_the_end(READ_DELAY)).await;
+        let opening = reader.open_at_the_end("scan from the end", ReadOptions::default());
+        let (read, at_the_end) = promptly("search for the end", opening).await;
+        promptly("append", append()).await;
+        runtime::sleep(READ_DELAY).await;
+        promptly("read", reader.scan_on(read, &at_the_end)).await;
     }
 }
 

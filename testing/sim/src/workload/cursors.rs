@@ -109,12 +109,17 @@ impl FileReader<'_> {
     pub async fn scan_from_the_end(&self, delay: Duration) -> Result<(), Error> {
         let (read, reader) = self.open_at_the_end("scan from the end", ReadOptions::default()).await?;
         runtime::sleep(delay).await;
-        let mut reader = self.resume(read, &reader, ReadOptions::default()).await?;
+        self.scan_on(read, &reader).await
+    }
+
+    /// Reads from this reader's cursor to the end of the file.
+    pub async fn scan_on(&self, read: usize, reader: &Reader) -> Result<(), Error> {
+        let mut reader = self.resume(read, reader, ReadOptions::default()).await?;
         while self.advance(read, &mut reader).await? {}
         Ok(())
     }
 
-    async fn open_at_the_end(
+    pub async fn open_at_the_end(
         &self,
         name: &'static str,
         options: ReadOptions,
