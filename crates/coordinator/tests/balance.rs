@@ -183,6 +183,17 @@ fn only_busy_and_wide_files_are_watched() {
 }
 
 #[test]
+fn a_round_has_only_so_many_of_the_watched_files_and_the_next_goes_on_from_there() {
+    let mut balancer = balancer();
+    for id in 0..3000 {
+        balancer.review(&FileLoad { file: FileId(id), ..file(&[0.0, 0.0]) }, ROOMY, at(0));
+    }
+    let rounds = [(); 4].map(|()| Vec::from_iter(balancer.watched_files()));
+    assert!(rounds.iter().all(|round| round.len() < 1500));
+    assert_eq!(rounds.concat()[..3001], Vec::from_iter((0..3000).chain([0]).map(FileId)));
+}
+
+#[test]
 fn a_lease_is_moved_only_if_its_disk_stays_busy_and_there_is_a_better_place() {
     let on_disk = |share, utilisation| with(file(&[share]), move |lease| lease.utilisation = utilisation);
     let loaded = ClusterLoad { utilisation: 0.48, ..ROOMY };

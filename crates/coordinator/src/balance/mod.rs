@@ -24,6 +24,8 @@ use crate::lease::hand_over::HandOverCause;
 
 /// A split or a move has to promise a utilisation of at most this part of the present one. Anything closer is noise.
 const GAIN: f64 = 0.85;
+/// Bounds the work of a round. A file that takes appends is reviewed at each report in any case.
+const FILES_PER_ROUND: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -96,18 +98,22 @@ pub struct Balancer {
     config: Config,
     /// The files that are wide, or on a busy disk.
     watched: BTreeMap<FileId, FileHistory>,
+    /// The file at which the next round begins.
+    round_from: FileId,
     moves: Moves,
 }
 
 impl Balancer {
     pub fn new(config: Config) -> Self {
-        Self { config, watched: BTreeMap::new(), moves: Moves::default() }
+        Self { config, watched: BTreeMap::new(), round_from: FileId(0), moves: Moves::default() }
     }
 
     /// The files to [`review`](Self::review) before each [`poll_moves`](Self::poll_moves), even if their primaries have
-    /// nothing new to report.
-    pub fn watched_files(&self) -> impl Iterator<Item = FileId> {
-        self.watched.keys().copied()
+    /// nothing new to report. If there are many, each call gives the next few.
+    pub fn watched_files(&mut self) -> impl Iterator<Item = FileId> {
+        let files = self.watched.range(self.round_from..).map(|(file, _)| *file);
+        self.round_from = files.clone().nth(FILES_PER_ROUND).unwrap_or(FileId(0));
+        files.take(FILES_PER_ROUND)
     }
 
     /// The hand-overs that one file needs now.
