@@ -384,13 +384,13 @@ The reader wrote none of these changes, and judged them from the code alone: it 
 `replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit` needs a seal that leaves a chunk out. It failed one secondary's write, and
 relied on that replica's empty report. But a seal doesn't wait for the replica that was reported, so it may lawfully keep the chunk from the other two. Seed 1 did
 once the appender drew other random numbers, and the test failed at its check of that premise. It now fails the write on both secondaries, so the seal waits for an
-empty replica whichever is reported. Its seeds, limits and assertions are the same, and it passed once on 60 seeds. Not yet checked by anybody else.
+empty replica whichever is reported. Its seeds, limits and assertions are the same, and it passed once on 60 seeds.
 
 A draft of `a_wide_file_keeps_its_rules_and_survives_snapshots` expected a layout to show every unsealed lease. One whose range is full and wholly trimmed is rightly left out, being below the file's
-start. The test now takes that lease's overlaps from `ListLeases`, and the failing case is kept as a regression. Not yet checked either.
+start. The test now takes that lease's overlaps from `ListLeases`, and the failing case is kept as a regression.
 
 `retention_drops_what_it_said_it_would…` supposed that the lowest lease had three of nine writers. In one run on two cores it had two, by the arithmetic, and rightly nothing was dropped. It now appends
-enough after narrowing for chunks to go however the writers were spread, and requires all of that to be kept. Not yet checked.
+enough after narrowing for chunks to go however the writers were spread, and requires all of that to be kept.
 
 ## The simulator's checkers, for wide files
 
@@ -408,7 +408,7 @@ These assumed that a file has one lease at a time. Each is unchanged in effect f
 
 The random workload has more kinds of reader, so each of the old kinds is drawn somewhat less often.
 
-## The checker and the lab on wide files, not yet checked by anyone else
+## The checker and the lab on wide files
 
 The promise itself changed, [as described](checking-wide-files.md). No existing scenario or test of the checker was edited.
 
@@ -421,3 +421,31 @@ The promise itself changed, [as described](checking-wide-files.md). No existing 
 | The lab's faults aimed at a file | The servers of its one lease | Those of one of its open leases, drawn for each firing |
 | `refuses_whatever_it_cannot_honour` | `kind = "resume"` is refused | It is refused without `every_s`, and `kind = "windows"` is refused |
 | The lab's random mixes | Narrow files | An even seed also has `width_steps` and `resume` readers, with the same faults. Seed 1, which CI runs, is unchanged |
+
+## An independent reading of the changes for wide files
+
+The reader wrote none of them. It read the three sections above, and the differences in the tests, scenarios, checkers and mutants from 1875b3c to 1b55032.
+
+| Change | Verdict |
+|---|---|
+| `replicas_beyond_a_seal…` | **Wrong, and now as strict.** A seal didn't wait for the suspect before, either. With the request for an audit taken out of the leader, the new form fails |
+| `a_wide_file_keeps_its_rules…` | **Wrong, and now as strict.** It still checks that lease's overlaps, and that a layout shows every lease that reaches past the file's start |
+| `retention_drops_what_it_said_it_would…` | **Its premise was chance.** The failing draft is judged from its author's account. The new form holds for any spread of writers |
+| `one_primary`, `same_bytes`, `TwoPrimaries`, `Skipped`, `Reordered`, `FalseEnd` and the last records | **As strict or stricter on a file that was never wide**, which is one segment, compared rule by rule. On a wide one they take the coordinator's word for which leases overlap. `wide_histories.rs` and the catalog's fuzzer check that word |
+| A reader from the end may deliver a later copy | **Right.** `Start::End` has always allowed repeats. The lab claims no such exemption |
+| The liveness phase's last append | **Right, and it shows less on a wide file:** a follower that noticed a lease only when another ended would pass. The story for `follow-without-watching` covers that |
+| `no_denial`'s read | **The first form was wrong**, since what it had to read grew without bound. **The second was weaker:** it passed if it delivered nothing. It now has an honest record to deliver, in the same 10 s |
+| The forged writer, and faults aimed at a lease | **Unchanged with one lease** |
+| The lab's format test and mixes | **As strict.** No scenario of 1875b3c was edited |
+
+These had no row.
+
+| Change | Verdict |
+|---|---|
+| `wide-by-load.toml` went from an open load to a closed one, 44fc6b9 | **The old form wasn't shown to be wrong, and the new is weaker:** a closed load builds no backlog, which its limit on stalls was set for. The old one is back as `wide/by-open-load.toml`. It ran once at a quarter of its rate and once in full, with no violation, and stalled for 1.0 and 3.8 s against 4 |
+| Three mutants moved with their code: `take-silence-for-loss`, `move-on-at-a-restarted-fence` and `distrust-what-was-delivered` | **The same bugs**, and each was run and caught |
+| The model of wide files: `NarrowOnceTheLeasesFit` was replaced, `ForgetOverlapWithTrimmedLeases` removed, and W2's promise allows a grant beyond a lowered maximum | **The rules changed**, and a new promise bounds that grant. The table of states was still the old model's. Every scope was run again, and holds |
+| The simulator's followers start with `Start::Seek`, where they had `Start::Offset` | **As strict.** They differ only by the refusal, which `scan_from` checks both ways |
+| The fuzzer's "two primaries" | **The rule changed.** An exclusive lease must still be alone, and ranges apart |
+| Three seeds in four make their files wide | A sweep has about a quarter as many seeds in which every rule for one lease applies throughout |
+| `a_starved_leader_does_not_hold_up_look_ups_for_good` | **Stricter:** it is no longer ignored |

@@ -88,14 +88,14 @@ Grants, skips, seals, second seals, appends, moves and reads happen in every ord
 
 | Leases, width, records | 2, 2, 2+1 | 3, 2, 1+0 | 3, 2, 2+0 | 3, 2, 1+1 | 3, 3, 1+1 | 3, 2, 2+1 | 4, 2, 1+1 |
 |---|---|---|---|---|---|---|---|
-| A follower that resumes from cursors | 246,717 | | 467,737 | 1,501,119 | 1,515,116 | 47,878,660 | 114,227,157 |
-| A bounded read, and then a follower | 1,256,884 | 111,128 | | | 9,359,372 | | |
-| Bare offsets | 437,052 | | 772,853 | | 2,848,382 | | |
-| Offset order | 432,237 | | 737,135 | | 2,682,126 | | |
-| Trims | 2,879,332 | 78,115 | | | 24,023,001 | | |
-| Splits, and a lower maximum width | 102,235 | | 253,976 | | 1,031,694 | | |
+| A follower that resumes from cursors | 240,614 | | 418,239 | 1,360,421 | 1,375,165 | 43,591,876 | 93,131,280 |
+| A bounded read, and then a follower | 1,212,133 | 104,051 | | | 8,061,566 | | |
+| Bare offsets | 429,248 | | 704,217 | | 2,626,915 | | |
+| Offset order | 427,424 | | 691,985 | | 2,544,217 | | |
+| Trims | 2,852,821 | 80,781 | | | 22,915,588 | | |
+| Splits, and a lower maximum width | 100,578 | | 238,756 | | 967,422 | | |
 
-An empty cell isn't tested. On four threads of a busy machine, the first command took 22 s and the second 443 s. Each scope must also reach
+An empty cell isn't tested. On a busy machine, the first command took 10 s and the second 403 s. Each scope must also reach
 the situations that it is for, such as a merge, a delivered record that is truncated, or a refused offset.
 
 ## What the model leaves out

@@ -78,5 +78,7 @@ About half of each range is still left as a gap.
   of the file's leases, and its death stalls the writers of all three. The first second's worst append takes 310 to 340 ms.
 - **Flat out on 100 files** splits 13 to 22 leases that gain nothing by it.
 - **A limit that isn't the disk**, such as a primary's processor, is found only by a backlog of 2 MiB that lasts for 2 s. Writers of small records with little in flight never make one. Only a table tests this.
+- **A stalled disk makes such a backlog too**, and the file is then split as if that rate were all that a lease can take. This is forgotten once a lease carries twice as much with no backlog, or after an hour.
+  So a disk that was merely slow can leave a file too wide for that long, and a true limit costs a backlog of seconds each hour.
 - **A hand-over drains the old primary's queue**, up to 16 MiB. Flat out that took 0.4 s.
 - No spinning disk or NVMe was tried.
