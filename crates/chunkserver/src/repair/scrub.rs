@@ -8,9 +8,6 @@ use protocol::messages::chunkserver_control::{Scrub, Scrubbed};
 
 use crate::server::Server;
 
-/// Opening a file costs about as much as reading this many bytes of it.
-const BYTES_PER_REPLICA_MIN: u32 = 64 << 10;
-
 pub async fn scrub(server: Arc<Server>, request: Scrub) -> Result<Scrubbed, Refusal> {
     let store = server.disk(request.disk)?;
     let scrubbed_to = server.repair.scrubbed_to.lock().entry(request.disk).or_default().clone();
@@ -34,7 +31,7 @@ pub async fn scrub(server: Arc<Server>, request: Scrub) -> Result<Scrubbed, Refu
         let replica = &replicas[nth];
         // Open replicas too, since a quiet file's stays open for minutes. Whatever goes wrong, the store notes it.
         let _ = store.verify(replica.handle).await;
-        scrubbed.bytes += u64::from(replica.length.max(BYTES_PER_REPLICA_MIN));
+        scrubbed.bytes += u64::from(replica.length.max(Scrub::BYTES_PER_REPLICA_MIN));
         *last = Some(replica.handle);
         scrubbed.finished_pass |= nth + 1 == replicas.len();
         if scrubbed.bytes >= request.bytes {

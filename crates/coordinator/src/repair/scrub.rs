@@ -85,16 +85,29 @@ fn scrub_rates(
     config: &Config,
 ) -> Vec<(DiskNumber, Usage, f64)> {
     let open = open_chunks(catalog);
-    let all_bytes = 3 * catalog.table().total().bytes + open.values().map(|it| it.bytes).sum::<u64>();
-    let overall = (all_bytes as f64 / (config.scrub_interval * 7 / 8).as_secs_f64())
-        .max(config.scrub_bytes_per_second as f64);
-    let share = |disk| {
+    let usage = |disk| {
         let (recorded, open) = (catalog.table().usage_of(disk), open.get(&disk).copied().unwrap_or_default());
-        let held = Usage { chunks: recorded.chunks + open.chunks, bytes: recorded.bytes + open.bytes };
-        (held.bytes > 0).then(|| (disk, held, (overall * held.bytes as f64 / all_bytes as f64).max(1.0)))
+        (disk, Usage { chunks: recorded.chunks + open.chunks, bytes: recorded.bytes + open.bytes })
     };
-    let disks = catalog.disks().map(|(disk, _)| disk);
-    disks.filter(|disk| status_table.status(*disk).liveness.is_up()).filter_map(share).collect()
+    let held = catalog.disks().map(|(disk, _)| usage(disk)).filter(|(_, held)| held.bytes > 0).collect();
+    let mut rates = share_rate(held, config);
+    rates.retain(|(disk, ..)| status_table.status(*disk).liveness.is_up());
+    rates
+}
+
+/// Divides the cluster's rate among its disks, so that a pass takes each about as long.
+fn share_rate(held: Vec<(DiskNumber, Usage)>, config: &Config) -> Vec<(DiskNumber, Usage, f64)> {
+    let all_bytes = held.iter().map(|(_, held)| pass_bytes(*held)).sum::<f64>();
+    let overall =
+        (all_bytes / (config.scrub_interval * 7 / 8).as_secs_f64()).max(config.scrub_bytes_per_second as f64);
+    held.into_iter()
+        .map(|(disk, held)| (disk, held, (overall * pass_bytes(held) / all_bytes).max(1.0)))
+        .collect()
+}
+
+/// The most that a pass over these replicas is charged.
+fn pass_bytes(held: Usage) -> f64 {
+    held.bytes as f64 + held.chunks as f64 * f64::from(Scrub::BYTES_PER_REPLICA_MIN)
 }
 
 /// What each disk holds that isn't in the table yet.
@@ -127,4 +140,22 @@ async fn scrub(leader: &Leader, disk: DiskNumber, transfer: Transfer, bytes: u64
     let paced = began
         + Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.config.repair.scrub_interval);
     if scrubbed.finished_pass { ScrubState::PausedSince(paced) } else { ScrubState::DueAt(paced) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZero;
+
+    use super::*;
+
+    #[test]
+    fn a_disk_of_tiny_replicas_is_scrubbed_as_soon_as_one_of_large_replicas() {
+        let disk = |number| DiskNumber(NonZero::new(number).unwrap());
+        let tiny = Usage { chunks: 1000, bytes: 1000 * 81 };
+        let large = Usage { chunks: 1000, bytes: 1000 << 26 };
+        let rates = share_rate(vec![(disk(1), tiny), (disk(2), large)], &Config::default());
+        let tiny_pass = 1000.0 * f64::from(Scrub::BYTES_PER_REPLICA_MIN) / rates[0].2;
+        let large_pass = large.bytes as f64 / rates[1].2;
+        assert!(tiny_pass <= large_pass, "{tiny_pass} s against {large_pass} s");
+    }
 }

@@ -153,6 +153,11 @@ pub struct Scrub {
     pub bytes: u64,
 }
 
+impl Scrub {
+    /// What a smaller replica counts for. Opening a file costs about as much as reading this many bytes of it.
+    pub const BYTES_PER_REPLICA_MIN: u32 = 64 << 10;
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scrubbed {
     pub bytes: u64,
