@@ -434,7 +434,7 @@ The reader wrote none of them. It read the three sections above, and the differe
 | `one_primary`, `same_bytes`, `TwoPrimaries`, `Skipped`, `Reordered`, `FalseEnd` and the last records | **As strict or stricter on a file that was never wide**, which is one segment, compared rule by rule. On a wide one they take the coordinator's word for which leases overlap. `wide_histories.rs` and the catalog's fuzzer check that word |
 | A reader from the end may deliver a later copy | **Right.** `Start::End` has always allowed repeats. The lab claims no such exemption |
 | The liveness phase's last append | **Right, and it shows less on a wide file:** a follower that noticed a lease only when another ended would pass. The story for `follow-without-watching` covers that |
-| `no_denial`'s read | **The first form was wrong**, since what it had to read grew without bound. **The second was weaker:** it passed if it delivered nothing. It now has an honest record to deliver, in the same 10 s |
+| `no_denial`'s read | **The first form was wrong**, since what it had to read grew without bound. **The second was weaker:** it passed if it delivered nothing. It now has an honest record to deliver, in the same 10 s. A second reader checked that last change: the record is acknowledged between the cursor and the read, so the read owes it |
 | The forged writer, and faults aimed at a lease | **Unchanged with one lease** |
 | The lab's format test and mixes | **As strict.** No scenario of 1875b3c was edited |
 
