@@ -1,7 +1,7 @@
 //! Other programs, other versions, other clusters and bad bytes.
 
 use protocol::messages::data::Ping;
-use protocol::wire::{Envelope, Hello};
+use protocol::wire::{Envelope, Hello, WIRE_VERSION};
 use protocol::{ClusterId, Refusal};
 use runtime::net::Stream;
 use tallyfs_rpc::{CallError, Connection, Identity};
@@ -30,7 +30,7 @@ fn is_unreachable(outcome: Result<u64, CallError>, because: &str) -> bool {
 on_both_networks! {
     async fn a_bad_hello_gets_no_request_answered(node) {
         let other_cluster = Hello { cluster: Some(ClusterId(2)) }.encode();
-        for hello in [*b"GET / HTTP/1.1\r", hello_of_version(2), other_cluster] {
+        for hello in [*b"GET / HTTP/1.1\r", hello_of_version(WIRE_VERSION as u8 + 1), other_cluster] {
             let stream = runtime::net::connect(&node.addr).await.unwrap();
             let received = send_and_read_to_end(stream, &[&hello[..], &encode(&Echo(1), 0)].concat()).await;
             assert!(received.len() <= Hello::BYTES);
