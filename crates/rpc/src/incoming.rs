@@ -84,8 +84,6 @@ impl IncomingConnection {
     }
 
     /// Decodes, authorizes and charges a request. Gives `None` if it was refused, and the caller has been told.
-    ///
-    /// Every request allocates this future and [`payload`](Self::payload)'s, so their rare paths are boxed.
     pub async fn accept_request<R: Request>(
         &mut self,
         envelope: Envelope,
@@ -109,7 +107,7 @@ impl IncomingConnection {
             _ => self.permit.promote_to_client(principal),
         });
         if let Err(refusal) = allowed {
-            return Box::pin(self.refuse(envelope, refusal)).await.map(|()| None);
+            return self.refuse(envelope, refusal).await.map(|()| None);
         }
         let account = match access {
             Access::Anyone => None,
@@ -155,15 +153,10 @@ impl IncomingConnection {
     ) -> io::Result<(BytesMut, Option<Reservation>)> {
         let bytes = envelope.payload_bytes;
         let reservation = match account {
-            Some(account) if bytes > ALLOWANCE_BYTES => {
-                Some(Box::pin(self.receive_large(account, bytes)).await?)
-            }
+            Some(account) if bytes > ALLOWANCE_BYTES => Some(self.receive_large(account, bytes).await?),
             _ => None,
         };
-        if self.inbox.buffered_bytes() < bytes {
-            Box::pin(with_payload_timeout(self.inbox.fill(bytes))).await?;
-        }
-        Ok((self.inbox.take(bytes).await?, reservation))
+        Ok((with_payload_timeout(self.inbox.take(bytes)).await?, reservation))
     }
 
     /// Buffers `bytes`, which take nothing from the budget until the connection's allowance of them has arrived.

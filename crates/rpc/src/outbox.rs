@@ -99,9 +99,15 @@ impl Outbox {
         assert_eq!(payload.bytes, payload_bytes, "a payload is as long as its envelope says");
     }
 
-    /// Queues a reply, or a refusal if the caller would have to hang up on a message so long. `charge` is kept
-    /// until the reply is written, with a second one if the reply is longer than it covers.
-    pub fn push_reply(&self, to: Envelope, reply: &impl Serialize, mut payload: &[Bytes], charge: Charge) {
+    /// Queues a reply, or a refusal if the caller would have to hang up on a message so long. `charge` is told the
+    /// reply's size, and what it gives is kept until the reply is written.
+    pub fn push_reply<C: IntoIterator<Item = Charge>>(
+        &self,
+        to: Envelope,
+        reply: &impl Serialize,
+        mut payload: &[Bytes],
+        charge: impl FnOnce(usize) -> C,
+    ) {
         let queue = &mut *self.queue.lock();
         let start = queue.tail.len();
         Envelope::write(&mut queue.tail, to.call, to.method, reply, payload.iter().map(Bytes::len).sum());
@@ -120,8 +126,7 @@ impl Outbox {
         }
         let mut out = Payload { bytes: message_bytes, queue };
         payload.iter().for_each(|piece| out.share(piece));
-        out.queue.charges.extend(charge.excess(out.bytes));
-        out.queue.charges.push(charge);
+        out.queue.charges.extend(charge(out.bytes));
     }
 
     /// Starts writing everything that was pushed. `is_alone` says that no other call is under way.

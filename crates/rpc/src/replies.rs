@@ -60,16 +60,7 @@ pub struct Charge {
 /// What a charge was paid from.
 enum Funding {
     Allowance(usize),
-    /// Boxed, since a charge is moved several times and most are paid from the allowance.
-    MemoryBudget {
-        _reservation: Box<Reservation>,
-    },
-}
-
-impl From<Reservation> for Funding {
-    fn from(reservation: Reservation) -> Self {
-        Self::MemoryBudget { _reservation: Box::new(reservation) }
-    }
+    MemoryBudget { _reservation: Reservation },
 }
 
 impl ReplyWindow {
@@ -87,7 +78,9 @@ impl ReplyWindow {
         }
         let funding = match self.use_allowance(account, bytes + work_bytes) {
             Ok(funding) => funding,
-            Err(account) => Box::pin(self.budget.reserve(account, bytes + work_bytes)).await.into(),
+            Err(account) => {
+                Funding::MemoryBudget { _reservation: self.budget.reserve(account, bytes + work_bytes).await }
+            }
         };
         self.take(account, bytes, funding)
     }
@@ -98,7 +91,7 @@ impl ReplyWindow {
         }
         let funding = match self.use_allowance(account, bytes) {
             Ok(funding) => funding,
-            Err(account) => self.budget.try_reserve(account, bytes)?.into(),
+            Err(account) => Funding::MemoryBudget { _reservation: self.budget.try_reserve(account, bytes)? },
         };
         Some(self.take(account, bytes, funding))
     }
@@ -128,19 +121,19 @@ impl ReplyWindow {
 
 impl Charge {
     /// A second charge for whatever a reply of this size has beyond the first.
-    pub(crate) fn excess(&self, reply_bytes: usize) -> Option<Self> {
+    fn excess(&self, reply_bytes: usize) -> Option<Self> {
         let Self { window, account, .. } = self;
         let bytes = reply_bytes.checked_sub(self.bytes).filter(|bytes| *bytes > 0)?;
-        let funding = window
-            .use_allowance(*account, bytes)
-            .unwrap_or_else(|account| window.budget.overdraw(account, bytes).into());
+        let funding = window.use_allowance(*account, bytes).unwrap_or_else(|account| Funding::MemoryBudget {
+            _reservation: window.budget.overdraw(account, bytes),
+        });
         Some(window.take(*account, bytes, funding))
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if let Funding::Allowance(bytes @ 1..) = self.funding {
+        if let Funding::Allowance(bytes) = self.funding {
             self.window.allowance_used.fetch_sub(bytes, Relaxed);
         }
         self.window.held.fetch_sub(self.bytes, Relaxed);
@@ -180,7 +173,8 @@ impl Replies {
             let _ = self.closed.set(());
         }
         if !self.closed.initialized() {
-            self.outbox.push_reply(to, reply, payload, charge);
+            self.outbox
+                .push_reply(to, reply, payload, |bytes| charge.excess(bytes).into_iter().chain([charge]));
         }
     }
 }
