@@ -13,7 +13,8 @@ const CLAIM_FACTOR_MAX: u64 = 8;
 const NOISE_FACTOR: f64 = 1.3;
 
 /// A machine, and one of its devices. Servers on one machine may share a device, as those of `tallyfs dev` do.
-pub type Device = (Machine, u64);
+/// The device is `None` until the disk has reported to this leader.
+pub type Device = (Machine, Option<u64>);
 
 /// A hash of the host in a server's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -30,14 +31,20 @@ pub struct Capacities {
 
 impl Capacities {
     /// Takes each disk's device, and the capacity that it reports.
+    ///
+    /// An unknown device is taken to be another on its machine. A new leader would otherwise see room that may not be
+    /// there, and widen files for nothing.
     pub fn new(disks: &[(Device, Option<u64>)]) -> Self {
         let mut reported: Vec<_> = disks.iter().filter_map(|(_, reported)| *reported).collect();
         let middle = reported.len().checked_sub(1).map(|last| *reported.select_nth_unstable(last / 2).1);
         let median = middle.map(|median| median.clamp(CAPACITY_MIN, CAPACITY_MAX));
         let mut capacities = Self { median, total: 0, device_count: 0 };
+        let known: FxHashMap<Machine, u64> =
+            disks.iter().filter_map(|&((machine, device), _)| Some((machine, device?))).collect();
         let mut by_device = FxHashMap::<Device, u64>::default();
-        for &(device, reported) in disks {
-            let capacity = by_device.entry(device).or_default();
+        for &((machine, device), reported) in disks {
+            let device = device.or(known.get(&machine).copied());
+            let capacity = by_device.entry((machine, device)).or_default();
             *capacity = capacities.believe(reported).max(*capacity);
         }
         capacities.total = by_device.values().sum();
@@ -61,7 +68,9 @@ mod tests {
     const MB: u64 = 1 << 20;
 
     fn on_own_machines(reported: &[Option<u64>]) -> Capacities {
-        Capacities::new(&(0..).map(|nth| (Machine(nth), 0)).zip(reported.iter().copied()).collect::<Vec<_>>())
+        Capacities::new(
+            &(0..).map(|nth| (Machine(nth), Some(0))).zip(reported.iter().copied()).collect::<Vec<_>>(),
+        )
     }
 
     #[test]
@@ -96,7 +105,14 @@ mod tests {
     fn a_device_that_servers_share_counts_once() {
         let devices = [(1, 7), (1, 7), (1, 7), (1, 8), (2, 7)];
         let capacities =
-            Capacities::new(&devices.map(|(host, device)| ((Machine(host), device), Some(40 * MB))));
+            Capacities::new(&devices.map(|(host, device)| ((Machine(host), Some(device)), Some(40 * MB))));
         assert_eq!((capacities.device_count, capacities.total), (3, 120 * MB));
+    }
+
+    #[test]
+    fn a_disk_that_has_yet_to_report_adds_no_device_to_its_machine() {
+        let devices = [(1, None), (1, Some(7)), (1, None), (2, None), (2, None)];
+        let capacities = Capacities::new(&devices.map(|(host, device)| ((Machine(host), device), None)));
+        assert_eq!(capacities.device_count, 2);
     }
 }

@@ -28,13 +28,13 @@ impl ServerRegistry {
         self.lease_load.refresh(file, &current.collect::<Vec<_>>());
     }
 
-    /// Sums up the disks that can be given leases. One that has yet to report counts as a device of its own.
+    /// Sums up the disks that can be given leases.
     pub(super) fn survey_capacities(&mut self) {
         let mut disks = Vec::with_capacity(self.disk_entries.len());
         for state in self.states.values().filter(|state| state.eligibility == Eligibility::Eligible) {
             for &disk in state.server.disks.iter().filter(|disk| self.has_space(**disk)) {
                 let report = self.disk_report(disk);
-                let device = report.map_or(self.disk_entries[&disk].id.0, |report| report.device);
+                let device = report.map(|report| report.device);
                 disks.push(((state.machine, device), report.and_then(|it| it.capacity_bytes_per_second)));
             }
         }
