@@ -449,3 +449,9 @@ These had no row.
 | The fuzzer's "two primaries" | **The rule changed.** An exclusive lease must still be alone, and ranges apart |
 | Three seeds in four make their files wide | A sweep has about a quarter as many seeds in which every rule for one lease applies throughout |
 | `a_starved_leader_does_not_hold_up_look_ups_for_good` | **Stricter:** it is no longer ignored |
+
+## A follower owed a record that came after its end
+
+The simulator's followers stop at a closing record, which is appended once every writer has its outcomes. They were then checked against every record that
+any primary had acknowledged. In seed 313972 of e6de297, on a narrow file, an append whose writer had given up reached the primary 23 ms after the closing record, and was stored above it.
+The check now covers the records below the closing one. All that had been acknowledged before it are below it, on a wide file too, whose leases lapse first.

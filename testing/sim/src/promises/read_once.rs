@@ -125,7 +125,10 @@ pub(crate) fn on_follower_done(cluster: &Cluster, read: usize, from: Offset) {
     let RecordedRead { file, deliveries, read, .. } = &history.reads[read];
     let delivered: BTreeSet<_> = deliveries.iter().map(|delivery| delivery.offset).collect();
     let wire_state = wire_state.file(*file);
-    for (offset, record) in wire_state.acknowledged.range(from..) {
+    // It stops at the closing record. An append whose writer had given up on it may still land after that.
+    let closer = history.closers.get(file);
+    let owed = wire_state.acknowledged.range(from..).take_while(|(_, record)| Some(&record.writer) != closer);
+    for (offset, record) in owed {
         require!(
             delivered.contains(offset) || wire_state.look_backs.contains_key(record),
             "a {} of file {file} from {from} came to the end without {record}, at offset {offset}",
