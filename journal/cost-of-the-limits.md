@@ -15,7 +15,7 @@ hung disks all touch the append path, so `13ae65b`, which has them, ran in turn 
 | `speed/kill` in memory, longest stall, ms | 85, 57, 68 | 63, 72, 74 |
 | `speed/pause` in memory, longest stall, ms | 198, 195, 180 | 183, 193, 194 |
 
-Small records cost 5 to 11% more CPU in each pair, and the flood's rate was up to 10% lower. Neither was traced, since the write path is about to be replaced. The host held the VM's CPUs
+Small records cost 5 to 11% more CPU in each pair, and the flood's rate was up to 10% lower. Neither was traced then; the CPU [has been since](one-disk-with-wide-files.md). The host held the VM's CPUs
 back for 269 s in all during the second of the newer commit's runs, and for at most 41 s in the others. These clusters were open, so no writer id was hashed.
 
     scripts/bench orchard --dir /dev/shm --warmup 1 --seconds 2       # and small

@@ -455,3 +455,9 @@ These had no row.
 The simulator's followers stop at a closing record, which is appended once every writer has its outcomes. They were then checked against every record that
 any primary had acknowledged. In seed 313972 of e6de297, on a narrow file, an append whose writer had given up reached the primary 23 ms after the closing record, and was stored above it.
 The check now covers the records below the closing one. All that had been acknowledged before it are below it, on a wide file too, whose leases lapse first.
+
+## A bad hello that had become a good one
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `a_bad_hello_gets_no_request_answered`, 6d8a9bd | Its "other" wire version was 2, which the wire has since reached. The node rightly kept the connection open, and the test timed out every time | It sends `WIRE_VERSION + 1`, with the same assertions. Not yet checked independently |
