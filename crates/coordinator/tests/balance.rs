@@ -55,19 +55,36 @@ fn balancer() -> Balancer {
 }
 
 /// Plays a file's demand, as a share of one disk, second by second. Its writers spread evenly, and a lease gets no more
-/// than `ceiling`. Returns when its width changed, and to what.
+/// than `ceiling`. Returns when it had hand-overs, and its width after them.
 fn play(seconds: u64, ceiling: f64, demand: impl Fn(u64) -> f64, elections: &[u64]) -> Vec<(u64, usize)> {
-    let (mut balancer, mut width, mut changes) = (balancer(), 1, Vec::new());
+    play_with_ceilings(seconds, |_, _| ceiling, demand, elections)
+}
+
+/// The same, with a ceiling for each second and lease. Leases are numbered from 1, as they are granted.
+fn play_with_ceilings(
+    seconds: u64,
+    ceiling: impl Fn(u64, u32) -> f64,
+    demand: impl Fn(u64) -> f64,
+    elections: &[u64],
+) -> Vec<(u64, usize)> {
+    let (mut balancer, mut versions, mut changes) = (balancer(), vec![Version(1)], Vec::new());
     for second in 0..seconds {
         if elections.contains(&second) {
             balancer = self::balancer();
         }
-        let each = demand(second) / width as f64;
-        let load = with(file(&vec![each.min(ceiling); width]), |lease| lease.is_backlogged = each > ceiling);
-        let cluster = ClusterLoad { utilisation: 0.0, ..ROOMY };
-        let hand_overs = shapes(&balancer.review(&load, cluster, at(second)));
-        width = hand_overs.iter().fold(width, |width, (ended, granted)| width - ended + *granted as usize);
-        changes.extend((!hand_overs.is_empty()).then_some((second, width)));
+        let each = demand(second) / versions.len() as f64;
+        let mut load = file(&vec![each; versions.len()]);
+        for (lease, &version) in load.leases.iter_mut().zip(&versions) {
+            let share = each.min(ceiling(second, version.0));
+            *lease = LeaseLoad { version, share, utilisation: share, is_backlogged: each > share, ..*lease };
+        }
+        let hand_overs = balancer.review(&load, ClusterLoad { utilisation: 0.0, ..ROOMY }, at(second));
+        for hand_over in &hand_overs {
+            let newest = versions[versions.len() - 1].0;
+            versions.retain(|version| !hand_over.leases.contains(version));
+            versions.extend((1..=hand_over.successors).map(|nth| Version(newest + nth)));
+        }
+        changes.extend((!hand_overs.is_empty()).then_some((second, versions.len())));
     }
     changes
 }
@@ -140,25 +157,33 @@ fn noise_bursts_and_elections_cause_no_flapping() {
 
 #[test]
 fn a_lease_that_is_limited_by_something_other_than_its_disks_is_split_and_stays_so() {
-    assert_eq!(play(1000, 0.05, |_| 0.06, &[]), [(2, 7)]);
+    assert_eq!(play(1000, 0.05, |_| 0.06, &[]), [(2, 1), (5, 3)]);
+    assert_eq!(play(1000, 0.05, |_| 0.4, &[]), [(2, 1), (5, 3), (8, 9)]);
+}
+
+#[test]
+fn a_slow_machine_or_a_passing_stall_moves_leases_and_does_not_widen_the_file() {
+    let changes = |ceiling: fn(u64, u32) -> f64| play_with_ceilings(100, ceiling, |_| 0.55, &[]);
+    let one_is_slow = |second, lease| if second >= 10 && lease == 3 { 0.02 } else { 1.0 };
+    assert_eq!(changes(one_is_slow), [(0, 4), (12, 4)]);
+    let all_stall = |second, _| if (10..15).contains(&second) { 0.02 } else { 1.0 };
+    assert_eq!(changes(all_stall), [(0, 4), (12, 4)]);
+    let two_in_turn =
+        |second, lease| if matches!((second, lease), (10.., 3) | (30.., 6)) { 0.02 } else { 1.0 };
+    assert_eq!(changes(two_in_turn), [(0, 4), (12, 4), (32, 4)]);
+    // Only the lease that is slow again after its move is split.
+    let slow_again = |second, lease| if second >= 10 && matches!(lease, 3 | 6) { 0.02 } else { 1.0 };
+    assert_eq!(changes(slow_again), [(0, 4), (12, 4), (15, 6)]);
 }
 
 #[test]
 fn a_file_whose_lease_once_stalled_does_not_stay_wide() {
-    // A stall of 3 s holds its writers back, to this share. Then it fails over to disks that are well.
+    // A stall holds its writers back to this share, for long enough to look like a limit.
     for (stalled_share, narrow_by) in [(0.001, 120), (0.05, 2 * 3600)] {
-        let (mut balancer, mut width) = (balancer(), 1);
-        for second in 0..narrow_by {
-            let load = match second {
-                0..3 => with(file(&vec![stalled_share; width]), |lease| lease.is_backlogged = true),
-                _ => file(&vec![0.2 / width as f64; width]),
-            };
-            let cluster = ClusterLoad { utilisation: 0.0, ..ROOMY };
-            for (ended, granted) in shapes(&balancer.review(&load, cluster, at(second))) {
-                width = width - ended + granted as usize;
-            }
-        }
-        assert_eq!(width, 1, "after a stall at {stalled_share}");
+        let ceiling = |second, _| if second < 6 { stalled_share } else { 1.0 };
+        let changes = play_with_ceilings(narrow_by, ceiling, |_| 0.2, &[]);
+        let widths: Vec<_> = changes.iter().map(|(_, width)| *width).collect();
+        assert_eq!(widths, [1, 3, 1], "after a stall at {stalled_share}");
     }
 }
 

@@ -1,11 +1,13 @@
 //! When to split, merge and move leases, by what their writers send and what their disks can take.
 //!
-//! [`width`] decides for one file at a time, [`moves`] evens out the disks, and [`ranges`] sizes a concurrent lease.
+//! [`width`] decides for one file at a time, [`backlogs`] tells a slow machine from a limit that any lease would meet,
+//! [`moves`] evens out the disks, and [`ranges`] sizes a concurrent lease.
 //! Each decision is a hand-over. No IO: loads and time are arguments, and `service/balancer.rs` carries it out.
 //!
 //! A lease's *share* is its rate over the capacity of its slowest disk. A disk's *utilisation* is the rate of all its
 //! leases over its capacity.
 
+mod backlogs;
 mod moves;
 pub mod ranges;
 mod width;
@@ -96,7 +98,7 @@ pub struct HandOver {
 /// What a leader remembers in order to balance. A new one starts with nothing, which only puts narrowing off.
 pub struct Balancer {
     config: Config,
-    /// The files that are wide, or on a busy disk.
+    /// The files that are wide, on a busy disk, or lately backlogged.
     watched: BTreeMap<FileId, FileHistory>,
     /// The file at which the next round begins.
     round_from: FileId,
@@ -124,7 +126,7 @@ impl Balancer {
         let is_notable = |lease: &LeaseLoad| {
             lease.is_concurrent || lease.is_backlogged || lease.utilisation > self.config.busy_share
         };
-        if load.leases.iter().any(is_notable) {
+        if load.leases.iter().any(is_notable) || history.is_on_trial() {
             self.watched.insert(load.file, history);
         }
         hand_overs

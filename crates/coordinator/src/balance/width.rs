@@ -5,10 +5,10 @@
 
 use std::collections::VecDeque;
 
-use protocol::Version;
 use protocol::messages::width::MAX_SUCCESSORS;
 use runtime::Instant;
 
+use super::backlogs::Backlogs;
 use super::{ClusterLoad, Config, FileLoad, HandOver, LeaseLoad};
 use crate::lease::hand_over::HandOverCause;
 
@@ -18,15 +18,16 @@ const MARGIN: f64 = 0.75;
 const PERIODS: u32 = 4;
 /// A saturation is believed for this many times `narrow_delay`. Finding a true one again costs a backlog of seconds.
 const SATURATION_NARROW_DELAYS: u32 = 60;
+/// A lease that is at a limit other than its disks' is split in this many, since its share says nothing of its demand.
+const SUCCESSORS_AT_LIMIT: u32 = 3;
 
 pub(super) struct FileHistory {
     /// When each period began, oldest first, and the highest sum of the leases' shares in it.
     peaks: VecDeque<(Instant, f64)>,
     last_split: Option<Instant>,
-    /// The leases that have a backlog, and since when.
-    backlogs: Vec<(Version, Instant)>,
-    /// The utilisation at which one of the file's leases last had a lasting backlog. That is all that its servers can do
-    /// for it, whatever their disks could take: the limit may be a processor or a link. Shares are taken of this.
+    backlogs: Backlogs,
+    /// The utilisation at which one of the file's leases last met a limit other than its disks'. A merge takes shares of
+    /// this, so as not to meet it again. A split doesn't, so a wrong figure can't widen the leases that keep up.
     saturated_at: f64,
     last_saturated: Instant,
 }
@@ -35,7 +36,13 @@ impl FileHistory {
     pub fn new(now: Instant) -> Self {
         // For all that is known, the file was busy until now.
         let peaks = VecDeque::from([(now, f64::INFINITY)]);
-        Self { peaks, last_split: None, backlogs: Vec::new(), saturated_at: 1.0, last_saturated: now }
+        Self {
+            peaks,
+            last_split: None,
+            backlogs: Backlogs::default(),
+            saturated_at: 1.0,
+            last_saturated: now,
+        }
     }
 
     pub fn review(
@@ -46,10 +53,13 @@ impl FileHistory {
         now: Instant,
     ) -> Vec<HandOver> {
         self.forget_doubtful_saturation(load, config, now);
-        self.record_backlogs(load, config, now);
-        let corrected = |lease: &LeaseLoad| LeaseLoad { share: lease.share / self.saturated_at, ..*lease };
-        let load = &FileLoad { leases: load.leases.iter().map(corrected).collect(), ..*load };
-        let peak_share = self.record_peak(load.leases.iter().map(|lease| lease.share).sum(), config, now);
+        let lasting = self.backlogs.review(load, config, now);
+        if let Some(utilisation) = lasting.at_limit.iter().map(|lease| lease.utilisation).reduce(f64::max) {
+            self.saturated_at = utilisation.min(1.0);
+            self.last_saturated = now;
+        }
+        let share: f64 = load.leases.iter().map(|lease| lease.share).sum();
+        let peak_share = self.record_peak(share / self.saturated_at, config, now);
 
         if load.leases.iter().all(|lease| lease.is_active)
             && let Some(hand_over) = widen_to_min(load).or_else(|| merge(load, peak_share, config))
@@ -57,33 +67,34 @@ impl FileHistory {
             return vec![hand_over];
         }
         let is_settled = self.last_split.is_none_or(|split| now - split >= config.settle_delay);
-        let splits = if is_settled { splits(load, cluster, config) } else { Vec::new() };
+        let splits = if is_settled { splits(load, &lasting.at_limit, cluster, config) } else { Vec::new() };
         if !splits.is_empty() {
             self.last_split = Some(now);
             return splits;
         }
-        let running_out = load.leases.iter().filter(|lease| lease.is_active && lease.is_running_out);
-        running_out.map(|lease| hand_over(load, [lease], 1, HandOverCause::RangeEnding)).collect()
+        let cause_to_move = |lease: &LeaseLoad| {
+            let is_held_up = lasting.to_move.iter().any(|it| it.version == lease.version);
+            if is_held_up && cluster.has_more_room_than(lease.utilisation) {
+                Some(HandOverCause::Backlog)
+            } else {
+                lease.is_running_out.then_some(HandOverCause::RangeEnding)
+            }
+        };
+        let active = load.leases.iter().filter(|lease| lease.is_active);
+        active.filter_map(|lease| Some(hand_over(load, [lease], 1, cause_to_move(lease)?))).collect()
     }
 
-    /// A stalled or faulty disk has a lasting backlog too, at a utilisation that says nothing of the file's later leases.
+    /// Whether there is something to remember even if the file is narrow, and seems well.
+    pub fn is_on_trial(&self) -> bool {
+        self.backlogs.is_on_trial()
+    }
+
+    /// A long stall looks like a limit too, at a utilisation that says nothing of the file's later leases.
     fn forget_doubtful_saturation(&mut self, load: &FileLoad, config: &Config, now: Instant) {
         let disproves = |lease: &LeaseLoad| !lease.is_backlogged && lease.share > 2.0 * self.saturated_at;
         let is_old = now - self.last_saturated >= SATURATION_NARROW_DELAYS * config.narrow_delay;
         if is_old || load.leases.iter().any(disproves) {
             self.saturated_at = 1.0;
-        }
-    }
-
-    fn record_backlogs(&mut self, load: &FileLoad, config: &Config, now: Instant) {
-        let before = std::mem::take(&mut self.backlogs);
-        for lease in load.leases.iter().filter(|lease| lease.is_backlogged && lease.utilisation > 0.0) {
-            let since = before.iter().find(|(version, _)| *version == lease.version).map_or(now, |it| it.1);
-            self.backlogs.push((lease.version, since));
-            if now - since >= config.settle_delay {
-                self.saturated_at = lease.utilisation.min(1.0);
-                self.last_saturated = now;
-            }
         }
     }
 
@@ -128,17 +139,21 @@ fn merge(load: &FileLoad, peak_share: f64, config: &Config) -> Option<HandOver> 
     })
 }
 
-/// Splits each lease that is busy, if other disks have more room, and with them those that nearly are. Where the file's
-/// maximum doesn't allow them all, each further lease goes to the one whose successors would be the busiest.
-fn splits(load: &FileLoad, cluster: ClusterLoad, config: &Config) -> Vec<HandOver> {
+/// Splits each lease that is busy or `at_limit`, if other disks have more room, and with them those that are nearly busy.
+/// Where the file's maximum doesn't allow them all, each further lease goes to the one whose successors would be the
+/// busiest.
+fn splits(load: &FileLoad, at_limit: &[LeaseLoad], cluster: ClusterLoad, config: &Config) -> Vec<HandOver> {
     let can_gain = |lease: &&LeaseLoad| lease.is_active && cluster.has_more_room_than(lease.utilisation);
+    let is_at_limit = |lease: &LeaseLoad| at_limit.iter().any(|it| it.version == lease.version);
+    let exceeds = |lease: &LeaseLoad, share| lease.share > share || is_at_limit(lease);
     let useful_successors = |lease: &LeaseLoad| {
+        let least = if is_at_limit(lease) { SUCCESSORS_AT_LIMIT } else { 1 };
         let disjoint = cluster.device_count.div_ceil(3);
-        leases_for(lease.share, config).min(lease.divisible_into).min(disjoint).min(MAX_SUCCESSORS)
+        leases_for(lease.share, config).max(least).min(lease.divisible_into).min(disjoint).min(MAX_SUCCESSORS)
     };
-    let candidates = load.leases.iter().filter(can_gain).filter(|it| it.share > MARGIN * config.busy_share);
+    let candidates = load.leases.iter().filter(can_gain).filter(|it| exceeds(it, MARGIN * config.busy_share));
     let mut splits: Vec<_> = candidates.map(|lease| (lease, 1)).collect();
-    if !splits.iter().any(|(lease, _)| lease.share > config.busy_share && useful_successors(lease) > 1) {
+    if !splits.iter().any(|(lease, _)| exceeds(lease, config.busy_share) && useful_successors(lease) > 1) {
         return Vec::new();
     }
     for _ in load.leases.len() as u32..load.limits.max {

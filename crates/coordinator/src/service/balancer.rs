@@ -138,7 +138,7 @@ fn propose(leader: &Arc<Leader>, HandOver { file, leases, successors, cause }: H
                 );
                 totals.merges += 1;
             }
-            HandOverCause::Rebalance => {
+            HandOverCause::Rebalance | HandOverCause::Backlog => {
                 runtime::cover("the balancer moves a lease");
                 totals.moves += 1;
             }
