@@ -12,9 +12,6 @@ const WINDOW: Duration = Duration::from_millis(500);
 const WRITER_BUCKETS: usize = 64;
 /// A large queue is a backlog once its oldest append has waited this long, and a burst is a surge once it is this old.
 const DELAY_MIN: Duration = Duration::from_millis(50);
-/// A fall is believed at this part of the bytes that a surge takes. Chance can bring many large records at once, but it
-/// can't bring fewer than none.
-const FALL_PART: usize = 5;
 
 /// The appends that a primary has taken and not yet acknowledged.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,9 +30,8 @@ pub(super) struct DemandMeter {
     /// `None` while a lease's writers may still be catching up after a hand-over.
     reported_bytes_per_second: Option<u64>,
     burst: Burst,
-    lull: Lull,
-    /// The rate since a surge or a fall, until it is reported.
-    changed_to: Option<u64>,
+    /// The rate of a surge, until it is reported.
+    surge: Option<u64>,
     /// When there last was a backlog.
     last_backlog: Option<Instant>,
 }
@@ -48,13 +44,6 @@ struct Burst {
     bytes: usize,
     /// It began at a backlog, which refills in bursts that say nothing of the demand.
     is_refill: bool,
-}
-
-/// The appends since they last came at more than half the reported rate: the same test, for a fall.
-#[derive(Clone, Copy)]
-struct Lull {
-    began: Instant,
-    bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -77,8 +66,7 @@ impl DemandMeter {
             previous: Window::new(now),
             reported_bytes_per_second: (!follows_hand_over).then_some(0),
             burst: Burst { began: now, bytes: 0, is_refill: false },
-            lull: Lull { began: now, bytes: 0 },
-            changed_to: None,
+            surge: None,
             last_backlog: None,
         }
     }
@@ -90,28 +78,20 @@ impl DemandMeter {
             self.end_burst(now);
         }
         self.burst.bytes += bytes;
-        self.lull.bytes += bytes;
-        if self.missing_bytes(now) == 0 {
-            self.lull = Lull { began: now, bytes: 0 };
-        }
     }
 
     /// What to tell the coordinator, or `None` if the lease is too new to have a rate.
     pub fn report(&mut self, lease: LeaseId, queue: Queue, now: Instant) -> Option<LeaseDemand> {
         self.roll(now);
         let elapsed = now - self.previous.began;
-        let changed_to = self.changed_to.take();
-        if elapsed < WINDOW && changed_to.is_none() {
+        let surge = self.surge.take();
+        if elapsed < WINDOW && surge.is_none() {
             return None;
         }
         let by_writer: [u64; WRITER_BUCKETS] =
             std::array::from_fn(|nth| self.previous.bytes_by_writer[nth] + self.current.bytes_by_writer[nth]);
         let bytes = by_writer.iter().sum();
-        let bytes_per_second = changed_to.unwrap_or_else(|| rate(bytes, elapsed));
-        if changed_to.is_some() {
-            // What came before the change would pull the next report back.
-            (self.previous, self.current) = (Window::new(now), Window::new(now));
-        }
+        let bytes_per_second = surge.unwrap_or_else(|| rate(bytes, elapsed));
         if self.reported_bytes_per_second.replace(bytes_per_second).is_none() {
             self.end_burst(now);
         }
@@ -123,44 +103,19 @@ impl DemandMeter {
         })
     }
 
-    /// Whether the demand has surged or fallen, so that the coordinator should be told at once.
-    pub fn poll_change(&mut self, queue: Queue, now: Instant) -> bool {
+    /// Whether the demand has surged, so that the coordinator should be told at once.
+    pub fn poll_surge(&mut self, queue: Queue, now: Instant) -> bool {
         if self.is_backlog(queue) {
             self.last_backlog = Some(now);
         }
-        let Some(bytes_per_second) = self.fallen_to(queue, now).or_else(|| self.surged_to(now)) else {
-            return false;
-        };
-        self.changed_to = Some(bytes_per_second);
-        self.reported_bytes_per_second = self.changed_to;
-        self.end_burst(now);
-        self.lull = Lull { began: now, bytes: 0 };
-        true
-    }
-
-    /// Whether a fall would show within a second, if the meter is polled while nothing arrives.
-    pub fn could_fall(&self) -> bool {
-        self.reported_bytes_per_second.is_some_and(|rate| rate > self.significant_bytes as u64 / 2)
-    }
-
-    fn surged_to(&self, now: Instant) -> Option<u64> {
         let Burst { began, bytes, is_refill } = self.burst;
-        let is_significant = self.excess_bytes(now) >= self.significant_bytes.max(1);
-        (is_significant && !is_refill && now - began >= DELAY_MIN).then(|| rate(bytes as u64, now - began))
-    }
-
-    /// Writers that are waiting for their answers send less, whatever their demand.
-    fn fallen_to(&self, queue: Queue, now: Instant) -> Option<u64> {
-        let is_significant = self.missing_bytes(now) > self.significant_bytes / FALL_PART;
-        (is_significant && queue.delay < DELAY_MIN)
-            .then(|| rate(self.lull.bytes as u64, now - self.lull.began))
-    }
-
-    /// By how much the lull falls short of half the reported rate.
-    fn missing_bytes(&self, now: Instant) -> usize {
-        let reported = self.reported_bytes_per_second.unwrap_or(0);
-        let expected = reported as f64 * (now - self.lull.began).as_secs_f64();
-        ((expected / 2.0) as usize).saturating_sub(self.lull.bytes)
+        if is_refill || now - began < DELAY_MIN || self.excess_bytes(now) < self.significant_bytes.max(1) {
+            return false;
+        }
+        self.surge = Some(rate(bytes as u64, now - began));
+        self.reported_bytes_per_second = self.surge;
+        self.end_burst(now);
+        true
     }
 
     /// By how much the burst exceeds twice the reported rate.
@@ -250,7 +205,7 @@ mod tests {
             let mut meter = DemandMeter::new(2 * MB, follows_hand_over, at(0));
             meter.handle_append(WriterId(1), 4 * MB, at(0));
             assert_eq!(meter.report(LEASE, queue(4 * MB, 10), at(10)), None);
-            assert_eq!(meter.poll_change(queue(4 * MB, 100), at(100)), expected.is_some());
+            assert_eq!(meter.poll_surge(queue(4 * MB, 100), at(100)), expected.is_some());
             let demand = meter.report(LEASE, queue(4 * MB, 100), at(100));
             assert_eq!(demand.map(|demand| demand.bytes_per_second), expected);
         }
@@ -269,33 +224,12 @@ mod tests {
         for (mb_per_second, queue, expected) in table {
             let mut meter = after_a_second(&[MB]);
             meter.report(LEASE, queue, at(1000));
-            meter.handle_append(WriterId(1), MB, at(1000));
-            meter.poll_change(queue, at(1000));
+            meter.poll_surge(queue, at(1000));
             let is_news = |ms: &u64| {
                 meter.handle_append(WriterId(1), mb_per_second * MB / 100, at(1100 + ms));
-                meter.poll_change(queue, at(1100 + ms))
+                meter.poll_surge(queue, at(1100 + ms))
             };
             assert_eq!((0..800).step_by(10).filter(is_news).collect::<Vec<_>>(), expected, "{mb_per_second}");
-        }
-    }
-
-    #[test]
-    fn a_fall_is_news_once_unless_the_writers_are_being_held_up() {
-        // After 10 MB/s: the new rate, the queue, and whether there is news.
-        let table = [(1, Queue::default(), true), (6, Queue::default(), false), (1, queue(MB, 100), false)];
-        for (mb_per_second, queue, is_news) in table {
-            let mut meter = after_a_second(&[MB]);
-            meter.handle_append(WriterId(1), MB, at(1000));
-            meter.report(LEASE, queue, at(1000));
-            let mut reports = Vec::new();
-            for ms in (1010..1500).step_by(10) {
-                meter.handle_append(WriterId(1), mb_per_second * MB / 100, at(ms));
-                if meter.poll_change(queue, at(ms)) {
-                    reports.push((ms, meter.report(LEASE, queue, at(ms)).unwrap().bytes_per_second));
-                }
-            }
-            assert_eq!(reports.len(), usize::from(is_news), "{reports:?}");
-            assert!(reports.iter().all(|&(ms, rate)| ms <= 1150 && rate < 2 * MB as u64), "{reports:?}");
         }
     }
 }

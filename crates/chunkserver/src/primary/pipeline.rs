@@ -77,7 +77,7 @@ impl Pipeline {
                     let state = &mut *primary.state.lock();
                     self.tick(state);
                     // With nothing in flight, no replica can be slow.
-                    is_resting = state.flights.len() == 0 && !state.demand.could_fall();
+                    is_resting = state.flights.len() == 0;
                     tick = runtime::sleep(if is_resting { 10 * interval } else { interval });
                 }
                 by_both = &mut self.confirming => self.hear_confirm(by_both),
@@ -105,8 +105,8 @@ impl Pipeline {
             Stage::HandingOver { idle } if state.is_drained() => return Err(End::Drained { idle }),
             Stage::Serving | Stage::HandingOver { .. } => {}
         }
-        if state.demand.poll_change(primary.queue(state), runtime::now()) {
-            runtime::cover("a primary reports a surge or a fall at once");
+        if state.demand.poll_surge(primary.queue(state), runtime::now()) {
+            runtime::cover("a primary reports a surge at once");
             self.server.heartbeat.send_now();
         }
         if self.confirming.is_terminated()

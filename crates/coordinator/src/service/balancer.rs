@@ -18,7 +18,7 @@ use crate::servers::{PlacementRequest, ServerRegistry};
 /// Reports are reviewed in at most this many batches in each heartbeat interval.
 const REVIEWS_PER_INTERVAL: u32 = 50;
 /// The watched files are reviewed, and leases moved, this many times in each.
-const ROUNDS_PER_INTERVAL: u32 = 25;
+const ROUNDS_PER_INTERVAL: u32 = 5;
 
 /// What the task shares with the rest of the leader.
 #[derive(Default)]
