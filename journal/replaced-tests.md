@@ -460,4 +460,4 @@ The check now covers the records below the closing one. All that had been acknow
 
 | Test | What was wrong | The new one |
 |---|---|---|
-| `a_bad_hello_gets_no_request_answered`, 6d8a9bd | Its "other" wire version was 2, which the wire has since reached. The node rightly kept the connection open, and the test timed out every time | It sends `WIRE_VERSION + 1`, with the same assertions. Not yet checked independently |
+| `a_bad_hello_gets_no_request_answered`, 6d8a9bd | Its "other" wire version was 2, which the wire has since reached. The node rightly kept the connection open, and the test timed out every time | It sends `WIRE_VERSION + 1`, with the same assertions. An independent reading agrees: only the number changed, and it is again one that the node must refuse |
