@@ -8,6 +8,7 @@ What was chosen, in [`coordinator/src/balance`](../crates/coordinator/src/balanc
 | Split | A lease's share is over 0.3, it has several writers, and the cluster's mean utilisation is under 85% of its busiest disk's | Leases of 0.15, as far as its writers, the disks and the file's maximum allow. Its siblings above 0.225 are split with it |
 | Merge | The file has twice the leases that its highest load of the last minute calls for | That many, or one exclusive lease if the load stayed under 0.225 |
 | Move | A disk has been over 0.45 for 2 s, or is over 0.6 now, and a trial placement promises 15% less | One lease elsewhere, the disk's busiest first |
+| Backlog | A lease has had 2 MiB queued for 2 s, on disks under 0.6 | One lease elsewhere. If a lease granted since then does the same within 10 s, that one is split in three |
 
 Nothing is split or moved where there are three devices or fewer, as with six servers on one disk. A new leader starts with no history, which only puts narrowing off.
 
@@ -30,8 +31,48 @@ The problem: one file got one disk's rate. On 48 servers of 40 MiB/s, a file tha
 No run stored a record twice. In two runs of `cooling.toml` on a busy machine, the file kept its width of 27 or 29 through 30 s of steady load, with no lease ending, and then went to one lease in
 a single merge. In the run that was timed, that came 65 s after it cooled. That run also had two failovers for silence, with their duplicates, as a second cluster ran beside it.
 
-**The miss.** A window that holds the moment of a reshuffle isn't within 50 ms. In one run at 200 MB/s with two reshuffles, p99 was 62 and 77 ms in the first second, 46 and 41 in the second, and 48
-and 39 in the third. The files that turn hot land on disks at random, and those that cooled still count for a second or two, since only a rise is reported at once. The two steps near 300 ms weren't traced.
+**The miss.** A window that holds the moment of a reshuffle isn't within 50 ms. [That is traced below](#after-a-reshuffle).
+
+## After a reshuffle
+
+The goal is 220 MB/s. These runs offer 225, with a reshuffle every 4 s, and pool four reshuffles each. They are single runs on a quiet machine, at dd88cb3 with tracing added, and a second figure is another seed.
+
+| | p99 in the first second | From 1 s | From 2 s | From 3 s | Over the first 3 s | Moves |
+|---|---|---|---|---|---|---|
+| **As it is** | 116, 120 | 60, 57 | 46, 46 | 46, 44 | 80, 89 | 79, 64 |
+| Falls are reported at once too | 110 | 51 | 45 | 45 | 77 | 32 |
+| That, with moves 25 times a second (as in 99dd538) | 118, 113 | 52, 63 | 47, 42 | 44, 42 | 73, 86 | 20, 25 |
+| The third row, with a surge at 1 MiB | 88, 95 | 51, 47 | 42, 48 | 43, 40 | 66, 73 | 46, 30 |
+| The third row, moving at once over 0.48 | 209 | 71 | 42 | 42 | 145 | 56 |
+| The first row, with every file at least 3 wide | 78 | 53 | 43 | 48 | 65 | 53 |
+| The first row at 150 MB/s | 62 | 47 | 38 | 34 | 53 | 8 |
+
+None meets the goal. Reporting falls removes the load of files that have cooled, which makes the cluster seem 0.45 used when it is 0.35, and with it half or more of the moves. But p99 stays within the noise,
+and one file flat out then had 23 and 36 leases end in 6 steady seconds, where it has none. So it was removed.
+
+The hottest file's surge is reported after 70 to 90 ms, and the split decided within 20 ms more. The old lease drains in 60 to 140 ms, and its successors are announced 4 ms later.
+In the first second 12 to 15% of appends take over 50 ms:
+
+| They waited for | Of all appends |
+|---|---|
+| A disk, on a lease that wasn't being handed over, or was new | 7.6 to 9.6% |
+| A disk, on a lease that was about to be handed over | 2.1 to 2.5% |
+| A successor | 1.4 to 1.7% |
+| Something else, for over 15 ms, such as opening the file or connecting | 1% |
+
+So most wait behind chance collisions. Steady p99 is already 45 ms, which leaves no room for a disk at 0.6. Files of 2 to 9 MB/s take 0.4 to 1 s to be seen, and are then moved one at a time.
+The hand-overs alone are about 4% of that second, which is more than the 1% of a window of 3 s. Meeting the goal would take fewer collisions, and writers that go on to a successor without waiting for the old lease to drain.
+
+**The steps near 300 ms** came back in 2 of 5 runs at 250 MB/s, and one was traced. A quiet lease's burst begins at any stray append, so the quiet before a surge dilutes its rate: a file of 40 MB/s was reported at 3.
+No second report came, presumably since a burst that begins at a backlog isn't trusted. The lease was moved instead of split, at 0.5 s. A successor reports nothing for its first 0.5 s, so the split came at 1.7 s, and the worst append took 840 ms.
+More often a second report follows, and the split is only 100 ms late. A floor under the rate that keeps a burst going would prevent the dilution.
+
+## A backlog on disks that have room
+
+One lease's lasting backlog used to be taken for the most that any lease of its file could do, and all were split to fit. [On 56 VMs](../docs/many-machines.md#what-the-runs-showed) a file of 311 MB/s went 64 wide, probably for one slow machine.
+Now the lease is moved first, since a slow machine or a passing stall stays behind, and a limit of processors or links follows it. Only a lease that is held up again is split, and never its siblings.
+The limit is remembered, but only to put off merges. The price is that a true limit takes 5 s to find, not 2. A cold start (p99 29 ms from 8 s) and flat out (549 MB/s, no lease ending) are much as before, in one run each.
+The slow machine and the stall are tested only by tables, and this hasn't been run on VMs.
 
 ## How soon a rise is seen
 
@@ -78,7 +119,8 @@ About half of each range is still left as a gap.
   of the file's leases, and its death stalls the writers of all three. The first second's worst append takes 310 to 340 ms.
 - **Flat out on 100 files** splits 13 to 22 leases that gain nothing by it.
 - **A limit that isn't the disk**, such as a primary's processor, is found only by a backlog of 2 MiB that lasts for 2 s. Writers of small records with little in flight never make one. Only a table tests this.
-- **A stalled disk makes such a backlog too**, and the file is then split as if that rate were all that a lease can take. This is forgotten once a lease carries twice as much with no backlog, or after an hour.
-  So a disk that was merely slow can leave a file too wide for that long, and a true limit costs a backlog of seconds each hour.
+- **A stall that outlasts the move**, of 5 s or more, looks like such a limit. Each lease that it holds up is split in three, and again every 3 s. The limit is forgotten once a lease carries twice as much with no backlog, or after an hour.
+  So a long stall can leave a file too wide for that long, and a true limit costs a backlog of seconds each hour.
+- **A backlog is timed afresh for each lease**, so a file that fails over more often than every 2 s is widened only by its share.
 - **A hand-over drains the old primary's queue**, up to 16 MiB. Flat out that took 0.4 s.
 - No spinning disk or NVMe was tried.
