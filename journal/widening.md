@@ -65,7 +65,8 @@ The hand-overs alone are about 4% of that second, which is more than the 1% of a
 
 **The steps near 300 ms** came back in 2 of 5 runs at 250 MB/s, and one was traced. A quiet lease's burst begins at any stray append, so the quiet before a surge dilutes its rate: a file of 40 MB/s was reported at 3.
 No second report came, presumably since a burst that begins at a backlog isn't trusted. The lease was moved instead of split, at 0.5 s. A successor reports nothing for its first 0.5 s, so the split came at 1.7 s, and the worst append took 840 ms.
-More often a second report follows, and the split is only 100 ms late. A floor under the rate that keeps a burst going would prevent the dilution.
+More often a second report follows, and the split is only 100 ms late. A burst now has to come at over 2 MiB/s, which ends the dilution. The figures above are from before that.
+In ten reshuffles on a machine with other work, the hottest file was then always split on its first report, against 7 of 10 without. Over the first 3 s p99 was 60 and 91 ms, against 100 and 95.
 
 ## A backlog on disks that have room
 

@@ -118,11 +118,12 @@ impl DemandMeter {
         true
     }
 
-    /// By how much the burst exceeds twice the reported rate.
+    /// By how much the burst exceeds twice the reported rate, and `significant_bytes` a second. Without that floor, a
+    /// quiet lease's burst would begin at any stray append, and the time since would dilute a surge's rate.
     fn excess_bytes(&self, now: Instant) -> usize {
         let Some(reported) = self.reported_bytes_per_second else { return 0 };
-        let expected = reported as f64 * (now - self.burst.began).as_secs_f64();
-        self.burst.bytes.saturating_sub((2.0 * expected) as usize)
+        let usual_rate_max = (2.0 * reported as f64).max(self.significant_bytes as f64);
+        self.burst.bytes.saturating_sub((usual_rate_max * (now - self.burst.began).as_secs_f64()) as usize)
     }
 
     fn end_burst(&mut self, now: Instant) {
@@ -231,5 +232,18 @@ mod tests {
             };
             assert_eq!((0..800).step_by(10).filter(is_news).collect::<Vec<_>>(), expected, "{mb_per_second}");
         }
+    }
+
+    #[test]
+    fn the_quiet_before_a_surge_is_no_part_of_its_rate() {
+        let mut meter = DemandMeter::new(2 * MB, false, at(0));
+        meter.handle_append(WriterId(1), MB / 4, at(0));
+        let is_news = |ms: &u64| {
+            meter.handle_append(WriterId(1), 4 * MB / 10, at(*ms));
+            meter.poll_surge(Queue::default(), at(*ms))
+        };
+        let ms = (900..1000).step_by(10).find(is_news).unwrap();
+        let demand = meter.report(LEASE, Queue::default(), at(ms)).unwrap();
+        assert!(demand.bytes_per_second >= 40 * MB as u64, "{demand:?}");
     }
 }
