@@ -456,8 +456,29 @@ The simulator's followers stop at a closing record, which is appended once every
 any primary had acknowledged. In seed 313972 of e6de297, on a narrow file, an append whose writer had given up reached the primary 23 ms after the closing record, and was stored above it.
 The check now covers the records below the closing one. All that had been acknowledged before it are below it, on a wide file too, whose leases lapse first.
 
+**An independent reading: the old check was wrong, and the new one is as strict.** The reader traced the seed separately. The follower had claimed no end, and when it was asked
+for one more record it gave the late one at once, and the seed passed. The new check leaves out only records that the follower was never asked for. The final scans still
+must deliver those, and a story's reader, which has no closing record, is checked as before.
+
+## A bad hello that had become a good one
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `a_bad_hello_gets_no_request_answered`, 6d8a9bd | Its "other" wire version was 2, which the wire has since reached. The node rightly kept the connection open, and the test timed out every time | It sends `WIRE_VERSION + 1`, with the same assertions. Not yet checked independently |
+
 ## A bad hello that had become a good one
 
 | Test | What was wrong | The new one |
 |---|---|---|
 | `a_bad_hello_gets_no_request_answered`, 6d8a9bd | Its "other" wire version was 2, which the wire has since reached. The node rightly kept the connection open, and the test timed out every time | It sends `WIRE_VERSION + 1`, with the same assertions. An independent reading agrees: only the number changed, and it is again one that the node must refuse |
+
+## A draft that counted one of two ways back
+
+This awaits an independent reading.
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `a_starved_server_takes_back_many_small_replicas`, before it was first committed | It waited for 90 marks of "an excess replica was reused". In one seed the starved server missed a heartbeat, and some replicas then came back by copies that found the chunk already there, which leave another mark. So the count could never be reached | It waits until the table lists the server for all 90 chunks, from none. The limit, the workload and the seeds are the same, but its look-ups change each run |
+
+**The failure was also real, and isn't fixed.** That run was still copying to the server at 120 s. The new form passes because none of its five runs goes that way, and
+not because the system was mended. [The weakness](simulator.md#each-bug-has-a-scripted-test) is still open.

@@ -145,6 +145,13 @@ Each bug now has a scripted test, and a mutant that undoes its fix, so `cargo xt
 | A reader that keeps looking back doesn't grow its table of writers | 2815, 6891, 7337, 15429 | `never-remember-more-writers` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
 | A reader whose table of writers is full looks back for each of a writer's resent records | 5310 | `look-back-for-each-record` | `a_reader_whose_table_is_full_looks_back_once_a_writer_and_not_once_a_record` |
 | A look-back has only the room that the reader has so far, and is made again and again | 507225 | `look-back-with-little-room` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
+| Excess replicas are taken back one at a time, and the disk saves a newer log position for each | 303662 | `take-back-one-at-a-time` | `a_starved_server_takes_back_many_small_replicas` |
+
+In seed 303662 a starved server had 63 excess replicas, and wasn't done with them after 117 s. In groups of 2, 4, 8 and 16 it took 95, 63, 44 and 43 s. Scrubbing
+was wrongly blamed at first: holding it back from those disks gained nothing. The time still grows with the replicas, at about 0.75 s each on 5 steps in 100 ms.
+A group also leaves such a server less CPU for its heartbeats, and it sometimes misses one. **That is still open:** copies to it then compete with its audit,
+and discards make them stale. In 60 seeds of the test, 58 took 64 to 72 s and the others 102 and 119 s, and one run of a draft passed the limit of 120 s.
+One at a time, 100 replicas took over 150 s. With scrubs held back too, 240 seeds took about 3 s less, and the worst took 123 s, so that wasn't kept.
 
 Two fixes now stand between a rotten holder and a stuck seal, so that mutant undoes both. Seeds 572, 2144, 5302 and 54711 found mistakes in the
 simulator itself, which are described above and in [replaced-tests.md](replaced-tests.md), and have no test.

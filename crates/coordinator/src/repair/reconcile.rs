@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use protocol::Handle;
 use protocol::inventory::Item;
 
@@ -15,6 +16,12 @@ use super::priority::ChunkHealth;
 use super::{gc, propose};
 use crate::catalog::{Catalog, DiskNumber, HolderChange, Housekeeping, ReplicaState, Row};
 use crate::service::Leader;
+
+/// Small replicas are resolved in groups of this many. A group's requests cite one log position, so the disk saves that
+/// once (S19), and they share their directory syncs.
+const GROUP_REPLICAS_MAX: u32 = 8;
+/// A large replica costs mostly its read, and in a group would only wait for the others' budget.
+const GROUP_BYTES_MAX: u32 = 8 << 20;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Differences {
@@ -58,14 +65,17 @@ pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[I
     let (audited, mut is_clean) = (incarnation(), true);
     for batch in items.chunks(leader.config.repair.chunks_per_entry as usize) {
         let mut unwanted = Vec::new();
-        for item in batch {
+        for group in batch.chunks(group_size(batch)) {
             if incarnation() != audited || !leader.registry.read().is_up(disk) {
                 return false;
             }
-            match resolve_replica(leader, disk, item).await {
-                Resolution::Done => {}
-                Resolution::RetryLater => is_clean = false,
-                Resolution::Discard => unwanted.push(item.handle),
+            let resolutions = join_all(group.iter().map(|item| resolve_replica(leader, disk, item))).await;
+            for (item, resolution) in group.iter().zip(resolutions) {
+                match resolution {
+                    Resolution::Done => {}
+                    Resolution::RetryLater => is_clean = false,
+                    Resolution::Discard => unwanted.push(item.handle),
+                }
             }
         }
         let per_step = gc::DISCARD_BATCH_BYTES / leader.read(Catalog::chunk_size).bytes();
@@ -75,6 +85,11 @@ pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[I
         }
     }
     is_clean
+}
+
+fn group_size(items: &[Item]) -> usize {
+    let longest = items.iter().map(|item| item.length).fold(1, u32::max);
+    (GROUP_BYTES_MAX / longest).clamp(1, GROUP_REPLICAS_MAX) as usize
 }
 
 /// What is left to do about a replica that differs from the table.

@@ -3,7 +3,7 @@
 use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
 use protocol::messages::housekeeping::ListServers;
 use protocol::{LeaderEpoch, LogIndex, LogPosition};
-use sim_runtime::Hang;
+use sim_runtime::{CpuQuota, Hang};
 
 use super::*;
 
@@ -82,6 +82,42 @@ fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each
         // An excess replica is deleted only once its holders have been audited in full since they started.
         cluster.servers.iter().for_each(|server| server.stop(Stop::Crash));
         cluster.servers.iter().for_each(|server| server.restart());
+    });
+}
+
+#[test]
+fn a_starved_server_takes_back_many_small_replicas() {
+    const CHUNKS: usize = 90;
+    let mut settings = Settings { disks_by_server: vec![1, 2, 1, 1], ..Settings::plain(1000) };
+    settings.cluster.repair_delay = SECOND;
+    settings.chunkserver.idle_timeout = SECOND;
+    set_trap_on(settings, async |cluster| {
+        let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
+        for _ in 0..CHUNKS {
+            cluster.append(&appender, vec![1; 800].into()).await.unwrap().await.unwrap();
+        }
+        sleep(10 * SECOND).await;
+
+        // The only server of its rack is away until its chunks have been copied, and comes back starved.
+        // It gets as long as a step of the liveness phase does.
+        let server = &cluster.servers[1];
+        server.stop(Stop::Crash);
+        sleep(30 * SECOND).await;
+        server.restart();
+        server.machine.set_cpu_quota(Some(CpuQuota { steps: 5, period: SECOND / 10 }));
+        let locate = Locate { file: cluster.files()[0].id, from: ChunkIndex(0), limit: 100 };
+        let held = async || {
+            let chunks = cluster.client().call(&locate).await.unwrap().chunks;
+            chunks.iter().flat_map(|chunk| &chunk.holders).filter(|holder| holder.addr == server.addr).count()
+        };
+        assert_eq!(held().await, 0);
+        let taking_back = async {
+            while held().await < CHUNKS {
+                sleep(SECOND).await;
+            }
+        };
+        runtime::timeout(120 * SECOND, taking_back).await.expect("every replica is taken back");
+        server.machine.set_cpu_quota(None);
     });
 }
 
