@@ -464,12 +464,6 @@ must deliver those, and a story's reader, which has no closing record, is checke
 
 | Test | What was wrong | The new one |
 |---|---|---|
-| `a_bad_hello_gets_no_request_answered`, 6d8a9bd | Its "other" wire version was 2, which the wire has since reached. The node rightly kept the connection open, and the test timed out every time | It sends `WIRE_VERSION + 1`, with the same assertions. Not yet checked independently |
-
-## A bad hello that had become a good one
-
-| Test | What was wrong | The new one |
-|---|---|---|
 | `a_bad_hello_gets_no_request_answered`, 6d8a9bd | Its "other" wire version was 2, which the wire has since reached. The node rightly kept the connection open, and the test timed out every time | It sends `WIRE_VERSION + 1`, with the same assertions. An independent reading agrees: only the number changed, and it is again one that the node must refuse |
 
 ## A draft that counted one of two ways back
