@@ -468,7 +468,7 @@ must deliver those, and a story's reader, which has no closing record, is checke
 
 ## A draft that counted one of two ways back
 
-This awaits an independent reading.
+An independent reading agrees that the count was wrong, and that asking the table demands the same outcome. It also agrees with the caveat below: the test's passing doesn't show that a starved server always catches up in time.
 
 | Test | What was wrong | The new one |
 |---|---|---|
