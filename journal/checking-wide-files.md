@@ -23,3 +23,8 @@ Run against the reader as it was before wide files, the lab reported 33,324 of 4
 
 **Not checked:** that a file keeps to its `max_width`, except by the metric of that name. The black-box checker still asks for one order of offsets, and
 so judges only files that stay narrow.
+
+## Seeds so far
+
+At `99a2c96`, seeds 400,000 to 444,999 were run, and three failed: 428556, 434872 and 440755. None is a wrong answer. In each a chunkserver is starved for good, to 5 or 6 steps in 100 ms,
+and still has an excess replica after the two minutes that the liveness phase allows. That is not mended, so 100,000 seeds have yet to pass.

@@ -105,3 +105,23 @@ Under cachegrind, at 2 MB/s on three servers, a record took these instructions i
 CPU beside `8c6ab83` was 0.95, 0.95 and 0.96, which looked like a gain. With the two builds started in the other order it was 1.03, 1.01 and 1.01. **Swap the order** when measuring side by side.
 
 The client's senders for each lease have about 2% of its profile more than the one sender had. They were left as they are.
+
+## A second sitting, for lone
+
+`15503e8` ran in turn with `e8b4f9d`, three times each, on an otherwise idle 32-core VM. This time lone's median was 6 to 7% slower, and the ranges overlap. The cause is still not known.
+
+| p50, ms | `15503e8` | `e8b4f9d` |
+|---|---|---|
+| In memory | 0.32, 0.40, 0.35 | 0.37, 0.39, 0.36 |
+| On the disk | 0.69, 0.64, 0.75 | 0.74, 0.76, 0.67 |
+
+## The floods miss their limits
+
+Each ran once at `8be0507` on an idle VM, with no violation of safety, and neither miss has been traced.
+
+| Scenario | Missed | Limit |
+|---|---|---|
+| `speed/flood`, on a disk that three other scenarios had just used | The quiet file's p99 was 308 ms, and 0.01% was stored twice with no failover | 250 ms, and none |
+| `speed/flood-slow-disks`, where the load generator was a limit | The quiet file's p99 was 252 ms | 250 ms |
+
+`speed/flood` was in the second sitting too, but a limit of a minute cut five of its six runs short. The one that ended was of `15503e8`, and passed at 169 ms.
