@@ -19,8 +19,16 @@ request's task queues no more, and keeps its claim on memory until those records
 | The limit divided by the tokens at work | What is held can't be taken back when another token comes |
 | **No more than is still free** (Choudhury and Hahne's dynamic threshold) | One token can use only half |
 
-It needs no setting, and one type serves memory, reads, requests and kept appenders. Somebody with many tokens can still take nearly all:
+It needs no setting, and one type serves memory, reads and requests. Somebody with many tokens can still take nearly all:
 *n* of them hold *n*/(*n*+1) if they grow together, and more if they come one by one.
+
+## Kept writers
+
+Writers are a cache, and not a share: the token with the most files loses its least recently used one, and any file goes after an idle hour.
+
+They were a share at first, and a token that had reached its share dropped every file with no request under way. Nothing else ever dropped one, so removed files
+counted for the gateway's whole life. With 256 files rotated hourly, a steady shipper got a new writer within two days, and on a wide file its batches were then read out of order.
+Evicting one file at a time within the share would have mended that, but a retired token never gives its share back. Each would halve what is left, and the fourteenth token would get none.
 
 ## A file that comes back
 

@@ -71,7 +71,8 @@ def test_a_body_larger_than_a_chunk_keeps_its_order(cluster, path):
         (400, b"[1] 2", "application/json", {}),
         (400, b"", "application/octet-stream", {}),
         (400, gzip.compress(b"a\nb\n", mtime=0)[:-2], "text/plain", GZIP),
-        (400, b"a", "text/plain", {"Tallyfs-Producer": "p"}),
+        (400, b"a", "text/plain", {"Tallyfs-Sequence": "1"}),
+        (400, b"a", "text/plain", {"Tallyfs-Producer": ""}),
         (400, b"a", "text/plain", numbered(-1)),
         (415, b"a", "text/plain", {"Content-Encoding": "br"}),
         pytest.param(413, bytes(LIMIT + 1), "application/octet-stream", {}, id="large record"),
@@ -249,6 +250,33 @@ def test_a_numbered_batch_is_appended_once_however_its_retries_overlap(cluster, 
     assert cluster.lines(path) == [b"a", b"b"]
     assert all(reply.json == replies[0].json for reply in replies)
     assert [reply.getheader("Tallyfs-Repeat") for reply in replies].count("true") == 15
+
+
+def test_equal_batches_are_all_appended_without_a_sequence_and_counted_as_repeats_under_one(cluster, path):
+    with cluster.another_gateway() as gateway:
+        for body, headers in [(b"named", {"Tallyfs-Producer": "p"}), (b"numbered", numbered(0))]:
+            assert [gateway.post(path, body, headers=headers).status for _ in range(5)] == [200] * 5
+        assert re.search(r"gateway_repeats_total (\d+)", gateway.request("GET", "/metrics").text)[1] == "4"
+    assert cluster.lines(path) == [b"named"] * 5 + [b"numbered"]
+
+
+def test_a_steady_shipper_keeps_its_writer_while_more_files_come_and_go_than_the_gateway_keeps(doomed):
+    def ship(batch):
+        for name in "abcdefgh":
+            assert doomed.gateway.post("/queue", f"{name} {batch}", headers=numbered(batch, name)).status == 200
+
+    doomed.run("width", "/", "--min", "4")
+    with ThreadPoolExecutor(32) as pool:
+        for hour in range(33):
+            ship(hour)
+            assert set(pool.map(lambda n: doomed.gateway.post(f"/{hour}/{n}", b"").status, range(256))) == {200}
+            doomed.run("rm", "-r", f"/{hour}")
+    ship(33)
+    records = [json.loads(line) for line in doomed.gateway.get("/queue?format=json").read().splitlines()]
+    for name in "abcdefgh":
+        own = [(it["writer"], base64.b64decode(it["data"]).decode()) for it in records]
+        own = [(writer, data) for writer, data in own if data[0] == name]
+        assert own == [(own[0][0], f"{name} {batch}") for batch in range(34)]
 
 
 def test_only_the_same_batch_for_the_same_file_counts_as_a_repeat(cluster, path):

@@ -49,6 +49,13 @@ def test_no_line_is_lost_when_the_primary_is_killed(doomed, ship, tmp_path):
     assert b"".join(tailed).splitlines() == lines
 
 
+def test_equal_lines_in_batches_of_their_own_are_all_stored(doomed, ship, tmp_path):
+    with open(tmp_path / "log", "wb", buffering=0) as log, ship(doomed.gateway, log.name):
+        for count in range(1, 6):
+            log.write(b"same\n")
+            eventually("the line has arrived", lambda: doomed.lines("/logs/crawler") == [b"same"] * count)
+
+
 def test_an_oversized_line_neither_blocks_the_shipper_nor_takes_others_with_it(doomed, ship, tmp_path):
     lines = [b"line %d" % number for number in range(3000)]
     (tmp_path / "log").write_bytes(b"\n".join([*lines[:500], b"x" * 300_000, *lines[500:], b""]))

@@ -71,7 +71,7 @@ pub async fn handle(
     let mut batch = receive(&shared, &session, &headers, body, deadline).await?;
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
     let shipper = Shipper::new(label.as_ref(), connection.peer);
-    let opening = session.appender(&path, options.create.unwrap_or(true), shipper);
+    let opening = shared.sessions.appender(&session, &path, options.create.unwrap_or(true), shipper);
     let appender = deadline.run("asking the coordinators for the file", opening).await?;
     let limit = appender.max_record_bytes();
     check_sizes(&batch.records, limit, options.oversized)?;
@@ -81,8 +81,10 @@ pub async fn handle(
     let stalled = appender.clone();
     let work = tokio::spawn(async move {
         let Batch { records, blank_lines, claim } = batch;
-        let outcome =
-            label.map(|label| shared.dedup.outcome(session.owner, appender.file(), &label, &records));
+        let numbered = label.filter(|label| label.sequence.is_some());
+        let outcome = numbered
+            .as_ref()
+            .map(|label| shared.dedup.outcome(session.owner, appender.file(), label, &records));
         let (outcome, mut is_repeat) = (outcome.unwrap_or_default(), true);
         let attempt = || {
             is_repeat = false;
@@ -91,7 +93,11 @@ pub async fn handle(
         let offsets = outcome.get_or_try_init(attempt).await?;
         let oversized = offsets.iter().filter(|offset| offset.is_none()).count() as u64;
         let skipped = Skipped { blank: blank_lines, oversized };
-        if !is_repeat {
+        if let Some(Label { producer, sequence }) = numbered.filter(|_| is_repeat) {
+            shared.meter.lock().count_repeat();
+            let producer = String::from_utf8_lossy(&producer);
+            tracing::warn!(%path, ?producer, sequence, "took a batch for a retry, and didn't append it again");
+        } else {
             shared.meter.lock().count_skipped(skipped);
         }
         if oversized > 0 {

@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
 use client::FileId;
 use parking_lot::Mutex;
@@ -24,22 +24,24 @@ use crate::quota::Owner;
 
 const ENTRY_BYTES: usize = 256;
 
-/// The producer's name and the sequence number that a shipper gives a batch.
+/// The name that a shipper gives itself, and the number that it gives a batch. The name alone keeps its batches in order.
+/// Only a batch with both can be a repeat.
 #[derive(Hash)]
 pub struct Label {
     pub producer: Vec<u8>,
-    sequence: u64,
+    pub sequence: Option<u64>,
 }
 
 impl Label {
     pub fn of(headers: &HeaderMap) -> Result<Option<Self>, Failure> {
-        let sequence = headers.get("tallyfs-sequence").map(|value| value.to_str().ok()?.parse().ok());
-        match (headers.get("tallyfs-producer"), sequence) {
+        let bad_sequence = || Failure::bad("Tallyfs-Sequence must be a whole number");
+        let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+        let sequence = headers.get("tallyfs-sequence").map(|value| parse(value).ok_or_else(bad_sequence));
+        match (headers.get("tallyfs-producer"), sequence.transpose()?) {
             (None, None) => Ok(None),
-            (Some(producer), Some(Some(sequence))) if !producer.is_empty() => {
-                Ok(Some(Self { producer: producer.as_bytes().to_vec(), sequence }))
-            }
-            _ => Err(Failure::bad("give both Tallyfs-Producer and a whole Tallyfs-Sequence, or neither")),
+            (None, Some(_)) => Err(Failure::bad("Tallyfs-Sequence needs Tallyfs-Producer")),
+            (Some(producer), _) if producer.is_empty() => Err(Failure::bad("Tallyfs-Producer is empty")),
+            (Some(producer), sequence) => Ok(Some(Self { producer: producer.as_bytes().to_vec(), sequence })),
         }
     }
 }
@@ -132,7 +134,12 @@ mod tests {
     async fn a_busy_token_pushes_out_only_its_own_batches() {
         let dedup = DedupCache::new(&Config { dedup_bytes: 10 * ENTRY_BYTES, ..Config::default() });
         let outcome = |token, sequence| {
-            dedup.outcome(Some(TokenId(token)), FileId(1), &Label { producer: vec![1], sequence }, &[])
+            dedup.outcome(
+                Some(TokenId(token)),
+                FileId(1),
+                &Label { producer: vec![1], sequence: Some(sequence) },
+                &[],
+            )
         };
         let (quiet, busy) = (outcome(1, 0), outcome(2, 0));
         (1..100).for_each(|sequence| drop(outcome(2, sequence)));

@@ -15,6 +15,7 @@ mod request;
 mod server;
 mod session;
 mod shipper;
+mod writers;
 
 use std::sync::Arc;
 use std::time::Duration;

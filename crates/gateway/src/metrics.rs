@@ -27,12 +27,17 @@ pub struct Meter {
     /// Each request that succeeded counts as one record.
     latencies: AppendTally,
     skipped: Skipped,
+    repeats: u64,
 }
 
 impl Meter {
     pub fn count_skipped(&mut self, skipped: Skipped) {
         self.skipped.blank += skipped.blank;
         self.skipped.oversized += skipped.oversized;
+    }
+
+    pub fn count_repeat(&mut self) {
+        self.repeats += 1;
     }
 }
 
@@ -69,6 +74,11 @@ pub async fn handle(
         ("gateway_skipped", "reason"),
         "Lines and elements left out of appended batches",
         skipped,
+    );
+    scrape.counter(
+        "gateway_repeats",
+        "Numbered batches that were taken for retries, and not appended again",
+        meter.repeats,
     );
     scrape.gauge("gateway_reads_under_way", "Reads and tails", shared.reads.used());
     scrape.gauge(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
-use client::{AppendOptions, Appender, Client, Error, FileId};
+use client::{AppendOptions, Appender, Client, Error};
 use parking_lot::Mutex;
 use protocol::{Addr, FilePath, Fingerprint, Token, TokenId};
 use runtime::Instant;
@@ -14,10 +14,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
 use crate::failure::Failure;
-use crate::quota::{Claim, Owner, Quota};
+use crate::quota::{Claim, Owner};
 use crate::request::Deadline;
 use crate::server::ConnectionPermit;
 use crate::shipper::{Shipper, WRITERS_PER_FILE};
+use crate::writers::WriterCache;
 use crate::{Config, Shared};
 
 /// How many files all sessions together keep appenders for between requests.
@@ -36,7 +37,7 @@ pub struct Sessions {
     /// The cluster's, if this gateway has a certificate.
     authority: Option<Fingerprint>,
     config: Config,
-    kept_files: Arc<Quota>,
+    writers: Mutex<WriterCache<FileWriters>>,
     new_token_checks: Semaphore,
     anonymous: Arc<Session>,
     by_token: Mutex<FxHashMap<TokenId, Kept>>,
@@ -54,17 +55,10 @@ pub struct Session {
     pub owner: Owner,
     /// A token's share of [`Config::unpackers`]. Its other bodies wait here, and not ahead of other tokens'.
     pub unpackers: Arc<Semaphore>,
-    /// Appenders are kept between requests. A writer for each request would soon fill a primary's table of them, and end its
-    /// lease (S8), and on a wide file it would put a shipper's batches out of order.
-    files: Mutex<FxHashMap<FileId, KeptFile>>,
-    kept_files: Arc<Quota>,
 }
 
 /// A file's appenders, each made when a shipper first needs it.
-struct KeptFile {
-    appenders: [Option<Arc<Appender>>; WRITERS_PER_FILE],
-    _claim: Claim,
-}
+type FileWriters = [Option<Arc<Appender>>; WRITERS_PER_FILE];
 
 /// A request whose token has been checked, and which is within that token's share of requests.
 pub struct Admitted {
@@ -76,13 +70,12 @@ pub struct Admitted {
 
 impl Sessions {
     pub fn new(coordinators: Vec<Addr>, authority: Option<Fingerprint>, config: &Config) -> Self {
-        let kept_files = Quota::new(KEPT_FILES, "files with appenders");
         Self {
-            anonymous: Session::new(&coordinators, config, &kept_files, None),
+            anonymous: Session::new(&coordinators, config, None),
             coordinators,
             authority,
             config: config.clone(),
-            kept_files,
+            writers: Mutex::new(WriterCache::new(KEPT_FILES)),
             new_token_checks: Semaphore::new(NEW_TOKEN_CHECKS_MAX),
             by_token: Mutex::default(),
         }
@@ -109,7 +102,7 @@ impl Sessions {
             Some(kept) => (kept.session, None),
             None => {
                 let turn = self.new_token_checks.acquire().await.ok();
-                (Session::new(&self.coordinators, &self.config, &self.kept_files, Some(&token)), turn)
+                (Session::new(&self.coordinators, &self.config, Some(&token)), turn)
             }
         };
         match session.client.stat("/").await {
@@ -123,8 +116,36 @@ impl Sessions {
         if all.len() > KEPT_SESSIONS {
             let oldest = all.iter().min_by_key(|(_, kept)| kept.checked).map(|(id, _)| *id);
             all.remove(&oldest.expect("there are many"));
+            self.writers.lock().remove_owner(oldest);
         }
         Ok(session)
+    }
+
+    /// The appender that a shipper's batches for a file go through. It looks the name up every time, so that a request made
+    /// after a rename or removal never reaches the old file.
+    pub async fn appender(
+        &self,
+        Session { client, owner, .. }: &Session,
+        path: &FilePath,
+        create: bool,
+        shipper: Shipper,
+    ) -> Result<Arc<Appender>, Error> {
+        // One that has closed on finding the file removed is of no use now that the file is back.
+        let is_open = |appender: &Arc<Appender>| !appender.is_closed();
+        let index = shipper.writer_index();
+        let file = client.open(path.as_str(), create).await?.file;
+        let kept = self.writers.lock().entry(*owner, file, runtime::now())[index].clone();
+        if let Some(appender) = kept.filter(is_open) {
+            return Ok(appender);
+        }
+        let give_up_after = client.config().timeout;
+        let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
+        let new = Arc::new(client.appender_with(path.as_str(), options).await?);
+        let mut writers = self.writers.lock();
+        let slot = &mut writers.entry(*owner, new.file(), runtime::now())[index];
+        // Another request may have filled the slot meanwhile.
+        let appender = slot.take().filter(is_open).unwrap_or(new);
+        Ok(slot.insert(appender).clone())
     }
 }
 
@@ -150,12 +171,7 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
 }
 
 impl Session {
-    fn new(
-        coordinators: &[Addr],
-        config: &Config,
-        kept_files: &Arc<Quota>,
-        token: Option<&Token>,
-    ) -> Arc<Self> {
+    fn new(coordinators: &[Addr], config: &Config, token: Option<&Token>) -> Arc<Self> {
         let client = Client::with_credentials(
             coordinators.to_vec(),
             client::Config { timeout: config.timeout, ..client::Config::default() },
@@ -166,56 +182,6 @@ impl Session {
             client,
             owner: token.map(|token| token.key.id),
             unpackers: Arc::new(Semaphore::new(unpackers)),
-            files: Mutex::default(),
-            kept_files: kept_files.clone(),
         })
-    }
-
-    /// The appender that a shipper's batches for a file go through. It looks the name up every time, so that a request made
-    /// after a rename or removal never reaches the old file.
-    pub async fn appender(
-        &self,
-        path: &FilePath,
-        create: bool,
-        shipper: Shipper,
-    ) -> Result<Arc<Appender>, Error> {
-        let file = self.client.open(path.as_str(), create).await?.file;
-        // One that has closed on finding the file removed is of no use now that the file is back.
-        let find = |files: &FxHashMap<FileId, KeptFile>, file| {
-            files.get(&file)?.appenders[shipper.writer_index()]
-                .clone()
-                .filter(|appender| !appender.is_closed())
-        };
-        if let Some(appender) = find(&self.files.lock(), file) {
-            return Ok(appender);
-        }
-        let give_up_after = self.client.config().timeout;
-        let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
-        let appender = Arc::new(self.client.appender_with(path.as_str(), options).await?);
-        let mut files = self.files.lock();
-        if let Some(appender) = find(&files, appender.file()) {
-            return Ok(appender);
-        }
-        // With no room to keep it, the appender serves this request alone.
-        if let Some(kept) = self.keep_file(&mut files, appender.file()) {
-            kept.appenders[shipper.writer_index()] = Some(appender.clone());
-        }
-        Ok(appender)
-    }
-
-    /// Finds or makes a file's entry. To make room, it drops the files that no request is using.
-    fn keep_file<'a>(
-        &self,
-        files: &'a mut FxHashMap<FileId, KeptFile>,
-        file: FileId,
-    ) -> Option<&'a mut KeptFile> {
-        if !files.contains_key(&file) {
-            let claim = self.kept_files.claim(self.owner, 1).or_else(|_| {
-                files.retain(|_, kept| kept.appenders.iter().flatten().any(|it| Arc::strong_count(it) > 1));
-                self.kept_files.claim(self.owner, 1)
-            });
-            files.insert(file, KeptFile { appenders: Default::default(), _claim: claim.ok()? });
-        }
-        files.get_mut(&file)
     }
 }
