@@ -32,7 +32,7 @@ impl Catalog {
         leases.map(|lease| &*self.leases[lease])
     }
 
-    pub(super) fn lease_count_on(&self, incarnation: Incarnation) -> usize {
+    pub fn lease_count_on(&self, incarnation: Incarnation) -> usize {
         self.indices.assignments.get(&incarnation).map_or(0, |set| set.0.len())
     }
 

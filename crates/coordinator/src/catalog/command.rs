@@ -140,8 +140,6 @@ pub struct Outcome {
 pub enum Answer {
     Done,
     File(FileId),
-    /// The change is complete once these leases are sealed or have expired (S3).
-    AwaitLeaseEnds(Vec<LeaseId>),
     /// Commands for the leader to send to chunkservers (S20).
     Discard(Vec<(Addr, Discard)>),
 }
@@ -165,6 +163,7 @@ impl Catalog {
         self.head.uptime = self.head.uptime.max(proposal.uptime);
         let answer = self.execute(proposal.command, previous);
         self.caller = None;
+        self.follow_changed_files();
         self.index_changed_grants();
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
     }
@@ -183,10 +182,12 @@ impl Catalog {
                 return self.apply_once(nonce, |it| it.make_directory(&path).map(|_| Answer::Done));
             }
             Command::Rename(rename) => {
-                return self.apply_once(rename.nonce, |catalog| catalog.rename(&rename));
+                return self
+                    .apply_once(rename.nonce, |catalog| catalog.rename(&rename).map(|()| Answer::Done));
             }
             Command::Remove(remove) => {
-                return self.apply_once(remove.nonce, |catalog| catalog.remove(&remove));
+                return self
+                    .apply_once(remove.nonce, |catalog| catalog.remove(&remove).map(|()| Answer::Done));
             }
 
             Command::Grant { file, past, terms } => {

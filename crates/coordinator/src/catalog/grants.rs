@@ -148,38 +148,13 @@ impl Catalog {
 /// These tests set a file's version directly, since commands would take billions of entries to reach its limit.
 #[cfg(test)]
 mod tests {
-    use protocol::messages::heartbeat::Register;
-    use protocol::{DiskId, LeaderEpoch, LogIndex, Nonce};
-
     use super::*;
-    use crate::catalog::{Command, Proposal, Settings, Uptime};
 
     fn grant_at(version: u32) -> Result<(), Refusal> {
-        let replica =
-            |n| ReplicaSlot { addr: format!("s{n}:1").into(), disk: DiskId(n), incarnation: Incarnation(n) };
-        let register = |ReplicaSlot { addr, disk, incarnation }| {
-            Command::Register(Register {
-                addr,
-                rack: String::new(),
-                incarnation,
-                disks: vec![disk],
-                log_position: None,
-            })
-        };
-        let (replicas, path) = ([0, 1, 2].map(replica), "/f".parse::<protocol::FilePath>().unwrap());
-        let first = [
-            Command::Init(Settings::default()),
-            Command::BeginEpoch(LeaderEpoch(1)),
-            Command::Create(Nonce(1), path.clone()),
-        ];
-        let mut catalog = Catalog::default();
-        for (index, command) in (1..).zip(first.into_iter().chain(replicas.clone().map(register))) {
-            let proposal = Proposal::new(std::time::UNIX_EPOCH, Uptime::default(), command);
-            catalog.apply(LogIndex(index), proposal).answer.unwrap();
-        }
-        let file = catalog.resolve(&path).unwrap();
+        let mut catalog = Catalog::with_other_files(0);
+        let file = catalog.create(&"/new".parse().unwrap()).unwrap();
         catalog.file_mut(file).version = Version(version);
-        catalog.grant_all(file, vec![LeaseTerms { replicas, chunk_allowance: 1 }], &[], None).map(drop)
+        catalog.grant_all(file, vec![Catalog::terms()], &[], None).map(drop)
     }
 
     #[test]

@@ -70,7 +70,7 @@ impl Catalog {
     }
 
     pub fn leases(&self) -> impl Iterator<Item = &Grant> {
-        self.leases.values().map(Arc::as_ref)
+        self.leases.values().map(Arc::as_ref).inspect(|_| super::count_visit())
     }
 
     /// The file's unsealed leases, in the order of their grants and so of their ranges.

@@ -119,5 +119,6 @@ impl Catalog {
         (grant.commit, grant.open_chunk) =
             (chunk_size.start_of(grant.lease.unrecorded), ChunkDigest::default());
         self.indices.insert_lease(grant);
+        self.index_leases_of(id.file);
     }
 }

@@ -1,6 +1,8 @@
 //! The replicated state, and every way in which it changes. No IO, no clock and no randomness.
 //!
-//! A clone shares all its pages with the original, so a long scan runs on a clone, and holds no lock.
+//! No command does work that grows with leases or files that it doesn't name, and one that names many works through
+//! them over several entries. A clone shares all its pages with the original, so a long scan runs on a clone, and holds
+//! no lock.
 
 mod assignments;
 mod chunk_table;
@@ -10,10 +12,12 @@ mod epochs;
 mod failover_stats;
 mod grants;
 mod housekeeping;
+mod lease_index;
 mod leases;
 mod lost_history;
 mod namespace;
 mod page_format;
+mod path_index;
 mod path_limits;
 mod quotas;
 mod request_dedup;
@@ -22,6 +26,8 @@ mod snapshot;
 mod tokens;
 mod uptime;
 mod width;
+#[cfg(test)]
+mod work_tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -43,6 +49,7 @@ pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, LeaseTerms, Outcome, Proposal};
 pub use grants::MAX_LEASES_PER_SERVER;
 pub use housekeeping::{AdoptReceipt, HolderChange, Housekeeping, ReplicaState, Reseal};
+pub use lease_index::LeaseCounts;
 pub use leases::{Grant, Stage};
 pub use namespace::{File, Node, NodeLocation, ROOT, Totals};
 pub use path_limits::MAX_PATH_DEPTH;
@@ -148,12 +155,21 @@ struct Indices {
     path_sizes: path_limits::PathSizes,
     /// The entries of the trash, by when each expires.
     trash: OrdSet<(Uptime, FileId)>,
+    /// The entries of the trash that can still be brought back.
+    recoverable: path_index::PathIndex,
+    leases: lease_index::LeaseIndex,
     nonces: OrdMap<Nonce, LogIndex>,
     answers_by_owner: OrdSet<(quotas::Owner, LogIndex)>,
     addrs: OrdMap<protocol::Addr, ServerNumber>,
     incarnations: OrdMap<Incarnation, ServerNumber>,
     disk_ids: OrdMap<DiskId, DiskNumber>,
     assignments: OrdMap<Incarnation, AssignmentSet>,
+}
+
+/// Marks a visit to a node or a lease, so that tests can count the work of a request.
+fn count_visit() {
+    #[cfg(test)]
+    work_tests::count_visit();
 }
 
 impl Catalog {

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use protocol::messages::admin::Reason;
 use protocol::messages::namespace::{Entry, FileInfo, List, Page, Remove, Rename};
-use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LeaseId, Offset, Refusal, Version};
+use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
+use super::housekeeping::PURGING;
 use super::path_limits::PathSize;
 use super::quotas::units_for;
-use super::{Answer, Catalog, Change, Settings, Uptime};
+use super::{Catalog, Change, Settings, Uptime};
 
 /// Directories draw their ids from the same counter as files.
 pub const ROOT: FileId = FileId(0);
@@ -92,6 +92,7 @@ impl Totals {
 
 impl Catalog {
     pub fn node(&self, id: FileId) -> Option<&Node> {
+        super::count_visit();
         self.nodes.get(&id).map(Arc::as_ref)
     }
 
@@ -116,9 +117,15 @@ impl Catalog {
     }
 
     pub fn resolve(&self, path: &FilePath) -> Result<FileId, Refusal> {
-        let child =
-            |directory, name| self.child(directory, name).ok_or_else(|| Refusal::NotFound(path.clone()));
-        path.names().try_fold(ROOT, child)
+        self.resolve_from(ROOT, path.names()).ok_or_else(|| Refusal::NotFound(path.clone()))
+    }
+
+    pub(super) fn resolve_from<'a>(
+        &self,
+        top: FileId,
+        mut names: impl Iterator<Item = &'a str>,
+    ) -> Option<FileId> {
+        names.try_fold(top, |directory, name| self.child(directory, name))
     }
 
     pub fn resolve_file(&self, path: &FilePath) -> Result<FileId, Refusal> {
@@ -252,10 +259,10 @@ impl Catalog {
         Ok(id)
     }
 
-    pub(super) fn rename(&mut self, Rename { from, to, replace, .. }: &Rename) -> Result<Answer, Refusal> {
+    pub(super) fn rename(&mut self, Rename { from, to, replace, .. }: &Rename) -> Result<(), Refusal> {
         let moving = self.resolve(from)?;
         if from == to {
-            return Ok(Answer::Done);
+            return Ok(());
         }
         if to.is_within(from) {
             return Err(Refusal::Invalid(format!("can't move {from} into itself")));
@@ -266,18 +273,18 @@ impl Catalog {
             return Err(Refusal::NotADirectory(above));
         }
         self.check_move(moving, to)?;
-        let answer = match self.child(directory, name) {
-            None => Answer::Done,
+        match self.child(directory, name) {
+            None => {}
             Some(_) if !replace => return Err(Refusal::Exists(to.clone())),
             Some(old) if self.file(old).is_none() => return Err(Refusal::IsADirectory(to.clone())),
             Some(_) if self.file(moving).is_none() => return Err(Refusal::NotADirectory(to.clone())),
             Some(old) => self.move_to_trash(old, to)?,
-        };
+        }
         self.move_node(moving, NodeLocation::In { directory, name: name.into() });
-        Ok(answer)
+        Ok(())
     }
 
-    pub(super) fn remove(&mut self, Remove { path, recursive, .. }: &Remove) -> Result<Answer, Refusal> {
+    pub(super) fn remove(&mut self, Remove { path, recursive, .. }: &Remove) -> Result<(), Refusal> {
         let id = self.resolve(path)?;
         if id == ROOT {
             return Err(Refusal::Invalid("the root directory can't be removed".to_owned()));
@@ -288,9 +295,8 @@ impl Catalog {
         self.move_to_trash(id, path)
     }
 
-    /// Moves a node to the trash, and ends the leases under it. It looks through the open leases rather than the
-    /// directory, which may hold a million files.
-    fn move_to_trash(&mut self, id: FileId, path: &FilePath) -> Result<Answer, Refusal> {
+    /// Moves a node to the trash. [`follow_changed_files`](Self::follow_changed_files) then ends the leases under it.
+    fn move_to_trash(&mut self, id: FileId, path: &FilePath) -> Result<(), Refusal> {
         let expires = self.uptime() + self.settings().trash_retention;
         let location = NodeLocation::Trash { path: path.clone(), removed: self.now(), expires };
         // Only a long path adds to what is used, and then whoever removes it is charged.
@@ -299,18 +305,9 @@ impl Catalog {
             self.ledgers.names.refund(&id, 1);
             self.ledgers.names.charge(id, self.caller, 1);
         }
-        let leases: Vec<LeaseId> = if self.file(id).is_some() {
-            self.leases_of(id).map(|grant| grant.lease.id).collect()
-        } else {
-            self.leases.keys().copied().filter(|lease| self.is_within(lease.file, id)).collect()
-        };
-        for lease in &leases {
-            // This is refused only for a lease that is ending already.
-            let _ = self.end(*lease, Reason::Removed, None);
-        }
         self.move_node(id, location);
         self.changes.push(Change::File(id));
-        Ok(Answer::AwaitLeaseEnds(leases))
+        Ok(())
     }
 
     fn add_node(&mut self, directory: FileId, name: &str, file: Option<File>) -> FileId {
@@ -327,14 +324,15 @@ impl Catalog {
         let owner = self.ledgers.names.refund(&id, self.nodes[&id].location.quota_units());
         self.ledgers.names.charge(id, owner, location.quota_units());
         self.unlink_paths(id);
-        self.indices.insert_node(id, &location);
+        let is_leased = self.unlist_as_leased(id);
         let node = Arc::make_mut(&mut self.nodes[&id]);
-        match std::mem::replace(&mut node.location, location) {
-            NodeLocation::Root => unreachable!("the root stays where it is"),
-            NodeLocation::In { directory, name } => _ = self.indices.children.remove(&(directory, name)),
-            NodeLocation::Trash { expires, .. } => _ = self.indices.trash.remove(&(expires, id)),
-        }
+        self.indices.remove_node(id, &node.location);
+        self.indices.insert_node(id, &location);
+        node.location = location;
         self.link_paths(id);
+        if is_leased {
+            self.list_as_leased(id);
+        }
     }
 
     pub(super) fn file_mut(&mut self, id: FileId) -> &mut File {
@@ -354,7 +352,23 @@ impl super::Indices {
         match location {
             NodeLocation::Root => {}
             NodeLocation::In { directory, name } => _ = self.children.insert((*directory, name.clone()), id),
-            NodeLocation::Trash { expires, .. } => _ = self.trash.insert((*expires, id)),
+            NodeLocation::Trash { path, expires, .. } => {
+                self.trash.insert((*expires, id));
+                if *expires != PURGING {
+                    self.recoverable.insert(path, id);
+                }
+            }
+        }
+    }
+
+    pub(super) fn remove_node(&mut self, id: FileId, location: &NodeLocation) {
+        match location {
+            NodeLocation::Root => unreachable!("the root stays where it is"),
+            NodeLocation::In { directory, name } => _ = self.children.remove(&(*directory, name.clone())),
+            NodeLocation::Trash { path, expires, .. } => {
+                self.trash.remove(&(*expires, id));
+                self.recoverable.remove(path, id);
+            }
         }
     }
 }

@@ -136,6 +136,7 @@ impl StateMachine for Catalog {
         self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
         self.indices = indices;
         self.count_paths();
+        self.leases.clone().keys().for_each(|lease| self.index_leases_of(lease.file));
     }
 }
 

@@ -165,16 +165,21 @@ impl Catalog {
         self.width(file) + u32::from(may_need_grant) > max
     }
 
+    /// Whether the file has leases, but fewer than its minimum, and its quota allows more.
+    pub fn is_too_narrow(&self, file: FileId) -> bool {
+        (1..self.attainable_width_limits(file).min).contains(&self.width(file))
+    }
+
     /// The hand-over that would bring a file within its limits, if it is outside them. There is none while one of its
     /// leases is being ended, since the others would have no successor, and their writers would be granted new ones.
     pub fn hand_over_to_fit(&self, file: FileId) -> Option<Command> {
-        let WidthLimits { min, max } = self.width_limits(file);
         let is_too_wide = self.is_too_wide(file);
-        let is_outside = is_too_wide || (1..min).contains(&self.width(file));
+        let is_outside = is_too_wide || self.is_too_narrow(file);
         if !is_outside || self.current_leases(file).any(|grant| grant.stage != Stage::Active) {
             return None;
         }
         let leases = self.current_leases(file).map(|grant| grant.lease.id.version).collect();
+        let WidthLimits { min, max } = self.width_limits(file);
         let successors = if is_too_wide { max.min(MAX_SUCCESSORS) } else { min };
         Some(Command::HandOver { file, leases, successors })
     }

@@ -176,13 +176,18 @@ pub async fn unless_target_stalls(
 /// Commits a log entry that invalidates replicas, and sends the `Discard` requests that the catalog makes for it
 /// (S20).
 pub async fn discard(leader: &Arc<Leader>, entry: Housekeeping) -> Result<(), Refusal> {
-    let Answer::Discard(discards) = propose(leader, entry).await? else {
+    send_discards(leader, propose(leader, entry).await?).await;
+    Ok(())
+}
+
+/// The second half of [`discard`], for a caller that has proposed the entry itself.
+pub async fn send_discards(leader: &Leader, answer: Answer) {
+    let Answer::Discard(discards) = answer else {
         unreachable!("every such entry is answered with discard requests")
     };
     stream::iter(discards)
         .for_each_concurrent(CONCURRENT_DISCARDS_MAX, |(addr, request)| send_discard(leader, addr, request))
         .await;
-    Ok(())
 }
 
 async fn send_discard(leader: &Leader, addr: Addr, request: Discard) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::messages::housekeeping::Mode;
-use protocol::{FileId, Refusal};
+use protocol::{FileId, Refusal, TokenId};
 
 use super::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
 use crate::catalog::{Catalog, Housekeeping, Uptime};
@@ -19,8 +19,8 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
         let is_over = |mode| matches!(mode, Mode::Maintenance { until } if until <= runtime::wall_time());
         let resumed: Vec<_> =
             catalog.servers().filter(|(_, it)| is_over(it.mode)).map(|(_, it)| it.addr.clone()).collect();
-        let (past_retention, expired) = runtime::on_disk_thread(async move {
-            let entries = catalog.recoverable().map(|(entry, _)| entry);
+        let (past_retention, expired): (_, Vec<_>) = runtime::on_disk_thread(async move {
+            let entries = catalog.recoverable();
             (catalog.files_past_retention(now), entries.take_while(|(expires, _)| *expires <= now).collect())
         })
         .await;
@@ -30,7 +30,9 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
         for addr in resumed {
             let _ = propose(&leader, Housekeeping::SetMode { addr, mode: Mode::InService }).await;
         }
-        let _ = tokio::join!(trim(&leader, past_retention), purge(&leader, expired));
+        let mut batches = expired.chunks(leader.config.repair.chunks_per_entry as usize);
+        let purging = purge(&leader, None, |_| batches.next().unwrap_or_default().to_vec());
+        let _ = tokio::join!(trim(&leader, past_retention), purging);
         runtime::sleep(pause.max(leader.config.repair.tick_interval * TICKS_PER_CYCLE)).await;
     }
 }
@@ -52,17 +54,25 @@ async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), R
     Ok(())
 }
 
-/// Marks these entries of the trash for purging, and frees some of what is marked. The next cycle goes on with it.
-pub async fn purge(leader: &Arc<Leader>, trash: Vec<(Uptime, FileId)>) -> Result<(), Refusal> {
+/// Marks entries of the trash for purging, until `next_batch` gives none, and frees some of what is marked. The next cycle
+/// goes on with it.
+pub async fn purge(
+    leader: &Arc<Leader>,
+    token: Option<TokenId>,
+    mut next_batch: impl FnMut(&Catalog) -> Vec<(Uptime, FileId)>,
+) -> Result<(), Refusal> {
     let chunks_max = leader.config.repair.chunks_per_entry;
-    for batch in trash.chunks(chunks_max as usize) {
-        chunkserver_calls::discard(leader, Housekeeping::Purge { trash: batch.to_vec(), chunks_max }).await?;
-    }
-    for _ in 0..ENTRIES_PER_CYCLE {
-        if !leader.read(Catalog::can_purge) {
+    let mut entries_left = ENTRIES_PER_CYCLE;
+    while entries_left > 0 {
+        let turn = leader.repair.purge_turns.lock(token).await;
+        let trash = leader.read(&mut next_batch);
+        if trash.is_empty() && !leader.read(Catalog::can_purge) {
             break;
         }
-        chunkserver_calls::discard(leader, Housekeeping::Purge { trash: Vec::new(), chunks_max }).await?;
+        entries_left -= usize::from(trash.is_empty());
+        let answer = propose(leader, Housekeeping::Purge { trash, chunks_max }).await?;
+        drop(turn);
+        chunkserver_calls::send_discards(leader, answer).await;
     }
     Ok(())
 }

@@ -67,9 +67,8 @@ pub(crate) struct Repair {
     budget: Mutex<Budget>,
     audits: Mutex<Audits>,
     totals: Mutex<RepairTotals>,
-    /// Lets clients' queries of the catalog run one at a time. Each takes a thread, and a dry run copies part of the
-    /// chunk table.
-    query_turns: FairMutex<Option<TokenId>>,
+    /// Lets one entry that purges the trash be in the log at a time, since each is as long as an entry may be.
+    purge_turns: FairMutex<Option<TokenId>>,
     scan_requests: watch::Sender<u64>,
     /// The latest scan's counts, with the value that `scan_requests` had when the scan began.
     replication: watch::Sender<Option<(u64, ReplicationStats)>>,
@@ -86,7 +85,7 @@ impl Repair {
             budget: Mutex::new(Budget::new(limits, config, runtime::now())),
             audits: Mutex::default(),
             totals: Mutex::default(),
-            query_turns: FairMutex::default(),
+            purge_turns: FairMutex::default(),
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }

@@ -1,8 +1,7 @@
 //! Handlers for an operator's requests about servers, repair, retention and the trash.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
-use std::time::Duration;
 
 use protocol::messages::housekeeping::{
     DiskInfo, DropPreview, EmptyTrash, Forget, GetRepairInfo, GetRetention, Keep, ListServers, ListTrash,
@@ -14,29 +13,6 @@ use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 use super::{chunkserver_calls, expiry, propose, replication_stats};
 use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping};
 use crate::service::Leader;
-
-/// A request that has waited this long for its turn to scan the catalog is refused.
-const QUERY_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Runs a walk of the catalog on a thread of its own. One runs at a time, and tokens take turns.
-async fn query_catalog<T: Send + 'static>(
-    leader: &Leader,
-    token: Option<TokenId>,
-    walk: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Refusal> {
-    let turn =
-        runtime::timeout(QUERY_QUEUE_TIMEOUT, leader.repair.query_turns.lock(token)).await.map_err(|_| {
-            let seconds = QUERY_QUEUE_TIMEOUT.as_secs();
-            Refusal::Unavailable(format!(
-                "other searches of the catalog, which run one at a time, took {seconds} s; try again"
-            ))
-        })?;
-    let walking = runtime::on_disk_thread(async move {
-        let _turn = turn;
-        walk()
-    });
-    Ok(walking.await)
-}
 
 async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
     leader.confirm().await?;
@@ -66,7 +42,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             rack: server.rack.to_string(),
             mode: server.mode,
             silent_for: down.map(|state| state.silence(runtime::now())),
-            leases: catalog.leases_on(server.incarnation).count() as u64,
+            leases: catalog.lease_count_on(server.incarnation) as u64,
             disks: server.disks.iter().map(disk_info).collect(),
         }
     });
@@ -193,11 +169,13 @@ pub async fn preview_drop(
     if let PreviewDrop::Trim(Trim { path, keep }) = &change {
         await_finished_chunks(&leader, current_catalog(&leader).await?.resolve_file(path)?, *keep).await;
     }
-    let catalog = current_catalog(&leader).await?;
-    let target = query_catalog(&leader, token, move || catalog.drop_target(&change)).await??;
-    let Some((top, keep)) = target else { return Ok(DropPreview::default()) };
-    let (catalog, now) = (leader.read(Catalog::clone), leader.clock.uptime());
-    query_catalog(&leader, token, move || catalog.count_drops(top, keep, now)).await
+    leader.confirm().await?;
+    let now = leader.clock.uptime();
+    let preview = move |catalog: Catalog| match catalog.drop_target(&change)? {
+        Some((top, keep)) => Ok(catalog.count_drops(top, keep, now)),
+        None => Ok(DropPreview::default()),
+    };
+    leader.query(token, preview).await?
 }
 
 pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offset, Refusal> {
@@ -237,13 +215,15 @@ pub async fn list_trash(
     ListTrash { within }: ListTrash,
     token: Option<TokenId>,
 ) -> Result<Vec<TrashEntry>, Refusal> {
-    let (catalog, limit) = (current_catalog(&leader).await?, leader.config.entries_per_page);
+    leader.confirm().await?;
+    let limit = leader.config.entries_per_page;
     let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
-    query_catalog(&leader, token, move || {
-        let named = catalog.recoverable().rev().filter(|(_, path)| path.is_within(&within));
-        named.filter_map(|((_, id), _)| catalog.trash_entry(id, now, time_of_day)).take(limit).collect()
-    })
-    .await
+    let newest = move |catalog: Catalog| {
+        let mut entries: BinaryHeap<_> = catalog.recoverable_within(&within).collect();
+        let newest_first = std::iter::from_fn(|| entries.pop());
+        newest_first.filter_map(|(_, id)| catalog.trash_entry(id, now, time_of_day)).take(limit).collect()
+    };
+    leader.query(token, newest).await
 }
 
 pub async fn undelete(
@@ -251,12 +231,12 @@ pub async fn undelete(
     Undelete { nonce, path, to }: Undelete,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    let catalog = current_catalog(&leader).await?;
-    if let Some(answer) = catalog.answer_to(nonce) {
-        return answer.clone().map(drop);
+    leader.confirm().await?;
+    if let Some(answer) = leader.read(|catalog| catalog.answer_to(nonce).cloned()) {
+        return answer.map(drop);
     }
     let missing = Refusal::Invalid(format!("{path} isn't in the trash; see `trash list`"));
-    let node = query_catalog(&leader, token, move || catalog.find_in_trash(&path)).await?.ok_or(missing)?;
+    let node = leader.query(token, move |catalog| catalog.find_in_trash(&path)).await?.ok_or(missing)?;
     leader
         .propose(Command::Housekeeping(Housekeeping::Undelete { nonce, node, to }).by(token))
         .await
@@ -268,10 +248,13 @@ pub async fn empty_trash(
     EmptyTrash { within }: EmptyTrash,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    let catalog = current_catalog(&leader).await?;
-    let listing = query_catalog(&leader, token, move || {
-        let named = catalog.recoverable().filter(|(_, path)| path.is_within(&within));
-        named.map(|(entry, _)| entry).collect()
-    });
-    expiry::purge(&leader, listing.await?).await
+    leader.confirm().await?;
+    // What is removed from here on is spared.
+    let expiry_max = leader.read(|catalog| catalog.uptime() + catalog.settings().trash_retention);
+    let batch_size = leader.config.repair.chunks_per_entry as usize;
+    let next_batch = |catalog: &Catalog| {
+        let named = catalog.recoverable_within(&within).filter(|(expires, _)| *expires <= expiry_max);
+        named.take(batch_size).collect()
+    };
+    expiry::purge(&leader, token, next_batch).await
 }

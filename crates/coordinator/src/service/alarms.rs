@@ -92,16 +92,23 @@ impl Alarms {
         registry: &ServerRegistry,
         is_overdue: impl Fn(&Grant) -> bool,
     ) {
-        let unsealed = catalog.leases().filter(|grant| is_lost(catalog, grant) || is_overdue(grant));
-        let sentences = unsealed.map(|grant| describe_unsealed(catalog, registry, grant));
-        self.outages.extend(first_few(sentences, "leases that can't be sealed"));
+        let stuck = catalog.unsealed_leases().filter(|grant| is_lost(catalog, grant) || is_overdue(grant));
+        let describe = |grant| describe_unsealed(catalog, registry, grant);
+        self.outages.extend(describe_first_few(stuck, describe, "leases that can't be sealed"));
     }
 }
 
 pub fn first_few(sentences: impl IntoIterator<Item = String>, what: &str) -> Vec<String> {
-    let mut sentences = sentences.into_iter();
-    let mut shown: Vec<_> = sentences.by_ref().take(SHOWN_MAX).collect();
-    let more = sentences.count();
+    describe_first_few(sentences.into_iter(), |sentence| sentence, what)
+}
+
+fn describe_first_few<T>(
+    mut problems: impl Iterator<Item = T>,
+    describe: impl Fn(T) -> String,
+    what: &str,
+) -> Vec<String> {
+    let mut shown: Vec<_> = problems.by_ref().take(SHOWN_MAX).map(describe).collect();
+    let more = problems.count();
     shown.extend((more > 0).then(|| format!("more {what}: {more}")));
     shown
 }

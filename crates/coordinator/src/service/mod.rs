@@ -18,6 +18,7 @@ mod leadership_transfer;
 pub(crate) mod leases;
 mod namespace;
 mod placement;
+mod queries;
 mod registration;
 mod relay;
 mod routes;
@@ -32,8 +33,8 @@ use std::time::SystemTime;
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
 use protocol::messages::members::FindLeader;
-use protocol::{Addr, ClusterId, LeaderEpoch, LeaseId, Refusal, Secret};
-use rpc::Identity;
+use protocol::{Addr, ClusterId, LeaderEpoch, LeaseId, Refusal, Secret, TokenId};
+use rpc::{FairMutex, Identity};
 use runtime::Instant;
 use tokio::sync::{Semaphore, SetOnce, broadcast, oneshot, watch};
 
@@ -75,6 +76,7 @@ pub(crate) struct Leader {
     backup: tokio::sync::Mutex<Option<backups::BackupStream>>,
 
     lookup_permits: Semaphore,
+    query_turns: FairMutex<Option<TokenId>>,
     file_watchers: FileWatchers,
     balancer: balancer::BalancerHandle,
     leases: LeaseDriver,
@@ -124,6 +126,7 @@ impl Leader {
             proposals_under_way: watch::Sender::new(()),
             backup: Default::default(),
             lookup_permits: Semaphore::new(config.concurrent_lookups_max),
+            query_turns: FairMutex::default(),
             file_watchers: FileWatchers::default(),
             balancer: Default::default(),
             leases: LeaseDriver::new(manager, identity),

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat};
-use protocol::{FilePath, LeaseId, Nonce, Refusal, TokenId};
+use protocol::{FilePath, Nonce, Refusal, TokenId};
 
 use super::Leader;
-use crate::catalog::{Answer, Catalog, Command, Stage};
+use crate::catalog::{Answer, Catalog, Command};
 
 impl Leader {
     pub async fn open(
@@ -47,45 +47,38 @@ impl Leader {
     }
 
     pub async fn rename(self: Arc<Self>, rename: Rename, token: Option<TokenId>) -> Result<(), Refusal> {
-        self.propose_once_and_await_lease_ends(rename.nonce, Command::Rename(rename).by(token)).await
+        let replaced = rename.replace.then(|| rename.to.clone());
+        self.propose_once(rename.nonce, Command::Rename(rename).by(token)).await?;
+        match replaced {
+            Some(path) => self.until_removed_leases_end(&path).await,
+            None => Ok(()),
+        }
     }
 
     pub async fn remove(self: Arc<Self>, remove: Remove, token: Option<TokenId>) -> Result<(), Refusal> {
         let path = remove.path.clone();
-        let outcome = self
-            .clone()
-            .propose_once_and_await_lease_ends(remove.nonce, Command::Remove(remove).by(token))
-            .await;
+        let outcome = self.propose_once(remove.nonce, Command::Remove(remove).by(token)).await;
+        // If nothing is there, an earlier removal may have been given up on, and this caller takes the files to be gone.
         if let Ok(()) | Err(Refusal::NotFound(_)) = outcome {
-            // An earlier removal may have been given up on, and this caller will take the files to be gone (S3).
-            self.wait_for_lease_ends(self.read(|catalog| leases_removed_from(catalog, &path))).await?;
+            self.until_removed_leases_end(&path).await?;
         }
         outcome
     }
 
-    /// Succeeds only once no file that the change removed can take another append (S3).
-    async fn propose_once_and_await_lease_ends(
-        self: Arc<Self>,
-        nonce: Nonce,
-        command: Command,
-    ) -> Result<(), Refusal> {
-        let answer = match self.read(|catalog| catalog.answer_to(nonce).cloned()) {
-            Some(answer) => answer?,
-            None => self.propose(command).await?,
-        };
-        let Answer::AwaitLeaseEnds(leases) = answer else { return Ok(()) };
-        self.wait_for_lease_ends(leases).await
+    async fn propose_once(self: &Arc<Self>, nonce: Nonce, command: Command) -> Result<(), Refusal> {
+        match self.read(|catalog| catalog.answer_to(nonce).cloned()) {
+            Some(answer) => answer.map(drop),
+            None => self.propose(command).await.map(drop),
+        }
     }
 
-    /// Waits until each of the leases is sealed or has expired.
-    async fn wait_for_lease_ends(&self, leases: Vec<LeaseId>) -> Result<(), Refusal> {
+    /// Succeeds only once no file that was removed from `path`, or from beneath it, can take another append (S3).
+    async fn until_removed_leases_end(&self, path: &FilePath) -> Result<(), Refusal> {
+        let leased_file = || self.read(|catalog| catalog.leased_file_removed_from(path));
         let waiting = async {
-            for lease in leases {
-                loop {
-                    let changed = self.file_watchers.changed(lease.file);
-                    if !self.read(|catalog| catalog.is_current(lease)) {
-                        break;
-                    }
+            while let Some(file) = leased_file() {
+                let changed = self.file_watchers.changed(file);
+                if leased_file() == Some(file) {
                     changed.await;
                 }
             }
@@ -93,12 +86,4 @@ impl Leader {
         // Callers don't expect this request to be held, so they hear well before they would give up on it.
         runtime::timeout(LONG_POLL / 2, waiting).await.map_err(|_| Refusal::InDoubt)
     }
-}
-
-/// The leases that may still be live, of files in the trash that were at `path` or under it.
-fn leases_removed_from(catalog: &Catalog, path: &FilePath) -> Vec<LeaseId> {
-    let was_within = |file| catalog.path_of(file).parse().is_ok_and(|was: FilePath| was.is_within(path));
-    let ending = catalog.leases().filter(|grant| matches!(grant.stage, Stage::Ending { .. }));
-    let ids = ending.map(|grant| grant.lease.id);
-    ids.filter(|id| catalog.live_file(id.file).is_err() && was_within(id.file)).collect()
 }

@@ -69,7 +69,7 @@ impl CoordinatorService {
         self.route(router, Leader::accept_loss);
 
         self.route(router, width::get_width);
-        self.route(router, width::set_width);
+        self.route_with_token(router, width::set_width);
 
         self.route(router, Leader::create_token);
         self.route(router, Leader::revoke_token);

@@ -1,15 +1,14 @@
 //! The requests for the cluster's status and its recent traffic.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use protocol::Refusal;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status, WideFile};
 use protocol::messages::heartbeat::DiskReport;
 use protocol::messages::housekeeping::ReplicationStats;
 use protocol::messages::members::{Condition, Member};
 use protocol::messages::traffic::{GetTraffic, Traffic};
-use protocol::{FileId, Refusal};
 
 use super::Leader;
 use super::alarms::{Alarms, first_few};
@@ -45,10 +44,9 @@ impl Leader {
         }
         let catalog = self.read(Catalog::clone);
         let registry = self.registry.read();
-        let open_files = open_files(&catalog);
-        let open_leases = open_files.iter().map(|(_, width)| u64::from(*width)).sum();
+        let leases = catalog.lease_counts();
         let Alarms { outages, mut warnings, notices } =
-            self.alarms(&catalog, &registry, &replication, &members, open_leases);
+            self.alarms(&catalog, &registry, &replication, &members);
         let stuck = stuck_reasons
             .iter()
             .map(|(reason, chunks)| format!("chunks whose repair is held up: {chunks}; {reason}"));
@@ -77,11 +75,11 @@ impl Leader {
             chunk_bytes: catalog.table().total().bytes,
             under_replicated: replication.under_replicated,
             unavailable: replication.unavailable,
-            open_leases,
-            open_files: open_files.len() as u64,
-            wide_files: open_files.iter().filter(|(_, width)| *width > 1).count() as u64,
-            widest_files: widest_files(&catalog, open_files),
-            unsealed_leases: catalog.leases().count() as u64 - open_leases,
+            open_leases: leases.open,
+            open_files: leases.open_files,
+            wide_files: leases.wide_files,
+            widest_files: widest_files(&catalog),
+            unsealed_leases: leases.unsealed,
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
             lease_move_count: catalog.lease_move_count(),
@@ -99,7 +97,6 @@ impl Leader {
         registry: &ServerRegistry,
         replication: &ReplicationStats,
         members: &[Member],
-        open_leases: u64,
     ) -> Alarms {
         let (mut alarms, now) = (Alarms::default(), runtime::now());
         let refusals = [self.check_history(), registry.can_place()].into_iter().filter_map(Result::err);
@@ -114,7 +111,9 @@ impl Leader {
         alarms.add_failed_disks(registry);
         alarms.add_coordinators(members);
         alarms.warnings.extend(self.cloned_disk_alarm());
-        if let Some(count) = self.leases.manager().excess_failovers(self.clock.uptime(), open_leases) {
+        if let Some(count) =
+            self.leases.manager().excess_failovers(self.clock.uptime(), catalog.lease_counts().open)
+        {
             let window = failover_storm::WINDOW.as_secs();
             alarms.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
         }
@@ -122,18 +121,9 @@ impl Leader {
     }
 }
 
-/// Each file that has open leases, and how many.
-fn open_files(catalog: &Catalog) -> Vec<(FileId, u32)> {
-    let open = catalog.leases().filter(|grant| grant.stage.is_open());
-    let files: Vec<_> = open.map(|grant| grant.lease.id.file).collect();
-    files.chunk_by(FileId::eq).map(|leases| (leases[0], leases.len() as u32)).collect()
-}
-
-fn widest_files(catalog: &Catalog, mut files: Vec<(FileId, u32)>) -> Vec<WideFile> {
-    files.retain(|(_, width)| *width > 1);
-    files.sort_by_key(|(_, width)| Reverse(*width));
+fn widest_files(catalog: &Catalog) -> Vec<WideFile> {
     let describe = |(file, width)| WideFile { path: catalog.path_of(file), width };
-    files.into_iter().take(WIDEST_SHOWN).map(describe).collect()
+    catalog.wide_files().take(WIDEST_SHOWN).map(describe).collect()
 }
 
 fn racks(registry: &ServerRegistry) -> Vec<RackStatus> {

@@ -1,14 +1,16 @@
 //! An operator's requests about the width of files.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::width::{GetWidth, SetWidth, WidthInfo};
-use protocol::{FileId, Refusal};
+use protocol::{FileId, FilePath, Refusal, TokenId};
 
 use super::{Leader, leases};
 use crate::catalog::{Catalog, Command};
+
+/// One request has the leases of no more files than this handed over at once.
+const FILES_PER_ROUND: usize = 256;
 
 pub async fn get_width(leader: Arc<Leader>, GetWidth { path }: GetWidth) -> Result<WidthInfo, Refusal> {
     leader.confirm().await?;
@@ -16,30 +18,47 @@ pub async fn get_width(leader: Arc<Leader>, GetWidth { path }: GetWidth) -> Resu
 }
 
 /// Whichever member leads narrows the files that are too wide. This only starts that at once, and waits for it.
-pub async fn set_width(leader: Arc<Leader>, request: SetWidth) -> Result<(), Refusal> {
+pub async fn set_width(
+    leader: Arc<Leader>,
+    request: SetWidth,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
     let deadline = runtime::now() + LONG_POLL;
-    leader.propose(Command::SetWidth(request.clone())).await?;
-    let files = files_outside_limits(&leader.read(Catalog::clone), &request)?;
-    for file in &files {
-        leases::step(&leader, |manager, cx| manager.fit_width(*file, cx));
+    leader.propose(Command::SetWidth(request.clone()).by(token)).await?;
+    loop {
+        let path = request.path.clone();
+        let Misfits { too_wide, too_narrow } =
+            leader.query(token, move |catalog| misfits(&catalog, &path)).await??;
+        for file in too_wide.iter().chain(&too_narrow) {
+            leases::step(&leader, |manager, cx| manager.fit_width(*file, cx));
+        }
+        for file in &too_wide {
+            runtime::timeout_at(deadline, until_narrow_enough(&leader, *file))
+                .await
+                .map_err(|_| Refusal::InDoubt)?;
+        }
+        if too_wide.len() < FILES_PER_ROUND {
+            return Ok(());
+        }
     }
-    for file in files {
-        runtime::timeout_at(deadline, until_narrow_enough(&leader, file))
-            .await
-            .map_err(|_| Refusal::InDoubt)?;
-    }
-    Ok(())
 }
 
-/// One pass over the unsealed leases, however many files the directory has. It holds no lock, given a clone.
-fn files_outside_limits(catalog: &Catalog, request: &SetWidth) -> Result<Vec<FileId>, Refusal> {
-    let top = catalog.resolve(&request.path)?;
-    let leased: BTreeSet<_> = match catalog.file(top) {
-        Some(_) => BTreeSet::from([top]),
-        None => catalog.leases().map(|grant| grant.lease.id.file).collect(),
+/// The first few of each kind of file that is outside its limits on width.
+struct Misfits {
+    too_wide: Vec<FileId>,
+    too_narrow: Vec<FileId>,
+}
+
+fn misfits(catalog: &Catalog, path: &FilePath) -> Result<Misfits, Refusal> {
+    let top = catalog.resolve(path)?;
+    let first_few = |is_misfit: fn(&Catalog, FileId) -> bool| {
+        catalog
+            .leased_files_under(top)
+            .filter(|file| is_misfit(catalog, *file))
+            .take(FILES_PER_ROUND)
+            .collect()
     };
-    let is_outside = |file: &FileId| catalog.is_too_wide(*file) || catalog.hand_over_to_fit(*file).is_some();
-    Ok(leased.into_iter().filter(|file| catalog.is_within(*file, top)).filter(is_outside).collect())
+    Ok(Misfits { too_wide: first_few(Catalog::is_too_wide), too_narrow: first_few(Catalog::is_too_narrow) })
 }
 
 async fn until_narrow_enough(leader: &Leader, file: FileId) {

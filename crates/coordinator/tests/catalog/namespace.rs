@@ -2,6 +2,7 @@ use protocol::messages::namespace::List;
 
 use super::*;
 use protocol::Version;
+use tallyfs_coordinator::catalog::Stage;
 
 #[test]
 fn creating_a_file_makes_the_directories_above_it_and_is_safe_to_repeat() {
@@ -57,7 +58,8 @@ fn a_replaced_file_goes_to_the_trash_and_the_rename_waits_for_its_lease_to_end()
     let mut log = Log::new(3, 3);
     let (old, new) = (log.create("/live"), log.create("/staged"));
     let lease = log.grant(old);
-    assert_eq!(log.rename("/staged", "/live", true), Ok(Answer::AwaitLeaseEnds(vec![lease])));
+    assert_eq!(log.rename("/staged", "/live", true), Ok(Answer::Done));
+    assert_eq!(log.leased_file_removed_from(&path("/live")), Some(old));
     assert_eq!(log.resolve(&path("/live")), Ok(new));
     assert_eq!(log.trash().map(|(_, id)| id).collect::<Vec<_>>(), [old]);
     assert!(!log.lease(lease).unwrap().stage.is_open());
@@ -70,13 +72,41 @@ fn removing_a_directory_ends_the_leases_under_it_and_no_others() {
         ["/dir/deep/file", "/dir2/file", "/dir/idle"].map(|name| log.create(name));
     let [ended, spared] = [under, beside].map(|file| log.grant(file));
     assert_eq!(log.remove("/dir", false), Err(Refusal::NotEmpty(path("/dir"))));
-    assert_eq!(log.remove("/dir", true), Ok(Answer::AwaitLeaseEnds(vec![ended])));
+    assert_eq!(log.remove("/dir", true), Ok(Answer::Done));
+    assert!(!log.lease(ended).unwrap().stage.is_open());
+    let awaited = ["/", "/dir", "/dir/deep/file", "/dir/idle", "/di", "/dir2"];
+    let expected = [Some(under), Some(under), Some(under), None, None, None];
+    assert_eq!(awaited.map(|name| log.leased_file_removed_from(&path(name))), expected);
     assert!(log.lease(spared).unwrap().stage.is_open());
     assert_eq!(
         log.apply(Command::Grant { file: unleased, past: Version(0), terms: vec![terms([0, 1, 2])] }),
         Err(Refusal::Removed)
     );
     assert_ne!(log.create("/dir/deep/file"), under, "a file id was reused");
+}
+
+#[test]
+fn a_big_directorys_leases_end_a_few_at_a_time_and_none_is_left_out() {
+    let mut log = Log::new(3, 3);
+    for name in (0..300).map(|nth| format!("/dir/{}/{nth}", nth / 100)) {
+        let file = log.create(&name);
+        log.grant(file);
+    }
+    log.remove("/dir", true).unwrap();
+    assert_eq!(log.lease_counts().unsealed, 64);
+
+    // This takes all the leases that were being ended out of the trash, and the rest mustn't wait for them.
+    log.undelete("/dir/0").unwrap();
+    log.purge(1000);
+    while let Some(file) = log.leased_file_removed_from(&path("/dir")) {
+        assert!(log.current_leases(file).count() == 1 && log.lease_counts().unsealed > 64);
+        assert!(log.leases().filter(|grant| matches!(grant.stage, Stage::Ending { .. })).count() <= 2 * 64);
+        log.apply(Command::Skip(log.current(file)[0])).expect("it is ending");
+    }
+    assert!(
+        log.leases().all(|grant| grant.stage == Stage::Skipped || log.live_file(grant.lease.id.file).is_ok())
+    );
+    assert_eq!(log.lease_counts().open, 100 - 64);
 }
 
 #[test]

@@ -223,8 +223,9 @@ fn removing_a_file_ends_all_its_leases_and_purging_it_leaves_nothing() {
     let (mut log, file, leases) = wide_file::<3>();
     log.set_width("/dir/file", 3, 3).unwrap();
     leases.iter().for_each(|lease| log.finish_chunks(*lease, 2));
-    assert_eq!(log.remove("/dir", true), Ok(Answer::AwaitLeaseEnds(leases.to_vec())));
+    assert_eq!(log.remove("/dir", true), Ok(Answer::Done));
     for lease in leases.into_iter().rev() {
+        assert_eq!(log.leased_file_removed_from(&path("/dir")), Some(file));
         log.purge(100);
         assert!(matches!(log.lease(lease).unwrap().stage, Stage::Ending { .. }));
         log.seal_empty(lease, plenty_of_terms().pop());

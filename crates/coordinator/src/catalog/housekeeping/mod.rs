@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
 pub use provisional_seals::Reseal;
+pub(super) use trash::PURGING;
 
 use super::{Answer, Catalog, DiskNumber, Row, Uptime};
 

@@ -10,15 +10,27 @@ use super::retention::DroppedChunks;
 use crate::catalog::{Answer, Catalog, Change, NodeLocation, Uptime};
 
 /// The expiry that marks an entry as being purged. It can no longer be restored, and is freed a little at a time.
-const PURGING: Uptime = Uptime::ZERO;
+pub const PURGING: Uptime = Uptime::ZERO;
 
 impl Catalog {
-    /// What can still be brought back, oldest first: its entry in the trash, and the path that it had.
-    pub fn recoverable(&self) -> impl DoubleEndedIterator<Item = ((Uptime, FileId), &FilePath)> {
-        self.trash().filter(|(expires, _)| *expires != PURGING).filter_map(|entry| {
-            let NodeLocation::Trash { path, .. } = &self.node(entry.1)?.location else { return None };
-            Some((entry, path))
-        })
+    /// The entries of the trash that can still be brought back, oldest first, and when each expires.
+    pub fn recoverable(&self) -> impl Iterator<Item = (Uptime, FileId)> {
+        self.indices.trash.range((PURGING, FileId(u64::MAX))..).copied()
+    }
+
+    /// Those of them that were removed from `path` or from beneath it, in order of path.
+    pub fn recoverable_within(&self, path: &FilePath) -> impl Iterator<Item = (Uptime, FileId)> {
+        self.indices.recoverable.within(path).filter_map(|id| Some((self.expiry(id)?, id)))
+    }
+
+    /// The entry of the trash that a node is, or is under.
+    pub(in crate::catalog) fn trash_entry_above(&self, id: FileId) -> Option<FileId> {
+        self.ancestors(id).last().filter(|top| self.expiry(*top).is_some())
+    }
+
+    fn expiry(&self, id: FileId) -> Option<Uptime> {
+        let NodeLocation::Trash { expires, .. } = self.node(id)?.location else { return None };
+        Some(expires)
     }
 
     /// Describes an entry of the trash for an operator, given the present uptime and time of day.
@@ -31,33 +43,37 @@ impl Catalog {
 
     /// What was last removed from `path`, by itself or along with a directory above it.
     pub fn find_in_trash(&self, path: &FilePath) -> Option<FileId> {
-        let mut candidates = self.recoverable().rev().filter(|(_, removed)| path.is_within(removed));
-        candidates.find_map(|((_, top), removed)| {
-            path.names().skip(removed.names().count()).try_fold(top, |id, name| self.child(id, name))
-        })
+        let found = self.indices.recoverable.at_or_above(path).filter_map(|(top, depth)| {
+            Some((self.expiry(top), top, self.resolve_from(top, path.names().skip(depth))?))
+        });
+        found.max().map(|(.., id)| id)
     }
 
     /// Whether a `Purge` would free anything.
     pub fn can_purge(&self) -> bool {
-        self.marked_for_purge().any(|id| self.is_ready_for_purge(id))
+        self.next_to_purge(FileId(0)).is_some()
     }
 
-    fn marked_for_purge(&self) -> impl Iterator<Item = FileId> {
-        self.trash().take_while(|(expires, _)| *expires == PURGING).map(|(_, id)| id)
+    /// Looks from `from` to the end and then round again, so that a purge seldom passes the same waiting entry twice.
+    fn next_to_purge(&self, from: FileId) -> Option<FileId> {
+        let marked =
+            |first, end| self.indices.trash.range((PURGING, first)..(PURGING, end)).map(|(_, id)| *id);
+        marked(from, FileId(u64::MAX)).chain(marked(FileId(0), from)).find(|id| self.is_ready_for_purge(*id))
     }
 
-    /// A file stays until its leases are sealed, though it loses its chunks before that.
+    /// A directory stays whole until the leases under it have ended. A file stays until its leases are sealed, though it
+    /// loses its chunks before that.
     fn is_ready_for_purge(&self, id: FileId) -> bool {
-        self.leases_of(id).next().is_none() || self.can_trim(id, Keep::From(Offset(u64::MAX)), self.uptime())
+        match self.leases_of(id).next() {
+            None => !self.has_leased_entries(id),
+            Some(_) => self.can_trim(id, Keep::From(Offset(u64::MAX)), self.uptime()),
+        }
     }
 
     pub(super) fn undelete(&mut self, id: FileId, to: &FilePath) -> Result<Answer, Refusal> {
-        let top = self.ancestors(id).last().and_then(|top| self.node(top));
-        if !top.is_some_and(
-            |top| matches!(top.location, NodeLocation::Trash { expires, .. } if expires != PURGING),
-        ) {
+        let Some(top) = self.trash_entry_above(id).filter(|top| self.expiry(*top) != Some(PURGING)) else {
             return Err(Refusal::Invalid("it is no longer in the trash".to_owned()));
-        }
+        };
         let (above, name) = to.split_last().ok_or_else(|| Refusal::Exists(to.clone()))?;
         if self.resolve(to).is_ok() {
             return Err(Refusal::Exists(to.clone()));
@@ -65,7 +81,8 @@ impl Catalog {
         self.check_move(id, to)?;
         let directory = self.make_directory(&above)?;
         self.move_node(id, NodeLocation::In { directory, name: name.into() });
-        self.changes.push(Change::File(id));
+        // The leases that were being ended may have left with the node, and then others under `top` take their turn.
+        self.changes.extend([id, top].map(Change::File));
         Ok(Answer::Done)
     }
 
@@ -76,9 +93,12 @@ impl Catalog {
             }
         }
         let mut dropped = DroppedChunks::with_limit(chunks_max);
-        while dropped.chunks_left > 0 {
-            let Some(id) = self.marked_for_purge().find(|id| self.is_ready_for_purge(*id)) else { break };
+        let mut last = FileId(0);
+        while dropped.chunks_left > 0
+            && let Some(id) = self.next_to_purge(last)
+        {
             self.purge_some_of(id, &mut dropped);
+            last = id;
         }
         self.discard_requests(dropped.replicas)
     }
@@ -97,7 +117,7 @@ impl Catalog {
         } else if self.leases_of(id).next().is_none() && self.table.rows(id, ChunkIndex(0)).next().is_none() {
             let node = Arc::unwrap_or_clone(self.nodes.remove(&id).expect("it is in the trash"));
             self.head.file_count -= u64::from(node.file.is_some());
-            self.indices.trash.remove(&(PURGING, id));
+            self.indices.remove_node(id, &node.location);
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.remove(&id);
             self.width_rules.remove(&id);

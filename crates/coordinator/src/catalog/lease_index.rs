@@ -1,0 +1,184 @@
+//! Finding the leases under one directory, and counting the cluster's, with no walk of all its leases or files.
+//!
+//! A file is *leased* if it has a current lease, and a directory if something in it is leased. Each directory lists its
+//! leased entries, so a grant, a seal or a move costs at most one step for each directory above it.
+
+use std::cmp::Reverse;
+
+use imbl::{OrdMap, OrdSet};
+use protocol::messages::admin::Reason;
+use protocol::messages::width::MAX_WIDTH;
+use protocol::{FileId, FilePath};
+
+use super::path_index::PathIndex;
+use super::{Catalog, Change, Grant, NodeLocation};
+
+/// How many of a removed directory's leases are ended at a time. All of one file's leases fit in this.
+const REMOVED_LEASES_ENDING_MAX: usize = MAX_WIDTH as usize;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct LeaseIndex {
+    /// Each directory's leased entries.
+    leased: OrdSet<(FileId, FileId)>,
+    leased_trash: PathIndex,
+    /// How many open leases each file has, if it has any.
+    open_counts: OrdMap<FileId, u32>,
+    open_total: u64,
+    /// The files that have several open leases, widest first.
+    wide: OrdSet<(Reverse<u32>, FileId)>,
+    /// The files that have a lease which has ended, and isn't sealed.
+    unsealed: OrdSet<FileId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeaseCounts {
+    pub open: u64,
+    /// Leases that have ended, and aren't sealed.
+    pub unsealed: u64,
+    pub open_files: u64,
+    pub wide_files: u64,
+}
+
+impl Catalog {
+    /// The files at or beneath `top` that have current leases.
+    pub fn leased_files_under(&self, top: FileId) -> impl Iterator<Item = FileId> {
+        let mut unvisited = vec![self.leased_entries(top)];
+        let beneath = std::iter::from_fn(move || {
+            loop {
+                match unvisited.last_mut()?.next() {
+                    None => _ = unvisited.pop(),
+                    Some(id) if self.file(id).is_some() => return Some(id),
+                    Some(directory) => unvisited.push(self.leased_entries(directory)),
+                }
+            }
+        });
+        (self.width(top) > 0).then_some(top).into_iter().chain(beneath)
+    }
+
+    /// A file in the trash that was at `path` or beneath it, and may still take an append (S3).
+    pub fn leased_file_removed_from(&self, path: &FilePath) -> Option<FileId> {
+        let trash = &self.indices.leases.leased_trash;
+        let with_a_directory = trash
+            .at_or_above(path)
+            .filter_map(|(top, depth)| self.resolve_from(top, path.names().skip(depth)));
+        trash.within(path).chain(with_a_directory).find_map(|top| self.leased_files_under(top).next())
+    }
+
+    pub fn lease_counts(&self) -> LeaseCounts {
+        let LeaseIndex { open_counts, open_total, wide, .. } = &self.indices.leases;
+        LeaseCounts {
+            open: *open_total,
+            unsealed: self.leases.len() as u64 - open_total,
+            open_files: open_counts.len() as u64,
+            wide_files: wide.len() as u64,
+        }
+    }
+
+    /// The files that have several open leases, widest first, and how many each has.
+    pub fn wide_files(&self) -> impl Iterator<Item = (FileId, u32)> {
+        self.indices.leases.wide.iter().map(|&(Reverse(width), file)| (file, width))
+    }
+
+    /// The leases that have ended, and aren't sealed.
+    pub fn unsealed_leases(&self) -> impl Iterator<Item = &Grant> {
+        let leases = self.indices.leases.unsealed.iter().flat_map(|file| self.leases_of(*file));
+        leases.filter(|grant| !grant.stage.is_open())
+    }
+
+    fn leased_entries(&self, directory: FileId) -> impl Iterator<Item = FileId> + use<'_> {
+        let entries = (directory, FileId(0))..=(directory, FileId(u64::MAX));
+        self.indices.leases.leased.range(entries).map(|(_, entry)| *entry)
+    }
+}
+
+impl Catalog {
+    /// Brings the index up to date with a command's changes, and goes on ending the leases of what is in the trash.
+    pub(super) fn follow_changed_files(&mut self) {
+        let mut trash = Vec::new();
+        for id in self.changed_files(0) {
+            self.index_leases_of(id);
+            trash.extend(self.trash_entry_above(id));
+        }
+        trash.dedup();
+        let earlier = self.changes.len();
+        trash.into_iter().for_each(|top| self.end_removed_leases(top));
+        self.changed_files(earlier).into_iter().for_each(|id| self.index_leases_of(id));
+    }
+
+    fn changed_files(&self, from: usize) -> Vec<FileId> {
+        let file = |change: &Change| if let Change::File(id) = change { Some(*id) } else { None };
+        let mut files: Vec<_> = self.changes[from..].iter().filter_map(file).collect();
+        files.dedup();
+        files
+    }
+
+    /// Ends the first few leases under an entry of the trash. The seal of each then ends one more, under whichever
+    /// leader, so removing a directory neither holds up the log nor has thousands of leases fenced at once.
+    fn end_removed_leases(&mut self, top: FileId) {
+        let current = self.leased_files_under(top).flat_map(|file| self.current_leases(file));
+        let open = current.take(REMOVED_LEASES_ENDING_MAX).filter(|grant| grant.stage.is_open());
+        for lease in open.map(|grant| grant.lease.id).collect::<Vec<_>>() {
+            self.end(lease, Reason::Removed, None).expect("it is open");
+        }
+    }
+
+    pub(super) fn index_leases_of(&mut self, id: FileId) {
+        let open = self.leases_of(id).filter(|grant| grant.stage.is_open()).count() as u32;
+        let has_unsealed = self.leases_of(id).any(|grant| !grant.stage.is_open());
+        self.indices.leases.set_counts(id, open, has_unsealed);
+        if self.width(id) > 0 {
+            self.list_as_leased(id);
+        } else if self.file(id).is_some() {
+            self.unlist_as_leased(id);
+        }
+    }
+
+    pub(super) fn list_as_leased(&mut self, mut id: FileId) {
+        let index = &mut self.indices.leases;
+        loop {
+            match &self.nodes[&id].location {
+                NodeLocation::In { directory, .. } if !index.leased.contains(&(*directory, id)) => {
+                    index.leased.insert((*directory, id));
+                    id = *directory;
+                }
+                NodeLocation::Trash { path, .. } => return index.leased_trash.insert(path, id),
+                NodeLocation::In { .. } | NodeLocation::Root => return,
+            }
+        }
+    }
+
+    /// Returns whether the node was listed.
+    pub(super) fn unlist_as_leased(&mut self, id: FileId) -> bool {
+        match self.nodes[&id].location {
+            NodeLocation::Root => false,
+            NodeLocation::Trash { ref path, .. } => self.indices.leases.leased_trash.remove(path, id),
+            NodeLocation::In { directory, .. } => {
+                let was_listed = self.indices.leases.leased.remove(&(directory, id)).is_some();
+                if was_listed && !self.has_leased_entries(directory) {
+                    self.unlist_as_leased(directory);
+                }
+                was_listed
+            }
+        }
+    }
+
+    pub(super) fn has_leased_entries(&self, directory: FileId) -> bool {
+        self.leased_entries(directory).next().is_some()
+    }
+}
+
+impl LeaseIndex {
+    fn set_counts(&mut self, file: FileId, open: u32, has_unsealed: bool) {
+        let before =
+            if open > 0 { self.open_counts.insert(file, open) } else { self.open_counts.remove(&file) };
+        let before = before.unwrap_or(0);
+        self.open_total = self.open_total + u64::from(open) - u64::from(before);
+        self.wide.remove(&(Reverse(before), file));
+        self.wide.extend((open > 1).then_some((Reverse(open), file)));
+        if has_unsealed {
+            self.unsealed.insert(file);
+        } else {
+            self.unsealed.remove(&file);
+        }
+    }
+}
