@@ -59,8 +59,8 @@ pub struct FileScanner {
     to: Position,
     /// The file's version when the read began, which stands for W5's list. It is known before any commit mark is.
     first_version: Option<Version>,
-    /// The reader wants whatever the file starts with, so until it has had a frame, a trim is no error.
-    pub from_beginning: bool,
+    /// The reader wants whatever is left below this offset, so until it has had a frame, a trim there is no error.
+    pub may_skip_below: Offset,
     /// The scan of exclusive leases. There is none while a concurrent lease is being read.
     head: Option<FrameScanner>,
     /// The scans of concurrent leases that aren't running, starting with the one that ran last.
@@ -82,7 +82,7 @@ impl FileScanner {
             position: from.clone(),
             to: to.unwrap_or(Position::before(Offset(u64::MAX))),
             first_version: None,
-            from_beginning: false,
+            may_skip_below: Offset(0),
             head: None,
             idle: VecDeque::new(),
             running: FuturesUnordered::new(),
@@ -140,7 +140,7 @@ impl FileScanner {
         }
         let head = self.head.as_mut().expect("it was just made");
         let scanned = head.next().await;
-        let frames = skip_trim(scanned, head, self.from_beginning)?;
+        let frames = skip_trim(scanned, head, self.may_skip_below)?;
         self.first_version = head.locator.first_version;
         self.position.version = head.locator.history.map(|history| history.version);
         let (at, is_provisional) = (head.at(), head.is_provisional());
@@ -261,7 +261,7 @@ impl FileScanner {
     fn handle_scanned(&mut self, mut scan: LeaseScan, scanned: Scanned) -> Result<FrameBatch, Error> {
         self.first_version = self.first_version.or(scan.scanner.locator.first_version);
         let (version, is_provisional) = (scan.version, scan.scanner.is_provisional());
-        let Some(scanned) = skip_trim(scanned, &mut scan.scanner, self.from_beginning).transpose() else {
+        let Some(scanned) = skip_trim(scanned, &mut scan.scanner, self.may_skip_below).transpose() else {
             // A lease that was read only to a commit mark, or to the reader's bound, keeps its position (W4).
             self.position.leases.retain(|lease| lease.version != version || !lease.is_finished());
             return Ok(FrameBatch { frames: Vec::new(), lease: None, is_provisional: false });
@@ -278,7 +278,9 @@ impl FileScanner {
         mut frames: Vec<Frame>,
         is_provisional: bool,
     ) -> FrameBatch {
-        self.from_beginning &= frames.is_empty();
+        if !frames.is_empty() {
+            self.may_skip_below = Offset(0);
+        }
         let place = self.position.place_mut(lease);
         // Frames before the reader's start are scanned only to find where the next one starts.
         frames.drain(..frames.partition_point(|frame| frame.offset < place.offset));
@@ -289,10 +291,10 @@ impl FileScanner {
     }
 }
 
-fn skip_trim(scanned: Scanned, scanner: &mut FrameScanner, may_skip: bool) -> Scanned {
+fn skip_trim(scanned: Scanned, scanner: &mut FrameScanner, may_skip_below: Offset) -> Scanned {
     match scanned {
-        Err(Error::Trimmed { start }) if may_skip => {
-            scanner.skip_to(start);
+        Err(Error::Trimmed { start }) if scanner.at() < may_skip_below => {
+            scanner.skip_to(start.min(may_skip_below));
             Ok(Some(Vec::new()))
         }
         scanned => scanned,

@@ -13,6 +13,7 @@ use runtime::{Instant, Task};
 use super::history::History;
 use super::lease_watch::{LeaseWatch, watch};
 use super::plan::{MAX_FRAME_BYTES, ReadPlan};
+use super::position::{LeasePosition, Place};
 use super::source_file::SourceFile;
 use super::visibility::{ReadMode, StopReason, Visibility};
 use crate::{Client, Error};
@@ -88,11 +89,13 @@ impl Locator {
         first.map_or(until, |lease| until.min(self.source.chunk_size.start_of(lease.chunks.start)))
     }
 
-    /// If the last plan ended at a concurrent lease's commit mark, leaves that lease, and says where its range ends.
-    pub fn pass_open_lease(&mut self) -> Option<Offset> {
-        let limit = self.open.as_ref().filter(|open| self.is_concurrent(open))?.limit;
+    /// If the last plan ended at a concurrent lease's commit mark, leaves that lease, and says what is left of its
+    /// range.
+    pub fn pass_open_lease(&mut self, plan: &ReadPlan) -> Option<LeasePosition> {
+        let &Lease { id, limit, .. } = self.open.as_ref().filter(|open| self.is_concurrent(open))?;
         self.open = None;
-        Some(self.source.chunk_size.start_of(limit))
+        let end = self.source.chunk_size.start_of(limit);
+        Some(LeasePosition { version: id.version, next: Place::boundary(plan.end), end })
     }
 
     fn is_concurrent(&self, lease: &Lease) -> bool {

@@ -103,6 +103,7 @@ impl Client {
             None => None,
         };
         let (mut last, cursor_at) = (LastRecords::default(), |position| Cursor::new(source.file, position));
+        let mut may_skip_below = Offset(0);
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
             Start::Offset(offset) => {
@@ -112,10 +113,15 @@ impl Client {
             Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
             Start::Beginning => {
                 let layout = source.locate(Default::default(), 1).await?;
+                // A follower of a file with nothing to trim yet is owed every record that comes.
+                if !(options.follow && layout.chunks.is_empty()) {
+                    may_skip_below = Offset(u64::MAX);
+                }
                 cursor_at(Position::at_version(layout.start, layout.version))
             }
             Start::End | Start::Last(_) => {
                 let end = source.find_end().await?;
+                may_skip_below = end.lowest();
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
                 last = source.find_last(count, &end).await?;
                 if options.follow || to.is_some() {
@@ -127,7 +133,7 @@ impl Client {
                 cursor_at(end.intersection(Position::new(Place::boundary(last.start))))
             }
         };
-        Ok(Reader::new(&source, cursor, to, &options, ReadMode::Delivered, last))
+        Ok(Reader::new(&source, cursor, to, &options, ReadMode::Delivered, last, may_skip_below))
     }
 
     fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> SourceFile {
@@ -146,6 +152,7 @@ impl Reader {
         options: &ReadOptions,
         delivered_mode: ReadMode,
         last: LastRecords,
+        may_skip_below: Offset,
     ) -> Self {
         let order = match (options.follow, options.offset_order) {
             (false, _) => Order::Bounded,
@@ -154,7 +161,7 @@ impl Reader {
         };
         let start = cursor.position();
         let mut scan = FileScanner::new(source, order, start.clone(), to);
-        scan.from_beginning = matches!(options.from, Start::Beginning | Start::Last(_));
+        scan.may_skip_below = may_skip_below;
         let mut dedup = DedupReader::new(source, scan, cursor.origin, cursor.provisional_deliveries.clone());
         dedup.keeps_all_frames = options.frames;
         dedup.look_backs.delivered_mode = delivered_mode;

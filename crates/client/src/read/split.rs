@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::locate::Locator;
 use super::plan::{Extent, ReadPlan};
-use super::position::Position;
+use super::position::{LeasePosition, Position};
 use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions, Reader, Start};
 use crate::{Client, Error};
@@ -32,6 +32,9 @@ pub struct Split {
     pub bytes: u64,
     /// The servers that held its first chunk, for a scheduler that cares about locality.
     pub servers: Vec<Addr>,
+    /// The commit marks of the concurrent leases that were open in the range. The split ends at each, so that it
+    /// doesn't grow with them.
+    marks: Vec<LeasePosition>,
 }
 
 impl Client {
@@ -59,8 +62,8 @@ impl Client {
                 }
             };
             locator.handle_progress();
-            let after_open_lease = locator.pass_open_lease();
-            plan.is_last &= after_open_lease.is_none();
+            let mark = locator.pass_open_lease(&plan);
+            plan.is_last &= mark.is_none();
             if runtime::now() < finalize_deadline && goes_past_provisional_chunk(&plan) {
                 runtime::sleep(self.config().stall_timeout).await;
                 locator.forget_open_lease();
@@ -70,8 +73,8 @@ impl Client {
             if plan.is_last {
                 return Ok(splitter.splits);
             }
-            splitter.is_at_commit_mark |= after_open_lease.is_some();
-            at = after_open_lease.unwrap_or(plan.end);
+            splitter.marks.extend(mark);
+            at = mark.map_or(plan.end, |mark| mark.end);
         }
     }
 
@@ -82,8 +85,8 @@ impl Client {
             self.source(Opened { file: split.file, chunk_size: split.chunk_size }, options.give_up_after);
         let from = Position::new(source.place_at(split.from));
         let cursor = Cursor { origin: Some(split.origin), ..Cursor::new(split.file, from) };
-        let to = Some(Position::before(split.to));
-        Ok(Reader::new(&source, cursor, to, &options, ReadMode::OtherSplits, Default::default()))
+        let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
+        Ok(Reader::new(&source, cursor, to, &options, ReadMode::OtherSplits, Default::default(), Offset(0)))
     }
 }
 
@@ -94,31 +97,41 @@ struct Splitter {
     splits: Vec<Split>,
     /// A provisional chunk has been added, and no split may begin above it (W8).
     is_unfinalized: bool,
-    /// The last split reaches an open lease's commit mark. It ends there, so that it doesn't grow with the lease.
-    is_at_commit_mark: bool,
+    /// The commit marks that have been passed since the last extent. The last split ends before them if it may.
+    marks: Vec<LeasePosition>,
 }
 
 impl Splitter {
     fn new(opened: Opened, target_bytes: u64) -> Self {
-        Self { opened, target_bytes, splits: Vec::new(), is_unfinalized: false, is_at_commit_mark: false }
+        Self { opened, target_bytes, splits: Vec::new(), is_unfinalized: false, marks: Vec::new() }
     }
 
     fn add(&mut self, extent: &Extent) {
         let (from, bytes) = (extent.start(), u64::from(extent.to - extent.from));
         let origin = self.splits.first().map_or(from, |first| first.from);
-        let has_room = |last: &Split| !self.is_at_commit_mark && last.bytes + bytes / 2 <= self.target_bytes;
+        let has_room = |last: &Split| self.marks.is_empty() && last.bytes + bytes / 2 <= self.target_bytes;
         match self.splits.last_mut() {
             Some(last) if self.is_unfinalized || extent.from > 0 || has_room(last) => {
                 (last.to, last.bytes) = (from + bytes, last.bytes + bytes);
+                last.marks.append(&mut self.marks);
             }
             _ => {
                 let Opened { file, chunk_size } = self.opened;
                 let servers = extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
-                self.splits.push(Split { file, chunk_size, from, to: from + bytes, origin, bytes, servers });
+                self.splits.push(Split {
+                    file,
+                    chunk_size,
+                    from,
+                    to: from + bytes,
+                    origin,
+                    bytes,
+                    servers,
+                    marks: Vec::new(),
+                });
             }
         }
         self.is_unfinalized |= extent.is_provisional;
-        self.is_at_commit_mark = false;
+        self.marks.clear();
     }
 }
 

@@ -1,0 +1,142 @@
+//! Readers and retention under ordinary workloads, at the shipped settings.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Appender, Client, Error, ReadOptions, Reader, Start};
+use futures::future::join_all;
+use protocol::messages::layout::ListLeases;
+use protocol::messages::width::WidthLimits;
+use protocol::{Lease, Offset};
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Settings, Stop};
+
+const PATH: &str = "/queues/0";
+const SECOND: Duration = Duration::from_secs(1);
+
+fn tell(settings: Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
+    sim_runtime::run(0, move |world| async move {
+        let cluster = Cluster::start(&world, settings).await;
+        let operator = cluster.operator.clone();
+        let telling = async move {
+            sleep(2 * SECOND).await;
+            story(&cluster, cluster.client()).await
+        };
+        operator.run(telling).await;
+    });
+}
+
+async fn set_width(client: &Client, min: u32) {
+    client.set_width_limits(PATH, Some(WidthLimits { min, ..WidthLimits::default() })).await.unwrap();
+}
+
+async fn leases(cluster: &Cluster, client: &Client) -> Vec<Lease> {
+    let list = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap();
+    list.leases.into_iter().map(|unsealed| unsealed.lease).collect()
+}
+
+async fn write(cluster: &Cluster, writer: &Appender, bytes: usize) -> Offset {
+    cluster.append(writer, vec![b'r'; bytes].into()).await.unwrap().await.unwrap()
+}
+
+/// A writer on each of the file's leases, lowest first.
+async fn one_writer_each(cluster: &Cluster, client: &Client) -> Vec<Appender> {
+    write(cluster, &client.appender(PATH).await.unwrap(), 1).await;
+    let mut writers = Vec::new();
+    for lease in leases(cluster, client).await {
+        loop {
+            let writer = client.appender(PATH).await.unwrap();
+            let index = cluster.chunk_size().index_of(write(cluster, &writer, 1).await);
+            if (lease.first..lease.limit).contains(&index) {
+                break writers.push(writer);
+            }
+        }
+    }
+    writers
+}
+
+async fn count(mut reader: Reader) -> usize {
+    let mut records = 0;
+    while reader.next().await.unwrap().is_some() {
+        records += 1;
+    }
+    records
+}
+
+/// Appends twenty records, four to a chunk of 1 MiB, and returns their offsets.
+async fn fill_chunks(cluster: &Cluster, writer: &Appender) -> Vec<Offset> {
+    let mut offsets = Vec::new();
+    for _ in 0..20 {
+        offsets.push(write(cluster, writer, 250_000).await);
+    }
+    offsets
+}
+
+async fn trim(cluster: &Cluster, client: &Client, before: Offset) -> Offset {
+    cluster.release(&cluster.files()[0], before);
+    client.trim(PATH, &client::Stop::Seek(before)).await.unwrap()
+}
+
+#[test]
+fn a_follower_that_has_had_no_record_is_told_of_a_trim_of_records_that_came_after_it() {
+    for (old_records, last) in [(0, None), (0, Some(10)), (1, Some(0)), (1, Some(1))] {
+        tell(Settings::plain(1 << 20), async move |cluster, client| {
+            let writer = client.appender(PATH).await.unwrap();
+            join_all((0..old_records).map(|_| write(cluster, &writer, 1))).await;
+            let from = last.map_or(Start::Beginning, Start::Last);
+            let options = ReadOptions { from, follow: true, ..ReadOptions::default() };
+            let mut follower = client.reader(PATH, options).await.unwrap();
+            let start = trim(cluster, &client, fill_chunks(cluster, &writer).await[8]).await;
+            let first = follower.next().await.map(|record| record.unwrap().offset);
+            assert_eq!(first, Err(Error::Trimmed { start }), "from the last {last:?} of {old_records}");
+        });
+    }
+}
+
+#[test]
+fn a_read_of_the_last_records_passes_a_trim_of_older_ones_but_its_cursor_passes_no_newer_one() {
+    tell(Settings::plain(1 << 20), async |cluster, client| {
+        let writer = client.appender(PATH).await.unwrap();
+        let old = fill_chunks(cluster, &writer).await;
+        let open = |from| client.reader(PATH, ReadOptions { from, ..ReadOptions::default() });
+        let (early, mut late) = (open(Start::Last(20)).await.unwrap(), open(Start::Last(20)).await.unwrap());
+        trim(cluster, &client, old[8]).await;
+        assert_eq!(count(early).await, 12);
+
+        let start = trim(cluster, &client, fill_chunks(cluster, &writer).await[8]).await;
+        assert_eq!(late.next().await, Ok(None));
+        let next = open(Start::Cursor(late.cursor())).await.unwrap().next().await;
+        assert_eq!(next.map(|record| record.unwrap().offset), Err(Error::Trimmed { start }));
+    });
+}
+
+#[test]
+fn a_split_above_a_provisional_seal_does_not_grow_with_the_open_leases() {
+    let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(1 << 20) };
+    tell(settings, async |cluster, client| {
+        set_width(&client, 3).await;
+        let writers = one_writer_each(cluster, &client).await;
+        let [lowest, ..] = &leases(cluster, &client).await[..] else { unreachable!() };
+
+        // One server dies, and its chunk takes more than 3 s to get a third copy.
+        let [primary, near, far] = cluster.replicas(lowest);
+        [&near, &far].iter().for_each(|server| server.disks[0].1.set_read_rate(Some(20)));
+        primary.stop(Stop::Crash);
+        write(cluster, &writers[0], 1).await;
+        let splits = client.splits(PATH, 1).await.unwrap();
+        [&near, &far].iter().for_each(|server| server.disks[0].1.set_read_rate(None));
+        sleep(20 * SECOND).await;
+
+        let read = async || {
+            let counting =
+                splits.iter().map(async |split| count(client.read_split(split).await.unwrap()).await);
+            join_all(counting).await.into_iter().sum::<usize>()
+        };
+        let records = count(client.reader(PATH, ReadOptions::default()).await.unwrap()).await;
+        assert_eq!((splits.len(), read().await), (1, records));
+        for _ in 0..10 {
+            join_all(writers.iter().map(|writer| write(cluster, writer, 1))).await;
+        }
+        assert_eq!(read().await, records);
+    });
+}
