@@ -8,7 +8,7 @@ use coordinator_client::{CoordinatorClient, FileTokenCache};
 use protocol::messages::data::Ping;
 use protocol::messages::layout::CannotReach;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
-use protocol::{Access, Addr, FilePath, Lease, Nonce, Request, Token};
+use protocol::{Access, Addr, FileId, FilePath, Lease, Nonce, Request, Token};
 use rpc::{CallError, Credentials, Identity, Pool};
 
 use crate::append::FileSenders;
@@ -143,6 +143,14 @@ impl Client {
         self.call(&Stat { path: path.parse()? }).await
     }
 
+    /// The id of the file or directory at `path`, if there is one.
+    pub async fn look_up(&self, path: &str) -> Result<Option<FileId>, Error> {
+        match self.stat(path).await {
+            Err(Error::NotFound(_)) => Ok(None),
+            entry => Ok(Some(entry?.id)),
+        }
+    }
+
     /// Lists a directory's entries, in order of name. A large directory is fetched a page at a time, so the list is
     /// not a snapshot.
     pub async fn list(&self, path: &str) -> Result<Vec<Entry>, Error> {
@@ -168,11 +176,13 @@ impl Client {
     ///
     /// # Errors
     ///
-    /// [`Error::Exists`] if `to` is taken and `replace` is false, and [`Error::Unknown`] if the rename may or may not
-    /// have happened.
+    /// [`Error::Exists`] if `to` is taken and `replace` is false, [`Error::Replaced`] if something else takes either
+    /// path during the call, and [`Error::Unknown`] if the rename may or may not have happened.
     pub async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Error> {
+        let node = self.stat(from).await?.id;
+        let replace = if replace { self.look_up(to).await? } else { None };
         let nonce = Nonce(runtime::random());
-        self.change(&Rename { nonce, from: from.parse()?, to: to.parse()?, replace }).await
+        self.change(&Rename { nonce, from: from.parse()?, node, to: to.parse()?, replace }).await
     }
 
     /// Removes a file or an empty directory, or with `recursive` a directory and all that is in it. Once this has
@@ -180,10 +190,21 @@ impl Client {
     ///
     /// # Errors
     ///
-    /// [`Error::NotEmpty`] for a directory with entries unless `recursive` is set, and [`Error::Unknown`] if the
-    /// removal may or may not have happened.
+    /// [`Error::NotEmpty`] for a directory with entries unless `recursive` is set, [`Error::Replaced`] if something
+    /// else takes the path during the call, and [`Error::Unknown`] if the removal may or may not have happened.
     pub async fn remove(&self, path: &str, recursive: bool) -> Result<(), Error> {
-        self.change(&Remove { nonce: Nonce(runtime::random()), path: path.parse()?, recursive }).await
+        self.remove_exactly(path, self.look_up(path).await?, recursive).await
+    }
+
+    /// Like [`remove`](Self::remove), for a caller that has examined what is at `path`, and gives its id. If anything
+    /// else has the path by now, that is left alone (S20). `None` says that nothing was there, and removes nothing.
+    pub async fn remove_exactly(
+        &self,
+        path: &str,
+        node: Option<FileId>,
+        recursive: bool,
+    ) -> Result<(), Error> {
+        self.change(&Remove { nonce: Nonce(runtime::random()), path: path.parse()?, node, recursive }).await
     }
 
     /// Sends an idempotent request to the leading coordinator, with retries. This is for tools that need a message of

@@ -46,6 +46,9 @@ pub enum Error {
     /// The file has been removed or replaced since it was opened.
     #[error("the file has been removed or replaced; open its path again")]
     Removed,
+    /// The path no longer leads to the file or directory that a removal, rename or trim was meant for (S20).
+    #[error("{0} has been replaced since it was looked up, and what is there now was left alone")]
+    Replaced(FilePath),
     /// The offset that was wanted is in a part of the file that has been trimmed away.
     #[error("that part of the file has been trimmed; it now starts at offset {start}")]
     Trimmed {
@@ -169,6 +172,7 @@ impl From<Refusal> for Error {
             Refusal::IsADirectory(path) => Self::IsADirectory(path),
             Refusal::NotEmpty(path) => Self::NotEmpty(path),
             Refusal::Removed => Self::Removed,
+            Refusal::Replaced(path) => Self::Replaced(path),
             Refusal::Trimmed { start } => Self::Trimmed { start },
             Refusal::Unauthenticated(reason) => Self::Unauthenticated(reason),
             Refusal::Forbidden(reason) => Self::Forbidden(reason),

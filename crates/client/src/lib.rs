@@ -70,6 +70,7 @@ mod error;
 mod lines;
 mod locations;
 mod read;
+mod trash;
 mod width;
 
 pub use append::{Ack, AppendOptions, Appender};
@@ -79,6 +80,7 @@ pub use config::Config;
 pub use error::{AppendError, Error, ErrorKind};
 pub use lines::{Line, LineSplitter};
 pub use locations::{ChunkState, Location};
+pub use protocol::messages::housekeeping::TrashEntry;
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::messages::width::{WidthInfo, WidthLimits};
 pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, Token, WriterId};

@@ -5,8 +5,8 @@ use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use client::{
-    Addr, AppendOptions, Client, Config, Entry, Error, Offset, ReadOptions, Split, Start, Stop, Token,
-    WidthLimits,
+    Addr, AppendOptions, Client, Config, Entry, Error, FileId, Offset, ReadOptions, Split, Start, Stop,
+    Token, WidthLimits,
 };
 use pyo3::prelude::*;
 use pyo3::types::{PyCapsule, PyDict};
@@ -174,8 +174,11 @@ impl Session {
         self.run(py, async |client| client.rename(path, to, replace).await)
     }
 
-    fn remove(&self, py: Python<'_>, path: &str, recursive: bool) -> PyResult<()> {
-        self.run(py, async |client| client.remove(path, recursive).await)
+    fn remove(&self, py: Python<'_>, path: &str, recursive: bool, id: Option<u64>) -> PyResult<()> {
+        self.run(py, async |client| match id {
+            Some(id) => client.remove_exactly(path, Some(FileId(id)), recursive).await,
+            None => client.remove(path, recursive).await,
+        })
     }
 }
 
@@ -223,6 +226,7 @@ fn parse_split(json: &str) -> PyResult<Split> {
 /// The arguments for a Python `Entry`.
 fn fields(py: Python<'_>, entry: Entry) -> PyResult<Bound<'_, PyDict>> {
     let fields = PyDict::new(py);
+    fields.set_item("id", entry.id.0)?;
     fields.set_item("name", entry.name)?;
     fields.set_item("created", entry.created.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64())?;
     fields.set_item("is_directory", entry.file.is_none())?;

@@ -164,9 +164,12 @@ class FileSystem:
         """Moves a file or directory in one step. Appenders and readers follow it."""
         self._session.rename(path, to, replace)
 
-    def rm(self, path: str, *, recursive: bool = False) -> None:
-        """Once this has returned, no further append to a removed file is acknowledged."""
-        self._session.remove(path, recursive)
+    def rm(self, path: str, *, recursive: bool = False, id: int | None = None) -> None:
+        """Once this has returned, no further append to a removed file is acknowledged.
+
+        With the `id` that `stat` or `ls` gave, it raises `NotFound` rather than remove what has taken the path since.
+        """
+        self._session.remove(path, recursive, id)
 
 
 @dataclass(frozen=True)
@@ -208,6 +211,8 @@ class Scan:
 class Entry:
     """A file or directory. A file's figures include duplicates, and lag its appends by a heartbeat."""
 
+    id: int
+    """A rename doesn't change it, and nothing else ever has it."""
     name: str
     created: float
     is_directory: bool

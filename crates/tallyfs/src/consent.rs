@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal};
 
 use anyhow::Result;
 use client::Client;
-use protocol::FilePath;
 use protocol::messages::housekeeping::{DropPreview, PreviewDrop, Retention};
+use protocol::{FileId, FilePath};
 
 use crate::exit::Exit;
 use crate::output::say;
@@ -38,15 +38,14 @@ impl Consent {
         }
     }
 
-    /// For a rename or an undelete, which asks only if the retention rule at `to` would drop records at once.
-    pub async fn ask_to_move(self, client: &Client, change: &PreviewDrop, to: &FilePath) -> Result<()> {
+    /// For a rename or an undelete, which asks only if the retention rule at `to` would drop records at once. It
+    /// returns the id of the file or directory that was examined, which the change must name.
+    pub async fn ask_to_move(self, client: &Client, change: &PreviewDrop, to: &FilePath) -> Result<FileId> {
         let preview = client.call(change).await?;
-        match preview.retention {
-            Some(retention) if preview.files > 0 => {
-                self.ask(&format!("{to} would keep {}. {}", show_retention(retention), show_drop(&preview)))
-            }
-            _ => Ok(()),
+        if let Some(retention) = preview.retention.filter(|_| preview.files > 0) {
+            self.ask(&format!("{to} would keep {}. {}", show_retention(retention), show_drop(&preview)))?;
         }
+        Ok(preview.node)
     }
 }
 

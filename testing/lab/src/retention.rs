@@ -45,7 +45,7 @@ impl RetentionTask<'_> {
     /// Lists the file's leases again first, since late appends may have had new ones.
     async fn remove(&self, path: &str, file: FileId) -> Result<(), Error> {
         clients::record_leases(self.client, file, self.recorder).await?;
-        self.client.remove(path, false).await
+        self.client.remove_exactly(path, Some(file), false).await
     }
 
     async fn retire(&self, path: &str) {

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use client::{AppendOptions, Client, Error, Start};
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{EmptyTrash, Forget, ListServers, Mode, SetMode};
+use protocol::messages::housekeeping::{Forget, ListServers, Mode, SetMode};
 use protocol::messages::layout::{LayoutTail, Locate};
-use protocol::{Chunk, ChunkIndex, FileId, FilePath};
+use protocol::{Chunk, ChunkIndex, FileId};
 use sim_runtime::Volume;
 
 use crate::node::Role;
@@ -87,7 +87,7 @@ impl LivenessPhase<'_> {
             if self.cluster.wire_state.borrow_mut().file(file.id).released_below == FileWireState::ALL {
                 match self.client.remove(&file.path, false).await {
                     Ok(()) | Err(Error::NotFound(_)) => {
-                        self.client.change(&EmptyTrash { within: FilePath::root() }).await?
+                        self.client.empty_trash("/", &self.client.list_trash("/").await?).await?
                     }
                     Err(error) => return Err(error),
                 }

@@ -53,20 +53,21 @@ impl Client {
     ///
     /// # Errors
     ///
-    /// As [`trim_offset`](Self::trim_offset).
+    /// As [`prepare_trim`](Self::prepare_trim), and [`Error::Replaced`] if another file takes the path during the call.
     pub async fn trim(&self, path: &str, before: &Stop) -> Result<Offset, Error> {
-        let keep = Keep::From(self.trim_offset(path, before).await?);
-        self.change(&Trim { path: path.parse()?, keep }).await
+        self.change(&self.prepare_trim(path, before).await?).await
     }
 
-    /// The offset from which a [`trim`](Self::trim) would keep the file. For a cursor, it is the lowest position (W8).
+    /// The request that [`trim`](Self::trim) would send. It names the file that `before` was checked against (S20), and
+    /// for a cursor it keeps the file from the lowest position (W8).
     ///
     /// # Errors
     ///
     /// [`Error::AmbiguousOffset`] for a bare offset where the file was wide, and [`Error::Invalid`] for a cursor from
     /// another file, or from a history that a restored backup lacks if new records lie below it.
-    pub async fn trim_offset(&self, path: &str, before: &Stop) -> Result<Offset, Error> {
+    pub async fn prepare_trim(&self, path: &str, before: &Stop) -> Result<Trim, Error> {
         let source = self.source(self.open(path, false).await?, self.config().timeout);
-        Ok(source.resolve_stop(before, path).await?.lowest())
+        let keep = Keep::From(source.resolve_stop(before, path).await?.lowest());
+        Ok(Trim { path: path.parse()?, file: source.file, keep })
     }
 }

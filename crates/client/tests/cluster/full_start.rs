@@ -1,10 +1,9 @@
 //! A power cut on full disks, which then have no room to replay their journals.
 
+use protocol::Handle;
 use protocol::messages::chunkserver_control::{Discard, DiscardMode};
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Heartbeat;
-use protocol::messages::housekeeping::EmptyTrash;
-use protocol::{FilePath, Handle};
 use runtime::disk::{self, Mode};
 use sim_runtime::Machine;
 use tallyfs_client::*;
@@ -63,7 +62,7 @@ fn a_lease_waits_for_journals_that_have_no_room_and_a_purge_lets_it_be_sealed_wh
         count_records(&cluster.client, FILE).await.unwrap_err();
 
         cluster.client.remove("/old", true).await.unwrap();
-        cluster.client.change(&EmptyTrash { within: FilePath::root() }).await.unwrap();
+        cluster.client.empty_trash("/", &cluster.client.list_trash("/").await.unwrap()).await.unwrap();
         assert_eq!(cluster.read(Start::Beginning).await, Vec::from_iter(0..10));
     });
 }

@@ -3,7 +3,7 @@
 use protocol::messages::chunkserver_control::{Adopt, Discard, DiscardMode};
 use protocol::messages::data::{Check, Ping};
 use protocol::messages::heartbeat::Heartbeat;
-use protocol::messages::housekeeping::{EmptyTrash, Keep, Trim, Undelete};
+use protocol::messages::housekeeping::{Keep, Trim, Undelete};
 use protocol::messages::layout::AwaitLease;
 use protocol::{FilePath, Incarnation, LogIndex, LogPosition, Nonce, Offset, Version};
 use tallyfs_client::*;
@@ -35,7 +35,7 @@ fn a_full_cluster_says_so_serves_reads_and_recovers_once_there_is_room() {
         let replicas = || files().filter(|(path, _)| path.to_string_lossy().starts_with(&removed)).count();
         assert!(replicas() > 300);
         cluster.client.remove(FILE, false).await.unwrap();
-        cluster.client.change(&EmptyTrash { within: FilePath::root() }).await.unwrap();
+        cluster.client.empty_trash("/", &cluster.client.list_trash("/").await.unwrap()).await.unwrap();
         append(&cluster.appender(20 * SECOND).await, 100).await;
         assert_eq!(replicas(), 0);
         for server in &cluster.servers {
@@ -60,7 +60,11 @@ fn a_restored_file_is_served_at_once_though_an_old_appender_still_awaits_answers
         }
 
         let path: FilePath = FILE.parse().unwrap();
-        cluster.client.change(&Undelete { nonce: Nonce(1), path: path.clone(), to: path }).await.unwrap();
+        cluster
+            .client
+            .change(&Undelete { nonce: Nonce(1), path: path.clone(), node: old.file(), to: path })
+            .await
+            .unwrap();
         let new = cluster.appender(20 * SECOND).await;
         cluster.world.network().heal();
         append(&new, 1).await;
@@ -124,7 +128,8 @@ fn a_cursor_that_had_read_all_of_a_trimmed_chunk_has_missed_nothing() {
 
         // An idle lease is handed back, which pads its chunk.
         runtime::sleep(120 * SECOND).await;
-        let trim = Trim { path: FILE.parse().unwrap(), keep: Keep::From(Offset(u64::MAX)) };
+        let file = cluster.client.open(FILE, false).await.unwrap().file;
+        let trim = Trim { path: FILE.parse().unwrap(), file, keep: Keep::From(Offset(u64::MAX)) };
         assert!(cluster.client.change(&trim).await.unwrap() > caught_up.offset());
         append(&appender, 1).await;
         assert_eq!(cluster.read(Start::Cursor(caught_up)).await, [2]);
@@ -154,5 +159,25 @@ fn replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit() {
         assert!(orphans() > 0);
         runtime::sleep(2 * SECOND).await;
         assert_eq!(orphans(), 0);
+    });
+}
+
+#[test]
+fn a_trash_of_several_pages_is_listed_newest_first_and_emptied() {
+    on_cluster(async |cluster| {
+        let (client, mut removed) = (&cluster.client, Vec::new());
+        for nth in 0..1100 {
+            let path = format!("/old/{}", nth % 3);
+            removed.insert(0, client.open(&path, true).await.unwrap().file);
+            client.remove(&path, false).await.unwrap();
+        }
+        let trash = client.list_trash("/old").await.unwrap();
+        assert_eq!(Vec::from_iter(trash.iter().map(|entry| entry.key.node)), removed);
+        client.empty_trash("/other", &trash).await.unwrap();
+        client.empty_trash("/old", &trash[1..]).await.unwrap();
+        assert_eq!(
+            client.list_trash("/").await.unwrap().iter().map(|it| it.key).collect::<Vec<_>>(),
+            [trash[0].key]
+        );
     });
 }

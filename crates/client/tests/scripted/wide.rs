@@ -1,6 +1,7 @@
 //! Readers of wide files. Most tests here are traces of the model (`testing/model/src/wide`), and name the shortcut
 //! that the trace breaks. Leases are a, b and c in the order of their grants, and x0 is writer x's first record.
 
+use protocol::messages::housekeeping::Keep;
 use tallyfs_client::{Config, Error, Offset, ReadOptions, Reader, RecordKind, Start, Stop};
 
 use crate::fake_wide_file::{Stage, WideCluster, given, name, on_wide_cluster, saved, was_read};
@@ -410,7 +411,8 @@ fn a_trim_goes_by_a_cursors_lowest_position() {
         let mut follower = cluster.follower(Start::Beginning).await;
         assert_eq!(next(&mut follower).await, "x0");
         let y0 = cluster.file().append(a, "y0");
-        assert_eq!(cluster.client.trim_offset("/file", &Stop::Cursor(follower.cursor())).await, Ok(y0));
+        let trim = cluster.client.prepare_trim("/file", &Stop::Cursor(follower.cursor())).await.unwrap();
+        assert_eq!(trim.keep, Keep::From(y0));
 
         cluster.file().seal(a);
         let after_a = cluster.file().leases[a].chunks().end;

@@ -61,7 +61,7 @@ impl Catalog {
         let with_a_directory = trash
             .at_or_above(path)
             .filter_map(|(top, depth)| self.resolve_from(top, path.names().skip(depth)));
-        trash.within(path).chain(with_a_directory).find_map(|top| self.leased_files_under(top).next())
+        trash.within(path, None).chain(with_a_directory).find_map(|top| self.leased_files_under(top).next())
     }
 
     pub fn lease_counts(&self) -> LeaseCounts {

@@ -128,6 +128,11 @@ impl Catalog {
         names.try_fold(top, |directory, name| self.child(directory, name))
     }
 
+    /// Checks that `path` still leads to the node that a caller found there (S20).
+    pub fn check_node_at(&self, path: &FilePath, node: FileId) -> Result<(), Refusal> {
+        (self.resolve(path)? == node).then_some(()).ok_or_else(|| Refusal::Replaced(path.clone()))
+    }
+
     pub fn resolve_file(&self, path: &FilePath) -> Result<FileId, Refusal> {
         let id = self.resolve(path)?;
         self.file(id).map(|_| id).ok_or_else(|| Refusal::IsADirectory(path.clone()))
@@ -184,7 +189,12 @@ impl Catalog {
             NodeLocation::In { name, .. } => name.to_string(),
             NodeLocation::Root | NodeLocation::Trash { .. } => self.path_of(id),
         };
-        Entry { name, created: node.created, file: node.file.as_ref().map(|file| self.file_info(id, file)) }
+        Entry {
+            id,
+            name,
+            created: node.created,
+            file: node.file.as_ref().map(|file| self.file_info(id, file)),
+        }
     }
 
     fn file_info(&self, id: FileId, file: &File) -> FileInfo {
@@ -259,8 +269,9 @@ impl Catalog {
         Ok(id)
     }
 
-    pub(super) fn rename(&mut self, Rename { from, to, replace, .. }: &Rename) -> Result<(), Refusal> {
-        let moving = self.resolve(from)?;
+    pub(super) fn rename(&mut self, rename: &Rename) -> Result<(), Refusal> {
+        let &Rename { ref from, node: moving, ref to, replace, .. } = rename;
+        self.check_node_at(from, moving)?;
         if from == to {
             return Ok(());
         }
@@ -275,7 +286,8 @@ impl Catalog {
         self.check_move(moving, to)?;
         match self.child(directory, name) {
             None => {}
-            Some(_) if !replace => return Err(Refusal::Exists(to.clone())),
+            Some(_) if replace.is_none() => return Err(Refusal::Exists(to.clone())),
+            Some(old) if replace != Some(old) => return Err(Refusal::Replaced(to.clone())),
             Some(old) if self.file(old).is_none() => return Err(Refusal::IsADirectory(to.clone())),
             Some(_) if self.file(moving).is_none() => return Err(Refusal::NotADirectory(to.clone())),
             Some(old) => self.move_to_trash(old, to)?,
@@ -284,8 +296,9 @@ impl Catalog {
         Ok(())
     }
 
-    pub(super) fn remove(&mut self, Remove { path, recursive, .. }: &Remove) -> Result<(), Refusal> {
-        let id = self.resolve(path)?;
+    pub(super) fn remove(&mut self, Remove { path, node, recursive, .. }: &Remove) -> Result<(), Refusal> {
+        let id = node.ok_or_else(|| Refusal::NotFound(path.clone()))?;
+        self.check_node_at(path, id)?;
         if id == ROOT {
             return Err(Refusal::Invalid("the root directory can't be removed".to_owned()));
         }

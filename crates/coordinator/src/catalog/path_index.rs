@@ -1,5 +1,6 @@
 //! Entries of the trash, by the path that each was removed from. Many can have the same path.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::OrdSet;
@@ -19,10 +20,17 @@ impl PathIndex {
         self.0.remove(&(key(path), id)).is_some()
     }
 
-    /// The entries at `path` or beneath it.
-    pub fn within(&self, path: &FilePath) -> impl Iterator<Item = FileId> + use<'_> {
+    /// The entries at `path` or beneath it, and if `after` is given only those that come after it.
+    pub fn within(
+        &self,
+        path: &FilePath,
+        after: Option<&(FilePath, FileId)>,
+    ) -> impl Iterator<Item = FileId> + use<'_> {
         let prefix = key(path);
-        let from = self.0.range((prefix.clone(), FileId(0))..);
+        // The root directory has the id 0, and is never in the trash.
+        let before_first = (prefix.clone(), FileId(0));
+        let after = after.map(|(path, id)| (key(path), *id)).filter(|after| *after > before_first);
+        let from = self.0.range((Bound::Excluded(after.unwrap_or(before_first)), Bound::Unbounded));
         from.take_while(move |(key, _)| key.starts_with(&*prefix)).map(|(_, id)| *id)
     }
 

@@ -73,11 +73,13 @@ impl Catalog {
     }
 
     fn commit_removal(&mut self, name: &str) {
-        self.commit(Command::Remove(Remove { nonce: self.nonce(), path: path(name), recursive: true }));
+        let node = self.resolve(&path(name)).ok();
+        self.commit(Command::Remove(Remove { nonce: self.nonce(), path: path(name), node, recursive: true }));
     }
 
     fn commit_rename(&mut self, from: &str, to: &str) {
-        let rename = Rename { nonce: self.nonce(), from: path(from), to: path(to), replace: true };
+        let (node, replace) = (self.resolve(&path(from)).unwrap(), self.resolve(&path(to)).ok());
+        let rename = Rename { nonce: self.nonce(), from: path(from), node, to: path(to), replace };
         self.commit(Command::Rename(rename));
     }
 
@@ -116,7 +118,7 @@ fn no_request_visits_more_for_the_files_and_leases_of_others() {
         }),
         ("search the trash, and undelete", |it| {
             it.commit_removal("/t");
-            assert_eq!(it.recoverable_within(&path("/t")).count(), 1);
+            assert_eq!(it.recoverable_within(&path("/t"), None).count(), 1);
             assert_eq!(it.find_in_trash(&path("/t/missing")), None);
             let node = it.find_in_trash(&path("/t/f")).unwrap();
             it.commit(Command::Housekeeping(Housekeeping::Undelete {
@@ -133,9 +135,13 @@ fn no_request_visits_more_for_the_files_and_leases_of_others() {
         }),
         ("retention and trim", |it| {
             let retention = Some(Retention { age: None, bytes: Some(1) });
-            it.commit(Command::Housekeeping(Housekeeping::SetRetention { path: path("/"), retention }));
-            let change = PreviewDrop::SetRetention(SetRetention { path: path("/t"), retention });
-            let (top, keep) = it.drop_target(&change).unwrap().unwrap();
+            it.commit(Command::Housekeeping(Housekeeping::SetRetention(SetRetention {
+                path: path("/"),
+                node: super::ROOT,
+                retention,
+            })));
+            let change = PreviewDrop::SetRetention { path: path("/t"), retention };
+            let Ok((top, Some(keep))) = it.drop_target(&change) else { panic!("the rule has a limit") };
             it.clone().count_drops(top, keep, Uptime::ZERO);
             let (file, keep) = (it.id("/t/f"), Keep::From(Offset(0)));
             it.commit(Command::Housekeeping(Housekeeping::Trim { file, keep, chunks_max: 50 }));

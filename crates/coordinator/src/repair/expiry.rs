@@ -30,9 +30,7 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
         for addr in resumed {
             let _ = propose(&leader, Housekeeping::SetMode { addr, mode: Mode::InService }).await;
         }
-        let mut batches = expired.chunks(leader.config.repair.chunks_per_entry as usize);
-        let purging = purge(&leader, None, |_| batches.next().unwrap_or_default().to_vec());
-        let _ = tokio::join!(trim(&leader, past_retention), purging);
+        let _ = tokio::join!(trim(&leader, past_retention), purge(&leader, None, &expired));
         runtime::sleep(pause.max(leader.config.repair.tick_interval * TICKS_PER_CYCLE)).await;
     }
 }
@@ -54,18 +52,18 @@ async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), R
     Ok(())
 }
 
-/// Marks entries of the trash for purging, until `next_batch` gives none, and frees some of what is marked. The next cycle
-/// goes on with it.
+/// Marks these entries of the trash for purging, and frees some of what is marked. The next cycle goes on with it.
 pub async fn purge(
     leader: &Arc<Leader>,
     token: Option<TokenId>,
-    mut next_batch: impl FnMut(&Catalog) -> Vec<(Uptime, FileId)>,
+    entries: &[(Uptime, FileId)],
 ) -> Result<(), Refusal> {
     let chunks_max = leader.config.repair.chunks_per_entry;
+    let mut batches = entries.chunks(chunks_max as usize);
     let mut entries_left = ENTRIES_PER_CYCLE;
     while entries_left > 0 {
         let turn = leader.repair.purge_turns.lock(token).await;
-        let trash = leader.read(&mut next_batch);
+        let trash = batches.next().unwrap_or_default().to_vec();
         if trash.is_empty() && !leader.read(Catalog::can_purge) {
             break;
         }

@@ -1,17 +1,17 @@
 //! Handlers for an operator's requests about servers, repair, retention and the trash.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::messages::housekeeping::{
     DiskInfo, DropPreview, EmptyTrash, Forget, GetRepairInfo, GetRetention, Keep, ListServers, ListTrash,
     Mode, PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits,
-    SetMode, SetRetention, TrashEntry, Trim, Undelete,
+    SetMode, SetRetention, TrashPage, Trim, Undelete,
 };
 use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
 use super::{chunkserver_calls, expiry, propose, replication_stats};
-use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping};
+use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping, Uptime};
 use crate::service::Leader;
 
 async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
@@ -166,20 +166,21 @@ pub async fn preview_drop(
     change: PreviewDrop,
     token: Option<TokenId>,
 ) -> Result<DropPreview, Refusal> {
-    if let PreviewDrop::Trim(Trim { path, keep }) = &change {
-        await_finished_chunks(&leader, current_catalog(&leader).await?.resolve_file(path)?, *keep).await;
+    if let PreviewDrop::Trim(Trim { path, file, keep }) = &change {
+        current_catalog(&leader).await?.check_node_at(path, *file)?;
+        await_finished_chunks(&leader, *file, *keep).await;
     }
     leader.confirm().await?;
     let now = leader.clock.uptime();
     let preview = move |catalog: Catalog| match catalog.drop_target(&change)? {
-        Some((top, keep)) => Ok(catalog.count_drops(top, keep, now)),
-        None => Ok(DropPreview::default()),
+        (top, Some(keep)) => Ok(catalog.count_drops(top, keep, now)),
+        (top, None) => Ok(DropPreview { node: top, ..DropPreview::default() }),
     };
     leader.query(token, preview).await?
 }
 
-pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offset, Refusal> {
-    let file = current_catalog(&leader).await?.resolve_file(&path)?;
+pub async fn trim(leader: Arc<Leader>, Trim { path, file, keep }: Trim) -> Result<Offset, Refusal> {
+    current_catalog(&leader).await?.check_node_at(&path, file)?;
     await_finished_chunks(&leader, file, keep).await;
     let chunks_max = leader.config.repair.chunks_per_entry;
     let count =
@@ -192,11 +193,8 @@ pub async fn trim(leader: Arc<Leader>, Trim { path, keep }: Trim) -> Result<Offs
     leader.read(|catalog| Ok(catalog.live_file(file)?.start))
 }
 
-pub async fn set_retention(
-    leader: Arc<Leader>,
-    SetRetention { path, retention }: SetRetention,
-) -> Result<(), Refusal> {
-    propose(&leader, Housekeeping::SetRetention { path, retention }).await.map(drop)
+pub async fn set_retention(leader: Arc<Leader>, request: SetRetention) -> Result<(), Refusal> {
+    propose(&leader, Housekeeping::SetRetention(request)).await.map(drop)
 }
 
 pub async fn get_retention(
@@ -212,31 +210,33 @@ pub async fn get_retention(
 
 pub async fn list_trash(
     leader: Arc<Leader>,
-    ListTrash { within }: ListTrash,
+    ListTrash { within, after }: ListTrash,
     token: Option<TokenId>,
-) -> Result<Vec<TrashEntry>, Refusal> {
+) -> Result<TrashPage, Refusal> {
     leader.confirm().await?;
     let limit = leader.config.entries_per_page;
     let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
-    let newest = move |catalog: Catalog| {
-        let mut entries: BinaryHeap<_> = catalog.recoverable_within(&within).collect();
-        let newest_first = std::iter::from_fn(|| entries.pop());
-        newest_first.filter_map(|(_, id)| catalog.trash_entry(id, now, time_of_day)).take(limit).collect()
+    let page = move |catalog: Catalog| {
+        let rest = catalog.recoverable_within(&within, after.as_ref());
+        let mut entries = rest.filter_map(|id| catalog.trash_entry(id, now, time_of_day));
+        TrashPage { entries: entries.by_ref().take(limit).collect(), more: entries.next().is_some() }
     };
-    leader.query(token, newest).await
+    leader.query(token, page).await
 }
 
 pub async fn undelete(
     leader: Arc<Leader>,
-    Undelete { nonce, path, to }: Undelete,
+    Undelete { nonce, path, node, to }: Undelete,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
     leader.confirm().await?;
     if let Some(answer) = leader.read(|catalog| catalog.answer_to(nonce).cloned()) {
         return answer.map(drop);
     }
-    let missing = Refusal::Invalid(format!("{path} isn't in the trash; see `trash list`"));
-    let node = leader.query(token, move |catalog| catalog.find_in_trash(&path)).await?.ok_or(missing)?;
+    let check = move |catalog: Catalog| {
+        (catalog.last_removed_from(&path)? == node).then_some(()).ok_or(Refusal::Replaced(path))
+    };
+    leader.query(token, check).await??;
     leader
         .propose(Command::Housekeeping(Housekeeping::Undelete { nonce, node, to }).by(token))
         .await
@@ -245,16 +245,14 @@ pub async fn undelete(
 
 pub async fn empty_trash(
     leader: Arc<Leader>,
-    EmptyTrash { within }: EmptyTrash,
+    EmptyTrash { within, entries }: EmptyTrash,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    leader.confirm().await?;
-    // What is removed from here on is spared.
-    let expiry_max = leader.read(|catalog| catalog.uptime() + catalog.settings().trash_retention);
-    let batch_size = leader.config.repair.chunks_per_entry as usize;
-    let next_batch = |catalog: &Catalog| {
-        let named = catalog.recoverable_within(&within).filter(|(expires, _)| *expires <= expiry_max);
-        named.take(batch_size).collect()
-    };
-    expiry::purge(&leader, token, next_batch).await
+    if entries.len() > EmptyTrash::ENTRIES_MAX {
+        return Err(Refusal::Invalid(format!("name at most {} entries at once", EmptyTrash::ENTRIES_MAX)));
+    }
+    let catalog = current_catalog(&leader).await?;
+    let named = entries.iter().filter(move |key| catalog.was_removed_within(key.node, &within));
+    let trash: Vec<_> = named.map(|key| (Uptime(key.expires), key.node)).collect();
+    expiry::purge(&leader, token, &trash).await
 }

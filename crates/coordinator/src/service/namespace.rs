@@ -47,7 +47,7 @@ impl Leader {
     }
 
     pub async fn rename(self: Arc<Self>, rename: Rename, token: Option<TokenId>) -> Result<(), Refusal> {
-        let replaced = rename.replace.then(|| rename.to.clone());
+        let replaced = rename.replace.map(|_| rename.to.clone());
         self.propose_once(rename.nonce, Command::Rename(rename).by(token)).await?;
         match replaced {
             Some(path) => self.until_removed_leases_end(&path).await,

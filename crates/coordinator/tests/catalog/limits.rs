@@ -125,7 +125,8 @@ fn a_long_path_in_the_trash_counts_for_its_length() {
     log.create_by(HOG, &first).and(log.create_by(HOG, &second)).unwrap();
     log.set_quota(Resource::Names, 100, 25);
     let mut remove = |name: &str| {
-        let remove = Remove { nonce: Nonce(log.entries), path: path(name), recursive: false };
+        let node = log.resolve(&path(name)).ok();
+        let remove = Remove { nonce: Nonce(log.entries), path: path(name), node, recursive: false };
         log.apply(Command::Remove(remove).by(Some(HOG)))
     };
     remove(&first).unwrap();
@@ -179,7 +180,8 @@ fn a_flood_of_long_answers_is_forgotten_before_another_tokens_answer() {
     log.create_by(OTHER, "/file").unwrap();
     let missing = path(&long_names(16));
     for _ in 0..6000 {
-        let remove = Remove { nonce: Nonce(log.entries), path: missing.clone(), recursive: false };
+        let remove =
+            Remove { nonce: Nonce(log.entries), path: missing.clone(), node: None, recursive: false };
         log.apply(Command::Remove(remove).by(Some(HOG))).unwrap_err();
     }
     assert!(log.answer_to(first_of_hog).is_none());

@@ -86,13 +86,15 @@ impl Log {
         self.apply(Command::Rename(Rename {
             nonce: Nonce(self.entries),
             from: path(from),
+            node: self.resolve(&path(from))?,
             to: path(to),
-            replace,
+            replace: self.resolve(&path(to)).ok().filter(|_| replace),
         }))
     }
 
     fn remove(&mut self, name: &str, recursive: bool) -> Result<Answer, Refusal> {
-        self.apply(Command::Remove(Remove { nonce: Nonce(self.entries), path: path(name), recursive }))
+        let node = self.resolve(&path(name)).ok();
+        self.apply(Command::Remove(Remove { nonce: Nonce(self.entries), path: path(name), node, recursive }))
     }
 
     fn grant(&mut self, file: FileId) -> LeaseId {

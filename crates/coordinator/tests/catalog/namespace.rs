@@ -1,4 +1,6 @@
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::namespace::List;
+use tallyfs_coordinator::catalog::Housekeeping;
 
 use super::*;
 use protocol::Version;
@@ -112,8 +114,8 @@ fn a_big_directorys_leases_end_a_few_at_a_time_and_none_is_left_out() {
 #[test]
 fn a_retried_removal_spares_the_file_that_has_since_taken_the_name() {
     let mut log = Log::new(0, 1);
-    log.create("/file");
-    let remove = Command::Remove(Remove { nonce: Nonce(77), path: path("/file"), recursive: false });
+    let node = Some(log.create("/file"));
+    let remove = Command::Remove(Remove { nonce: Nonce(77), path: path("/file"), node, recursive: false });
     let first_answer = log.apply(remove.clone());
     let new_file = log.create("/file");
     assert_eq!(log.apply(remove), first_answer);
@@ -133,4 +135,38 @@ fn pages_list_each_entry_once_and_in_order() {
         more = page.more;
     }
     assert_eq!(listed, names);
+}
+
+#[test]
+fn a_change_that_commits_after_a_rotation_spares_the_file_that_has_taken_the_name() {
+    let mut log = Log::new(0, 1);
+    let (node, staged) = (log.create("/file"), log.create("/staged"));
+    log.rename("/file", "/file.1", false).unwrap();
+    let new_file = log.create("/file");
+    let (file, retention) = (path("/file"), Some(Retention { age: None, bytes: Some(1) }));
+    for late in [
+        Command::Remove(Remove { nonce: Nonce(77), path: file.clone(), node: Some(node), recursive: false }),
+        Command::Rename(Rename {
+            nonce: Nonce(78),
+            from: file.clone(),
+            node,
+            to: path("/to"),
+            replace: None,
+        }),
+        Command::Rename(Rename {
+            nonce: Nonce(79),
+            from: path("/staged"),
+            node: staged,
+            to: file.clone(),
+            replace: Some(node),
+        }),
+        Command::Housekeeping(Housekeeping::SetRetention(SetRetention {
+            path: file.clone(),
+            node,
+            retention,
+        })),
+    ] {
+        assert_eq!(log.apply(late), Err(Refusal::Replaced(file.clone())));
+        assert_eq!((log.resolve(&file), log.retention_of(new_file)), (Ok(new_file), None));
+    }
 }

@@ -1,6 +1,6 @@
 //! Trimming, retention and the trash. The log's clock gains a second with each entry.
 
-use protocol::messages::housekeeping::{Keep, Retention};
+use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use tallyfs_coordinator::catalog::{Housekeeping, ReplicaState};
 
 use super::leases::seal;
@@ -29,8 +29,13 @@ impl Log {
     }
 
     pub fn retain(&mut self, name: &str, retention: Retention) {
-        self.apply_housekeeping(Housekeeping::SetRetention { path: path(name), retention: Some(retention) })
-            .unwrap();
+        let node = self.resolve(&path(name)).unwrap();
+        self.apply_housekeeping(Housekeeping::SetRetention(SetRetention {
+            path: path(name),
+            node,
+            retention: Some(retention),
+        }))
+        .unwrap();
     }
 
     pub fn expire(&mut self) {

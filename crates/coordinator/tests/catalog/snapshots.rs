@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use consensus::{PartId, StateMachine};
 use proptest::prelude::*;
-use protocol::messages::housekeeping::{Keep, Retention};
+use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::tokens::CreateToken;
 use protocol::{Rights, Secret, TokenId, Version};
@@ -68,10 +68,11 @@ fn apply_random_command(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         }
         17 => log
             .apply_housekeeping(Housekeeping::Purge { trash: log.trash().take(1).collect(), chunks_max: 50 }),
-        18 => log.apply_housekeeping(Housekeeping::SetRetention {
+        18 => log.apply_housekeeping(Housekeeping::SetRetention(SetRetention {
             path: path(&name(a)),
+            node: log.resolve(&path(&name(a))).unwrap_or(file),
             retention: Some(Retention::default()),
-        }),
+        })),
         19 => {
             let handles = log.table().rows(file, ChunkIndex(0)).map(|row| row.handle(file)).collect();
             log.apply_housekeeping(Housekeeping::InvalidateReplicas {

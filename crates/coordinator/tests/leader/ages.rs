@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use protocol::messages::housekeeping::{ListTrash, Retention, SetRetention};
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::{FilePath, Offset};
+
+use tallyfs_coordinator::catalog::ROOT;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, FILE, scripted};
@@ -13,9 +15,9 @@ const YEAR_SECONDS: i64 = 365 * 24 * 60 * 60;
 impl Cluster {
     pub async fn retain_for(&self, age: Duration) {
         let (path, retention) = (FilePath::root(), Some(Retention { age: Some(age), bytes: None }));
-        self.with_client(
-            |client| async move { client.call(&SetRetention { path, retention }).await.unwrap() },
-        )
+        self.with_client(|client| async move {
+            client.call(&SetRetention { path, node: ROOT, retention }).await.unwrap()
+        })
         .await;
     }
 
@@ -47,9 +49,8 @@ fn nothing_expires_early_when_wall_clocks_jump() {
         cluster.restart(&cluster.leader().await.0);
         runtime::sleep(40 * SECOND).await;
         cluster.assert_nothing_is_lost().await;
-        let list = ListTrash { within: FilePath::root() };
         assert_eq!(
-            cluster.with_client(|client| async move { client.call(&list).await.unwrap() }).await.len(),
+            cluster.with_client(|client| async move { client.list_trash("/").await.unwrap() }).await.len(),
             1
         );
 

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use client::ReadOptions;
 use protocol::ChunkIndex;
-use protocol::messages::housekeeping::{Keep, Trim};
 use runtime::disk::Mode;
 use sim_runtime::DiskLatency;
 
@@ -65,7 +64,7 @@ fn a_lease_whose_disks_are_all_gone_raises_an_alarm_until_it_is_trimmed_away() {
         let end = catalog.chunk_size().start_of(catalog.lease(lease.id).unwrap().lease.limit);
         assert!(cluster.has_alarm(&format!("--before {end}")).await);
         let reading = cluster.with_client(|client| async move {
-            client.change(&Trim { path: FILE.parse().unwrap(), keep: Keep::From(end) }).await.unwrap();
+            client.trim(FILE, &client::Stop::Seek(end)).await.unwrap();
             client.reader(FILE, ReadOptions::default()).await.unwrap().next().await.unwrap()
         });
         assert_eq!(reading.await.unwrap().offset, end);

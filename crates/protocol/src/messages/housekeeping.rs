@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::heartbeat::DiskHealth;
-use crate::{Addr, DiskId, FilePath, Nonce, Offset, Rights};
+use crate::{Addr, DiskId, FileId, FilePath, Nonce, Offset, Rights};
 
 const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -19,12 +19,12 @@ requests! {
     726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), waits HEARTBEAT_WAIT_MAX;
     727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
     728: GetRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
-    729: ListTrash => Vec<TrashEntry>, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
+    729: ListTrash => TrashPage, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
     730: Undelete => (), |it| Move(&it.path, &it.to);
     731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within);
     732: PreviewDrop => DropPreview, |it| match it {
         PreviewDrop::Trim(Trim { path, .. }) => Path(Rights::ADMIN, path),
-        PreviewDrop::SetRetention(SetRetention { path, .. }) => Path(Rights::ADMIN, path),
+        PreviewDrop::SetRetention { path, .. } => Path(Rights::ADMIN, path),
         PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
     }, waits HEARTBEAT_WAIT_MAX, reads 0;
 }
@@ -173,6 +173,8 @@ pub struct Rebalance;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trim {
     pub path: FilePath,
+    /// The id of the file that the caller found at `path`. No other file is trimmed (S20).
+    pub file: FileId,
     pub keep: Keep,
 }
 
@@ -194,6 +196,8 @@ pub struct Retention {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetRetention {
     pub path: FilePath,
+    /// The id of what the caller found at `path`. Nothing else gets the rule (S20).
+    pub node: FileId,
     /// `None` goes back to that of the directories above. One with no limits keeps everything.
     pub retention: Option<Retention>,
 }
@@ -209,14 +213,31 @@ pub struct RetentionInfo {
     pub set_on: FilePath,
 }
 
-/// Lists what was removed from `within` or beneath it, newest first, as many as the coordinator allows.
+/// Lists what was removed from `within` or beneath it, in order of path, a page at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListTrash {
     pub within: FilePath,
+    /// The path and the id of the last entry of the page before.
+    pub after: Option<(FilePath, FileId)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrashPage {
+    pub entries: Vec<TrashEntry>,
+    pub more: bool,
+}
+
+/// Names one removal of one file or directory. If that is brought back and removed again, it gets another key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TrashKey {
+    /// When the entry expires, by the cluster's uptime.
+    pub expires: Duration,
+    pub node: FileId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrashEntry {
+    pub key: TrashKey,
     pub path: FilePath,
     pub removed: SystemTime,
     pub expires: SystemTime,
@@ -228,13 +249,21 @@ pub struct TrashEntry {
 pub struct Undelete {
     pub nonce: Nonce,
     pub path: FilePath,
+    /// The id that a [`PreviewDrop`] gave. Nothing else is brought back (S20).
+    pub node: FileId,
     pub to: FilePath,
 }
 
-/// Gives up for good all that was removed from `within` or beneath it, and frees its space.
+/// Gives up these entries of the trash for good, and frees their space. Those that have left the trash, or weren't removed
+/// from `within` or beneath it, are passed over.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EmptyTrash {
     pub within: FilePath,
+    pub entries: Vec<TrashKey>,
+}
+
+impl EmptyTrash {
+    pub const ENTRIES_MAX: usize = 512;
 }
 
 /// A dry run: asks what a change would drop for good if it were made now. It takes the rights that the change does.
@@ -243,13 +272,15 @@ pub struct EmptyTrash {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PreviewDrop {
     Trim(Trim),
-    SetRetention(SetRetention),
+    SetRetention { path: FilePath, retention: Option<Retention> },
     Rename { from: FilePath, to: FilePath },
     Undelete { from: FilePath, to: FilePath },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DropPreview {
+    /// The id of the file or directory that was examined, for the change itself to name.
+    pub node: FileId,
     /// The rule that would apply from then on, if it has a limit.
     pub retention: Option<Retention>,
     pub files: u64,

@@ -41,6 +41,8 @@ pub struct Stat {
 /// A file or directory, as `stat` and `list` describe it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    /// Its id, which a rename doesn't change. Files and directories draw their ids from one counter.
+    pub id: FileId,
     /// The last part of its path.
     pub name: String,
     /// When it was created, by the coordinator's clock.
@@ -93,14 +95,15 @@ pub struct MakeDirectory {
 }
 
 /// Moves a file or directory in one step. Appenders and readers follow a file to its new name.
-///
-/// A file already at `to` is replaced if `replace` allows, just as if it had been removed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rename {
     pub nonce: Nonce,
     pub from: FilePath,
+    /// The id of what the caller found at `from`. Nothing else is moved (S20).
+    pub node: FileId,
     pub to: FilePath,
-    pub replace: bool,
+    /// The file at `to` that may be replaced, just as if it had been removed.
+    pub replace: Option<FileId>,
 }
 
 /// Succeeds only once the lease of every file removed is sealed or has run out (S3). While that is
@@ -109,6 +112,9 @@ pub struct Rename {
 pub struct Remove {
     pub nonce: Nonce,
     pub path: FilePath,
+    /// The id of what the caller found at `path`. Nothing else is removed (S20). With `None` it found nothing, and only
+    /// waits for the leases of an earlier removal.
+    pub node: Option<FileId>,
     /// Remove a directory even if it isn't empty.
     pub recursive: bool,
 }

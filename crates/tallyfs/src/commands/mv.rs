@@ -1,6 +1,7 @@
 use anyhow::Result;
-use protocol::FilePath;
 use protocol::messages::housekeeping::PreviewDrop;
+use protocol::messages::namespace::Rename;
+use protocol::{FilePath, Nonce};
 
 use crate::Global;
 use crate::consent::Consent;
@@ -32,8 +33,11 @@ impl Mv {
             Some((_, name)) if into_directory => self.to.join(name)?,
             _ => self.to,
         };
+        let replace = if self.no_clobber { None } else { client.look_up(to.as_str()).await? };
         let change = PreviewDrop::Rename { from: self.from.clone(), to: to.clone() };
-        self.consent.ask_to_move(&client, &change, &to).await?;
-        Ok(client.rename(self.from.as_str(), to.as_str(), !self.no_clobber).await?)
+        let node = self.consent.ask_to_move(&client, &change, &to).await?;
+        Ok(client
+            .change(&Rename { nonce: Nonce(runtime::random()), from: self.from, node, to, replace })
+            .await?)
     }
 }

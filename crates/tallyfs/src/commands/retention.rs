@@ -38,13 +38,13 @@ impl Retention {
         if self.age.is_some() || self.size.is_some() || self.forever || self.clear {
             let retention =
                 (!self.clear).then_some(housekeeping::Retention { age: self.age, bytes: self.size });
-            let change = SetRetention { path: self.path.clone(), retention };
-            let preview = client.call(&PreviewDrop::SetRetention(change.clone())).await?;
+            let preview =
+                client.call(&PreviewDrop::SetRetention { path: self.path.clone(), retention }).await?;
             if let Some(rule) = preview.retention.map(show_retention) {
                 let drop = show_drop(&preview);
                 self.consent.ask(&format!("From now on, {} would keep only {rule}. {drop}", self.path))?;
             }
-            client.change(&change).await?;
+            client.change(&SetRetention { path: self.path.clone(), node: preview.node, retention }).await?;
         }
         let info = client.call(&GetRetention { path: self.path.clone() }).await?;
         let housekeeping::Retention { age, bytes } = info.as_ref().map(|it| it.retention).unwrap_or_default();

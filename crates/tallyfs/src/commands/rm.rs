@@ -1,6 +1,5 @@
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::housekeeping::EmptyTrash;
 
 use crate::Global;
 use crate::consent::Consent;
@@ -28,19 +27,27 @@ pub struct Rm {
 impl Rm {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
+        // Only what is found here, before the question, is removed or given up.
+        let mut found = Vec::new();
+        for path in self.paths.iter().map(FilePath::as_str) {
+            let trash = if self.purge { client.list_trash(path).await? } else { Vec::new() };
+            found.push((path, client.look_up(path).await?, trash));
+        }
         if self.purge {
             let paths = Vec::from_iter(self.paths.iter().map(FilePath::as_str)).join(", ");
             self.consent.ask(&format!(
                 "This gives up {paths} for good, with all that was removed from there before."
             ))?;
         }
-        for path in &self.paths {
-            match client.remove(path.as_str(), self.recursive).await {
+        for (path, node, mut trash) in found {
+            match client.remove_exactly(path, node, self.recursive).await {
                 Err(client::Error::NotFound(_)) if self.force => {}
                 removed => removed?,
             }
             if self.purge {
-                client.change(&EmptyTrash { within: path.clone() }).await?;
+                let now_in_trash = client.list_trash(path).await?.into_iter();
+                trash.extend(now_in_trash.filter(|entry| Some(entry.key.node) == node));
+                client.empty_trash(path, &trash).await?;
             }
         }
         Ok(())

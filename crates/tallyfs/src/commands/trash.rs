@@ -1,6 +1,6 @@
 use anyhow::Result;
+use client::TrashEntry;
 use protocol::FilePath;
-use protocol::messages::housekeeping::{EmptyTrash, ListTrash, TrashEntry};
 use serde_json::{Value, json};
 
 use crate::consent::Consent;
@@ -13,7 +13,7 @@ const NAMES_SHOWN: usize = 5;
 /// See what has been removed, or give it up to free its space
 #[derive(clap::Subcommand)]
 pub enum Trash {
-    /// Show what `undelete` can bring back, newest first, up to a thousand entries
+    /// Show what `undelete` can bring back, newest first
     List {
         /// Only what was removed from here or beneath
         #[arg(default_value = "/")]
@@ -33,9 +33,9 @@ impl Trash {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
         match self {
-            Self::List { path } => list(&client.call(&ListTrash { within: path }).await?, global.json),
+            Self::List { path } => list(&client.list_trash(path.as_str()).await?, global.json),
             Self::Empty { path, consent } => {
-                let trash = client.call(&ListTrash { within: path.clone() }).await?;
+                let trash = client.list_trash(path.as_str()).await?;
                 if trash.is_empty() {
                     say!("Nothing that was removed from {path} is in the trash.");
                     return Ok(());
@@ -45,7 +45,7 @@ impl Trash {
                     names.push("and more, which `trash list` shows");
                 }
                 consent.ask(&format!("This gives up for good what was removed as {}.", names.join(", ")))?;
-                Ok(client.change(&EmptyTrash { within: path }).await?)
+                Ok(client.empty_trash(path.as_str(), &trash).await?)
             }
         }
     }

@@ -44,18 +44,19 @@ impl Trim {
     pub async fn run(self, global: &Global) -> Result<()> {
         let cursor = self.cursor.as_deref().map(CursorFile::read).transpose()?;
         let client = global.cluster.connect().await?;
-        let keep = match cursor.map(Stop::Cursor).or(self.before.map(|offset| self.seek.stop(offset))) {
+        let trim = match cursor.map(Stop::Cursor).or(self.before.map(|offset| self.seek.stop(offset))) {
             Some(before) => {
-                let offset = client.trim_offset(self.path.as_str(), &before).await;
-                Keep::From(
-                    offset.map_err(|error| advise(error, "trim to a reader's place with --cursor FILE"))?,
-                )
+                let trim = client.prepare_trim(self.path.as_str(), &before).await;
+                trim.map_err(|error| advise(error, "trim to a reader's place with --cursor FILE"))?
             }
-            None => Keep::Within(Retention { age: self.age, bytes: self.size }),
+            None => housekeeping::Trim {
+                path: self.path.clone(),
+                file: client.open(self.path.as_str(), false).await?.file,
+                keep: Keep::Within(Retention { age: self.age, bytes: self.size }),
+            },
         };
-        let trim = housekeeping::Trim { path: self.path.clone(), keep };
         let preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
-        let kept = match keep {
+        let kept = match trim.keep {
             Keep::From(offset) => format!("what is from offset {offset} on"),
             Keep::Within(retention) => show_retention(retention),
         };

@@ -23,8 +23,8 @@ impl Undelete {
         let to = self.to.unwrap_or_else(|| self.path.clone());
         let client = global.cluster.connect().await?;
         let change = PreviewDrop::Undelete { from: self.path.clone(), to: to.clone() };
-        self.consent.ask_to_move(&client, &change, &to).await?;
-        let request = housekeeping::Undelete { nonce: Nonce(runtime::random()), path: self.path, to };
+        let node = self.consent.ask_to_move(&client, &change, &to).await?;
+        let request = housekeeping::Undelete { nonce: Nonce(runtime::random()), path: self.path, node, to };
         Ok(client.change(&request).await?)
     }
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use client::{Client, Config};
 use local::process::{self, Signal};
 use local::{LocalCluster, Plan, Shape};
+use rustix::pty::{self, OpenptFlags};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -55,6 +56,20 @@ impl Invocation {
         let mut child = process::launch(self.0).unwrap();
         let (mut stdin, input) = (child.stdin.take().unwrap(), input.into());
         std::thread::spawn(move || stdin.write_all(&input));
+        Ended::collect(child)
+    }
+
+    /// Runs it at a terminal, does something else while its question is waiting, and then answers yes.
+    pub fn agree_after(mut self, meanwhile: impl FnOnce()) -> Ended {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let keyboard = pty::openpt(flags).unwrap();
+        pty::unlockpt(&keyboard).unwrap();
+        self.0.stdin(pty::ioctl_tiocgptpeer(&keyboard, flags).unwrap());
+        let mut child = process::launch(self.0).unwrap();
+        let mut said = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+        assert!(said.any(|line| line.unwrap().contains("Go ahead?")), "it didn't ask");
+        meanwhile();
+        rustix::io::write(&keyboard, b"y\n").unwrap();
         Ended::collect(child)
     }
 

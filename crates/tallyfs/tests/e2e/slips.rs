@@ -89,6 +89,81 @@ fn nothing_leaves_the_trash_for_good_without_asking() {
     assert_eq!([run("cat /old").ok(), run("cat /replaced").ok()], ["old\n", "new\n"]);
 }
 
+/// Runs a command, and rotates another file into the name `/queue` while it asks. Neither file may lose anything.
+fn assert_rotation_is_noticed(cluster: &Cluster, command: &str) {
+    let run = |arguments| cluster.tallyfs(arguments).run();
+    let rotate = || {
+        run("mv /queue /queue.1").ok();
+        fill(cluster, "/queue");
+    };
+    cluster.tallyfs(command).agree_after(rotate).fails(1, "/queue has been replaced");
+    assert_eq!(["/queue", "/queue.1"].map(|path| record_count(cluster, path)), [45, 45]);
+    assert_eq!(run("retention /queue").ok(), "/queue keeps everything\n");
+}
+
+#[test]
+fn a_trim_spares_a_file_that_takes_the_name_while_it_asks() {
+    let cluster = Cluster::small();
+    let cursor = format!("--cursor {}/cursor", cluster.dir.path().display());
+    fill(&cluster, "/queue");
+    cluster.tallyfs(&format!("cat /queue {cursor}")).run().ok();
+    for keep in [&cursor, "--before 2MiB", "--size 1MB"] {
+        assert_rotation_is_noticed(&cluster, &format!("trim /queue {keep}"));
+    }
+}
+
+#[test]
+fn a_retention_rule_spares_a_file_that_takes_the_name_while_it_asks() {
+    let cluster = Cluster::small();
+    fill(&cluster, "/queue");
+    assert_rotation_is_noticed(&cluster, "retention /queue --size 1MB");
+}
+
+#[test]
+fn a_purge_spares_a_file_that_takes_the_name_while_it_asks() {
+    let cluster = Cluster::small();
+    fill(&cluster, "/queue");
+    assert_rotation_is_noticed(&cluster, "rm --purge /queue");
+}
+
+#[test]
+fn a_move_spares_a_file_that_takes_either_name_while_it_asks() {
+    let cluster = Cluster::small();
+    let run = |arguments| cluster.tallyfs(arguments).run();
+    fill(&cluster, "/queue");
+    cluster.tallyfs("append /short/queue").feed("old\n").ok();
+    run("retention /short --size 1MB --yes").ok();
+    assert_rotation_is_noticed(&cluster, "mv /queue /short");
+
+    let rotate = || {
+        run("mv /short/queue /short/queue.1").ok();
+        cluster.tallyfs("append /short/queue").feed("new\n").ok();
+    };
+    cluster.tallyfs("mv /queue /short").agree_after(rotate).fails(1, "/short/queue has been replaced");
+    assert_eq!(run("cat /short/queue").ok(), "new\n");
+}
+
+#[test]
+fn the_trash_keeps_what_is_removed_while_a_command_asks() {
+    let cluster = Cluster::small();
+    let run = |arguments| cluster.tallyfs(arguments).run();
+    let make_and_remove = || {
+        fill(&cluster, "/queue");
+        run("rm /queue").ok();
+    };
+    make_and_remove();
+    for command in ["trash empty", "rm --purge --force /queue"] {
+        cluster.tallyfs(command).agree_after(make_and_remove).ok();
+        assert_eq!(run("trash list --json").json().as_array().unwrap().len(), 1);
+    }
+    run("mkdir /short").ok();
+    run("retention /short --size 1MB --yes").ok();
+    let undelete = cluster.tallyfs("undelete /queue --to /short/queue");
+    undelete.agree_after(make_and_remove).fails(1, "/queue has been replaced");
+    run("undelete /queue").ok();
+    assert_eq!(record_count(&cluster, "/queue"), 45);
+}
+
 #[test]
 fn a_local_file_that_holds_something_else_is_not_replaced() {
     let (cluster, dir) = (Cluster::small(), tempfile::tempdir().unwrap());

@@ -14,7 +14,7 @@ use coordinator::catalog::{
 use coordinator::lease::seal::{SealDecision, SealedChunk};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
-use protocol::messages::housekeeping::Retention;
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::layout::Locate;
 use protocol::messages::namespace::{List, Remove, Rename};
 use protocol::messages::width::{SetWidth, WidthLimits};
@@ -120,13 +120,15 @@ impl Log {
         log.apply(Command::Grant { file, past: Version(0), terms: vec![terms; 2] });
         assert_eq!(log.leader.width(file), 2);
         let retention = Some(Retention { age: Some(Duration::from_secs(100)), bytes: None });
-        log.apply(Command::Housekeeping(Housekeeping::SetRetention {
+        log.apply(Command::Housekeeping(Housekeeping::SetRetention(SetRetention {
             path: "/a".parse().unwrap(),
+            node: log.leader.resolve(&"/a".parse().unwrap()).unwrap(),
             retention,
-        }));
+        })));
         log.apply(Command::Remove(Remove {
             nonce: log.nonce(),
             path: "/c".parse().unwrap(),
+            node: log.leader.resolve(&"/c".parse().unwrap()).ok(),
             recursive: true,
         }));
         assert!(log.leader.trash().count() == 1 && log.leader.provisional_seals().count() == 1);

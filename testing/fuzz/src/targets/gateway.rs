@@ -57,7 +57,14 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
         }
         let client = cluster::init_cluster(addr.clone(), CHUNK_BYTES, servers.len()).await;
         let retention = Some(Retention { age: None, bytes: Some(1 << 20) });
-        client.call(&SetRetention { path: protocol::FilePath::root(), retention }).await.unwrap();
+        client
+            .call(&SetRetention {
+                path: protocol::FilePath::root(),
+                node: coordinator::catalog::ROOT,
+                retention,
+            })
+            .await
+            .unwrap();
         client.appender("/small").await.unwrap().append("record").await.unwrap().await.unwrap();
         let config = gateway::Config { body_bytes: BODY_BYTES_MAX, ..gateway::Config::default() };
         let options = gateway::StartOptions {

@@ -45,12 +45,17 @@ impl Attacker {
                 3 => send_mutated(random, &mut leader, Locate { file, from: ChunkIndex(0), limit: 1 }).await,
                 4 => send_mutated(random, &mut leader, Watch { file, past }).await,
                 5 => send_mutated(random, &mut leader, CannotReach { lease: id }).await,
-                6 => send_mutated(random, &mut leader, Trim { path, keep: Keep::From(from) }).await,
-                7 => send_mutated(random, &mut leader, Trim { path, keep }).await,
+                6 => send_mutated(random, &mut leader, Trim { path, file, keep: Keep::From(from) }).await,
+                7 => send_mutated(random, &mut leader, Trim { path, file, keep }).await,
                 8 => {
-                    send_mutated(random, &mut leader, SetRetention { path, retention: Some(retention) }).await
+                    send_mutated(
+                        random,
+                        &mut leader,
+                        SetRetention { path, node: file, retention: Some(retention) },
+                    )
+                    .await
                 }
-                9 => send_mutated(random, &mut leader, PreviewDrop::Trim(Trim { path, keep })).await,
+                9 => send_mutated(random, &mut leader, PreviewDrop::Trim(Trim { path, file, keep })).await,
                 10 => send_mutated(random, &mut leader, TailViaLeader { lease: id, from, wait: true }).await,
                 11 => send_mutated(random, &mut primary, read.clone()).await,
                 12 => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::Client;
 use protocol::messages::housekeeping::{
-    EmptyTrash, Keep, Mode, Rebalance, Retention, SetMode, SetRetention, Trim, Undelete,
+    Keep, Mode, Rebalance, Retention, SetMode, SetRetention, Trim, Undelete,
 };
 use protocol::{FilePath, Nonce, Offset};
 
@@ -60,7 +60,7 @@ async fn remove(cluster: &Cluster, client: &Client, file: &QueueFile, time: Dura
         if cluster.wire_state.borrow_mut().file(file.id).undeletes_begun == undeletes_done {
             cluster.wire_state.borrow_mut().file(file.id).removed_at.get_or_insert(cluster.world.now());
         }
-        let _ = client.change(&EmptyTrash { within: FilePath::root() }).await;
+        let _ = client.empty_trash("/", &client.list_trash("/").await.unwrap_or_default()).await;
     }
 }
 
@@ -70,11 +70,12 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
     match random.below(3) {
         0 => {
             let retention = Retention { age: Some(time / 2), bytes: Some(random.spread(0..=1 << 16) as u64) };
-            let _ = client.change(&SetRetention { path, retention: Some(retention) }).await;
+            let _ = client.change(&SetRetention { path, node: file.id, retention: Some(retention) }).await;
         }
         1 => {
             let _ = client.remove(&file.path, false).await;
-            let undelete = Undelete { nonce: Nonce(runtime::random()), to: path.clone(), path };
+            let undelete =
+                Undelete { nonce: Nonce(runtime::random()), node: file.id, to: path.clone(), path };
             // An earlier removal no longer stands in the way of appends, from the moment that this may take effect.
             cluster.wire_state.borrow_mut().file(file.id).removed_at = None;
             cluster.wire_state.borrow_mut().file(file.id).undeletes_begun += 1;
@@ -93,5 +94,5 @@ pub(super) async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
     cluster.release(file, from);
     tracing::info!("trimming file {} to {from}", file.id);
     let path = file.path.parse().expect("it is a path");
-    let _ = client.change(&Trim { path, keep: Keep::From(from) }).await;
+    let _ = client.change(&Trim { path, file: file.id, keep: Keep::From(from) }).await;
 }

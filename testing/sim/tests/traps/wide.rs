@@ -77,7 +77,8 @@ async fn fail_over(cluster: &Cluster, lease: &Lease) {
 async fn trim(cluster: &Cluster, index: ChunkIndex) {
     cluster.release(&cluster.files()[0], cluster.chunk_size().start_of(index));
     let keep = Keep::From(cluster.chunk_size().start_of(index));
-    cluster.client().change(&Trim { path: cluster.files()[0].path.parse().unwrap(), keep }).await.unwrap();
+    let (path, file) = (cluster.files()[0].path.parse().unwrap(), cluster.files()[0].id);
+    cluster.client().change(&Trim { path, file, keep }).await.unwrap();
     ask(cluster.leader(), &Locate { file: cluster.files()[0].id, from: ChunkIndex(0), limit: 1 }).await;
 }
 

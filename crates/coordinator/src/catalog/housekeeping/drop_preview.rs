@@ -1,6 +1,6 @@
 //! Dry runs of the changes that drop records.
 
-use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention, SetRetention, Trim};
+use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention, Trim};
 use protocol::{FileId, FilePath, Refusal};
 
 use super::retention::DroppedChunks;
@@ -10,11 +10,14 @@ use crate::catalog::{Catalog, ROOT, Uptime};
 const PREVIEW_CHUNKS_MAX: u32 = 1 << 16;
 
 impl Catalog {
-    /// The node at and beneath which a change could drop records, and what it would keep of each file there.
-    pub fn drop_target(&self, change: &PreviewDrop) -> Result<Option<(FileId, Keep)>, Refusal> {
+    /// The node at and beneath which a change could drop records, and what it would keep of each file there if
+    /// not everything.
+    pub fn drop_target(&self, change: &PreviewDrop) -> Result<(FileId, Option<Keep>), Refusal> {
         let (top, retention) = match change {
-            PreviewDrop::Trim(Trim { path, keep }) => return Ok(Some((self.resolve_file(path)?, *keep))),
-            PreviewDrop::SetRetention(SetRetention { path, retention }) => {
+            PreviewDrop::Trim(Trim { path, file, keep }) => {
+                return self.check_node_at(path, *file).map(|()| (*file, Some(*keep)));
+            }
+            PreviewDrop::SetRetention { path, retention } => {
                 (self.resolve(path)?, retention.or_else(|| self.inherited_retention(path)))
             }
             PreviewDrop::Rename { from, to } => {
@@ -22,12 +25,12 @@ impl Catalog {
                 (top, self.retention_after_move(top, to))
             }
             PreviewDrop::Undelete { from, to } => {
-                let Some(top) = self.find_in_trash(from) else { return Ok(None) };
+                let top = self.last_removed_from(from)?;
                 // No rule is applied in the trash, so even the node's own takes effect anew.
                 (top, self.retentions.get(&top).copied().or_else(|| self.inherited_retention(to)))
             }
         };
-        Ok(retention.filter(|it| *it != Retention::default()).map(|it| (top, Keep::Within(it))))
+        Ok((top, retention.filter(|it| *it != Retention::default()).map(Keep::Within)))
     }
 
     /// The rule that a node at `path` would inherit. The directories above it needn't all exist.
@@ -49,7 +52,7 @@ impl Catalog {
     pub fn count_drops(mut self, top: FileId, keep: Keep, now: Uptime) -> DropPreview {
         self.head.uptime = self.head.uptime.max(now);
         let retention = if let Keep::Within(retention) = keep { Some(retention) } else { None };
-        let mut preview = DropPreview { retention, ..DropPreview::default() };
+        let mut preview = DropPreview { node: top, retention, ..DropPreview::default() };
         let mut dropped = DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX);
         let original = self.clone();
         for id in original.files_under_rule(top) {

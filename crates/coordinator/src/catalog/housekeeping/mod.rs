@@ -7,7 +7,7 @@ mod provisional_seals;
 mod retention;
 mod trash;
 
-use protocol::messages::housekeeping::{Keep, Limits, Mode, Retention};
+use protocol::messages::housekeeping::{Keep, Limits, Mode, SetRetention};
 use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -57,10 +57,7 @@ pub enum Housekeeping {
         node: FileId,
         to: FilePath,
     },
-    SetRetention {
-        path: FilePath,
-        retention: Option<Retention>,
-    },
+    SetRetention(SetRetention),
 
     SetMode {
         addr: Addr,
@@ -88,7 +85,7 @@ impl Catalog {
             Housekeeping::Undelete { nonce, node, to } => {
                 return self.apply_once(nonce, |it| it.undelete(node, &to));
             }
-            Housekeeping::SetRetention { path, retention } => self.set_retention(&path, retention)?,
+            Housekeeping::SetRetention(request) => self.set_retention(request)?,
 
             Housekeeping::SetMode { addr, mode } => self.set_mode(&addr, mode)?,
             Housekeeping::Forget(disks) => disks.into_iter().for_each(|disk| self.forget(disk)),

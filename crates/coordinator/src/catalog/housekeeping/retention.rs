@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::chunkserver_control::DiscardMode;
-use protocol::messages::housekeeping::{Keep, Retention};
+use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use protocol::messages::width::MAX_WIDTH;
-use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, Handle, Lease, Offset, Refusal};
+use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Lease, Offset, Refusal};
 
 use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
 
@@ -187,13 +187,12 @@ impl Catalog {
 
     pub(super) fn set_retention(
         &mut self,
-        path: &FilePath,
-        retention: Option<Retention>,
+        SetRetention { path, node, retention }: SetRetention,
     ) -> Result<(), Refusal> {
-        let id = self.resolve(path)?;
+        self.check_node_at(&path, node)?;
         match retention {
-            Some(retention) => self.retentions.insert(id, retention),
-            None => self.retentions.remove(&id),
+            Some(retention) => self.retentions.insert(node, retention),
+            None => self.retentions.remove(&node),
         };
         Ok(())
     }

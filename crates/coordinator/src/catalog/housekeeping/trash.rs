@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use protocol::messages::housekeeping::{Keep, TrashEntry};
+use protocol::messages::housekeeping::{Keep, TrashEntry, TrashKey};
 use protocol::{ChunkIndex, FileId, FilePath, Offset, Refusal};
 
 use super::retention::DroppedChunks;
@@ -18,9 +18,13 @@ impl Catalog {
         self.indices.trash.range((PURGING, FileId(u64::MAX))..).copied()
     }
 
-    /// Those of them that were removed from `path` or from beneath it, in order of path.
-    pub fn recoverable_within(&self, path: &FilePath) -> impl Iterator<Item = (Uptime, FileId)> {
-        self.indices.recoverable.within(path).filter_map(|id| Some((self.expiry(id)?, id)))
+    /// Those of them that were removed from `path` or from beneath it, in order of path, from just past `after`.
+    pub fn recoverable_within(
+        &self,
+        path: &FilePath,
+        after: Option<&(FilePath, FileId)>,
+    ) -> impl Iterator<Item = FileId> {
+        self.indices.recoverable.within(path, after)
     }
 
     /// The entry of the trash that a node is, or is under.
@@ -37,8 +41,15 @@ impl Catalog {
     pub fn trash_entry(&self, id: FileId, now: Uptime, time_of_day: SystemTime) -> Option<TrashEntry> {
         let node = self.node(id)?;
         let NodeLocation::Trash { path, removed, expires } = &node.location else { return None };
+        let key = TrashKey { expires: expires.0, node: id };
         let expires = time_of_day.checked_add(expires.since(now).unwrap_or_default())?;
-        Some(TrashEntry { path: path.clone(), removed: *removed, expires, directory: node.file.is_none() })
+        Some(TrashEntry {
+            key,
+            path: path.clone(),
+            removed: *removed,
+            expires,
+            directory: node.file.is_none(),
+        })
     }
 
     /// What was last removed from `path`, by itself or along with a directory above it.
@@ -47,6 +58,18 @@ impl Catalog {
             Some((self.expiry(top), top, self.resolve_from(top, path.names().skip(depth))?))
         });
         found.max().map(|(.., id)| id)
+    }
+
+    /// Like [`find_in_trash`](Self::find_in_trash), with the refusal for a path that isn't there.
+    pub fn last_removed_from(&self, path: &FilePath) -> Result<FileId, Refusal> {
+        let missing = || Refusal::Invalid(format!("{path} isn't in the trash; see `trash list`"));
+        self.find_in_trash(path).ok_or_else(missing)
+    }
+
+    /// Whether a node is an entry of the trash that was removed from `within` or beneath it.
+    pub fn was_removed_within(&self, id: FileId, within: &FilePath) -> bool {
+        let location = self.node(id).map(|node| &node.location);
+        matches!(location, Some(NodeLocation::Trash { path, .. }) if path.is_within(within))
     }
 
     /// Whether a `Purge` would free anything.

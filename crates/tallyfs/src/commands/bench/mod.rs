@@ -231,5 +231,5 @@ fn with_commas<S: Serializer>(rates: &[f64], serializer: S) -> Result<S::Ok, S::
 /// Nobody wants these files back, and the trash would keep their space for a day.
 async fn purge(client: &Client, directory: &str) -> Result<()> {
     client.remove(directory, true).await?;
-    Ok(client.change(&protocol::messages::housekeeping::EmptyTrash { within: directory.parse()? }).await?)
+    Ok(client.empty_trash(directory, &client.list_trash(directory).await?).await?)
 }

@@ -9,7 +9,7 @@ mod draw;
 use std::process::Command;
 
 use protocol::messages::Visitor;
-use protocol::messages::housekeeping::{EmptyTrash, ListTrash, PreviewDrop, SetRetention, Undelete};
+use protocol::messages::housekeeping::{EmptyTrash, ListTrash, PreviewDrop, Undelete};
 use protocol::messages::namespace::{List, Open, Rename};
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::{FilePath, Nonce, TokenId};
@@ -86,18 +86,15 @@ impl Sweep<'_> {
 
         // Requests whose needs depend on what is in them.
         let path = |text: &str| text.parse::<FilePath>().unwrap();
-        let nonce = Nonce(1);
+        let (nonce, node) = (Nonce(1), protocol::FileId(u64::MAX));
         self.check(Open { path: path("/ab/new"), create: Some(nonce) }, Needs::AppendTarget);
         self.check(stat("/"), Needs::ReadRoot);
         self.check(List { path: path("/"), after: None }, Needs::ReadRoot);
         self.check(List { path: path("/ab"), after: None }, Needs::ReadTarget);
         for (within, needs) in [("/", Needs::AdminRoot), ("/ab", Needs::AdminTarget)] {
-            self.check(ListTrash { within: path(within) }, needs);
-            self.check(EmptyTrash { within: path(within) }, needs);
-            self.check(
-                PreviewDrop::SetRetention(SetRetention { path: path(within), retention: None }),
-                needs,
-            );
+            self.check(ListTrash { within: path(within), after: None }, needs);
+            self.check(EmptyTrash { within: path(within), entries: Vec::new() }, needs);
+            self.check(PreviewDrop::SetRetention { path: path(within), retention: None }, needs);
         }
         for (from, to, needs) in [
             (TARGET, "/a/x", Needs::AdminRoot),
@@ -105,8 +102,8 @@ impl Sweep<'_> {
             (OTHER, TARGET, Needs::AdminRoot),
             (TARGET, "/ab/x", Needs::AdminTarget),
         ] {
-            self.check(Rename { nonce, from: path(from), to: path(to), replace: true }, needs);
-            self.check(Undelete { nonce, path: path(from), to: path(to) }, needs);
+            self.check(Rename { nonce, from: path(from), node, to: path(to), replace: Some(node) }, needs);
+            self.check(Undelete { nonce, path: path(from), node, to: path(to) }, needs);
             self.check(PreviewDrop::Rename { from: path(from), to: path(to) }, needs);
             self.check(PreviewDrop::Undelete { from: path(from), to: path(to) }, needs);
         }
